@@ -69,4 +69,9 @@ void BudgetGuard::charge(std::size_t payload_bytes, std::uint8_t power_index) {
   energy_slack_ -= airtime_s * get_transmit_share_per_s(power_index);
 }
 
+void BudgetGuard::refund(std::size_t payload_bytes) {
+  airtime_tokens_s_ +=
+      static_cast<double>(get_airtime_us(context_.provisioning.radio, payload_bytes)) / 1e6;
+}
+
 }  // namespace ridgeline::core

@@ -22,6 +22,8 @@ class BudgetGuard {
   /// reserve that other frames leave.
   [[nodiscard]] std::size_t get_allowed_bytes(LocalTimeUs now_us, bool is_own_report);
   void charge(std::size_t payload_bytes, std::uint8_t power_index);
+  /// Returns the airtime of a charged frame that was dropped. `update_energy` corrects the energy.
+  void refund(std::size_t payload_bytes);
 
  private:
   [[nodiscard]] double get_transmit_share_per_s(std::uint8_t power_index) const;

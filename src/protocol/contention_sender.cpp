@@ -60,47 +60,46 @@ void ContentionSender::send_own_state(LocalTimeUs now_us, const Slot& slot, Item
   requester_.plan_request(slot.cycle);
   const bool has_notice = is_own_notice_due(slot.cycle);
   if (has_notice || own_items != 0 || is_own_claim_due(slot.cycle)) {
-    if (const std::optional<std::size_t> capacity =
-            state_.link.get_capacity(now_us, slot, has_notice)) {
-      send_own_digest(slot, *capacity, own_items);
+    const std::optional<std::size_t> capacity = state_.link.get_capacity(now_us, slot, has_notice);
+    if (Body body; capacity && build_own_digest(slot.cycle, *capacity, own_items, body)) {
+      state_.link.send(slot, body, 0);
+      record_sent_own_digest();
     }
   }
 }
 
-std::size_t ContentionSender::send_own_digest(const Slot& slot, std::size_t capacity,
-                                              ItemMask own_items) {
+bool ContentionSender::build_own_digest(Cycle cycle, std::size_t capacity, ItemMask own_items,
+                                        Body& body) {
   const Schedule& schedule = state_.context.schedule;
   const RadioId own_id = state_.context.get_own_id();
   const Subject& own = state_.table[own_id];
   Digest& digest = state_.digest;
   digest.clear();
-  if (is_own_notice_due(slot.cycle)) {
+  if (is_own_notice_due(cycle)) {
     digest.notices.append({own_id, state_.table.get_notice(own_id).notice});
   }
-  if (is_own_claim_due(slot.cycle)) {
+  if (is_own_claim_due(cycle)) {
     digest.claims.append(*state_.backbone.find_claim(own_id));
   } else if ((own_items & anchor_bit) != 0 && own.track.confirmed_time_s != no_time) {
     digest.anchors.append({own_id, own.track});
   }
   for (int index = 0; index < log_depth && digest.anchors.empty(); ++index) {
     const int age =
-        slot.cycle - own.log_time_s / schedule.get_cycle_s() + index * schedule.get_shard_count();
+        cycle - own.log_time_s / schedule.get_cycle_s() + index * schedule.get_shard_count();
     if ((own_items & own.logged & (1U << static_cast<unsigned>(index))) != 0 &&
         age < log_depth * schedule.get_shard_count()) {
       digest.steps.append({own_id, static_cast<std::uint16_t>(age), own.log[index]});
     }
   }
-  Body body;
-  body.size = encode_digest(schedule, slot.cycle, digest, body.buffer, body.purpose_bytes);
-  if (body.size == 0 || body.size > capacity) {
-    return 0;
-  }
-  state_.link.send(slot, body, 0);
+  body.size = encode_digest(schedule, cycle, digest, body.buffer, body.purpose_bytes);
+  return body.size > 0 && body.size <= capacity;
+}
+
+void ContentionSender::record_sent_own_digest() {
   // A relay also sends its notice in its own slots.
-  if (!digest.notices.empty() && !state_.election.is_relay()) {
-    state_.table.get_notice(own_id).queued_count = 0;
+  if (!state_.digest.notices.empty() && !state_.election.is_relay()) {
+    state_.table.get_notice(state_.context.get_own_id()).queued_count = 0;
   }
-  return body.size;
 }
 
 std::uint8_t ContentionSender::get_power_index(Content content) const {
@@ -128,29 +127,50 @@ void ContentionSender::plan_attempt(const Slot& slot) {
   attempt_ = turn ? std::optional(Attempt{*turn, content}) : std::nullopt;
 }
 
+bool ContentionSender::build_content(Content content, Cycle cycle, std::size_t capacity,
+                                     Body& body) {
+  if (content == Content::notice) {
+    notice_cycle_ = cycle;
+    return is_own_notice_due(cycle) && build_own_digest(cycle, capacity, 0, body);
+  }
+  return content == Content::request
+             ? requester_.is_pending() && requester_.build_request(cycle, capacity, body)
+             : responder_.build_reply(cycle, capacity, body);
+}
+
 void ContentionSender::run_attempt(LocalTimeUs now_us, const Attempt& attempt) {
   const Slot slot = state_.context.schedule.extend_slot(
       attempt.slot, get_power_index(attempt.content) == 0
                         ? max_full_power_payload_bytes
                         : state_.context.provisioning.radio.max_payload_bytes);
-  if (state_.budget.may_listen() && state_.context.platform.is_channel_busy()) {
+  if (state_.link.is_awaiting_result(now_us) || state_.link.is_channel_busy()) {
     return;
   }
   const std::optional<std::size_t> capacity =
       state_.link.get_capacity(now_us, slot, attempt.content == Content::notice);
-  if (!capacity) {
+  Body body;
+  if (!capacity || !build_content(attempt.content, slot.cycle, *capacity, body)) {
     return;
   }
-  std::size_t body_bytes = 0;
-  if (attempt.content == Content::notice) {
-    notice_cycle_ = slot.cycle;
-    body_bytes = is_own_notice_due(slot.cycle) ? send_own_digest(slot, *capacity, 0) : 0;
-  } else if (attempt.content == Content::request) {
-    body_bytes = requester_.is_pending() ? requester_.send(slot, *capacity) : 0;
-  } else {
-    body_bytes = responder_.send(slot, *capacity);
+  submitted_content_ = attempt.content;
+  if (state_.link.send_if_idle(now_us, slot, body, get_power_index(attempt.content))) {
+    record_result(slot, body.size, true);
   }
-  if (body_bytes > 0 && get_power_index(attempt.content) == 0) {
+}
+
+void ContentionSender::record_result(const Slot& slot, std::size_t body_bytes, bool is_sent) {
+  if (!is_sent) {
+    notice_cycle_ = submitted_content_ == Content::notice ? never : notice_cycle_;
+    return;
+  }
+  if (submitted_content_ == Content::notice) {
+    record_sent_own_digest();
+  } else if (submitted_content_ == Content::request) {
+    requester_.record_sent_request();
+  } else {
+    responder_.record_sent_reply(slot.cycle);
+  }
+  if (get_power_index(submitted_content_) == 0) {
     access_.record_frame(slot, state_.context.get_own_id(), body_bytes);
   }
 }

@@ -25,6 +25,8 @@ class ContentionSender {
   void send_own_state(LocalTimeUs now_us, const Slot& slot, ItemMask own_items);
   /// Call in each other slot that `find_next_slot` has returned.
   void contend(LocalTimeUs now_us, const Slot& slot);
+  /// Call with the decision on the frame of the last attempt, which is in `NodeState::digest`.
+  void record_result(const Slot& slot, std::size_t body_bytes, bool is_sent);
   /// Call for each received digest outside the sweeps.
   void record_frame(const Slot& slot, RadioId sender, std::size_t body_bytes);
 
@@ -37,7 +39,9 @@ class ContentionSender {
 
   [[nodiscard]] bool is_own_notice_due(Cycle cycle) const;
   [[nodiscard]] bool is_own_claim_due(Cycle cycle) const;
-  std::size_t send_own_digest(const Slot& slot, std::size_t capacity, ItemMask own_items);
+  bool build_own_digest(Cycle cycle, std::size_t capacity, ItemMask own_items, Body& body);
+  void record_sent_own_digest();
+  bool build_content(Content content, Cycle cycle, std::size_t capacity, Body& body);
   [[nodiscard]] std::uint8_t get_power_index(Content content) const;
   void plan_attempt(const Slot& slot);
   void run_attempt(LocalTimeUs now_us, const Attempt& attempt);
@@ -48,6 +52,8 @@ class ContentionSender {
   Responder& responder_;
   int short_index_ = 0;
   std::optional<Attempt> attempt_;
+  /// The content of the last frame that was submitted in a long slot.
+  Content submitted_content_ = Content::reply;
 
   Cycle notice_cycle_ = never;
 };

@@ -278,6 +278,10 @@ void DigestBuilder::mark_sent(Cycle cycle, bool is_busy) {
   }
   for (const AnchorEntry& entry : digest_.anchors) {
     Subject& subject = table_[entry.subject];
+    // A newer track may have arrived while a conditional frame awaited its result.
+    if (subject.track.confirmed_time_s != entry.track.confirmed_time_s) {
+      continue;
+    }
     dequeue(subject, subject.has_gap() ? anchor_bit : anchor_bit | step_bits, false);
   }
   for (const NoticeEntry& entry : digest_.notices) {

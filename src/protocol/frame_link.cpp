@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <utility>
 
 #include "protocol/byte_order.hpp"
 
@@ -76,6 +77,7 @@ void FrameLink::transmit(const Slot& slot, Transmission transmission, std::size_
   purposes[static_cast<std::size_t>(Purpose::header)] +=
       std::max(0.0F, static_cast<float>(clear_bytes + body_bytes) - coded_bytes * scale);
 
+  conditional_.reset();
   budget_.charge(transmission.payload.size(), transmission.power_index);
   busy_until_us_ = transmission.start_us + context_.schedule.get_guard_us() +
                    get_airtime_us(context_.provisioning.radio, transmission.payload.size());
@@ -83,6 +85,42 @@ void FrameLink::transmit(const Slot& slot, Transmission transmission, std::size_
 }
 
 void FrameLink::send(const Slot& slot, const Body& body, std::uint8_t power_index) {
+  seal_and_transmit(slot, body, power_index, std::nullopt);
+}
+
+bool FrameLink::is_channel_busy() {
+  return !context_.provisioning.has_listen_before_talk && budget_.may_listen() &&
+         context_.platform.is_channel_busy();
+}
+
+bool FrameLink::send_if_idle(LocalTimeUs now_us, const Slot& slot, const Body& body,
+                             std::uint8_t power_index) {
+  if (!context_.provisioning.has_listen_before_talk || slot.turn == 0 || !budget_.may_listen()) {
+    send(slot, body, power_index);
+    return true;
+  }
+  const LocalTimeUs first_turn_us =
+      clock_.get_local_time_us(context_.schedule.delay_slot(slot, 0).start_us);
+  const LocalTimeUs previous_end_us = busy_until_us_;
+  seal_and_transmit(slot, body, power_index,
+                    slot.kind == SlotKind::relay ? std::max(now_us, first_turn_us) : now_us);
+  conditional_ = {slot, body, get_start_us(slot), previous_end_us};
+  return false;
+}
+
+std::optional<ConditionalFrame> FrameLink::take_result(LocalTimeUs start_us, bool is_sent) {
+  if (!conditional_ || conditional_->start_us != start_us) {
+    return std::nullopt;
+  }
+  if (!is_sent) {
+    budget_.refund(sender_bytes + conditional_->body.size + tag_bytes);
+    busy_until_us_ = conditional_->previous_end_us;
+  }
+  return std::exchange(conditional_, std::nullopt);
+}
+
+void FrameLink::seal_and_transmit(const Slot& slot, const Body& body, std::uint8_t power_index,
+                                  std::optional<LocalTimeUs> idle_from_us) {
   std::array<std::uint8_t, max_frame_payload_bytes> buffer{};
   const std::size_t clear_bytes = get_clear_bytes(slot);
   const auto payload = std::span(buffer).first(clear_bytes + body.size + tag_bytes);
@@ -91,8 +129,10 @@ void FrameLink::send(const Slot& slot, const Body& body, std::uint8_t power_inde
   clock_.record_use(slot.start_us);
   cipher_.seal({context_.get_own_id(), slot.start_us}, body.get_bytes(),
                payload.subspan(clear_bytes));
-  transmit(slot, {0, payload, power_index, slot.kind == SlotKind::relay, body.purpose_bytes},
-           clear_bytes);
+  transmit(
+      slot,
+      {0, payload, power_index, slot.kind == SlotKind::relay, body.purpose_bytes, idle_from_us},
+      clear_bytes);
 }
 
 void FrameLink::send_beacon(const Slot& slot) {

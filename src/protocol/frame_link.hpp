@@ -25,6 +25,15 @@ struct Body {
   PurposeBytes purpose_bytes{};
 };
 
+/// A frame that the host sends only if the channel stays idle.
+struct ConditionalFrame {
+  Slot slot;
+  Body body;
+  LocalTimeUs start_us = 0;
+  /// The end of the frames that were queued before it.
+  LocalTimeUs previous_end_us = 0;
+};
+
 struct OpenedFrame {
   Slot slot;
   RadioId sender = 0;
@@ -47,6 +56,21 @@ class FrameLink {
                                                         bool is_emergency);
   /// `body.size` must be within the capacity.
   void send(const Slot& slot, const Body& body, std::uint8_t power_index);
+  /// Call before building a frame for `send_if_idle`. With listen-before-talk it returns false,
+  /// since the host senses the carrier later.
+  [[nodiscard]] bool is_channel_busy();
+  /// Like `send`, but with listen-before-talk the frame is conditional if `slot.turn` is not 0.
+  /// It then needs an idle channel from the start of a relay slot, or else from `now_us`, so that
+  /// no frame can have made its content obsolete. Returns false if `take_result` has the outcome.
+  [[nodiscard]] bool send_if_idle(LocalTimeUs now_us, const Slot& slot, const Body& body,
+                                  std::uint8_t power_index);
+  /// True if the host has yet to decide a conditional frame.
+  [[nodiscard]] bool is_awaiting_result(LocalTimeUs now_us) const {
+    return conditional_ && now_us < conditional_->start_us;
+  }
+  /// Returns the conditional frame with `start_us`, unless another frame has been queued since.
+  /// If it was dropped, releases its airtime. A frame without a result stays charged.
+  std::optional<ConditionalFrame> take_result(LocalTimeUs start_us, bool is_sent);
   /// Sends a beacon in the radio's uplink slot. Requires a capacity of `salt_bytes`.
   void send_beacon(const Slot& slot);
 
@@ -57,6 +81,8 @@ class FrameLink {
   [[nodiscard]] std::int64_t get_margin_us(const Slot& slot) const;
   [[nodiscard]] LocalTimeUs get_start_us(const Slot& slot) const;
   bool authenticate(std::span<const std::uint8_t> payload, OpenedFrame& opened);
+  void seal_and_transmit(const Slot& slot, const Body& body, std::uint8_t power_index,
+                         std::optional<LocalTimeUs> idle_from_us);
   void transmit(const Slot& slot, Transmission transmission, std::size_t clear_bytes);
 
   const Context& context_;
@@ -64,6 +90,7 @@ class FrameLink {
   BudgetGuard& budget_;
   FrameCipher cipher_;
   LocalTimeUs busy_until_us_ = 0;
+  std::optional<ConditionalFrame> conditional_;
   std::array<std::uint8_t, max_frame_payload_bytes> plaintext_{};
 };
 

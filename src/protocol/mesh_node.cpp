@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/digest_codec.hpp"
+
 namespace ridgeline::core {
 namespace {
 
@@ -100,6 +102,20 @@ void MeshNode::handle_sync_result(LocalTimeUs /*now_us*/, bool is_durable) {
   state_.view.finish_commit(is_durable);
   if (std::exchange(has_unsaved_emergency_, false)) {
     state_.view.start_commit();
+  }
+}
+
+void MeshNode::handle_transmit_result(LocalTimeUs /*now_us*/, LocalTimeUs start_us, bool is_sent) {
+  const std::optional<ConditionalFrame> frame = state_.link.take_result(start_us, is_sent);
+  // Received frames may have replaced the digest since it was built.
+  if (!frame || !decode_digest(state_.context.schedule, frame->slot.cycle, frame->body.get_bytes(),
+                               state_.digest)) {
+    return;
+  }
+  if (frame->slot.kind == SlotKind::relay) {
+    relay_.record_result(frame->slot.cycle, is_sent);
+  } else {
+    contention_.record_result(frame->slot, frame->body.size, is_sent);
   }
 }
 

@@ -19,6 +19,7 @@ class MeshNode final : public Node {
   void handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) override;
   void handle_timeout(LocalTimeUs now_us) override;
   void handle_sync_result(LocalTimeUs now_us, bool is_durable) override;
+  void handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent) override;
   void handle_emergency(LocalTimeUs now_us, bool is_raised) override;
 
   [[nodiscard]] LocalTimeUs get_next_timeout() const override;

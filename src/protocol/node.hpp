@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -45,6 +46,10 @@ struct Transmission {
   /// True if the frame carries other radios' state. For statistics only.
   bool is_relayed = false;
   PurposeBytes purpose_bytes{};
+  /// Makes the frame *conditional*: the host drops it if there is a carrier at any instant from
+  /// this time until one turnaround before `start_us`, and then calls `handle_transmit_result`.
+  /// Set only with `Provisioning::has_listen_before_talk`, while listening, and never in the past.
+  std::optional<LocalTimeUs> idle_from_us = std::nullopt;
 };
 
 struct ReceivedFrame {
@@ -60,7 +65,8 @@ class Platform {
   virtual ~Platform() = default;
 
   /// Copies and queues a frame. `start_us` is at least the turnaround time and
-  /// `Provisioning::transmit_lead_us` ahead, and after the end of all frames queued before.
+  /// `Provisioning::transmit_lead_us` ahead, and after the end of all frames queued before, except
+  /// those that `handle_transmit_result` has reported as dropped.
   /// The radio receives nothing from one turnaround before the frame to one after it.
   virtual void transmit(const Transmission& transmission) = 0;
   /// Selects listening or sleep for the time between transmissions. A radio boots asleep.
@@ -108,6 +114,10 @@ class Node {
   /// Called at `get_next_timeout`, or later after a pause or a scheduling delay.
   virtual void handle_timeout(LocalTimeUs now_us) = 0;
   virtual void handle_sync_result(LocalTimeUs now_us, bool is_durable) = 0;
+  /// Reports whether the conditional frame with this `start_us` is sent or dropped. A host that
+  /// does not know omits the call, and the node then repeats the content in a later frame.
+  virtual void handle_transmit_result(LocalTimeUs /*now_us*/, LocalTimeUs /*start_us*/,
+                                      bool /*is_sent*/) {}
   /// Raises or clears this radio's emergency flag.
   virtual void handle_emergency(LocalTimeUs now_us, bool is_raised) = 0;
 

@@ -273,7 +273,8 @@ bool RelaySender::prepare_digest(Cycle cycle, DigestKind kind) {
 }
 
 /// Another member sends the cycle's steps. If it lacks some, a relay's need brings them back.
-void RelaySender::drop_steps(Cycle cycle, DigestKind kind) {
+void RelaySender::yield_slot(Cycle cycle, DigestKind kind) {
+  state_.team.finish_sweep(kind);
   const Schedule& schedule = state_.context.schedule;
   for (int radio = cycle % schedule.get_shard_count(); radio < state_.table.get_size();
        radio += schedule.get_shard_count()) {
@@ -290,9 +291,8 @@ void RelaySender::send(LocalTimeUs now_us, const Slot& slot) {
   if (kind == DigestKind::open ? !state_.election.is_relay() : team.is_finished(kind)) {
     return;
   }
-  if (slot.turn > 0 && state_.budget.may_listen() && state_.context.platform.is_channel_busy()) {
-    team.finish_sweep(kind);
-    drop_steps(slot.cycle, kind);
+  if (slot.turn > 0 && state_.link.is_channel_busy()) {
+    yield_slot(slot.cycle, kind);
     return;
   }
   if (kind != DigestKind::open && !team.is_ready(slot)) {
@@ -304,8 +304,21 @@ void RelaySender::send(LocalTimeUs now_us, const Slot& slot) {
       !state_.builder.build(slot.cycle, select_queues(slot.cycle, kind), *capacity, body)) {
     return;
   }
-  state_.link.send(slot, body, 0);
-  record_sent_frame(slot.cycle, kind);
+  if (state_.link.send_if_idle(now_us, slot, body, 0)) {
+    record_sent_frame(slot.cycle, kind);
+  }
+}
+
+void RelaySender::record_result(Cycle cycle, bool is_sent) {
+  const DigestHeader& header = state_.digest.header;
+  if (is_sent) {
+    record_sent_frame(cycle, header.kind);
+    return;
+  }
+  if (header.status) {
+    state_.team.restore_status();
+  }
+  yield_slot(cycle, header.kind);
 }
 
 void RelaySender::record_sent_frame(Cycle cycle, DigestKind kind) {

@@ -16,6 +16,8 @@ class RelaySender {
   /// Call for each received uplink, before its report is queued.
   void start_uplinks(Cycle cycle);
   void send(LocalTimeUs now_us, const Slot& slot);
+  /// Call with the host's decision on a conditional frame, which is in `NodeState::digest`.
+  void record_result(Cycle cycle, bool is_sent);
   /// Queues the cycles that a listener has asked this relay to repeat.
   void record_request(const CycleRequest& request, Cycle cycle);
 
@@ -35,7 +37,7 @@ class RelaySender {
   void queue_all_anchors(Cycle cycle);
   [[nodiscard]] std::span<const Queue> select_queues(Cycle cycle, DigestKind kind) const;
   void queue_cycle(Cycle missed_cycle, Queue queue, bool is_late_only);
-  void drop_steps(Cycle cycle, DigestKind kind);
+  void yield_slot(Cycle cycle, DigestKind kind);
 
   NodeState& state_;
   bool was_relay_ = false;

@@ -207,33 +207,36 @@ void Requester::record_request(Cycle cycle, bool is_near) {
   is_pending_ = total_weight_ > min_weight_;
 }
 
-std::size_t Requester::send(const Slot& slot, std::size_t capacity) {
+void Requester::finish_request() { is_pending_ = std::exchange(preceding_power_index_, 0) > 0; }
+
+bool Requester::build_request(Cycle cycle, std::size_t capacity, Body& body) {
   Digest& digest = state_.digest;
   digest.clear();
-  const std::uint8_t power_index = get_power_index();
-  digest.header.power_index = power_index;
+  digest.header.power_index = get_power_index();
   int weight = 0;
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
-    const std::optional<NeedEntry> need = find_overdue_need(subject, slot.cycle);
+    const std::optional<NeedEntry> need = find_overdue_need(subject, cycle);
     if (need && (weights_[subject] > 0 || need->kind != NeedKind::silent)) {
       digest.needs.append(*need);
       weight += weights_[subject];
     }
   }
-  is_pending_ = std::exchange(preceding_power_index_, 0) > 0;
   // Replies to other radios may have brought most of the subjects since the plan.
   if (weight <= min_weight_ / 2) {
+    finish_request();
     requested_count_ = 0;
-    return 0;
+    return false;
   }
-  Body body;
-  if (!state_.builder.build(slot.cycle, {}, capacity, body) || digest.needs.empty()) {
-    is_pending_ = true;
-    return 0;
+  if (!state_.builder.build(cycle, {}, capacity, body) || digest.needs.empty()) {
+    preceding_power_index_ = 0;
+    return false;
   }
-  state_.link.send(slot, body, power_index);
+  return true;
+}
+
+void Requester::record_sent_request() {
+  finish_request();
   catch_up_.record_query(true);
-  return body.size;
 }
 
 }  // namespace ridgeline::core

@@ -28,8 +28,10 @@ class Requester {
   [[nodiscard]] std::uint8_t get_power_index() const {
     return preceding_power_index_ > 0 ? preceding_power_index_ : power_index_;
   }
-  /// Returns the size of the sent body, or 0.
-  std::size_t send(const Slot& slot, std::size_t capacity);
+  /// Encodes the pending request. Returns false if it is obsolete or does not fit.
+  bool build_request(Cycle cycle, std::size_t capacity, Body& body);
+  /// Call once the request in `NodeState::digest` is known to be sent.
+  void record_sent_request();
 
  private:
   struct NeedCounts {
@@ -49,6 +51,8 @@ class Requester {
   /// Returns the least power for the best neighbor, and more after each failure.
   [[nodiscard]] std::uint8_t find_power_index(int failure_count) const;
   [[nodiscard]] std::uint8_t select_power_index(Cycle cycle, const NeedCounts& counts) const;
+  /// The request stays pending only if one at full power follows.
+  void finish_request();
   void update_backoff(Cycle cycle);
   NeedCounts reset_weights(Cycle cycle);
 

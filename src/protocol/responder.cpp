@@ -66,21 +66,18 @@ float Responder::measure_priority(Cycle cycle) {
   return 0;
 }
 
-std::size_t Responder::send(const Slot& slot, std::size_t capacity) {
+bool Responder::build_reply(Cycle cycle, std::size_t capacity, Body& body) {
   Digest& digest = state_.digest;
   digest.clear();
   const std::size_t index = get_first_index();
-  const std::uint8_t power_index = states_[index].power_index;
-  digest.header.power_index = power_index;
-  Body body;
-  if (!state_.builder.build(slot.cycle, std::span(queues).subspan(index, 1), capacity, body) ||
-      (digest.steps.empty() && digest.anchors.empty())) {
-    return 0;
-  }
-  state_.link.send(slot, body, power_index);
-  state_.builder.mark_sent(slot.cycle, false);
-  states_[index].idle_count = 0;
-  return body.size;
+  digest.header.power_index = states_[index].power_index;
+  return state_.builder.build(cycle, std::span(queues).subspan(index, 1), capacity, body) &&
+         !(digest.steps.empty() && digest.anchors.empty());
+}
+
+void Responder::record_sent_reply(Cycle cycle) {
+  state_.builder.mark_sent(cycle, false);
+  states_[get_first_index()].idle_count = 0;
 }
 
 }  // namespace ridgeline::core

@@ -32,8 +32,10 @@ class Responder {
   /// Returns a value from 0 for empty queues to 1 for one that fills a frame.
   [[nodiscard]] float measure_priority(Cycle cycle);
   [[nodiscard]] std::uint8_t get_power_index() const { return get_first_state().power_index; }
-  /// Returns the size of the sent body, or 0.
-  std::size_t send(const Slot& slot, std::size_t capacity);
+  /// Encodes a reply. Returns false if there is nothing to send.
+  bool build_reply(Cycle cycle, std::size_t capacity, Body& body);
+  /// Call once the reply in `NodeState::digest` is known to be sent.
+  void record_sent_reply(Cycle cycle);
 
  private:
   struct QueueState {

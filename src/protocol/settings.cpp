@@ -30,6 +30,8 @@ constexpr auto fields = std::to_array<SettingField>({
      &Settings::spread_bits},
     {{"turn_ms", 0.01, 1000, "Delay between the turns of a relay and of each deputy in their slot"},
      &Settings::turn_ms},
+    {{"build_lead_ms", 0, 2000, "How early radios with listen-before-talk build their frames"},
+     &Settings::build_lead_ms},
     {{"contention_share", 0.05, 0.5, "Share of the time after the uplinks for contention slots"},
      &Settings::contention_share},
     {{"relay_gain", 0.05, 1000, "Expected missed frames per cycle that a relay must prevent"},
@@ -117,9 +119,12 @@ Settings make_default_settings(const Provisioning& provisioning) {
   settings.uplink_bytes = load < 0.5 ? 10 : 9;
   settings.gather_bits = 3 - 0.5 * load;
   settings.spread_bits = 4.7 - 1.2 * load;
-  // A deputy senses the carrier, turns around and submits its frame within one turn.
+  // A deputy senses the carrier and turns around within one turn. Without listen-before-talk it
+  // also submits its frame in that time.
+  const double lead_ms = 2e-3 * static_cast<double>(provisioning.transmit_lead_us);
+  settings.build_lead_ms = provisioning.has_listen_before_talk ? lead_ms : 0;
   settings.turn_ms =
-      provisioning.radio.turnaround_ms + 2e-3 * static_cast<double>(provisioning.transmit_lead_us) +
+      provisioning.radio.turnaround_ms + (lead_ms - settings.build_lead_ms) +
       6e-3 * (provisioning.gnss.time_error_us + 1.1 * provisioning.gnss.drift_ppm + 4);
   // The turns of a slot take at most 40 ms.
   settings.deputies =

@@ -22,6 +22,7 @@ struct Settings {
   double gather_bits = 0;
   double spread_bits = 0;
   double turn_ms = 0;
+  double build_lead_ms = 0;
   double contention_share = 0;
   double relay_gain = 0;
   double start_margin_db = 0;

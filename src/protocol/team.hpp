@@ -59,6 +59,8 @@ class Team {
 
   /// Returns the relay's status, if its next spread frame should carry it.
   [[nodiscard]] std::optional<RelayStatus> take_status(Cycle cycle);
+  /// The frame with the result of `take_status` was dropped.
+  void restore_status() { ++status_repeat_count_; }
 
  private:
   void record_status(RadioId sender, Cycle cycle, const RelayStatus& status);

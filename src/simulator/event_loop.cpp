@@ -41,7 +41,7 @@ EventLoop::EventLoop(const Scenario& scenario, const NodeFactory& create_node,
                      FrameHandler handle_frame)
     : links_(&links),
       handle_frame_(std::move(handle_frame)),
-      lookahead_us_(get_lookahead_us(scenario.radio, options.transmit_lead_us)),
+      lookahead_us_(get_lookahead_us(scenario.radio)),
       workers_(create_workers(options.thread_count, scenario.get_radio_count())),
       shards_(workers_.get_task_count()),
       controls_(shards_.size()) {

@@ -18,7 +18,7 @@ namespace ridgeline {
 
 /// Conservative parallel discrete-event simulation of the radios and the channel.
 ///
-/// A frame starts at least one lookahead after the event that submits it. So in a window of that
+/// A frame starts at least one lookahead after the event that commits it. So in a window of that
 /// length, beginning at the earliest event that is not deferred (see `Shard`), all frames are known
 /// in advance and the shards run independently. The thread that finishes a window opens the next
 /// one, while the others run deferred events. The windows do not depend on the number of shards.

@@ -51,8 +51,18 @@ void Shard::run_window(TrueTimeUs end_us, bool includes_deferred) {
   window_end_us_ = end_us;
   update_lookahead();
   if (delivery_count_ == 0) {
-    environment_.channel.discard_frames(end_us);
+    environment_.channel.discard_frames(std::min(end_us, find_idle_from_us()));
   }
+}
+
+TrueTimeUs Shard::find_idle_from_us() const {
+  TrueTimeUs time_us = end_of_time_us;
+  if (environment_.transmit_lead_us > 0) {
+    for (const SimulatedRadio& radio : radios_) {
+      time_us = std::min(time_us, radio.get_idle_from_us());
+    }
+  }
+  return time_us;
 }
 
 bool Shard::run_deferred_events(TrueTimeUs end_us) {

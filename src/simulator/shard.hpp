@@ -67,6 +67,8 @@ class Shard {
 
   /// Appends the frames that end before `end_us` to their receivers' inboxes.
   void complete_frames(TrueTimeUs end_us);
+  /// Returns the earliest time at which a conditional frame needs the carrier.
+  [[nodiscard]] TrueTimeUs find_idle_from_us() const;
   /// Runs the radio's events before `end_us`. Returns false if there were none.
   bool run_radio(std::size_t index, TrueTimeUs end_us);
   /// Returns false if the radio has no deferred task.

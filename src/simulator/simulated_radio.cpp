@@ -21,8 +21,8 @@ IncidentKey derive_incident_key(std::uint64_t seed) {
 
 }  // namespace
 
-std::int64_t get_lookahead_us(const RadioParameters& radio, std::int64_t transmit_lead_us) {
-  return std::max<std::int64_t>(get_turnaround_us(radio) + transmit_lead_us, 1);
+std::int64_t get_lookahead_us(const RadioParameters& radio) {
+  return std::max<std::int64_t>(get_turnaround_us(radio), 1);
 }
 
 SimulatedRadio::SimulatedRadio(RadioEnvironment& environment, std::size_t receiver_index)
@@ -46,6 +46,7 @@ void SimulatedRadio::call_node(TrueTimeUs time_us, Handler handler) {
       access_us <= time_us) {
     const LocalTimeUs local_access_us = node_->get_earliest_channel_access(local_us);
     access_us = local_access_us > local_us ? clock_.to_true(local_access_us) : time_us;
+    access_us = std::min(access_us, get_decision_us());
   }
   schedule_next_event();
 }
@@ -64,7 +65,8 @@ void SimulatedRadio::check_channel_access() const {
 
 void SimulatedRadio::schedule_next_event() {
   environment_->next_events_us[receiver_index_] =
-      is_running() ? std::max(now_us_, std::min(timeout_us_, sync_end_us_)) : end_of_time_us;
+      is_running() ? std::max(now_us_, std::min({timeout_us_, sync_end_us_, get_decision_us()}))
+                   : end_of_time_us;
 }
 
 void SimulatedRadio::run_next_event() {
@@ -73,7 +75,10 @@ void SimulatedRadio::run_next_event() {
   if (same_instant_event_count_ > max_same_instant_event_count) {
     throw_contract_error(fmt::format("get_next_timeout={} does not advance", local_timeout_us_));
   }
-  if (sync_end_us_ <= time_us) {
+  if (get_decision_us() <= time_us) {
+    now_us_ = time_us;
+    decide_held_frame();
+  } else if (sync_end_us_ <= time_us) {
     storage_.complete_sync();
     sync_end_us_ = end_of_time_us;
     call_node(time_us, [this](LocalTimeUs now) { node_->handle_sync_result(now, true); });
@@ -92,6 +97,7 @@ void SimulatedRadio::boot(TrueTimeUs time_us) {
   Provisioning provisioning = make_provisioning(
       scenario, radio_id_, derive_incident_key(scenario.seed), simulated_start_unix_s);
   provisioning.transmit_lead_us = environment_->transmit_lead_us;
+  provisioning.has_listen_before_talk = environment_->transmit_lead_us > 0;
   node_ = environment_->create_node(provisioning, *this);
   set_access_time(time_us);
   call_node(time_us, [this](LocalTimeUs now) { node_->handle_boot(now); });
@@ -144,7 +150,7 @@ void SimulatedRadio::apply_fault(const FaultStep& step, const RadioCondition& co
   }
   if (condition.is_paused && !condition.is_crashed && (before.is_crashed || !before.is_paused)) {
     was_listening_before_pause_ = transceiver_.is_listening();
-    transceiver_.stop(now_us_);
+    stop_transceiver();
   }
   // The user repeats an input that a crash has interrupted before a sync could confirm it.
   is_emergency_input_due_ |= before.has_emergency != condition.has_emergency ||
@@ -173,7 +179,7 @@ void SimulatedRadio::save_old_content(std::size_t fault_index) {
 void SimulatedRadio::crash(const FaultStep& step) {
   const Scenario& scenario = environment_->scenario;
   node_.reset();
-  transceiver_.stop(now_us_);
+  stop_transceiver();
   sync_end_us_ = end_of_time_us;
   storage_.lose_power(
       RandomGenerator(scenario.seed, RandomStream::storage).derive(radio_id_).derive(now_us_));
@@ -182,6 +188,11 @@ void SimulatedRadio::crash(const FaultStep& step) {
     storage_.replace_content(std::move(old_contents_[step.fault_index]));
     old_contents_.erase(step.fault_index);
   }
+}
+
+void SimulatedRadio::stop_transceiver() {
+  transceiver_.stop(now_us_);
+  held_frames_.clear();
 }
 
 void SimulatedRadio::settle_sync() {
@@ -203,15 +214,62 @@ void SimulatedRadio::transmit(const Transmission& transmission) {
   local_queue_end_us_ = transmission.start_us + airtime_us;
   // A fast clock can satisfy the contract in local time and miss it by microseconds in true time.
   const TrueTimeUs start_us =
-      std::max({clock_.to_true(transmission.start_us), transceiver_.get_queue_end_us(),
-                now_us_ + get_lookahead_us(radio, environment_->transmit_lead_us)});
+      std::max({clock_.to_true(transmission.start_us),
+                held_frames_.empty() ? transceiver_.get_queue_end_us()
+                                     : held_frames_.back().queued.frame.end_us,
+                now_us_ + get_lookahead_us(radio) + environment_->transmit_lead_us});
   const double power_dbm = radio.tx_power_dbm.at(transmission.power_index);
-  transceiver_.queue_transmission(start_us, start_us + airtime_us, power_dbm);
-  environment_->submitted_frames.push_back(
-      {.frame = {radio_id_, start_us, start_us + airtime_us, power_dbm,
-                 std::vector(transmission.payload.begin(), transmission.payload.end())},
-       .statistics = {radio_id_, start_us, static_cast<std::uint32_t>(transmission.payload.size()),
-                      power_dbm, transmission.is_relayed, transmission.purpose_bytes}});
+  QueuedFrame queued{
+      .frame = {radio_id_, start_us, start_us + airtime_us, power_dbm,
+                std::vector(transmission.payload.begin(), transmission.payload.end())},
+      .statistics = {radio_id_, start_us, static_cast<std::uint32_t>(transmission.payload.size()),
+                     power_dbm, transmission.is_relayed, transmission.purpose_bytes}};
+  if (!transmission.idle_from_us && held_frames_.empty()) {
+    commit_frame(std::move(queued));
+    return;
+  }
+  const TrueTimeUs decision_us = start_us - get_lookahead_us(radio);
+  held_frames_.push_back({std::move(queued), transmission.start_us,
+                          transmission.idle_from_us
+                              ? std::optional(std::clamp(clock_.to_true(*transmission.idle_from_us),
+                                                         now_us_, decision_us))
+                              : std::nullopt,
+                          decision_us});
+}
+
+void SimulatedRadio::commit_frame(QueuedFrame queued) {
+  transceiver_.queue_transmission(queued.frame.start_us, queued.frame.end_us,
+                                  queued.frame.power_dbm);
+  environment_->submitted_frames.push_back(std::move(queued));
+}
+
+TrueTimeUs SimulatedRadio::get_decision_us() const {
+  return held_frames_.empty() ? end_of_time_us : held_frames_.front().decision_us;
+}
+
+TrueTimeUs SimulatedRadio::get_idle_from_us() const {
+  TrueTimeUs time_us = end_of_time_us;
+  for (const HeldFrame& held : held_frames_) {
+    time_us = std::min(time_us, held.idle_from_us.value_or(end_of_time_us));
+  }
+  return time_us;
+}
+
+void SimulatedRadio::decide_held_frame() {
+  HeldFrame held = std::move(held_frames_.front());
+  held_frames_.erase(held_frames_.begin());
+  const bool is_sent = !held.idle_from_us || !environment_->channel.is_busy_during(
+                                                 receiver_index_, *held.idle_from_us, now_us_);
+  if (is_sent) {
+    commit_frame(std::move(held.queued));
+  } else if (held_frames_.empty()) {
+    local_queue_end_us_ = 0;
+  }
+  call_node(now_us_, [&](LocalTimeUs now) {
+    if (held.idle_from_us) {
+      node_->handle_transmit_result(now, held.local_start_us, is_sent);
+    }
+  });
 }
 
 void SimulatedRadio::check_transmission(const Transmission& transmission) const {
@@ -227,6 +285,10 @@ void SimulatedRadio::check_transmission(const Transmission& transmission) const 
     throw_contract_error(
         fmt::format("overlapping transmit: start_us={} is before the previous frame's end at {}",
                     transmission.start_us, local_queue_end_us_));
+  }
+  if (transmission.idle_from_us &&
+      (environment_->transmit_lead_us == 0 || !transceiver_.is_listening())) {
+    throw_contract_error("idle_from_us requires has_listen_before_talk and a listening radio");
   }
   if (transmission.payload.size() > radio.max_payload_bytes) {
     throw_contract_error(fmt::format("payload of {} bytes exceeds max_payload_bytes={}",

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -58,8 +59,8 @@ struct RadioEnvironment {
   std::vector<TrueTimeUs> access_times_us;
 };
 
-/// Returns the least time from a node's call of `Platform::transmit` to the frame's start.
-std::int64_t get_lookahead_us(const RadioParameters& radio, std::int64_t transmit_lead_us);
+/// Returns the least time from the decision to send a frame to the frame's start.
+std::int64_t get_lookahead_us(const RadioParameters& radio);
 
 /// One radio's hardware, and the node that runs on it. Times never decrease between calls.
 class SimulatedRadio final : public Platform {
@@ -83,6 +84,8 @@ class SimulatedRadio final : public Platform {
   [[nodiscard]] double measure_battery_share(TrueTimeUs time_us) {
     return transceiver_.get_battery_share(time_us);
   }
+  /// Returns the earliest time at which a conditional frame needs the carrier.
+  [[nodiscard]] TrueTimeUs get_idle_from_us() const;
   /// Requires `is_running`.
   void fill_view(TrueTimeUs time_us, std::span<MapEntry> entries);
 
@@ -99,6 +102,14 @@ class SimulatedRadio final : public Platform {
   core::DigestCache* get_digest_cache() override { return &environment_->digest_caches.local(); }
 
  private:
+  /// A conditional frame that awaits its carrier sense, or any frame that is queued behind one.
+  struct HeldFrame {
+    QueuedFrame queued;
+    LocalTimeUs local_start_us = 0;
+    std::optional<TrueTimeUs> idle_from_us;
+    TrueTimeUs decision_us = 0;
+  };
+
   /// Calls `handler(local_time_us)`, then reads the node's next timeout and channel access.
   template <typename Handler>
   void call_node(TrueTimeUs time_us, Handler handler);
@@ -107,6 +118,10 @@ class SimulatedRadio final : public Platform {
   void check_channel_access() const;
   void schedule_next_event();
   void run_next_event();
+  [[nodiscard]] TrueTimeUs get_decision_us() const;
+  void decide_held_frame();
+  void commit_frame(QueuedFrame queued);
+  void stop_transceiver();
   void check_transmission(const Transmission& transmission) const;
   void check_storage_range(std::size_t offset, std::size_t size) const;
   void save_old_content(std::size_t fault_index);
@@ -129,6 +144,8 @@ class SimulatedRadio final : public Platform {
   RadioCondition condition_;
   /// The end of the last frame queued, as the node computes it.
   LocalTimeUs local_queue_end_us_ = 0;
+  /// In order of their start.
+  std::vector<HeldFrame> held_frames_;
   bool was_listening_before_pause_ = false;
   /// The user has changed the flag, and the node has yet to get or to save that input.
   bool is_emergency_input_due_ = false;

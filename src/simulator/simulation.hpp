@@ -66,7 +66,7 @@ struct SimulationOptions {
   /// 0 selects a count from the processor and the roster size. With 1, everything runs on the
   /// calling thread. The result does not depend on it.
   std::uint32_t thread_count = 0;
-  /// Becomes `Provisioning::transmit_lead_us`.
+  /// Becomes `Provisioning::transmit_lead_us`. Radios have listen-before-talk unless it is 0.
   std::int64_t transmit_lead_us = 0;
   /// Empty means no records.
   std::filesystem::path record_directory;
