@@ -28,6 +28,12 @@ void Transceiver::queue_transmission(TrueTimeUs start_us, TrueTimeUs end_us, dou
       {start_us, end_us, budget_.transmit_mw + radiated_mw / budget_.amplifier_efficiency});
 }
 
+void Transceiver::cancel_transmission(TrueTimeUs start_us) {
+  std::erase_if(transmissions_, [start_us](const QueuedTransmission& queued) {
+    return queued.start_us == start_us;
+  });
+}
+
 void Transceiver::stop(TrueTimeUs now_us) {
   integrate_energy(now_us);
   set_listening(now_us, false);

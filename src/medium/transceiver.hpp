@@ -21,6 +21,8 @@ class Transceiver {
   void set_listening(TrueTimeUs now_us, bool is_listening);
   /// Requires that `start_us` is not before `get_queue_end_us`.
   void queue_transmission(TrueTimeUs start_us, TrueTimeUs end_us, double power_dbm);
+  /// Removes the queued frame with `start_us`, which must not have started.
+  void cancel_transmission(TrueTimeUs start_us);
   /// Applies a crash or a pause: sleeps, and cancels the frames that start at or after `now_us`.
   void stop(TrueTimeUs now_us);
   /// Charges the energy of one storage sync.

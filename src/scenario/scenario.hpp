@@ -114,4 +114,10 @@ std::filesystem::path write_scenario(const Scenario& scenario,
 Provisioning make_provisioning(const Scenario& scenario, RadioId radio_id, const IncidentKey& key,
                                std::int64_t incident_start_unix_s);
 
+/// Sets the lead of a simulated or real-time radio, which has listen-before-talk unless that is 0.
+inline void set_transmit_lead(Provisioning& provisioning, std::int64_t lead_us) {
+  provisioning.transmit_lead_us = lead_us;
+  provisioning.has_listen_before_talk = lead_us > 0;
+}
+
 }  // namespace ridgeline

@@ -76,8 +76,7 @@ void SimulatedRadio::run_next_event() {
     throw_contract_error(fmt::format("get_next_timeout={} does not advance", local_timeout_us_));
   }
   if (get_decision_us() <= time_us) {
-    now_us_ = time_us;
-    decide_held_frame();
+    decide_conditional_frame(time_us);
   } else if (sync_end_us_ <= time_us) {
     storage_.complete_sync();
     sync_end_us_ = end_of_time_us;
@@ -96,8 +95,7 @@ void SimulatedRadio::boot(TrueTimeUs time_us) {
   local_queue_end_us_ = 0;
   Provisioning provisioning = make_provisioning(
       scenario, radio_id_, derive_incident_key(scenario.seed), simulated_start_unix_s);
-  provisioning.transmit_lead_us = environment_->transmit_lead_us;
-  provisioning.has_listen_before_talk = environment_->transmit_lead_us > 0;
+  set_transmit_lead(provisioning, environment_->transmit_lead_us);
   node_ = environment_->create_node(provisioning, *this);
   set_access_time(time_us);
   call_node(time_us, [this](LocalTimeUs now) { node_->handle_boot(now); });
@@ -192,7 +190,7 @@ void SimulatedRadio::crash(const FaultStep& step) {
 
 void SimulatedRadio::stop_transceiver() {
   transceiver_.stop(now_us_);
-  held_frames_.clear();
+  conditional_frames_.clear();
 }
 
 void SimulatedRadio::settle_sync() {
@@ -214,9 +212,7 @@ void SimulatedRadio::transmit(const Transmission& transmission) {
   local_queue_end_us_ = transmission.start_us + airtime_us;
   // A fast clock can satisfy the contract in local time and miss it by microseconds in true time.
   const TrueTimeUs start_us =
-      std::max({clock_.to_true(transmission.start_us),
-                held_frames_.empty() ? transceiver_.get_queue_end_us()
-                                     : held_frames_.back().queued.frame.end_us,
+      std::max({clock_.to_true(transmission.start_us), transceiver_.get_queue_end_us(),
                 now_us_ + get_lookahead_us(radio) + environment_->transmit_lead_us});
   const double power_dbm = radio.tx_power_dbm.at(transmission.power_index);
   QueuedFrame queued{
@@ -224,51 +220,44 @@ void SimulatedRadio::transmit(const Transmission& transmission) {
                 std::vector(transmission.payload.begin(), transmission.payload.end())},
       .statistics = {radio_id_, start_us, static_cast<std::uint32_t>(transmission.payload.size()),
                      power_dbm, transmission.is_relayed, transmission.purpose_bytes}};
-  if (!transmission.idle_from_us && held_frames_.empty()) {
-    commit_frame(std::move(queued));
+  transceiver_.queue_transmission(start_us, start_us + airtime_us, power_dbm);
+  if (!transmission.idle_from_us) {
+    environment_->submitted_frames.push_back(std::move(queued));
     return;
   }
   const TrueTimeUs decision_us = start_us - get_lookahead_us(radio);
-  held_frames_.push_back({std::move(queued), transmission.start_us,
-                          transmission.idle_from_us
-                              ? std::optional(std::clamp(clock_.to_true(*transmission.idle_from_us),
-                                                         now_us_, decision_us))
-                              : std::nullopt,
-                          decision_us});
-}
-
-void SimulatedRadio::commit_frame(QueuedFrame queued) {
-  transceiver_.queue_transmission(queued.frame.start_us, queued.frame.end_us,
-                                  queued.frame.power_dbm);
-  environment_->submitted_frames.push_back(std::move(queued));
+  const TrueTimeUs idle_from_us =
+      std::clamp(clock_.to_true(*transmission.idle_from_us), now_us_, decision_us);
+  conditional_frames_.push_back(
+      {std::move(queued), transmission.start_us, idle_from_us, decision_us});
 }
 
 TrueTimeUs SimulatedRadio::get_decision_us() const {
-  return held_frames_.empty() ? end_of_time_us : held_frames_.front().decision_us;
+  return conditional_frames_.empty() ? end_of_time_us : conditional_frames_.front().decision_us;
 }
 
 TrueTimeUs SimulatedRadio::get_idle_from_us() const {
   TrueTimeUs time_us = end_of_time_us;
-  for (const HeldFrame& held : held_frames_) {
-    time_us = std::min(time_us, held.idle_from_us.value_or(end_of_time_us));
+  for (const ConditionalFrame& conditional : conditional_frames_) {
+    time_us = std::min(time_us, conditional.idle_from_us);
   }
   return time_us;
 }
 
-void SimulatedRadio::decide_held_frame() {
-  HeldFrame held = std::move(held_frames_.front());
-  held_frames_.erase(held_frames_.begin());
-  const bool is_sent = !held.idle_from_us || !environment_->channel.is_busy_during(
-                                                 receiver_index_, *held.idle_from_us, now_us_);
+void SimulatedRadio::decide_conditional_frame(TrueTimeUs time_us) {
+  ConditionalFrame conditional = std::move(conditional_frames_.front());
+  conditional_frames_.erase(conditional_frames_.begin());
+  const Frame& frame = conditional.queued.frame;
+  const bool is_sent =
+      !environment_->channel.is_busy_during(receiver_index_, conditional.idle_from_us, time_us);
   if (is_sent) {
-    commit_frame(std::move(held.queued));
-  } else if (held_frames_.empty()) {
-    local_queue_end_us_ = 0;
+    environment_->submitted_frames.push_back(std::move(conditional.queued));
+  } else {
+    local_queue_end_us_ = transceiver_.get_queue_end_us() == frame.end_us ? 0 : local_queue_end_us_;
+    transceiver_.cancel_transmission(frame.start_us);
   }
-  call_node(now_us_, [&](LocalTimeUs now) {
-    if (held.idle_from_us) {
-      node_->handle_transmit_result(now, held.local_start_us, is_sent);
-    }
+  call_node(time_us, [&](LocalTimeUs now) {
+    node_->handle_transmit_result(now, conditional.local_start_us, is_sent);
   });
 }
 

@@ -6,7 +6,6 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -102,11 +101,11 @@ class SimulatedRadio final : public Platform {
   core::DigestCache* get_digest_cache() override { return &environment_->digest_caches.local(); }
 
  private:
-  /// A conditional frame that awaits its carrier sense, or any frame that is queued behind one.
-  struct HeldFrame {
+  /// A frame that awaits its carrier sense.
+  struct ConditionalFrame {
     QueuedFrame queued;
     LocalTimeUs local_start_us = 0;
-    std::optional<TrueTimeUs> idle_from_us;
+    TrueTimeUs idle_from_us = 0;
     TrueTimeUs decision_us = 0;
   };
 
@@ -119,8 +118,7 @@ class SimulatedRadio final : public Platform {
   void schedule_next_event();
   void run_next_event();
   [[nodiscard]] TrueTimeUs get_decision_us() const;
-  void decide_held_frame();
-  void commit_frame(QueuedFrame queued);
+  void decide_conditional_frame(TrueTimeUs time_us);
   void stop_transceiver();
   void check_transmission(const Transmission& transmission) const;
   void check_storage_range(std::size_t offset, std::size_t size) const;
@@ -145,7 +143,7 @@ class SimulatedRadio final : public Platform {
   /// The end of the last frame queued, as the node computes it.
   LocalTimeUs local_queue_end_us_ = 0;
   /// In order of their start.
-  std::vector<HeldFrame> held_frames_;
+  std::vector<ConditionalFrame> conditional_frames_;
   bool was_listening_before_pause_ = false;
   /// The user has changed the flag, and the node has yet to get or to save that input.
   bool is_emergency_input_due_ = false;

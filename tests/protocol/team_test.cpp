@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <tuple>
 
 #include "protocol/harness/frame_codec.hpp"
 #include "protocol/mesh_test.hpp"
@@ -14,8 +15,9 @@ namespace {
 using core::Cycle;
 using core::DigestKind;
 
-/// Crews in a line, in which only adjacent crews hear each other. The parameter is the seed.
-class TeamTest : public testing::TestWithParam<std::uint64_t> {
+/// Crews in a line, in which only adjacent crews hear each other. The parameters are the seed,
+/// and whether the radios have listen-before-talk and a transmit lead.
+class TeamTest : public testing::TestWithParam<std::tuple<std::uint64_t, bool>> {
  protected:
   static constexpr int crew_count = 5;
   static constexpr int crew_size = 5;
@@ -105,8 +107,10 @@ class TeamTest : public testing::TestWithParam<std::uint64_t> {
     }
   }
 
-  const Provisioning provisioning = make_provisioning(crew_count * crew_size);
-  TestMesh mesh{provisioning, 0, GetParam()};
+  const Provisioning provisioning =
+      std::get<1>(GetParam()) ? make_listen_before_talk_provisioning(crew_count * crew_size)
+                              : make_provisioning(crew_count * crew_size);
+  TestMesh mesh{provisioning, 0, std::get<0>(GetParam())};
   FrameCodec codec{provisioning};
 };
 
@@ -239,7 +243,8 @@ TEST_P(TeamTest, SoleBridgeBecomesAndStaysARelayUnderLoss) {
   EXPECT_LE(entry_count, 0.005 * running_count * (running_count - 1) * duration_s);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, TeamTest, testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, TeamTest,
+                         testing::Combine(testing::Values(1, 2, 3), testing::Bool()));
 
 }  // namespace
 }  // namespace ridgeline::harness

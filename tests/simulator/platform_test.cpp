@@ -25,6 +25,8 @@ TEST(Platform, TransmitThatBreaksTheContractIsAnError) {
   expect_contract_error([](ScriptedNode& node) { node.transmit(5999); }, "late transmit");
   expect_contract_error([](ScriptedNode& node) { node.transmit(6000, 256); }, "max_payload_bytes");
   expect_contract_error([](ScriptedNode& node) { node.transmit(6000, 1, 4); }, "power_index=4");
+  expect_contract_error([](ScriptedNode& node) { node.transmit(6000, 1, 0, 5000); },
+                        "idle_from_us");
   expect_contract_error(
       [](ScriptedNode& node) {
         node.transmit(6000);
@@ -99,6 +101,38 @@ TEST(Platform, FrameArrivesAtItsEndWithItsStartAndStrength) {
   const Report report = run_script(make_exact_scenario(2, 2), script);
   EXPECT_THAT(times_us, ElementsAre(995'000, 1'005'000, 1'006'000, 1'026'000));
   EXPECT_DOUBLE_EQ(report.bytes_per_radio_minute, (25 + 50) / 2.0 * 30);
+}
+
+TEST(Platform, ConditionalFrameNeedsAnIdleChannelUntilItsTurnaround) {
+  struct Case {
+    LocalTimeUs idle_from_us;
+    LocalTimeUs start_us;
+    bool is_sent;
+  };
+  // Radio 1 is on air from 20 to 30 ms.
+  for (const Case& expected : {Case{0, 20'999, true}, Case{0, 21'000, false},
+                               Case{29'999, 60'000, false}, Case{30'000, 60'000, true}}) {
+    std::vector<std::pair<LocalTimeUs, bool>> results;
+    Script script;
+    script.on_boot = [&](ScriptedNode& node) {
+      node.platform.set_listening(true);
+      if (node.radio_id == 0) {
+        node.transmit(expected.start_us, 18, 0, expected.idle_from_us);
+        node.transmit(expected.start_us + frame_airtime_us);
+      } else {
+        node.transmit(20'000);
+      }
+      node.access_us = no_timeout;
+    };
+    script.on_transmit_result = [&](ScriptedNode& node, bool is_sent) {
+      results.emplace_back(node.now_us, is_sent);
+    };
+    SimulationOptions options = make_options(2);
+    options.transmit_lead_us = 5000;
+    const Report report = run_script(make_exact_scenario(2, 1), script, options);
+    EXPECT_THAT(results, ElementsAre(std::pair(expected.start_us - 1000, expected.is_sent)));
+    EXPECT_DOUBLE_EQ(report.bytes_per_radio_minute, (expected.is_sent ? 3 : 2) * 25 / 2.0 * 60);
+  }
 }
 
 TEST(Platform, DropsAreCountedByReason) {

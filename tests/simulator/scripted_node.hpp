@@ -21,6 +21,7 @@ struct Script {
   std::function<void(ScriptedNode&, const ReceivedFrame&)> on_frame;
   std::function<void(ScriptedNode&, const GnssSample&)> on_gnss_sample;
   std::function<void(ScriptedNode&, bool)> on_emergency;
+  std::function<void(ScriptedNode&, bool is_sent)> on_transmit_result;
 };
 
 /// Runs a `Script`, and shows an empty map.
@@ -30,9 +31,11 @@ class ScriptedNode final : public Node {
       : radio_id(id), platform(host), script_(script) {}
 
   /// Transmits `size` bytes that each hold the radio's number.
-  void transmit(LocalTimeUs start_us, std::size_t size = 18, std::uint8_t power_index = 0) {
+  void transmit(LocalTimeUs start_us, std::size_t size = 18, std::uint8_t power_index = 0,
+                std::optional<LocalTimeUs> idle_from_us = std::nullopt) {
     const std::vector<std::uint8_t> payload(size, static_cast<std::uint8_t>(radio_id));
-    platform.transmit({start_us, payload, power_index, false, {static_cast<float>(size)}});
+    platform.transmit(
+        {start_us, payload, power_index, false, {static_cast<float>(size)}, idle_from_us});
   }
 
   void handle_boot(LocalTimeUs time_us) override { call(script_.on_boot, time_us); }
@@ -49,6 +52,10 @@ class ScriptedNode final : public Node {
   }
   void handle_sync_result(LocalTimeUs time_us, bool /*is_durable*/) override {
     call(script_.on_sync, time_us);
+  }
+  void handle_transmit_result(LocalTimeUs time_us, LocalTimeUs /*start_us*/,
+                              bool is_sent) override {
+    call(script_.on_transmit_result, time_us, is_sent);
   }
   void handle_emergency(LocalTimeUs time_us, bool is_raised) override {
     call(script_.on_emergency, time_us, is_raised);

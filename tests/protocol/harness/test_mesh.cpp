@@ -45,6 +45,13 @@ Provisioning make_provisioning(std::uint32_t radio_count) {
   return provisioning;
 }
 
+Provisioning make_listen_before_talk_provisioning(std::uint32_t radio_count) {
+  Provisioning provisioning = make_provisioning(radio_count);
+  provisioning.transmit_lead_us = 5000;
+  provisioning.has_listen_before_talk = true;
+  return provisioning;
+}
+
 Position convert_to_position(Vector2 position_m) {
   return {convert_to_centimeters(position_m.east), convert_to_centimeters(position_m.north)};
 }
@@ -245,11 +252,44 @@ void TestMesh::queue_transmission(RadioId sender, const Transmission& transmissi
                        {transmission.payload.begin(), transmission.payload.end()}};
   const SentFrame record{sender,          start_us,         static_cast<std::uint32_t>(size),
                          frame.power_dbm, frame.is_relayed, transmission.purpose_bytes};
-  schedule_for_radio(sender, start_us, [this, frame, record] {
+  const auto start_frame = [this, frame, record] {
     scorer_.record_frame(record);
     events_.emplace(frame.end_us, [this, index = frames_.size()] { finish_frame(index); });
     frames_.push_back(frame);
-  });
+  };
+  if (!transmission.idle_from_us) {
+    schedule_for_radio(sender, start_us, start_frame);
+    return;
+  }
+  const std::int64_t idle_from_us = *transmission.idle_from_us + radio.boot_us;
+  if (!provisioning.has_listen_before_talk || idle_from_us < now_us_) {
+    throw std::logic_error(
+        fmt::format("radio={} set an invalid idle_from_us={}", sender, idle_from_us));
+  }
+  schedule_for_radio(sender, start_us - get_turnaround_us(provisioning),
+                     [this, frame, idle_from_us, start_frame] {
+                       if (decide_conditional_frame(frame, idle_from_us)) {
+                         schedule_for_radio(frame.sender, frame.start_us, start_frame);
+                       }
+                     });
+}
+
+bool TestMesh::decide_conditional_frame(const AirFrame& frame, std::int64_t idle_from_us) {
+  // The total power rises only when a frame starts.
+  const bool is_sent =
+      std::ranges::none_of(get_recent_frames(idle_from_us), [&](const AirFrame& other) {
+        return is_channel_busy(frame.sender, std::max(idle_from_us, other.start_us));
+      });
+  TestRadio& radio = get_radio(frame.sender);
+  if (!is_sent && radio.transmit_end_us == frame.end_us) {
+    radio.transmit_end_us = 0;
+  }
+  if (!filter_result || filter_result(frame, is_sent)) {
+    call_node(frame.sender, [&](Node& node, LocalTimeUs now) {
+      node.handle_transmit_result(now, frame.start_us - radio.boot_us, is_sent);
+    });
+  }
+  return is_sent;
 }
 
 void TestMesh::finish_frame(std::size_t frame_index) {
@@ -274,11 +314,11 @@ std::span<const AirFrame> TestMesh::get_recent_frames(std::int64_t time_us) cons
           frames_.end()};
 }
 
-bool TestMesh::is_channel_busy(RadioId receiver) const {
+bool TestMesh::is_channel_busy(RadioId receiver, std::int64_t time_us) const {
   const double sensitivity_dbm = radios_.at(receiver)->provisioning.radio.sensitivity_dbm;
   double power_ratio = 0;
-  for (const AirFrame& frame : get_recent_frames(now_us_)) {
-    if (frame.sender != receiver && frame.end_us > now_us_) {
+  for (const AirFrame& frame : get_recent_frames(time_us)) {
+    if (frame.sender != receiver && frame.start_us <= time_us && frame.end_us > time_us) {
       const double rssi_dbm = get_rssi_dbm(frame.sender, receiver, frame.power_dbm);
       power_ratio += std::pow(10, (rssi_dbm - sensitivity_dbm) / 10);
     }

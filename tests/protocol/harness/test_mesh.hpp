@@ -22,6 +22,8 @@ inline constexpr std::int64_t incident_start_unix_s = 1'800'000'000;
 
 /// Returns the default limits, a fixed key and a 14-hour window.
 Provisioning make_provisioning(std::uint32_t radio_count);
+/// Like `make_provisioning`, with listen-before-talk and a transmit lead of 5 ms.
+Provisioning make_listen_before_talk_provisioning(std::uint32_t radio_count);
 Position convert_to_position(Vector2 position_m);
 Track make_track(const std::vector<TrackRow>& rows);
 /// Returns a walk at 1.5 m/s around a square of 45 m, which forces a new fix at each corner.
@@ -93,7 +95,9 @@ class TestMesh {
   [[nodiscard]] const std::vector<AirFrame>& get_frames() const { return frames_; }
   /// Carrier sense: true if the total power of the frames now on air reaches the sensitivity at
   /// `receiver`. It respects `is_isolated`, and ignores `loss` and `filter_frame`.
-  [[nodiscard]] bool is_channel_busy(RadioId receiver) const;
+  [[nodiscard]] bool is_channel_busy(RadioId receiver) const {
+    return is_channel_busy(receiver, now_us_);
+  }
   /// Returns the earliest violations of the promises, one per line, or an empty string.
   [[nodiscard]] std::string format_violations();
 
@@ -103,6 +107,8 @@ class TestMesh {
   double loss = 0;
   /// Called at the end of each receivable frame. A false result drops it for that receiver.
   std::function<bool(const AirFrame& frame, RadioId receiver)> filter_frame;
+  /// Called when a conditional frame is decided. A false result withholds it from the sender.
+  std::function<bool(const AirFrame& frame, bool is_sent)> filter_result;
 
  private:
   /// `action` is skipped if the radio crashes before `time_us`.
@@ -110,6 +116,9 @@ class TestMesh {
   /// Calls `handler` with the radio's node and local time, then schedules the node's timeout.
   void call_node(RadioId radio, const std::function<void(Node&, LocalTimeUs)>& handler);
   void queue_transmission(RadioId sender, const Transmission& transmission);
+  /// Senses the carrier from `idle_from_us` until now, and tells the sender the result.
+  bool decide_conditional_frame(const AirFrame& frame, std::int64_t idle_from_us);
+  [[nodiscard]] bool is_channel_busy(RadioId receiver, std::int64_t time_us) const;
   void finish_frame(std::size_t frame_index);
   /// Returns the newest frames, which include all that end after `time_us`.
   [[nodiscard]] std::span<const AirFrame> get_recent_frames(std::int64_t time_us) const;

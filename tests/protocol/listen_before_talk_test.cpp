@@ -1,0 +1,104 @@
+// Conditional frames: the schedule, and what a node does with their results.
+#include <gtest/gtest.h>
+
+#include "protocol/budget_guard.hpp"
+#include "protocol/frame_link.hpp"
+#include "protocol/mesh_test.hpp"
+
+namespace ridgeline::harness {
+namespace {
+
+using core::SlotKind;
+
+TEST(ListenBeforeTalk, TurnsAndContentionSlotsDoNotDependOnTheLead) {
+  const auto describe_schedule = [](const Provisioning& provisioning) {
+    const core::Settings settings = core::resolve_settings(provisioning, {});
+    return std::tuple(
+        settings.turn_ms, settings.deputies,
+        core::Schedule(provisioning, settings).get_slot_count(SlotKind::long_contention));
+  };
+  Provisioning provisioning = make_listen_before_talk_provisioning(400);
+  EXPECT_EQ(describe_schedule(provisioning), describe_schedule(make_provisioning(400)));
+  provisioning.has_listen_before_talk = false;
+  EXPECT_NE(describe_schedule(provisioning), describe_schedule(make_provisioning(400)));
+}
+
+/// A link that has submitted one conditional frame, with nearly all of its airtime.
+class ConditionalFrameTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    clock.update({.unix_time_s = incident_start_unix_s + 4,
+                  .local_time_us = 500'000,
+                  .position = {},
+                  .velocity = {},
+                  .accuracy_cm = 500});
+    budget.update_energy(4);
+    platform.on_transmit = [this](const Transmission& frame) { transmission = frame; };
+    now_us = link.get_submit_time_us(slot);
+    allowed_bytes = budget.get_allowed_bytes(now_us, false);
+    body.size = link.get_capacity(now_us, slot, false).value_or(0);
+    ASSERT_GT(body.size, 0U);
+    ASSERT_FALSE(link.send_if_idle(now_us, slot, body, 0));
+  }
+
+  const Provisioning provisioning = make_listen_before_talk_provisioning(400);
+  MemoryPlatform platform{1};
+  core::Context context{provisioning, core::resolve_settings(provisioning, {}), platform};
+  core::GnssClock clock{provisioning};
+  core::BudgetGuard budget{context};
+  core::FrameLink link{context, clock, budget};
+  const core::Slot slot =
+      context.schedule.delay_slot(context.schedule.get_slot(0, SlotKind::long_contention, 10), 3);
+  core::Body body{};
+  Transmission transmission;
+  LocalTimeUs now_us = 0;
+  std::size_t allowed_bytes = 0;
+};
+
+TEST_F(ConditionalFrameTest, DroppedFrameReleasesItsAirtimeOnce) {
+  EXPECT_EQ(transmission.idle_from_us, now_us);
+  EXPECT_TRUE(link.take_result(transmission.start_us, false));
+  EXPECT_FALSE(link.take_result(transmission.start_us, false));
+  EXPECT_EQ(budget.get_allowed_bytes(now_us, false), allowed_bytes);
+}
+
+TEST_F(ConditionalFrameTest, SentFrameStaysCharged) {
+  EXPECT_TRUE(link.take_result(transmission.start_us, true));
+  EXPECT_LT(budget.get_allowed_bytes(now_us, false), allowed_bytes - body.size);
+}
+
+TEST_F(ConditionalFrameTest, ResultOfAnotherFrameIsIgnored) {
+  EXPECT_FALSE(link.take_result(transmission.start_us - 1, false));
+  EXPECT_TRUE(link.is_awaiting_result(now_us));
+  EXPECT_FALSE(link.is_awaiting_result(transmission.start_us));
+  EXPECT_LT(budget.get_allowed_bytes(now_us, false), allowed_bytes - body.size);
+}
+
+/// The parameter tells whether the nodes get the results of their conditional frames.
+class TransmitResultTest : public testing::TestWithParam<bool> {};
+
+TEST_P(TransmitResultTest, RestartedRadiosCatchUpUnderLoss) {
+  TestMesh mesh(make_listen_before_talk_provisioning(24), 150);
+  mesh.loss = 0.15;
+  int sent_count = 0;
+  int dropped_count = 0;
+  mesh.filter_result = [&](const AirFrame& /*frame*/, bool is_sent) {
+    ++(is_sent ? sent_count : dropped_count);
+    return GetParam();
+  };
+  mesh.run_until(warm_up_s);
+  for (RadioId radio = 0; radio < mesh.get_radio_count(); radio += 3) {
+    mesh.crash_radio(radio);
+    mesh.boot_radio(radio, Bytes{});
+  }
+  mesh.run_until(2 * warm_up_s);
+  EXPECT_EQ(mesh.count_entries_not_live(), 0);
+  EXPECT_EQ(mesh.format_violations(), "");
+  EXPECT_GT(sent_count, 0);
+  EXPECT_GT(dropped_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(DeliveredOrLost, TransmitResultTest, testing::Bool());
+
+}  // namespace
+}  // namespace ridgeline::harness
