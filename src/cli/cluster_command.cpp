@@ -129,7 +129,7 @@ int run_cluster_command(ClusterOptions options) {
   const Deployment deployment = options.host.make_deployment(scenario);
   const Protocol protocol(options.protocol_name, scenario.protocol_settings);
   Provisioning provisioning = make_provisioning(scenario, 0, {}, 0);
-  provisioning.transmit_lead_us = to_microseconds(options.host.medium.transmit_lead_ms / 1000);
+  set_transmit_lead(provisioning, to_microseconds(options.host.medium.transmit_lead_ms / 1000));
   protocol.check_provisioning(provisioning);
   prepare_outputs(options.report, scenario, options.host.key_path);
   const WorkDirectory work_directory(options.launch.work_directory);

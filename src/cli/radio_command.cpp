@@ -56,7 +56,7 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
   configuration.provisioning =
       make_provisioning(scenario, options.radio_id, read_key_file(options.key_path),
                         parse_unix_time_s(options.incident_start));
-  configuration.provisioning.transmit_lead_us = to_microseconds(options.transmit_lead_ms / 1000);
+  set_transmit_lead(configuration.provisioning, to_microseconds(options.transmit_lead_ms / 1000));
   configuration.protocol = Protocol(options.protocol_name, scenario.protocol_settings);
   configuration.incident = {.observer = options.radio_id,
                             .protocol_name = options.protocol_name,

@@ -95,13 +95,13 @@ std::string format_cluster_summary(const Json& document) {
       "\nProcesses\n"
       "  per radio: at most {:.1f} MiB resident; {:.2f}% of a core, at most {:.2f}%\n"
       "  missed deadlines: {} local frames, {} from other hosts, {} deliveries, "
-      "{} carrier queries\n"
+      "{} carrier queries; {} unconfirmed frames\n"
       "  views not served: {}, at most {} s in a row\n",
       radios["peak_resident_mib"].get<double>(), radios["mean_cpu_share"].get<double>() * 100,
       radios["highest_cpu_share"].get<double>() * 100, drops["missed_local_deadline"].dump(),
       drops["missed_peer_deadline"].dump(), drops["missed_delivery_deadline"].dump(),
-      drops["missed_carrier_deadline"].dump(), document["missing_view_count"].dump(),
-      document["longest_view_gap_s"].dump());
+      drops["missed_carrier_deadline"].dump(), drops["unconfirmed_peer_frame"].dump(),
+      document["missing_view_count"].dump(), document["longest_view_gap_s"].dump());
   for (const Json& outage : document["host_outages"]) {
     text += format_outage(outage);
   }

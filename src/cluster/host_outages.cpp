@@ -24,6 +24,25 @@ TrueTimeUs get_session_end_us(const HostSession& session) {
   return end_us;
 }
 
+/// Shrinks an outage in whole seconds to its longest interval without a frame of the host's radios.
+/// Only a pause can end before `outage.end_us`, since any other outage ends with a join.
+void exclude_frames(HostOutage& outage, const std::vector<TrueTimeUs>& frame_starts_us) {
+  std::vector<TrueTimeUs> times_us = {outage.begin_us};
+  std::ranges::copy_if(frame_starts_us, std::back_inserter(times_us), [&](TrueTimeUs start_us) {
+    return outage.begin_us < start_us && start_us < outage.end_us;
+  });
+  times_us.push_back(outage.end_us);
+  std::size_t longest = times_us.size() - 2;
+  for (std::size_t index = 0; outage.kind == OutageKind::paused && index + 1 < times_us.size();
+       ++index) {
+    if (times_us[index + 1] - times_us[index] > times_us[longest + 1] - times_us[longest]) {
+      longest = index;
+    }
+  }
+  outage.begin_us = times_us[longest];
+  outage.end_us = times_us[longest + 1];
+}
+
 /// Emits an event for each change of a radio's effective state.
 class ProcessTracker {
  public:
@@ -113,6 +132,9 @@ std::vector<HostOutage> find_host_outages(const HostHistory& host, HostIndex hos
   }
   open_outage.end_us = end_of_time_us;
   outages.push_back(open_outage);
+  for (HostOutage& outage : outages) {
+    exclude_frames(outage, host.frame_starts_us);
+  }
   return outages;
 }
 

@@ -42,8 +42,9 @@ struct TimedRadioEvent {
 };
 
 /// Returns one host's outages other than `cut_off`, in time order. No outage covers a second in
-/// which the host served a view, so none can hide a wrong answer. The last outage begins where the
-/// records end, which for a complete run is after the scenario's last second.
+/// which the host served a view, so none can hide a wrong answer, nor a frame of its radios. The
+/// last outage begins where the records end, which for a complete run is after the scenario's last
+/// second.
 std::vector<HostOutage> find_host_outages(const HostHistory& host, HostIndex host_index);
 
 /// Combines the faults applied to a host's `radios` with its `outages`. The result is in time

@@ -24,12 +24,16 @@ enum class TransportDrop : std::uint8_t {
   invalid_datagram,
   /// A frame from a host whose clock is not known to agree.
   unsynchronized_peer,
-  /// A radio took the channel for busy because its carrier query could not be answered in time.
-  missed_carrier_deadline
+  /// An idle channel counted as busy because it could not be sensed in time.
+  missed_carrier_deadline,
+  /// This medium and the sender's decided a conditional frame differently, or its confirmation was
+  /// lost. No radio of this host received it.
+  unconfirmed_peer_frame
 };
-inline constexpr std::array<std::string_view, 7> transport_drop_names = {
-    "missed_local_deadline", "missed_peer_deadline", "missed_delivery_deadline", "foreign_datagram",
-    "invalid_datagram",      "unsynchronized_peer",  "missed_carrier_deadline"};
+inline constexpr std::array<std::string_view, 8> transport_drop_names = {
+    "missed_local_deadline",   "missed_peer_deadline",  "missed_delivery_deadline",
+    "foreign_datagram",        "invalid_datagram",      "unsynchronized_peer",
+    "missed_carrier_deadline", "unconfirmed_peer_frame"};
 
 struct LatencyHistogram {
   static constexpr std::int64_t first_limit_us = 125;
@@ -51,7 +55,9 @@ struct MediumCounters {
   /// From the end of a carrier query's interval until the reply.
   LatencyHistogram carrier_latency;
 
-  void count_drop(TransportDrop reason) { ++transport_drops.at(static_cast<std::size_t>(reason)); }
+  void count_drop(TransportDrop reason, std::uint64_t count = 1) {
+    transport_drops.at(static_cast<std::size_t>(reason)) += count;
+  }
   [[nodiscard]] std::uint64_t get_drop_count(TransportDrop reason) const {
     return transport_drops.at(static_cast<std::size_t>(reason));
   }

@@ -201,6 +201,8 @@ class MediumService final : public MediumIo {
       }
     } else if (auto* request = std::get_if<TransmitRequest>(&message)) {
       channel_->handle_local_frame(std::move(*request));
+    } else if (auto* conditional = std::get_if<ConditionalRequest>(&message)) {
+      channel_->handle_local_conditional_frame(std::move(*conditional));
     } else if (const auto* entry = std::get_if<ReportLogEntry>(&message)) {
       channel_->handle_local_report(*entry);
     } else if (const auto* emergency = std::get_if<EmergencyLogEntry>(&message)) {
@@ -228,10 +230,14 @@ class MediumService final : public MediumIo {
       if (is_same_run) {
         sink_(*entry);
       }
-    } else if (is_same_run && get_peer_state(sender) == PeerState::agreeing) {
-      channel_->handle_peer_frame(std::get<TransmitRequest>(std::move(message.payload)));
-    } else {
+    } else if (!is_same_run || get_peer_state(sender) != PeerState::agreeing) {
       counters_.count_drop(TransportDrop::unsynchronized_peer);
+    } else if (auto* request = std::get_if<TransmitRequest>(&message.payload)) {
+      channel_->handle_peer_frame(std::move(*request));
+    } else if (auto* conditional = std::get_if<ConditionalRequest>(&message.payload)) {
+      channel_->handle_peer_conditional_frame(std::move(*conditional));
+    } else {
+      channel_->handle_peer_confirmation(std::get<TransmitConfirmation>(message.payload));
     }
   }
 

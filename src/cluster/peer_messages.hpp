@@ -9,8 +9,17 @@
 
 namespace ridgeline {
 
-/// A `TransmitRequest` between media has its `start_time_us` in scenario time.
-using PeerPayload = std::variant<Heartbeat, TransmitRequest, ReportLogEntry>;
+/// The sender's own medium has found the channel idle for a `ConditionalRequest`.
+struct TransmitConfirmation {
+  RadioId radio_id = 0;
+  std::int64_t start_time_us = 0;
+
+  auto get_fields() { return std::tie(radio_id, start_time_us); }
+};
+
+/// Between media, `start_time_us` is in scenario time.
+using PeerPayload = std::variant<Heartbeat, TransmitRequest, ReportLogEntry, ConditionalRequest,
+                                 TransmitConfirmation>;
 
 /// Medium to medium.
 struct PeerMessage {

@@ -1,6 +1,7 @@
 #include "cluster/real_time_channel.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "simulator/scoring_inputs.hpp"
 
@@ -10,6 +11,16 @@ namespace {
 /// Bounds the memory that queued frames can take.
 constexpr std::int64_t max_submission_lead_us = 60 * microseconds_per_second;
 
+FrameKey get_key(const TransmitRequest& request) {
+  return {request.start_time_us, request.radio_id};
+}
+
+std::vector<RadioId> list_all_radios(const Scenario& scenario) {
+  std::vector<RadioId> radios(scenario.get_radio_count());
+  std::iota(radios.begin(), radios.end(), RadioId{0});
+  return radios;
+}
+
 }  // namespace
 
 RealTimeChannel::RealTimeChannel(const Scenario& scenario, const Deployment& deployment,
@@ -17,18 +28,21 @@ RealTimeChannel::RealTimeChannel(const Scenario& scenario, const Deployment& dep
                                  MediumCounters& counters)
     : scenario_(scenario),
       deployment_(deployment),
-      submission_lead_us_(transmit_lead_us + get_turnaround_us(scenario.radio)),
+      turnaround_us_(get_turnaround_us(scenario.radio)),
+      submission_lead_us_(transmit_lead_us + turnaround_us_),
+      history_us_(carrier_history_us + 2 * submission_lead_us_),
       io_(io),
       counters_(counters),
       timeline_(scenario),
-      channel_(scenario, deployment.list_radios(deployment.host_index, scenario.get_radio_count())),
+      channel_(scenario, list_all_radios(scenario)),
       last_end_us_(scenario.get_radio_count()) {
   while (timeline_.get_next_time_us() < get_scenario_time() && !has_ended()) {
     timeline_.apply_next_step();
   }
   decided_us_ = std::clamp<TrueTimeUs>(get_scenario_time(), 0, timeline_.get_next_time_us());
   RadioChanges boots{decided_us_, {}};
-  for (const RadioId radio : channel_.get_receivers()) {
+  for (const RadioId radio :
+       deployment.list_radios(deployment.host_index, scenario.get_radio_count())) {
     const RadioCondition& condition = timeline_.get_condition(radio);
     radios_.push_back({radio, Transceiver(scenario.radio, scenario.budget),
                        GnssReceiver(scenario, radio), std::nullopt, condition.has_emergency});
@@ -81,7 +95,8 @@ bool RealTimeChannel::is_valid_frame(const TransmitRequest& request) {
          request.payload.size() <= scenario_.radio.max_payload_bytes &&
          request.start_time_us >= last_end_us_[request.radio_id] &&
          request.start_time_us <= get_scenario_time() + max_submission_lead_us &&
-         !queued_frames_.contains({request.start_time_us, request.radio_id});
+         !queued_frames_.contains(get_key(request)) &&
+         !conditional_frames_.contains(get_key(request));
 }
 
 bool RealTimeChannel::check_deadline(const TransmitRequest& request, LatencyHistogram& latencies,
@@ -95,32 +110,113 @@ bool RealTimeChannel::check_deadline(const TransmitRequest& request, LatencyHist
   return !is_late;
 }
 
-void RealTimeChannel::handle_local_frame(TransmitRequest request) {
-  request.start_time_us -= io_.get_origin_us();
-  LocalRadio* radio = find_local_radio(request.radio_id);
+bool RealTimeChannel::accept_local_frame(const TransmitRequest& request) {
+  const LocalRadio* radio = find_local_radio(request.radio_id);
   if (radio == nullptr || !is_valid_frame(request) ||
       request.start_time_us < radio->transceiver.get_queue_end_us()) {
     counters_.count_drop(TransportDrop::invalid_datagram);
-    return;
+    return false;
   }
-  if (!timeline_.get_condition(request.radio_id).is_running() ||
-      !check_deadline(request, counters_.local_submission_latency,
-                      TransportDrop::missed_local_deadline)) {
-    return;
+  return timeline_.get_condition(request.radio_id).is_running() &&
+         check_deadline(request, counters_.local_submission_latency,
+                        TransportDrop::missed_local_deadline);
+}
+
+bool RealTimeChannel::accept_peer_frame(const TransmitRequest& request) {
+  if (find_local_radio(request.radio_id) != nullptr || !is_valid_frame(request)) {
+    counters_.count_drop(TransportDrop::invalid_datagram);
+    return false;
   }
-  io_.send_to_peers(request);
-  radio->transceiver.queue_transmission(request.start_time_us, get_end_us(request),
-                                        scenario_.radio.tx_power_dbm.at(request.power_index));
-  queued_frames_[{request.start_time_us, request.radio_id}] = request;
+  return check_deadline(request, counters_.peer_submission_latency,
+                        TransportDrop::missed_peer_deadline);
+}
+
+void RealTimeChannel::reserve_transceiver(const TransmitRequest& request) {
+  find_local_radio(request.radio_id)
+      ->transceiver.queue_transmission(request.start_time_us, get_end_us(request),
+                                       scenario_.radio.tx_power_dbm.at(request.power_index));
+}
+
+void RealTimeChannel::handle_local_frame(TransmitRequest request) {
+  request.start_time_us -= io_.get_origin_us();
+  if (accept_local_frame(request)) {
+    io_.send_to_peers(request);
+    reserve_transceiver(request);
+    queued_frames_.emplace(get_key(request), request);
+  }
 }
 
 void RealTimeChannel::handle_peer_frame(TransmitRequest request) {
-  if (find_local_radio(request.radio_id) != nullptr || !is_valid_frame(request)) {
-    counters_.count_drop(TransportDrop::invalid_datagram);
-  } else if (check_deadline(request, counters_.peer_submission_latency,
-                            TransportDrop::missed_peer_deadline)) {
-    const std::pair key(request.start_time_us, request.radio_id);
-    queued_frames_[key] = std::move(request);
+  if (accept_peer_frame(request)) {
+    const FrameKey key = get_key(request);
+    queued_frames_.emplace(key, std::move(request));
+  }
+}
+
+void RealTimeChannel::handle_local_conditional_frame(ConditionalRequest request) {
+  const HostTimeUs host_start_us = request.start_time_us;
+  request.start_time_us -= io_.get_origin_us();
+  if (!accept_local_frame(request)) {
+    return;
+  }
+  // Most contenders already have a carrier, so their frames need not go to the other hosts.
+  if (has_carrier(request)) {
+    io_.send_to_radio(request.radio_id, TransmitResult{request.radio_id, host_start_us, false});
+    return;
+  }
+  io_.send_to_peers(request);
+  reserve_transceiver(request);
+  const FrameKey key = get_key(request);
+  conditional_frames_.emplace(key, ConditionalFrame{std::move(request), host_start_us});
+}
+
+void RealTimeChannel::handle_peer_conditional_frame(ConditionalRequest request) {
+  if (accept_peer_frame(request)) {
+    const FrameKey key = get_key(request);
+    unconfirmed_frames_.add_frame(key);
+    conditional_frames_.emplace(key, ConditionalFrame{std::move(request)});
+  }
+}
+
+void RealTimeChannel::handle_peer_confirmation(const TransmitConfirmation& confirmation) {
+  if (!unconfirmed_frames_.confirm_frame({confirmation.start_time_us, confirmation.radio_id})) {
+    counters_.count_drop(TransportDrop::unconfirmed_peer_frame);
+  }
+}
+
+bool RealTimeChannel::has_carrier(const ConditionalRequest& request) {
+  const std::int64_t idle_lead_us =
+      std::clamp(request.idle_lead_us, turnaround_us_, turnaround_us_ + max_submission_lead_us);
+  const TrueTimeUs begin_us = request.start_time_us - idle_lead_us;
+  if (begin_us < decided_us_ - history_us_) {
+    counters_.count_drop(TransportDrop::missed_carrier_deadline);
+    return true;
+  }
+  return channel_.is_busy_during(request.radio_id, begin_us,
+                                 request.start_time_us - turnaround_us_);
+}
+
+void RealTimeChannel::decide_next_frame() {
+  auto frame = conditional_frames_.extract(conditional_frames_.begin());
+  const auto [start_us, sender] = frame.key();
+  LocalRadio* radio = find_local_radio(sender);
+  bool is_sent =
+      timeline_.get_condition(sender).is_running() && !has_carrier(frame.mapped().request);
+  if (radio == nullptr) {
+    // A confirmation that has already arrived overrides this medium's own result.
+    is_sent = is_sent || !unconfirmed_frames_.remove_frame(frame.key());
+  } else {
+    if (is_sent) {
+      io_.send_to_peers(TransmitConfirmation{sender, start_us});
+    } else {
+      radio->transceiver.cancel_transmission(start_us);
+    }
+    io_.send_to_radio(sender, TransmitResult{sender, frame.mapped().host_start_us, is_sent});
+  }
+  if (is_sent) {
+    // An earlier frame that has yet to arrive would contradict the decision, so it is now late.
+    decided_us_ = std::max(decided_us_, start_us - turnaround_us_);
+    queued_frames_.emplace(frame.key(), std::move(frame.mapped().request));
   }
 }
 
@@ -161,9 +257,15 @@ TrueTimeUs RealTimeChannel::get_next_start_us() const {
   return queued_frames_.empty() ? end_of_time_us : queued_frames_.begin()->first.first;
 }
 
+TrueTimeUs RealTimeChannel::get_next_decision_us() const {
+  return conditional_frames_.empty() ? end_of_time_us
+                                     : conditional_frames_.begin()->first.first - turnaround_us_;
+}
+
 HostTimeUs RealTimeChannel::get_next_event_time() {
-  return io_.get_origin_us() + std::min({channel_.get_next_end_us(), timeline_.get_next_time_us(),
-                                         get_next_start_us(), get_next_query_us()});
+  return io_.get_origin_us() +
+         std::min({channel_.get_next_end_us(), timeline_.get_next_time_us(), get_next_start_us(),
+                   get_next_decision_us(), get_next_query_us()});
 }
 
 void RealTimeChannel::advance_to(HostTimeUs now_us) {
@@ -181,6 +283,8 @@ void RealTimeChannel::advance_to(HostTimeUs now_us) {
       }
     } else if (time_us == get_next_start_us()) {
       start_next_frame();
+    } else if (time_us == get_next_decision_us()) {
+      decide_next_frame();
     } else {
       answer_next_query();
     }
@@ -195,15 +299,36 @@ void RealTimeChannel::start_next_frame() {
   }
   const double power_dbm = scenario_.radio.tx_power_dbm.at(request.power_index);
   const auto payload_bytes = static_cast<std::uint32_t>(request.payload.size());
-  if (find_local_radio(request.radio_id) != nullptr) {
-    io_.emit_record(FrameRecord{{request.radio_id, request.start_time_us, payload_bytes, power_dbm,
-                                 request.is_relayed, request.purpose_bytes}});
-  }
+  const FrameRecord record{{request.radio_id, request.start_time_us, payload_bytes, power_dbm,
+                            request.is_relayed, request.purpose_bytes}};
+  unconfirmed_frames_.run_when_confirmed(get_key(request),
+                                         [this, record] { io_.emit_record(record); });
   const TrueTimeUs end_us = last_end_us_[request.radio_id] = get_end_us(request);
   timeline_.get_faults().record_frame(request.radio_id, request.start_time_us, payload_bytes);
   channel_.add_frame(
       {request.radio_id, request.start_time_us, end_us, power_dbm, std::move(request.payload)},
       timeline_.get_links());
+}
+
+std::vector<FrameDelivery> RealTimeChannel::decide_receptions(const CompletedFrame& completed) {
+  const Frame& frame = *completed.frame;
+  std::vector<FrameDelivery> deliveries;
+  for (const Arrival& arrival : completed.arrivals) {
+    const LocalRadio* radio = find_local_radio(static_cast<RadioId>(arrival.receiver_index));
+    if (radio == nullptr) {
+      continue;
+    }
+    const Reception reception = channel_.decide_reception(
+        frame, arrival, radio->transceiver.get_receiver_state(frame.start_us, frame.end_us));
+    ++counters_.modelled.outcomes.at(static_cast<std::size_t>(reception.outcome));
+    if (reception.payload) {
+      deliveries.push_back({radio->radio_id,
+                            frame.start_us + io_.get_origin_us(),
+                            arrival.rssi_dbm,
+                            {reception.payload->begin(), reception.payload->end()}});
+    }
+  }
+  return deliveries;
 }
 
 void RealTimeChannel::deliver_next_frame() {
@@ -212,30 +337,22 @@ void RealTimeChannel::deliver_next_frame() {
   if (get_scenario_time() - frame.end_us > delivery_deadline_us) {
     counters_.count_drop(TransportDrop::missed_delivery_deadline);
   } else {
-    for (const Arrival& arrival : completed.arrivals) {
-      const LocalRadio& radio = radios_[arrival.receiver_index];
-      const Reception reception = channel_.decide_reception(
-          frame, arrival, radio.transceiver.get_receiver_state(frame.start_us, frame.end_us));
-      ++counters_.modelled.outcomes.at(static_cast<std::size_t>(reception.outcome));
-      if (reception.payload) {
-        io_.send_to_radio(radio.radio_id,
-                          FrameDelivery{radio.radio_id,
-                                        frame.start_us + io_.get_origin_us(),
-                                        arrival.rssi_dbm,
-                                        {reception.payload->begin(), reception.payload->end()}});
-      }
-    }
+    unconfirmed_frames_.run_when_confirmed({frame.start_us, frame.sender},
+                                           [this, deliveries = decide_receptions(completed)] {
+                                             for (const FrameDelivery& delivery : deliveries) {
+                                               io_.send_to_radio(delivery.radio_id, delivery);
+                                             }
+                                           });
   }
   counters_.delivery_latency.add_latency(get_scenario_time() - frame.end_us);
-  channel_.discard_frames(decided_us_ - carrier_history_us);
+  channel_.discard_frames(decided_us_ - history_us_);
 }
 
 void RealTimeChannel::answer_next_query() {
   const CarrierQuery query = carrier_queries_.extract(carrier_queries_.begin()).mapped();
   const TrueTimeUs begin_us = query.begin_time_us - io_.get_origin_us();
   const TrueTimeUs end_us = query.end_time_us - io_.get_origin_us();
-  bool is_busy =
-      channel_.is_busy_during(query.radio_id / deployment_.get_host_count(), begin_us, end_us);
+  bool is_busy = channel_.is_busy_during(query.radio_id, begin_us, end_us);
   const HostTimeUs now_us = io_.read_clock();
   if (!is_busy && (now_us > query.deadline_us || begin_us < decided_us_ - carrier_history_us)) {
     counters_.count_drop(TransportDrop::missed_carrier_deadline);
@@ -314,6 +431,11 @@ bool RealTimeChannel::send_gnss_sample(LocalRadio& radio) {
 }
 
 void RealTimeChannel::begin_second() {
+  // A frame that expired before its end would be delivered, so even the longest must have ended.
+  const std::int64_t max_age_us =
+      get_airtime_us(scenario_.radio, scenario_.radio.max_payload_bytes) + delivery_deadline_us;
+  counters_.count_drop(TransportDrop::unconfirmed_peer_frame,
+                       unconfirmed_frames_.expire_frames(decided_us_ - max_age_us));
   if (get_scenario_time() - decided_us_ > delivery_deadline_us) {
     return;
   }

@@ -10,6 +10,7 @@
 #include "cluster/peer_messages.hpp"
 #include "cluster/records.hpp"
 #include "cluster/scenario_timeline.hpp"
+#include "cluster/unconfirmed_frames.hpp"
 #include "medium/channel.hpp"
 #include "medium/gnss_receiver.hpp"
 #include "medium/transceiver.hpp"
@@ -50,6 +51,11 @@ class RealTimeChannel {
   std::optional<MediumStatus> handle_radio_status(const RadioStatus& status);
   void handle_local_frame(TransmitRequest request);
   void handle_peer_frame(TransmitRequest request);
+  /// Every medium senses the carrier at the sender's position, so that the next turn need not wait
+  /// for a datagram. Only the sender's medium can make the frame receivable, by its confirmation.
+  void handle_local_conditional_frame(ConditionalRequest request);
+  void handle_peer_conditional_frame(ConditionalRequest request);
+  void handle_peer_confirmation(const TransmitConfirmation& confirmation);
   void handle_local_report(const ReportLogEntry& entry);
   void handle_local_emergency(EmergencyLogEntry entry);
   /// Queues the reply until all events up to the query's end are decided. Returns false, and never
@@ -73,16 +79,31 @@ class RealTimeChannel {
     bool is_emergency_input_due = false;
   };
 
+  struct ConditionalFrame {
+    ConditionalRequest request;
+    /// For a local frame, the start as its radio stated it. The origin may have changed since.
+    HostTimeUs host_start_us = 0;
+  };
+
   [[nodiscard]] LocalRadio* find_local_radio(RadioId radio);
   [[nodiscard]] TrueTimeUs get_scenario_time() { return io_.read_clock() - io_.get_origin_us(); }
   [[nodiscard]] TrueTimeUs get_next_start_us() const;
+  [[nodiscard]] TrueTimeUs get_next_decision_us() const;
   [[nodiscard]] TrueTimeUs get_next_query_us();
   [[nodiscard]] TrueTimeUs get_end_us(const TransmitRequest& request) const;
   [[nodiscard]] bool is_valid_frame(const TransmitRequest& request);
   /// Returns false, and counts `late_reason`, if the frame has missed its deadline.
   bool check_deadline(const TransmitRequest& request, LatencyHistogram& latencies,
                       TransportDrop late_reason);
+  /// These count the reason and return false if the frame is invalid or late.
+  bool accept_local_frame(const TransmitRequest& request);
+  bool accept_peer_frame(const TransmitRequest& request);
+  void reserve_transceiver(const TransmitRequest& request);
+  /// True if a frame that has started by now is a carrier in the interval that `request` senses.
+  [[nodiscard]] bool has_carrier(const ConditionalRequest& request);
+  void decide_next_frame();
   void start_next_frame();
+  std::vector<FrameDelivery> decide_receptions(const CompletedFrame& completed);
   void deliver_next_frame();
   void answer_next_query();
   void apply_fault_step(const FaultStep& step);
@@ -93,15 +114,22 @@ class RealTimeChannel {
 
   const Scenario& scenario_;
   const Deployment& deployment_;
+  std::int64_t turnaround_us_;
   std::int64_t submission_lead_us_;
+  /// How long frames are kept after their end.
+  std::int64_t history_us_;
   MediumIo& io_;
   MediumCounters& counters_;
   ScenarioTimeline timeline_;
+  /// Its receivers are all radios, since any of them may sense the carrier.
   Channel channel_;
-  /// In the order of the channel's receivers.
+  /// In the order of their numbers.
   std::vector<LocalRadio> radios_;
-  /// Frames that have not started, by start time and sender.
-  std::map<std::pair<TrueTimeUs, RadioId>, TransmitRequest> queued_frames_;
+  /// Frames that await their carrier sense.
+  std::map<FrameKey, ConditionalFrame> conditional_frames_;
+  /// Frames that await their start.
+  std::map<FrameKey, TransmitRequest> queued_frames_;
+  UnconfirmedFrames unconfirmed_frames_;
   /// By `end_time_us`.
   std::multimap<HostTimeUs, CarrierQuery> carrier_queries_;
   /// By sender: the end of the newest frame that has started.

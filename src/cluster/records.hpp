@@ -76,7 +76,7 @@ struct StorageSnapshotRequest {
   auto get_fields() { return std::tie(fault_index, radio_ids); }
 };
 
-/// A local radio's frame that went on air.
+/// A frame that went on air at this host.
 struct FrameRecord {
   SentFrame frame;
   auto get_fields() {
@@ -134,8 +134,8 @@ struct ProcessEnd {
   }
 };
 
-/// Every host stores the `ReportLogEntry` of every radio, so that a power loss cannot remove an
-/// entry of a radio's own log while another host still shows it.
+/// Every host stores the `ReportLogEntry` and `FrameRecord` of every radio, so that the loss of a
+/// host cannot remove the evidence for an entry that another host still shows.
 using Record = std::variant<HostJoin, ClockDisagreement, RunEnd, RadioChanges, FaultSelection,
                             StorageSnapshotRequest, FrameRecord, ReportLogEntry, HostSecond,
                             ViewBatch, ProcessEnd, EmergencyLogEntry>;

@@ -109,6 +109,15 @@ void sort_by_key(std::vector<Element>& elements, GetKey get_key) {
   });
 }
 
+template <typename Element, typename GetKey>
+void sort_and_deduplicate(std::vector<Element>& elements, GetKey get_key) {
+  sort_by_key(elements, get_key);
+  const auto has_same_key = [&](const Element& first, const Element& second) {
+    return get_key(first) == get_key(second);
+  };
+  elements.erase(std::unique(elements.begin(), elements.end(), has_same_key), elements.end());
+}
+
 }  // namespace
 
 Record RunHistory::read_record_at(const RecordLocation& location) const {
@@ -127,19 +136,18 @@ RunHistory load_run_history(const std::filesystem::path& directory, const Deploy
   for (HostHistory& host : history.hosts) {
     sort_by_key(host.sessions, [](const HostSession& session) { return session.join_us; });
   }
-  sort_by_key(history.frames, [](const SentFrame& frame) { return frame.start_us; });
-  const auto get_report_key = [](ReportLogEntry entry) {
+  sort_and_deduplicate(history.frames, [](const SentFrame& frame) {
+    return std::pair(frame.start_us, frame.radio);
+  });
+  for (const SentFrame& frame : history.frames) {
+    history.hosts[deployment.get_host_of(frame.radio)].frame_starts_us.push_back(frame.start_us);
+  }
+  sort_and_deduplicate(history.reports, [](const ReportLogEntry& entry) {
     const Fix& fix = entry.fix;
     return std::tuple(entry.confirmed_time_s, entry.radio_id, fix.time_s, fix.position.east_cm,
                       fix.position.north_cm, fix.velocity.east_cmps, fix.velocity.north_cmps,
                       fix.period_s);
-  };
-  sort_by_key(history.reports, get_report_key);
-  history.reports.erase(std::unique(history.reports.begin(), history.reports.end(),
-                                    [&](const auto& first, const auto& second) {
-                                      return get_report_key(first) == get_report_key(second);
-                                    }),
-                        history.reports.end());
+  });
   return history;
 }
 

@@ -31,6 +31,8 @@ struct HostHistory {
   /// In time order.
   std::vector<HostSession> sessions;
   std::map<IncidentTimeS, RecordLocation> seconds;
+  /// The starts of its radios' frames in ascending order, whichever host has recorded them.
+  std::vector<TrueTimeUs> frame_starts_us;
   bool has_ended = false;
 };
 
@@ -41,7 +43,7 @@ struct RunHistory {
   std::optional<std::int64_t> incident_start_unix_s;
   std::vector<HostHistory> hosts;
   std::multimap<IncidentTimeS, RecordLocation> view_batches;
-  /// In the order of their starts.
+  /// In the order of their starts, without duplicates.
   std::vector<SentFrame> frames;
   /// In the order of their confirmation times, without duplicates.
   std::vector<ReportLogEntry> reports;

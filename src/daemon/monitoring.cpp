@@ -68,6 +68,9 @@ void add_counters(MetricsWriter& writer, const RadioStatistics& statistics) {
                     statistics.refused_datagram_count);
   writer.add_scalar("expired_inputs_total", "Frames and samples dropped for their timestamp.",
                     statistics.expired_input_count);
+  writer.add_scalar("dropped_conditional_frames_total",
+                    "Frames that listen-before-talk did not send.",
+                    statistics.dropped_conditional_frame_count);
   writer.add_scalar("carrier_queries_total", "Carrier sense requests to the medium.",
                     statistics.carrier_query_count);
   writer.add_scalar("unanswered_carrier_queries_total",

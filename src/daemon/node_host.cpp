@@ -120,16 +120,27 @@ void NodeHost::set_emergency(bool is_raised) {
 }
 
 void NodeHost::transmit(const Transmission& transmission) {
-  ++statistics_.transmitted_frame_count;
-  statistics_.transmitted_byte_count +=
-      options_.provisioning.radio.overhead_bytes + transmission.payload.size();
+  TransmitRequest request{.radio_id = options_.provisioning.radio_id,
+                          .start_time_us = boot_time_us_ + transmission.start_us,
+                          .power_index = transmission.power_index,
+                          .is_relayed = transmission.is_relayed,
+                          .purpose_bytes = transmission.purpose_bytes,
+                          .payload = {transmission.payload.begin(), transmission.payload.end()}};
+  if (!transmission.idle_from_us) {
+    count_sent_frame(transmission.payload.size());
+    link_.send(std::move(request));
+    return;
+  }
+  conditional_sizes_.erase(conditional_sizes_.begin(),
+                           conditional_sizes_.lower_bound(event_time_us_ - max_input_delay_us));
+  conditional_sizes_[transmission.start_us] = transmission.payload.size();
   link_.send(
-      TransmitRequest{.radio_id = options_.provisioning.radio_id,
-                      .start_time_us = boot_time_us_ + transmission.start_us,
-                      .power_index = transmission.power_index,
-                      .is_relayed = transmission.is_relayed,
-                      .purpose_bytes = transmission.purpose_bytes,
-                      .payload = {transmission.payload.begin(), transmission.payload.end()}});
+      ConditionalRequest{std::move(request), transmission.start_us - *transmission.idle_from_us});
+}
+
+void NodeHost::count_sent_frame(std::size_t payload_bytes) {
+  ++statistics_.transmitted_frame_count;
+  statistics_.transmitted_byte_count += options_.provisioning.radio.overhead_bytes + payload_bytes;
 }
 
 void NodeHost::set_listening(bool is_listening) {
@@ -263,6 +274,8 @@ void NodeHost::handle_message(LocalTimeUs now_us, const std::optional<LinkMessag
     ++statistics_.refused_datagram_count;
   } else if (const auto* frame = std::get_if<FrameDelivery>(&*message)) {
     handle_frame(now_us, *frame);
+  } else if (const auto* result = std::get_if<TransmitResult>(&*message)) {
+    handle_transmit_result(now_us, *result);
   } else if (const auto* sample = std::get_if<GnssDelivery>(&*message)) {
     if (options_.uses_medium_gnss) {
       handle_gnss_sample(now_us, *sample);
@@ -285,6 +298,20 @@ void NodeHost::handle_frame(LocalTimeUs now_us, const FrameDelivery& delivery) {
   }
   ++statistics_.received_frame_count;
   node_->handle_frame(now_us, {start_us, delivery.payload, delivery.rssi_dbm});
+}
+
+void NodeHost::handle_transmit_result(LocalTimeUs now_us, const TransmitResult& result) {
+  const auto frame = conditional_sizes_.extract(result.start_time_us - boot_time_us_);
+  if (!frame) {
+    ++statistics_.expired_input_count;
+    return;
+  }
+  if (result.is_sent) {
+    count_sent_frame(frame.mapped());
+  } else {
+    ++statistics_.dropped_conditional_frame_count;
+  }
+  node_->handle_transmit_result(now_us, frame.key(), result.is_sent);
 }
 
 void NodeHost::handle_gnss_sample(LocalTimeUs now_us, const GnssDelivery& delivery) {

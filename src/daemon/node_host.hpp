@@ -4,6 +4,7 @@
 #include <asio/steady_timer.hpp>
 #include <asio/thread_pool.hpp>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -66,12 +67,14 @@ class NodeHost final : public RadioService, private Platform {
   void schedule_timeout();
   void schedule_status();
   void send_status();
+  void count_sent_frame(std::size_t payload_bytes);
   void check_no_sync_in_progress() const;
 
   void handle_timer(LocalTimeUs now_us);
   void handle_sync_completion(LocalTimeUs now_us, std::error_code error);
   void handle_message(LocalTimeUs now_us, const std::optional<LinkMessage>& message);
   void handle_frame(LocalTimeUs now_us, const FrameDelivery& delivery);
+  void handle_transmit_result(LocalTimeUs now_us, const TransmitResult& result);
   void handle_gnss_sample(LocalTimeUs now_us, const GnssDelivery& delivery);
 
   asio::io_context& io_context_;
@@ -85,6 +88,8 @@ class NodeHost final : public RadioService, private Platform {
   LocalTimeUs event_time_us_ = 0;
   /// The node's timeout before that call.
   LocalTimeUs node_timeout_us_ = no_timeout;
+  /// The payload sizes of the conditional frames that await their result, by start time.
+  std::map<LocalTimeUs, std::size_t> conditional_sizes_;
   std::uint16_t http_port_ = 0;
   bool is_listening_ = false;
   bool is_status_due_ = false;

@@ -20,6 +20,7 @@ struct RadioStatistics {
   std::uint64_t transmitted_frame_count = 0;
   /// Includes the frame overhead.
   std::uint64_t transmitted_byte_count = 0;
+  std::uint64_t dropped_conditional_frame_count = 0;
   std::uint64_t received_frame_count = 0;
   std::uint64_t gnss_sample_count = 0;
   /// Samples from gpsd that never reached the protocol.

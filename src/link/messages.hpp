@@ -137,9 +137,29 @@ struct EmergencyLogEntry {
   auto get_fields() { return std::tie(radio_id, time_us, is_raised); }
 };
 
+/// Radio to medium: `Platform::transmit` of a conditional frame.
+struct ConditionalRequest : TransmitRequest {
+  /// The channel must be idle from this long before `start_time_us` until one turnaround before it.
+  std::int64_t idle_lead_us = 0;
+
+  auto get_fields() {
+    return std::tuple_cat(TransmitRequest::get_fields(), std::tie(idle_lead_us));
+  }
+};
+
+/// Medium to radio: the decision on the `ConditionalRequest` with this `start_time_us`.
+struct TransmitResult {
+  RadioId radio_id = 0;
+  HostTimeUs start_time_us = 0;
+  bool is_sent = false;
+
+  auto get_fields() { return std::tie(radio_id, start_time_us, is_sent); }
+};
+
 /// The alternative's index is the type byte on the wire: only append.
 using LinkMessage =
     std::variant<RadioStatus, TransmitRequest, ReportLogEntry, FrameDelivery, GnssDelivery,
-                 MediumStatus, EmergencyInput, CarrierQuery, CarrierReply, EmergencyLogEntry>;
+                 MediumStatus, EmergencyInput, CarrierQuery, CarrierReply, EmergencyLogEntry,
+                 ConditionalRequest, TransmitResult>;
 
 }  // namespace ridgeline

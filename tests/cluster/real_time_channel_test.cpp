@@ -1,11 +1,15 @@
 #include "cluster/real_time_channel.hpp"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "medium/test_scenario.hpp"
 
 namespace ridgeline {
 namespace {
+
+using testing::ElementsAre;
+using testing::Pair;
 
 constexpr HostTimeUs origin_us = 777'000'000;
 
@@ -34,6 +38,18 @@ class RealTimeChannelTest : public testing::Test, public MediumIo {
   /// The frame is on air for 4.4 ms.
   static TransmitRequest make_frame(RadioId sender, std::int64_t start_us) {
     return {.radio_id = sender, .start_time_us = start_us, .payload = {1, 2, 3, 4}};
+  }
+  /// The channel must be idle from 11 ms before `start_us`.
+  static ConditionalRequest make_conditional_frame(RadioId sender, std::int64_t start_us) {
+    return {make_frame(sender, start_us), 11'000};
+  }
+  /// Returns the scenario start time and `is_sent` of each result.
+  [[nodiscard]] std::vector<std::pair<TrueTimeUs, bool>> get_results() const {
+    std::vector<std::pair<TrueTimeUs, bool>> results;
+    for (const TransmitResult& result : select_all<TransmitResult>(radio_messages)) {
+      results.emplace_back(result.start_time_us - origin_us, result.is_sent);
+    }
+    return results;
   }
   template <typename Alternative, typename Variant>
   static std::vector<Alternative> select_all(const std::vector<Variant>& values) {
@@ -184,6 +200,72 @@ TEST_F(RealTimeChannelTest, NoFrameContradictsAnIdleReply) {
   channel->handle_peer_frame(make_frame(1, 100'000));
   advance_to(200'000);
   EXPECT_TRUE(get_deliveries().empty());
+  EXPECT_EQ(counters.get_drop_count(TransportDrop::missed_peer_deadline), 1);
+}
+
+TEST_F(RealTimeChannelTest, FirstConditionalFrameIsSentAndSilencesTheNextTurns) {
+  start_channel();
+  channel->handle_local_conditional_frame(make_conditional_frame(2, origin_us + 101'456));
+  channel->handle_peer_conditional_frame(make_conditional_frame(1, 108'000));
+  channel->handle_local_conditional_frame(make_conditional_frame(0, origin_us + 100'000));
+  advance_to(200'000);
+  EXPECT_THAT(get_results(), ElementsAre(Pair(100'000, true), Pair(101'456, false)));
+  ASSERT_EQ(select_all<TransmitConfirmation>(peer_payloads).size(), 1);
+  EXPECT_EQ(select_all<TransmitConfirmation>(peer_payloads)[0].start_time_us, 100'000);
+  EXPECT_EQ(select_all<FrameRecord>(records).size(), 1);
+  // The dropped frame has not kept its sender from receiving.
+  ASSERT_EQ(get_deliveries().size(), 1);
+  EXPECT_EQ(get_deliveries()[0].radio_id, 2);
+  EXPECT_EQ(counters.transport_drops, MediumCounters().transport_drops);
+}
+
+TEST_F(RealTimeChannelTest, ConditionalFrameThatAlreadyHasACarrierIsNotForwarded) {
+  start_channel();
+  channel->handle_peer_frame(make_frame(1, 100'000));
+  advance_to(101'000);
+  channel->handle_local_conditional_frame(make_conditional_frame(0, origin_us + 112'000));
+  EXPECT_THAT(get_results(), ElementsAre(Pair(112'000, false)));
+  EXPECT_TRUE(peer_payloads.empty());
+}
+
+TEST_F(RealTimeChannelTest, PeerFrameIsACarrierAtOnceAndIsDeliveredAfterItsConfirmation) {
+  start_channel();
+  channel->handle_peer_conditional_frame(make_conditional_frame(1, 100'000));
+  channel->handle_local_conditional_frame(make_conditional_frame(0, origin_us + 101'456));
+  advance_to(150'000);
+  EXPECT_THAT(get_results(), ElementsAre(Pair(101'456, false)));
+  EXPECT_TRUE(get_deliveries().empty());
+  EXPECT_TRUE(select_all<FrameRecord>(records).empty());
+  channel->handle_peer_confirmation({1, 100'000});
+  EXPECT_EQ(get_deliveries().size(), 2);
+  EXPECT_EQ(select_all<FrameRecord>(records).size(), 1);
+}
+
+TEST_F(RealTimeChannelTest, PeerFrameWithoutAConfirmationIsNeverDelivered) {
+  start_channel();
+  channel->handle_peer_conditional_frame(make_conditional_frame(1, 100'000));
+  advance_to(200'000);
+  advance_to(1'000'000);
+  EXPECT_EQ(counters.get_drop_count(TransportDrop::unconfirmed_peer_frame), 1);
+  channel->handle_peer_confirmation({1, 100'000});
+  EXPECT_TRUE(get_deliveries().empty());
+  EXPECT_TRUE(select_all<FrameRecord>(records).empty());
+}
+
+TEST_F(RealTimeChannelTest, EarlyConfirmationOverridesTheOwnCarrierSense) {
+  start_channel();
+  channel->handle_peer_frame(make_frame(3, 90'000));
+  channel->handle_peer_conditional_frame(make_conditional_frame(1, 100'000));
+  channel->handle_peer_confirmation({1, 100'000});
+  advance_to(200'000);
+  EXPECT_EQ(get_deliveries().size(), 4);
+}
+
+TEST_F(RealTimeChannelTest, NoFrameContradictsASentConditionalFrame) {
+  start_channel();
+  channel->handle_local_conditional_frame(make_conditional_frame(0, origin_us + 100'000));
+  advance_to(99'500);
+  channel->handle_peer_frame(make_frame(1, 98'999));
   EXPECT_EQ(counters.get_drop_count(TransportDrop::missed_peer_deadline), 1);
 }
 

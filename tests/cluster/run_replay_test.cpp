@@ -127,6 +127,26 @@ TEST_F(RunReplayTest, GapsBecomePausesAndCrashes) {
   EXPECT_EQ(result.missing_view_count, 2);
 }
 
+TEST_F(RunReplayTest, FramesOfAnyHostsRecordsCountOnceAndShortenOutages) {
+  join_host(0, 0);
+  run_host(0, 0, 150);
+  join_host(1, 0);
+  run_host(1, 0, 19);
+  run_host(1, 30, 39);
+  const auto append_frame = [&](HostIndex host, TrueTimeUs start_us) {
+    append_record(host, FrameRecord{{1, start_us, 10, 30, false, {}}});
+  };
+  append_frame(1, 29'720'000);
+  for (const TrueTimeUs start_us : {20'005'000, 29'720'000, 29'900'000, 40'209'000}) {
+    append_frame(0, start_us);
+  }
+  const ReplayResult result = score_records();
+  EXPECT_EQ(history.frames.size(), 4);
+  EXPECT_THAT(result.outages,
+              ElementsAre(HostOutage{OutageKind::paused, 1, 0, 20'005'000, 29'720'000},
+                          HostOutage{OutageKind::down, 1, 0, 40'209'000, end_of_time_us}));
+}
+
 TEST_F(RunReplayTest, ReportHeldOnlyByAPeerIsCheckedAgainstTheModel) {
   scenario.duration_s = 20;
   join_host(0, 0);

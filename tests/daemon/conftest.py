@@ -20,6 +20,7 @@ MARKUP_NAME = "<i>O'Neil & \"Zoë\"</i>"
 # The link's message types, in the order of `LinkMessage`.
 RADIO_STATUS, TRANSMIT_REQUEST, _, FRAME_DELIVERY, GNSS_DELIVERY, MEDIUM_STATUS = range(6)
 CARRIER_QUERY, CARRIER_REPLY = 7, 8
+CONDITIONAL_REQUEST, TRANSMIT_RESULT = 10, 11
 TRANSMIT_HEADER = struct.Struct("<HqB?7f")
 
 
@@ -69,11 +70,19 @@ class FakeMedium(threading.Thread):
             end_us = struct.unpack_from("<Hqq", fields)[2]
             self.send_message(CARRIER_REPLY, radio_id, struct.pack("<q?", end_us, False), address)
         elif message_type == TRANSMIT_REQUEST:
-            start_us = TRANSMIT_HEADER.unpack_from(fields)[1]
-            sized_payload = fields[TRANSMIT_HEADER.size:]
-            end_us = start_us + (len(sized_payload) - 4 + 7) * 400
-            delivery = struct.pack("<qf", start_us, -70) + sized_payload
-            self.pending_frames = sorted([*self.pending_frames, (end_us, radio_id, delivery)])
+            self.queue_frame(fields)
+        elif message_type == CONDITIONAL_REQUEST:
+            start_us = self.queue_frame(fields[:-8])
+            self.send_message(TRANSMIT_RESULT, radio_id, struct.pack("<q?", start_us, True))
+
+    def queue_frame(self, fields):
+        """Queue the frame of a `TransmitRequest`, and return its start time."""
+        radio_id, start_us = TRANSMIT_HEADER.unpack_from(fields)[:2]
+        sized_payload = fields[TRANSMIT_HEADER.size:]
+        end_us = start_us + (len(sized_payload) - 4 + 7) * 400
+        delivery = struct.pack("<qf", start_us, -70) + sized_payload
+        self.pending_frames = sorted([*self.pending_frames, (end_us, radio_id, delivery)])
+        return start_us
 
     def run(self):
         second = 1

@@ -17,6 +17,7 @@ class MockNode : public Node {
   MOCK_METHOD(void, handle_frame, (LocalTimeUs, const ReceivedFrame&), (override));
   MOCK_METHOD(void, handle_timeout, (LocalTimeUs), (override));
   MOCK_METHOD(void, handle_sync_result, (LocalTimeUs, bool), (override));
+  MOCK_METHOD(void, handle_transmit_result, (LocalTimeUs, LocalTimeUs, bool), (override));
   MOCK_METHOD(void, handle_emergency, (LocalTimeUs, bool), (override));
   MOCK_METHOD(void, get_view, (LocalTimeUs, std::span<MapEntry>), (const, override));
   [[nodiscard]] LocalTimeUs get_next_timeout() const override { return timeout_us; }
@@ -195,6 +196,27 @@ TEST_F(NodeHostTest, TimeoutsFollowTheNodeAndNeverComeEarly) {
   host.set_emergency(false);
   host.set_emergency(false);
   run_until([&] { return has_expired; });
+}
+
+TEST_F(NodeHostTest, ConditionalFrameGetsOneResultAndCountsOnlyIfSent) {
+  const std::array<std::uint8_t, 3> payload = {1, 2, 3};
+  for (const bool is_sent : {false, true}) {
+    LocalTimeUs start_us = 0;
+    run_in_node([&](LocalTimeUs now_us) {
+      start_us = now_us + 11'000;
+      platform->transmit({.start_us = start_us, .payload = payload, .idle_from_us = now_us});
+    });
+    const auto request = receive_message<ConditionalRequest>();
+    EXPECT_EQ(request.idle_lead_us, 11'000);
+    EXPECT_CALL(*node, handle_transmit_result(_, start_us, is_sent));
+    const std::uint64_t expired_count = host.get_statistics().expired_input_count;
+    send_message(TransmitResult{5, request.start_time_us, is_sent});
+    send_message(TransmitResult{5, request.start_time_us, is_sent});
+    run_until([&] { return host.get_statistics().expired_input_count > expired_count; });
+  }
+  EXPECT_EQ(host.get_statistics().dropped_conditional_frame_count, 1U);
+  EXPECT_EQ(host.get_statistics().transmitted_frame_count, 1U);
+  EXPECT_EQ(host.get_statistics().transmitted_byte_count, 10U);
 }
 
 TEST_F(NodeHostTest, CarrierSenseReturnsTheMatchingReplyAndDefersOtherMessages) {
