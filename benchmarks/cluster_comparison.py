@@ -50,6 +50,7 @@ FIGURES = [
     Figure("cluster.transport_drops.missed_peer_deadline"),
     Figure("cluster.transport_drops.missed_delivery_deadline"),
     Figure("cluster.transport_drops.missed_carrier_deadline"),
+    Figure("cluster.transport_drops.unconfirmed_peer_frame"),
 ]
 
 

@@ -301,9 +301,11 @@ void RealTimeChannel::start_next_frame() {
   const auto payload_bytes = static_cast<std::uint32_t>(request.payload.size());
   const FrameRecord record{{request.radio_id, request.start_time_us, payload_bytes, power_dbm,
                             request.is_relayed, request.purpose_bytes}};
-  unconfirmed_frames_.run_when_confirmed(get_key(request),
-                                         [this, record] { io_.emit_record(record); });
-  const TrueTimeUs end_us = last_end_us_[request.radio_id] = get_end_us(request);
+  const TrueTimeUs end_us = get_end_us(request);
+  unconfirmed_frames_.run_when_confirmed(get_key(request), [this, record, end_us] {
+    last_end_us_[record.frame.radio] = std::max(last_end_us_[record.frame.radio], end_us);
+    io_.emit_record(record);
+  });
   timeline_.get_faults().record_frame(request.radio_id, request.start_time_us, payload_bytes);
   channel_.add_frame(
       {request.radio_id, request.start_time_us, end_us, power_dbm, std::move(request.payload)},

@@ -252,6 +252,14 @@ TEST_F(RealTimeChannelTest, PeerFrameWithoutAConfirmationIsNeverDelivered) {
   EXPECT_TRUE(select_all<FrameRecord>(records).empty());
 }
 
+TEST_F(RealTimeChannelTest, UnconfirmedFrameDoesNotInvalidateItsSendersNextFrame) {
+  start_channel();
+  channel->handle_peer_conditional_frame(make_conditional_frame(1, 100'000));
+  advance_to(101'000);
+  channel->handle_peer_frame(make_frame(1, 104'000));
+  EXPECT_EQ(counters.transport_drops, MediumCounters().transport_drops);
+}
+
 TEST_F(RealTimeChannelTest, EarlyConfirmationOverridesTheOwnCarrierSense) {
   start_channel();
   channel->handle_peer_frame(make_frame(3, 90'000));
