@@ -42,6 +42,64 @@ With 400 radios and an early version of the core with deputies, at a lead of 5 m
 | three virtual machines of 2 cores, 200 s | 2,799 | 96.5% | 2 | 0.11% |
 | 4 cores of a machine at a load of 25 to 60 on 32 cores, 240 s | 4,503 | 84.0% | 36 | 0.12% |
 
+## Listen-before-talk
+
+Asking the medium made the core sense the carrier two leads before each frame, so a turn grew from 1.5
+to 11.5 ms: 2 deputies instead of 6, and 9 long contention slots instead of 39. Both real runs with host
+failures violated `rebuild`, and so did 12 of 12 simulations at a lead of 5 ms.
+
+| option | result |
+|---|---|
+| A smaller lead | At 2 ms, 2,000 simulated radios still violated `rebuild`. Between hosts, most frames need 1 to 4 ms. |
+| The sender's medium decides, then forwards the frame | Not built. The next turn is decided 1.5 ms later, before a datagram arrives. |
+| Every medium decides for itself | Not built. A medium that lacks a late frame would deliver one that its sender has dropped and refunded. |
+| Every medium predicts, and the sender's confirms (chosen) | Delivery waits for the confirmation, which has the frame's airtime to arrive. |
+| Undo the bookkeeping of a dropped frame | Not built. Frames received meanwhile change the same queues. |
+| Keep the encoded body and decode it at the result (chosen) | About 350 bytes of RAM, and one code path for the bookkeeping. |
+
+At a lead of 0 the core still asks before it builds, and three reports were byte-identical. A host
+without the capability keeps the long turns. The simulator builds every contender's frame at a lead of
+5 ms, which doubled its time under faults.
+
+The rest is the *blind interval*: a frame is built 11 ms before its start, without the frames that end
+in between. The runs below used the core of commit f51f55c. "Outages" are the simulated host failures of
+`docs/cluster.md` (16 seeds), "overlapping" is `write_fault_scenario.py --departure-s 400` (8 seeds),
+"reference" is 30 minutes (8 seeds), and "2,000" is 420 s (8 seeds). Each cell has the runs with a
+violation, and the mean bytes per radio per minute.
+
+| variant | outages | overlapping | reference | 2,000, with live share |
+|---|---|---|---|---|
+| Lead 0 | 0; 407 | 0; 353 | 0; 134.5 | 0; 108.6; 99.31% |
+| Lead 1 ms | 1; 413 | 0; 359 | | 1; 112.0; 99.31% |
+| Lead 3 ms | 2; 420 | | | |
+| Lead 5 ms, no gap | 1; 420 | 1; 375 | 0; 138.8 | 6; 130.1; 98.20% |
+| Every sweep slot ends with a gap of 10 ms | 8; 439 | | | |
+| The same with 7 ms | 3; 426 | | | |
+| Every sweep slot is 7 ms longer, without a gap | 3; 427 | | | |
+| A gap of 7 ms wherever a parent and its child are adjacent | 3; 432 | 0; 363 | 0; 135.6 | 7; 115.7; 98.48% |
+| The same with 14 ms | 1; 425 | 2; 369 | 0; 135.1 | 7; 118.7; 98.36% |
+| A gap of 7 ms on both sides of the root's slot | 2; 415 | 1; 376 | 0; 138.2 | 7; 125.3; 98.40% |
+| The same with 14 ms (chosen) | 2; 421 | 0; 364 | 0; 136.2 | 8; 119.4; 98.58% |
+
+I had expected a gap in every slot to win. It costs a quarter of the teams' capacity exactly when the
+sweeps are full. In a breadth-first order few slots depend on the one before, except around the root,
+and that needs no knowledge of the plan. The counts of failed runs are too small to rank the variants;
+I chose by bytes and live share.
+
+In a long contention slot the channel must be idle from the moment that the frame is built, since a frame
+in between may already carry the same reply. With the 7 ms gaps between parents and children:
+
+| idle interval | outages | overlapping | 2,000 |
+|---|---|---|---|
+| The whole blind interval (chosen) | 3; 432 | 0; 363 | 7; 115.7; 98.48% |
+| Its last 5 ms | 3; 429 | 0; 367 | 5; 121.4; 98.37% |
+| The whole at full power, and an instant at low power | 2; 435 | 0; 370 | 7; 127.1; 98.39% |
+| An instant | 3; 435 | 1; 369 | 6; 123.5; 98.46% |
+
+No variant brought 2,000 radios back to a lead of 0. With only the relay slots, or only the contention
+slots, built 10 ms early, their live share was 98.8% and 98.9% on four seeds, so both matter. Not
+tried: building a sweep frame as soon as its input arrives, up to one lead before the slot.
+
 ## Clocks between hosts
 
 | option | result |
