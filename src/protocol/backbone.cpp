@@ -31,10 +31,6 @@ constexpr double max_claim_rate_per_relay = 0.2;
 constexpr float recovery_load = 0.92F;
 constexpr std::size_t max_overloaded_claims_per_frame = 2;
 
-constexpr int flooding_dispute_count = 3;
-constexpr int max_dispute_count = 4;
-constexpr int dispute_count_decrement = 2;
-
 /// A neighbor may resign a silent relay in the cycle in which that relay renews its claim.
 auto get_version(const ClaimEntry& claim) { return std::tuple(claim.cycle, !claim.is_relay); }
 
@@ -46,9 +42,7 @@ auto find_position(Entries& entries, RadioId radio) {
 
 }  // namespace
 
-/// A new backbone floods at once if its first cycle is disputed.
-Backbone::Backbone(const Context& context)
-    : context_(context), dispute_count_(flooding_dispute_count) {
+Backbone::Backbone(const Context& context) : context_(context) {
   entries_.reserve(max_entry_count);
 }
 
@@ -114,20 +108,20 @@ bool Backbone::is_crowded() const {
          context_.schedule.get_team_capacity() * crowded_capacity_share;
 }
 
-void Backbone::update_mode(bool is_disputed) {
+bool Backbone::is_oversized() const {
+  return static_cast<float>(get_graph().get_size()) > max_planned_relay_count;
+}
+
+void Backbone::update_load() {
   const auto relay_count = static_cast<float>(get_graph().get_size());
   const float load = std::max(
       relay_count / max_planned_relay_count,
       claim_rate_ / std::max<float>(max_claim_rate, relay_count * max_claim_rate_per_relay));
   is_overloaded_ = load > (is_overloaded_ ? recovery_load : 1);
-  dispute_count_ = is_disputed ? std::min(dispute_count_ + 1, max_dispute_count)
-                               : std::max(0, dispute_count_ - dispute_count_decrement);
-  is_flooding_ = (is_overloaded_ || dispute_count_ >= flooding_dispute_count) &&
-                 context_.schedule.has_spare_capacity();
 }
 
-void Backbone::start_cycle(Cycle cycle, VertexSet near, bool is_disputed) {
-  update_mode(is_disputed);
+void Backbone::start_cycle(Cycle cycle, VertexSet near) {
+  update_load();
   claim_rate_ *= 1 - claim_rate_smoothing;
   recent_joins_ *= recent_join_decay;
   const RelayGraph& graph = get_graph();
@@ -227,6 +221,7 @@ bool Backbone::is_unsent(RadioId radio) const {
 void Backbone::add_queued_claims(RadioId member, Cycle cycle, Digest& digest) const {
   const RelayGraph& graph = get_graph();
   const VertexSet component = is_component_queued_ && digest.header.kind == DigestKind::open
+
                                   ? graph.find_component(member, Links::all)
                                   : 0;
   digest.header.has_all_claims = component != 0;

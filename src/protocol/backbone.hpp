@@ -25,8 +25,7 @@ class Backbone {
   void retain_component(RadioId sender, std::span<const ClaimEntry> claims);
 
   /// Puts due claims into effect, and forgets old ones that the `near` relays are not linked to.
-  /// `is_disputed` states that the relays in range are not all in one component.
-  void start_cycle(Cycle cycle, VertexSet near, bool is_disputed);
+  void start_cycle(Cycle cycle, VertexSet near);
 
   [[nodiscard]] const ClaimEntry* find_claim(RadioId radio) const;
   /// Returns the graph of the newest claims.
@@ -40,9 +39,11 @@ class Backbone {
 
   /// True if there are too many relays, or their links change too fast, for a common plan.
   [[nodiscard]] bool is_overloaded() const { return is_overloaded_; }
-  /// True if the relays send in open slots instead of sweeps. They do if the channel has spare
-  /// capacity, and the backbone is overloaded or has been disputed for several cycles.
-  [[nodiscard]] bool is_flooding() const { return is_flooding_; }
+  /// True if there are too many relays for a common plan.
+  [[nodiscard]] bool is_oversized() const;
+  /// True while the radios gossip, so that no plan is in use.
+  [[nodiscard]] bool is_suspended() const { return is_suspended_; }
+  void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
   /// True if the relays nearly fill the team capacity, so that only needed ones may stay.
   [[nodiscard]] bool is_crowded() const;
   /// True if no new claim has arrived in `cycle` or the one before.
@@ -80,7 +81,7 @@ class Backbone {
   /// Inserts an entry for the subject of `claim`, which may evict the oldest resignation. Returns
   /// null if the claim is an expired resignation, or if there is no room.
   Entry* insert_entry(const ClaimEntry& claim, Cycle cycle);
-  void update_mode(bool is_disputed);
+  void update_load();
 
   const Context& context_;
   /// In order of radio number. A resignation stays for a while, so that it overrides old copies.
@@ -93,9 +94,7 @@ class Backbone {
   float claim_rate_ = 0;
   float recent_joins_ = 0;
   bool is_overloaded_ = false;
-  bool is_flooding_ = false;
-  /// Rises in disputed cycles, and falls in the others.
-  int dispute_count_;
+  bool is_suspended_ = false;
 };
 
 }  // namespace ridgeline::core

@@ -1,8 +1,8 @@
 #include "protocol/contention_access.hpp"
 
 #include <algorithm>
-#include <cmath>
 
+#include "protocol/contention_turn.hpp"
 #include "protocol/hash.hpp"
 
 namespace ridgeline::core {
@@ -11,8 +11,7 @@ namespace {
 constexpr double low_power_slot_share = 0.2;
 /// Among few neighbors, a low priority would only leave slots unused. They share at least this.
 constexpr float min_total_priority = 0.5F;
-/// Contenders that are assumed in addition to the known neighbors.
-constexpr int unknown_contender_count = 4;
+
 /// A pause is uniform between 0 and twice the sum of the frame's airtime and this.
 constexpr std::int64_t base_pause_us = 20'000;
 
@@ -40,6 +39,7 @@ std::optional<Slot> ContentionAccess::draw_turn(const Slot& slot, float priority
   if (power_index == 0 && (is_reserved_for_low_power(slot) || slot.start_us < pause_end_us_)) {
     return std::nullopt;
   }
+
   const NeighborCounts& counts = neighbor_counts_;
   const float min_priority = min_total_priority / static_cast<float>(counts.total + 1);
   const float quantile = state_.context.draw_share() / std::max(priority, min_priority);
@@ -47,11 +47,9 @@ std::optional<Slot> ContentionAccess::draw_turn(const Slot& slot, float priority
     return std::nullopt;
   }
   const Schedule& schedule = state_.context.schedule;
-  const auto contender_count =
-      static_cast<float>(unknown_contender_count + (power_index == 0 ? counts.total : counts.near));
-  const auto last_turn = static_cast<float>(schedule.get_last_contention_turn());
-  const float lead = -std::log(quantile) / std::log(contender_count) * (last_turn - 1);
-  return schedule.delay_slot(slot, static_cast<int>(std::max(1.0F, last_turn - std::floor(lead))));
+  return schedule.delay_slot(
+      slot, select_contention_turn(quantile, power_index == 0 ? counts.total : counts.near,
+                                   schedule.get_last_contention_turn()));
 }
 
 void ContentionAccess::record_frame(const Slot& slot, RadioId sender, std::size_t body_bytes) {

@@ -74,7 +74,7 @@ bool ContentionSender::build_own_digest(Cycle cycle, std::size_t capacity, ItemM
   const RadioId own_id = state_.context.get_own_id();
   const Subject& own = state_.table[own_id];
   Digest& digest = state_.digest;
-  digest.clear();
+  state_.start_digest(cycle);
   if (is_own_notice_due(cycle)) {
     digest.notices.append({own_id, state_.table.get_notice(own_id).notice});
   }
@@ -84,11 +84,12 @@ bool ContentionSender::build_own_digest(Cycle cycle, std::size_t capacity, ItemM
     digest.anchors.append({own_id, own.track});
   }
   for (int index = 0; index < log_depth && digest.anchors.empty(); ++index) {
-    const int age =
-        cycle - own.log_time_s / schedule.get_cycle_s() + index * schedule.get_shard_count();
-    if ((own_items & own.logged & (1U << static_cast<unsigned>(index))) != 0 &&
-        age < log_depth * schedule.get_shard_count()) {
-      digest.steps.append({own_id, static_cast<std::uint16_t>(age), own.log[index]});
+    if ((own_items & own.logged & (1U << static_cast<unsigned>(index))) == 0) {
+      continue;
+    }
+    const StepEntry entry = state_.table.make_step_entry(own_id, index, cycle);
+    if (entry.cycle_age < log_depth * schedule.get_shard_count()) {
+      digest.steps.append(entry);
     }
   }
   body.size = encode_digest(schedule, cycle, digest, body.buffer, body.purpose_bytes);

@@ -13,6 +13,7 @@ constexpr std::size_t max_chosen_notice_count = 64;
 constexpr std::size_t reserved_need_count = 24;
 /// A relay frame sets `DigestHeader::has_backlog` only if it omits at least this weight.
 constexpr int min_backlog_weight = 120;
+constexpr int min_gossip_backlog_weight = 15;
 
 /// Drops a run of a quarter of the entries. It starts at random, so that none is always dropped.
 template <typename Entry>
@@ -29,8 +30,13 @@ bool drop_some(const Context& context, BoundedList<Entry>& entries) {
 
 }  // namespace
 
-DigestBuilder::DigestBuilder(const Context& context, SubjectTable& table, Digest& digest)
-    : context_(context), table_(table), digest_(digest), chosen_notices_(max_chosen_notice_count) {
+DigestBuilder::DigestBuilder(const Context& context, SubjectTable& table,
+                             const GossipQueue& gossip_queue, Digest& digest)
+    : context_(context),
+      table_(table),
+      gossip_queue_(gossip_queue),
+      digest_(digest),
+      chosen_notices_(max_chosen_notice_count) {
   candidates_.reserve(table.get_size());
 }
 
@@ -66,10 +72,6 @@ QueueLength DigestBuilder::measure_queues(std::span<const Queue> queues, Cycle c
     }
   }
   return length;
-}
-
-std::size_t DigestBuilder::count_items() const {
-  return digest_.steps.size() + digest_.anchors.size();
 }
 
 /// Returns the steps that have priority over anchors: all if the subject's base is held and no
@@ -109,10 +111,8 @@ bool DigestBuilder::collect_steps(Cycle cycle, std::span<const Queue> queues, bo
       const unsigned urgent_steps = get_urgent_steps(state, queues.front(), cycle, offset == 0);
       items &= is_urgent ? urgent_steps : step_bits & ~urgent_steps;
       for (; items != 0; items &= items - 1) {
-        const int index = std::countr_zero(items);
-        const int age = cycle - state.log_time_s / schedule.get_cycle_s() + index * shard_count;
-        if (count_items() >= item_limit ||
-            !digest_.steps.append({subject, static_cast<std::uint16_t>(age), state.log[index]})) {
+        if (digest_.count_items() >= item_limit || !digest_.steps.append(table_.make_step_entry(
+                                                       subject, std::countr_zero(items), cycle))) {
           return false;
         }
       }
@@ -140,7 +140,7 @@ bool DigestBuilder::collect_anchors(Cycle cycle, std::span<const Queue> queues,
       const Track& track = table_[subject].track;
       if (get_ring(track.cell - center) > cluster_ring) {
         candidates_[kept_count++] = subject;
-      } else if (count_items() >= item_limit || !digest_.anchors.append({subject, track})) {
+      } else if (digest_.count_items() >= item_limit || !digest_.anchors.append({subject, track})) {
         return false;
       }
     }
@@ -153,7 +153,12 @@ void DigestBuilder::collect_items(Cycle cycle, std::span<const Queue> queues,
                                   std::size_t item_limit) {
   digest_.steps.clear();
   digest_.anchors.clear();
+  digest_.renewals.clear();
   DigestHeader& header = digest_.header;
+  if (header.is_gossip) {
+    header.has_backlog = !gossip_queue_.fill_digest(cycle, item_limit, digest_);
+    return;
+  }
   // Steps precede anchors: they are much smaller, and each one that is dropped costs an anchor.
   const std::size_t urgent_count =
       queues.size() - (!queues.empty() && queues.back() == Queue::repeat ? 1 : 0);
@@ -182,7 +187,8 @@ void DigestBuilder::collect_items(Cycle cycle, std::span<const Queue> queues,
   }
 }
 
-/// A radio that needs a subject's anchor has probably missed its notice too.
+/// A radio that needs a subject's anchor has probably missed its notice too. The anchor itself can
+/// raise the flag, but not clear it: its subject may only have lost its storage.
 void DigestBuilder::attach_notices(Cycle cycle) {
   BoundedList<NoticeEntry>& notices = digest_.notices;
   notices.clear();
@@ -193,6 +199,7 @@ void DigestBuilder::attach_notices(Cycle cycle) {
     const NoticeEntry entry{digest_.anchors[index].subject,
                             table_.get_notice(digest_.anchors[index].subject).notice};
     if (entry.notice.time_s > 0 &&
+        !(entry.notice.is_raised && table_.is_notice_in_track(entry.subject)) &&
         entry.notice.time_s <= context_.schedule.get_report_time_s(cycle + 1) &&
         std::find(chosen_notices_.begin(), chosen_notices_.end(), entry) == chosen_notices_.end()) {
       notices.append(entry);
@@ -230,8 +237,9 @@ bool DigestBuilder::build(Cycle cycle, std::span<const Queue> queues, std::size_
   if (body.size <= capacity) {
     return true;
   }
-  std::size_t too_many = count_items();
-  const int total_weight = QueueLength{digest_}.get_weight();
+  std::size_t too_many = digest_.count_items();
+  const int total_weight = digest_.header.is_gossip ? gossip_queue_.get_urgent_weight()
+                                                    : QueueLength{digest_}.get_weight();
   while (!encode(0)) {
     digest_.header.has_all_claims = digest_.header.has_all_claims && !digest_.needs.empty();
     if (!drop_some(context_, digest_.needs) && !drop_some(context_, digest_.claims) &&
@@ -249,7 +257,8 @@ bool DigestBuilder::build(Cycle cycle, std::span<const Queue> queues, std::size_
       digest_.header.has_backlog ? total_weight - QueueLength{digest_}.get_weight() : 0;
   // A small remainder follows soon, and is no reason for the neighbors to hold back.
   if (digest_.header.kind != DigestKind::contention && digest_.header.has_backlog &&
-      omitted_weight_ < min_backlog_weight) {
+      omitted_weight_ <
+          (digest_.header.is_gossip ? min_gossip_backlog_weight : min_backlog_weight)) {
     digest_.header.has_backlog = false;
     body.size = encode_digest(context_.schedule, cycle, digest_, body.buffer, body.purpose_bytes);
   }

@@ -7,6 +7,7 @@
 
 #include "protocol/context.hpp"
 #include "protocol/frame_link.hpp"
+#include "protocol/gossip_queue.hpp"
 #include "protocol/message.hpp"
 #include "protocol/subject_table.hpp"
 
@@ -16,10 +17,10 @@ namespace ridgeline::core {
 struct QueueLength {
   QueueLength() = default;
   explicit QueueLength(const Digest& digest)
-      : steps(static_cast<int>(digest.steps.size())),
+      : steps(static_cast<int>(digest.steps.size() + digest.renewals.size())),
         anchors(static_cast<int>(digest.anchors.size())) {}
   /// Returns the approximate size, in steps.
-  [[nodiscard]] int get_weight() const { return steps + 7 * anchors; }
+  [[nodiscard]] int get_weight() const { return steps + anchor_weight * anchors; }
 
   int steps = 0;
   int anchors = 0;
@@ -28,10 +29,12 @@ struct QueueLength {
 /// Fills a digest from the table's queues, in order of priority, up to a size limit.
 class DigestBuilder {
  public:
-  DigestBuilder(const Context& context, SubjectTable& table, Digest& digest);
+  DigestBuilder(const Context& context, SubjectTable& table, const GossipQueue& gossip_queue,
+                Digest& digest);
 
   /// Adds the items of `queues` to the header, claims, notices and needs that the caller has put
   /// into the digest, and encodes it. Returns false if not even the header fits into `capacity`.
+  /// A gossip frame takes the listed updates of the gossip queue instead.
   /// Omitted urgent items set `DigestHeader::has_backlog`, except for a few in a relay frame.
   bool build(Cycle cycle, std::span<const Queue> queues, std::size_t capacity, Body& body);
   /// Removes the items of the digest that was just built from the queues. Those of a gather frame
@@ -55,10 +58,10 @@ class DigestBuilder {
   bool collect_steps(Cycle cycle, std::span<const Queue> queues, bool is_urgent,
                      std::size_t item_limit);
   bool collect_anchors(Cycle cycle, std::span<const Queue> queues, std::size_t item_limit);
-  [[nodiscard]] std::size_t count_items() const;
 
   const Context& context_;
   SubjectTable& table_;
+  const GossipQueue& gossip_queue_;
   Digest& digest_;
   /// The notices that the caller has put into the digest.
   BoundedList<NoticeEntry> chosen_notices_;

@@ -1,6 +1,7 @@
 #include "protocol/digest_codec.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <span>
 #include <tuple>
 
@@ -14,6 +15,8 @@ namespace {
 constexpr std::uint32_t max_listed_count = 2;
 /// A section states its range of members if a lower bound on the saving reaches this.
 constexpr std::size_t min_range_saving_bits = 10;
+
+constexpr std::size_t renewal_exponent_count = std::bit_width(unsigned{max_renewal_rounds});
 
 /// Codes one digest. Each list is divided into sections by *cycle age*, which selects a shard and
 /// a round. A section names a subset of the shard, followed by one value per member of the subset.
@@ -33,6 +36,11 @@ class DigestCodec {
                   [&](NeedEntry& entry, int cycle_age) { code_need(entry, cycle_age); });
     code_sections(digest.anchors, 1, 16, Purpose::anchor,
                   [&](AnchorEntry& entry, int cycle_age) { code_anchor(entry.track, cycle_age); });
+    if (digest.header.is_gossip) {
+      code_sections(digest.renewals, 1, 2, Purpose::confirmation,
+                    [&](RenewalEntry& entry, int age) { code_renewal(entry.renewal, age); });
+    }
+
     code_sections(digest.steps, log_depth, 2, Purpose::header, [&](StepEntry& entry, int age) {
       entry.cycle_age = static_cast<std::uint16_t>(age);
       require(coder_, age <= cycle_);
@@ -51,9 +59,27 @@ class DigestCodec {
 
   void code_radio(RadioId& radio) { code_index(coder_, schedule_.get_radio_count(), radio); }
 
+  void code_gossip_state(DigestHeader& header) {
+    bool has_epochs = header.gossip_epochs > 0;
+    coder_.code_flag(128, has_epochs);
+    if (!has_epochs) {
+      return;
+    }
+    std::uint32_t extra_count = header.gossip_epochs - 1U;
+    coder_.code_uniform(max_gossip_epochs, extra_count);
+    header.gossip_epochs = static_cast<std::uint8_t>(extra_count + 1);
+    if (header.kind == DigestKind::open) {
+      coder_.code_fraction(1, 8, header.is_gossip);
+    }
+    if (header.is_gossip) {
+      coder_.code_flag(8, header.is_from_relay);
+    }
+  }
+
   void code_header(DigestHeader& header) {
     code_index(coder_, 4, header.kind);
     coder_.code_flag(16, header.has_backlog);
+    code_gossip_state(header);
     if (header.is_sweep() && code_presence(coder_, 5, header.principal)) {
       code_radio(*header.principal);
     }
@@ -276,6 +302,21 @@ class DigestCodec {
     }
   }
 
+  void code_renewal(Renewal& renewal, int cycle_age) {
+    const int round_s = schedule_.get_round_s();
+    code_time(renewal_age_, schedule_.get_report_time_s(cycle_ - cycle_age),
+              renewal.confirmed_time_s);
+    const auto round_count =
+        static_cast<std::uint32_t>((renewal.confirmed_time_s - renewal.base_time_s) / round_s);
+    auto exponent = static_cast<std::uint32_t>(std::countr_zero(round_count));
+    code_number(coder_, renewal_exponent_, exponent);
+    if (require(coder_, exponent < renewal_exponent_count)) {
+      renewal.base_time_s = renewal.confirmed_time_s - round_s * static_cast<int>(1U << exponent);
+      require(coder_, renewal.base_time_s >= 0);
+    }
+    reports_.code_renewal(coder_, renewal);
+  }
+
   void code_anchor(Track& track, int cycle_age) {
     code_confirmation_time(cycle_age, track.confirmed_time_s);
     coder_.code_bit(is_chain_start_, track.is_chain_start);
@@ -294,6 +335,8 @@ class DigestCodec {
   NumberModel skipped_sections_ = NumberModel::centered_on(0);
   NumberModel confirmation_age_ = NumberModel::centered_on(0);
   NumberModel fix_age_ = NumberModel::centered_on(0);
+  NumberModel renewal_age_ = NumberModel::centered_on(0);
+  UnaryModel<renewal_exponent_count> renewal_exponent_{};
   NumberModel claim_age_ = NumberModel::centered_on(1);
   NumberModel notice_age_ = NumberModel::centered_on(3);
   NumberModel need_symbol_model_ = NumberModel::centered_on(2);

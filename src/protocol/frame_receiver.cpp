@@ -54,11 +54,6 @@ void FrameReceiver::receive_uplink(const OpenedFrame& frame, float rssi_dbm) {
                         .queues_spread = is_member,
                         .is_near = state_.neighborhood.get_margin_db(rssi_dbm) >= deputy_margin_db};
   const IncidentTimeS time_s = schedule.get_report_time_s(cycle);
-  // Without sweeps there are no absences, but a report that no relay has repeated says the same.
-  Subject& subject = state_.table[frame.sender];
-  if (state_.backbone.is_flooding() && !subject.is_relayed && subject.logged != 0) {
-    subject.count_absence();
-  }
   if (uplink->previous_step && time_s >= schedule.get_round_s()) {
     receive_step(frame.sender, time_s - schedule.get_round_s(), *uplink->previous_step, routing);
   }
@@ -136,9 +131,28 @@ void FrameReceiver::record_relay(RadioId sender, Cycle cycle, float rssi_dbm) {
   }
 }
 
+FrameReceiver::Routing FrameReceiver::receive_gossip_header(RadioId sender, Cycle cycle,
+                                                            float rssi_dbm) {
+  const DigestHeader& header = state_.digest.header;
+  if (header.has_backlog) {
+    state_.neighborhood.record_backlog(cycle);
+  }
+  if (!header.is_gossip || header.is_from_relay) {
+    record_relay(sender, cycle, rssi_dbm);
+  }
+  const Overlap overlap = estimate_overlap(state_.neighborhood.get_margin_db(rssi_dbm));
+  if (overlap != Overlap::low) {
+    state_.backbone.mark_sent(state_.digest);
+  }
+  return {.is_relayed = true, .overlap = overlap};
+}
+
 FrameReceiver::Routing FrameReceiver::receive_relay_header(RadioId sender, Cycle cycle,
                                                            float rssi_dbm) {
   const DigestHeader& header = state_.digest.header;
+  if (header.is_gossip || state_.is_gossiping()) {
+    return receive_gossip_header(sender, cycle, rssi_dbm);
+  }
   record_relay(sender, cycle, rssi_dbm);
   const Origin origin = state_.team.record_frame(sender, cycle, header);
   if (!state_.team.is_member()) {
@@ -182,6 +196,7 @@ void FrameReceiver::receive_digest(const OpenedFrame& frame, float rssi_dbm) {
   for (const StepEntry& entry : digest.steps) {
     state_.table.prefetch(entry.subject);
   }
+  state_.gossip.merge_epochs(cycle, digest.header.gossip_epochs);
   receive_claims(frame.sender, cycle);
   const bool is_relayed = frame.slot.kind == SlotKind::relay;
   const bool is_relay = state_.election.is_relay();
@@ -194,18 +209,10 @@ void FrameReceiver::receive_digest(const OpenedFrame& frame, float rssi_dbm) {
   routing.is_near = is_near && digest.header.power_index == 0;
   routing.is_low_power = digest.header.power_index > 0;
   routing.is_reply = !is_relayed && frame.slot.turn > 0;
-  for (const NoticeEntry& entry : digest.notices) {
-    receive_notice(entry, cycle);
+  if (routing.is_reply && !routing.is_low_power) {
+    gossip_.record_reply(cycle);
   }
-  for (const AnchorEntry& entry : digest.anchors) {
-    receive_anchor(entry.subject, entry.track, routing);
-  }
-  // The oldest steps come last, and each is the base of a later one.
-  for (std::size_t index = digest.steps.size(); index-- > 0;) {
-    const StepEntry& entry = digest.steps[index];
-    receive_step(entry.subject, schedule.get_report_time_s(cycle - entry.cycle_age), entry.step,
-                 routing);
-  }
+  receive_items(cycle, routing);
   const bool is_distant_request =
       state_.context.is_large() && digest.header.power_index > 1 &&
       state_.neighborhood.get_margin_db(rssi_dbm) < min_request_margin_db;
@@ -219,12 +226,35 @@ void FrameReceiver::receive_digest(const OpenedFrame& frame, float rssi_dbm) {
   }
 }
 
+void FrameReceiver::receive_items(Cycle cycle, const Routing& routing) {
+  const Digest& digest = state_.digest;
+  for (const NoticeEntry& entry : digest.notices) {
+    receive_notice(entry, cycle, routing.overlap);
+  }
+  for (const AnchorEntry& entry : digest.anchors) {
+    receive_anchor(entry.subject, entry.track, routing);
+  }
+  for (const RenewalEntry& entry : digest.renewals) {
+    receive_renewal(entry, routing);
+  }
+  // The oldest steps come last, and each is the base of a later one.
+  for (std::size_t index = digest.steps.size(); index-- > 0;) {
+    const StepEntry& entry = digest.steps[index];
+    receive_step(entry.subject, state_.context.schedule.get_report_time_s(cycle - entry.cycle_age),
+                 entry.step, routing);
+  }
+  if (routing.overlap != Overlap::low) {
+    state_.gossip_queue.record_digest(digest, cycle, routing.overlap);
+  }
+}
+
 void FrameReceiver::route_items(RadioId radio, ItemMask items, bool is_news,
                                 const Routing& routing) {
   Subject& subject = state_.table[radio];
   subject.dequeue(Queue::near_reply, items);
   subject.dequeue(Queue::far_reply, routing.is_low_power ? 0 : items);
   subject.dequeue(Queue::repair, routing.is_relayed ? items : 0);
+  subject.dequeue(Queue::repeat, routing.overlap != Overlap::low ? items : 0);
   subject.dequeue(Queue::gather, routing.cancels_gather ? items : 0);
   subject.dequeue(Queue::spread, routing.cancels_spread ? items : 0);
   // A step that was overheard on its way to a child has yet to go to the root.
@@ -242,7 +272,7 @@ void FrameReceiver::record_news(RadioId subject, ItemMask items, const Routing& 
   if (routing.is_reply) {
     requester_.record_progress();
   }
-  if (!routing.is_near && (!routing.is_relayed || state_.backbone.is_flooding())) {
+  if (!routing.is_near && !routing.is_relayed) {
     responder_.record_news(subject, items);
   }
 }
@@ -258,6 +288,15 @@ void FrameReceiver::receive_step(RadioId subject, IncidentTimeS time_s, const St
   route_items(subject, bit, is_news, routing);
   if (is_news) {
     record_news(subject, bit, routing);
+  }
+}
+
+void FrameReceiver::receive_renewal(const RenewalEntry& entry, const Routing& routing) {
+  if (entry.subject == state_.context.get_own_id()) {
+    uplinks_.record_echo(entry.renewal.confirmed_time_s, true);
+  } else if (state_.table.merge_renewal(entry.subject, entry.renewal)) {
+    route_items(entry.subject, 0, true, routing);
+    record_news(entry.subject, 0, routing);
   }
 }
 
@@ -292,15 +331,19 @@ void FrameReceiver::receive_anchor(RadioId subject, const Track& track, const Ro
       is_news && !is_current && routing.queues_spread ? anchor_bit : 0;
 }
 
-void FrameReceiver::receive_notice(const NoticeEntry& entry, Cycle cycle) {
+void FrameReceiver::receive_notice(const NoticeEntry& entry, Cycle cycle, Overlap overlap) {
   state_.table.merge_notice(entry.subject, entry.notice);
   NoticeState& held = state_.table.get_notice(entry.subject);
-  if (entry.subject != state_.context.get_own_id() && !state_.team.is_member()) {
+  if (entry.subject != state_.context.get_own_id() && !state_.team.is_member() &&
+      !state_.is_gossiping()) {
     held.queued_count = 0;
+  } else if (overlap != Overlap::low && entry.notice == held.notice && held.queued_count > 0) {
+    held.queued_count = overlap == Overlap::high ? 0 : held.queued_count - 1;
   }
   if (entry.subject == state_.context.get_own_id() && entry.notice == held.notice &&
       state_.digest.header.kind != DigestKind::contention) {
     state_.echoed_notice = entry.notice;
+    state_.is_own_notice_current = true;
     held.queued_count = state_.election.is_relay() ? held.queued_count : 0;
     state_.notice_echo_cycle = cycle;
   }

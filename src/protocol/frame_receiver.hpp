@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/contention_sender.hpp"
+#include "protocol/gossip_control.hpp"
 #include "protocol/node_state.hpp"
 #include "protocol/relay_sender.hpp"
 #include "protocol/uplink_sender.hpp"
@@ -12,14 +13,15 @@ class FrameReceiver {
  public:
   FrameReceiver(NodeState& state, UplinkSender& uplinks, RelaySender& relay,
                 ContentionSender& contention, Requester& requester, Responder& responder,
-                CatchUp& catch_up)
+                CatchUp& catch_up, GossipControl& gossip)
       : state_(state),
         uplinks_(uplinks),
         relay_(relay),
         contention_(contention),
         requester_(requester),
         responder_(responder),
-        catch_up_(catch_up) {}
+        catch_up_(catch_up),
+        gossip_(gossip) {}
 
   void receive(const OpenedFrame& frame, float rssi_dbm);
 
@@ -39,6 +41,8 @@ class FrameReceiver {
     /// The frame is from a long contention slot.
     bool is_reply = false;
     bool is_low_power = false;
+    /// In gossip mode, for a frame of the relay phase.
+    Overlap overlap = Overlap::low;
     IncidentTimeS time_s = 0;
   };
 
@@ -47,12 +51,15 @@ class FrameReceiver {
   void receive_claims(RadioId sender, Cycle cycle);
   void record_relay(RadioId sender, Cycle cycle, float rssi_dbm);
   Routing receive_relay_header(RadioId sender, Cycle cycle, float rssi_dbm);
+  Routing receive_gossip_header(RadioId sender, Cycle cycle, float rssi_dbm);
+  void receive_items(Cycle cycle, const Routing& routing);
+  void receive_renewal(const RenewalEntry& entry, const Routing& routing);
   void receive_step(RadioId subject, IncidentTimeS time_s, const Step& step,
                     const Routing& routing);
   void receive_anchor(RadioId subject, const Track& track, const Routing& routing);
   void route_items(RadioId radio, ItemMask items, bool is_news, const Routing& routing);
   void record_news(RadioId subject, ItemMask items, const Routing& routing);
-  void receive_notice(const NoticeEntry& entry, Cycle cycle);
+  void receive_notice(const NoticeEntry& entry, Cycle cycle, Overlap overlap = Overlap::low);
   void compare_backbone_hash(Cycle cycle);
   void queue_component(Cycle cycle);
 
@@ -63,6 +70,7 @@ class FrameReceiver {
   Requester& requester_;
   Responder& responder_;
   CatchUp& catch_up_;
+  GossipControl& gossip_;
   Cycle component_cycle_ = never;
   Cycle mismatch_cycle_ = never;
   int mismatch_count_ = 0;

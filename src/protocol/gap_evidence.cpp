@@ -15,8 +15,8 @@ constexpr float max_lapse_share = 0.55F;
 /// With this many relays in range, congestion explains missing reports and claims better than a
 /// gap.
 constexpr std::size_t dense_relay_count = 8;
-/// While the relays flood, a split counts in one of this many cycles.
-constexpr Cycle flooding_split_interval_cycles = 2;
+/// In gossip mode, a split counts in one of this many cycles.
+constexpr Cycle gossip_split_interval_cycles = 2;
 constexpr int isolated_relay_margin_db = 5;
 /// Links that replace a weak one must be strong with a reserve.
 constexpr int replacement_margin_db = strong_margin_db + 1;
@@ -58,7 +58,7 @@ int GapEvidence::weigh_split(Cycle cycle, bool is_quiet) const {
   if (is_quiet) {
     return split_weight;
   }
-  return backbone_.is_flooding() && cycle % flooding_split_interval_cycles != 0 ? 0 : 1;
+  return backbone_.is_suspended() && cycle % gossip_split_interval_cycles != 0 ? 0 : 1;
 }
 
 int GapEvidence::weigh_gap(Cycle cycle, bool is_catching_up) const {
@@ -88,7 +88,7 @@ int GapEvidence::weigh_gap(Cycle cycle, bool is_catching_up) const {
 }
 
 bool GapEvidence::has_weak_gap() const {
-  if (backbone_.is_flooding() || backbone_.is_crowded()) {
+  if (backbone_.is_suspended() || backbone_.is_crowded()) {
     return false;
   }
   const RelayGraph& graph = backbone_.get_graph();

@@ -19,12 +19,14 @@ MeshNode::MeshNode(const Provisioning& provisioning, const Settings& settings, P
     : state_(provisioning, settings, platform),
       filter_(state_.context),
       catch_up_(state_),
+      gossip_(state_),
       uplinks_(state_),
       relay_(state_),
       requester_(state_, catch_up_),
       responder_(state_),
       contention_(state_, requester_, responder_),
-      receiver_(state_, uplinks_, relay_, contention_, requester_, responder_, catch_up_) {}
+      receiver_(state_, uplinks_, relay_, contention_, requester_, responder_, catch_up_, gossip_) {
+}
 
 void MeshNode::handle_boot(LocalTimeUs now_us) {
   state_.view.load_storage();
@@ -152,6 +154,7 @@ void MeshNode::stamp_own_notice(LocalTimeUs now_us) {
     state_.table.merge_notice(own_id, {std::max(now_s, held.time_s + 1), *unstamped_emergency_});
     unstamped_emergency_.reset();
     own.is_provisional = false;
+    state_.is_own_notice_current = true;
   }
 }
 
@@ -203,8 +206,12 @@ std::optional<MeshNode::Action> MeshNode::find_action(Cycle cycle, IncidentTimeU
   if (cycle > started_cycle_) {
     return Action{schedule.get_slot(cycle, SlotKind::relay, 0), true};
   }
-  const std::optional<Slot> next =
-      state_.team.is_member() ? state_.team.find_next_slot(cycle, after_us) : std::nullopt;
+  std::optional<Slot> next;
+  if (state_.is_gossiping()) {
+    next = state_.gossip_access.find_next_slot(cycle, after_us);
+  } else if (state_.team.is_member()) {
+    next = state_.team.find_next_slot(cycle, after_us);
+  }
   const std::optional<Slot> contention = contention_.find_next_slot(cycle, after_us);
   if (contention && (!next || contention->start_us < next->start_us)) {
     return Action{*contention};
@@ -237,14 +244,16 @@ void MeshNode::start_cycle(LocalTimeUs now_us, Cycle cycle) {
                        long_slot.length_us * schedule.get_slot_count(long_slot.kind) -
                        long_slot.length_us / 2;
 
-  state_.neighborhood.start_cycle(cycle);
+  state_.neighborhood.start_cycle(cycle, state_.is_gossiping());
   catch_up_.start_cycle(now_us);
-  state_.congestion.update(state_.neighborhood.has_backlog(), state_.is_catching_up);
+  state_.congestion.update(state_.neighborhood.has_backlog() && !state_.is_gossiping(),
+                           state_.is_catching_up);
   VertexSet near = state_.backbone.get_graph().find_vertex(state_.context.get_own_id());
   for (const HeardRelay& relay : state_.neighborhood.get_relays()) {
     near |= state_.backbone.get_graph().find_vertex(relay.radio);
   }
-  state_.backbone.start_cycle(cycle, near, state_.team.is_disputed());
+  state_.backbone.start_cycle(cycle, near);
+  gossip_.start_cycle(cycle);
 
   // Without GNSS the clock will soon be too uncertain for the radio to send.
   const std::int64_t round_us = schedule.get_round_s() * microseconds_per_second;

@@ -4,6 +4,7 @@
 
 #include "protocol/catch_up.hpp"
 #include "protocol/frame_receiver.hpp"
+#include "protocol/gossip_control.hpp"
 #include "protocol/node.hpp"
 #include "protocol/sample_filter.hpp"
 
@@ -46,6 +47,7 @@ class MeshNode final : public Node {
   NodeState state_;
   SampleFilter filter_;
   CatchUp catch_up_;
+  GossipControl gossip_;
   /// The sample of the current cycle. Newer samples may arrive before its uplink slot.
   Observation cycle_observation_;
   UplinkSender uplinks_;

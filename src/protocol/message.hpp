@@ -15,11 +15,12 @@ inline constexpr int log_depth = 4;
 /// Radios request the steps of this many rounds, and otherwise an anchor.
 inline constexpr int request_depth = 3;
 
-/// Relays repeat a notice in every frame for this long. After that they repeat raised flags once
-/// per cycle, and cleared ones for the longer time.
+/// Relays repeat a notice in every frame for this long. After that they repeat it once per cycle
+/// for the longer time, and until the subject's track states the same flag.
 inline constexpr IncidentTimeS urgent_notice_s = 15;
-inline constexpr IncidentTimeS recent_notice_s = 120;
+inline constexpr IncidentTimeS recent_notice_s = 30;
 
+inline constexpr std::uint8_t max_gossip_epochs = 15;
 inline constexpr std::uint8_t max_reported_relay_count = 3;
 inline constexpr std::uint32_t backbone_hash_count = 1U << 12U;
 
@@ -57,6 +58,7 @@ struct Uplink {
   std::optional<CycleRequest> request;
   /// The sender's own notice, until a relay has repeated it.
   std::optional<Notice> notice;
+
   friend bool operator==(const Uplink&, const Uplink&) = default;
 };
 
@@ -73,6 +75,17 @@ struct AnchorEntry {
   Track track;
   friend bool operator==(const AnchorEntry&, const AnchorEntry&) = default;
 };
+
+struct RenewalEntry {
+  RadioId subject = 0;
+  Renewal renewal;
+  friend bool operator==(const RenewalEntry&, const RenewalEntry&) = default;
+};
+
+/// A renewal spans a power of two of rounds, up to this.
+inline constexpr int max_renewal_rounds = 16;
+/// The approximate size of an anchor, in steps.
+inline constexpr int anchor_weight = 7;
 
 struct NoticeEntry {
   RadioId subject = 0;
@@ -152,6 +165,12 @@ struct DigestHeader {
   std::optional<RadioId> principal;
   /// See `Backbone::get_hash`.
   std::uint16_t backbone_hash = 0;
+  /// See `GossipMode::count_epochs`.
+  std::uint8_t gossip_epochs = 0;
+  /// An open frame in a gossip slot, which any radio may send.
+  bool is_gossip = false;
+  /// In a gossip frame: the sender is a relay.
+  bool is_from_relay = false;
   /// In a spread frame only.
   std::optional<RelayStatus> status;
   /// In a contention frame only: its transmit power, which the replies to its needs use too.
@@ -170,6 +189,7 @@ struct Digest {
   explicit Digest(std::size_t radio_count)
       : steps(std::min<std::size_t>(radio_count * log_depth, 768)),
         anchors(std::min<std::size_t>(radio_count, 128)),
+        renewals(std::min<std::size_t>(radio_count, 400)),
         needs(std::min<std::size_t>(radio_count, 2048)),
         notices(std::min<std::size_t>(radio_count, 192)),
         claims(std::min<std::size_t>(radio_count, 96)) {}
@@ -178,14 +198,21 @@ struct Digest {
     header = {};
     steps.clear();
     anchors.clear();
+    renewals.clear();
     needs.clear();
     notices.clear();
     claims.clear();
   }
 
+  [[nodiscard]] std::size_t count_items() const {
+    return steps.size() + anchors.size() + renewals.size();
+  }
+
   DigestHeader header;
   BoundedList<StepEntry> steps;
   BoundedList<AnchorEntry> anchors;
+  /// In a gossip frame only.
+  BoundedList<RenewalEntry> renewals;
   BoundedList<NeedEntry> needs;
   BoundedList<NoticeEntry> notices;
   BoundedList<ClaimEntry> claims;

@@ -1,5 +1,7 @@
 #include "protocol/need_receiver.hpp"
 
+#include <algorithm>
+#include <bit>
 #include <optional>
 #include <utility>
 
@@ -27,6 +29,22 @@ ItemMask NeedReceiver::find_answer(const NeedEntry& need, Cycle cycle) const {
   return catch_up_.may_answer(need.subject)
              ? state_.table.find_answer(need, state_.get_due_time_s(need.subject, cycle))
              : 0;
+}
+
+void NeedReceiver::queue_repair(const NeedEntry& need, Cycle cycle) {
+  const ItemMask items = find_answer(need, cycle);
+  if (!state_.is_gossiping()) {
+    state_.table[need.subject].get_queued(Queue::repair) |= items;
+  } else if (items != 0) {
+    // A radio that has just lost a subject probably holds the last report that it cannot request.
+    const int round_count = need.kind == NeedKind::steps
+                                ? static_cast<int>(std::bit_width(need.step_mask))
+                                : request_depth + 1;
+    const IncidentTimeS held_s = state_.get_due_time_s(need.subject, cycle) -
+                                 round_count * state_.context.schedule.get_round_s();
+    const bool has_base = need.kind == NeedKind::steps || need.kind == NeedKind::silent;
+    state_.gossip_queue.record_need(need.subject, has_base ? std::max(no_time, held_s) : no_time);
+  }
 }
 
 void NeedReceiver::receive_absences(Cycle cycle) {
@@ -66,14 +84,14 @@ void NeedReceiver::receive_relay_needs(Cycle cycle) {
     if (need.subject == state_.context.get_own_id()) {
       uplinks_.record_need(need, cycle);
     }
-    if (state_.election.is_relay()) {
-      held.get_queued(Queue::repair) |= find_answer(need, cycle);
+    if (state_.is_repairer()) {
+      queue_repair(need, cycle);
     } else if (const std::optional<NeedEntry> own = state_.table.find_need(need.subject, due_s)) {
       held.is_lacked_by_relay =
           need.kind != NeedKind::steps ||
           (own->kind == NeedKind::steps && (own->step_mask & ~need.step_mask) == 0);
     }
-    if (!state_.election.is_relay() &&
+    if (!state_.is_repairer() &&
         (need.is_about_silent_subject() || !state_.neighborhood.has_backlog())) {
       offer_answer(need, cycle);
     }
@@ -105,10 +123,11 @@ void NeedReceiver::receive_contention_needs(Cycle cycle) {
   for (const NeedEntry& need : state_.digest.needs) {
     const ItemMask items = find_answer(need, cycle);
     responder_.queue_items(need.subject, items, power_index);
-    if (power_index == 0 && state_.election.is_relay()) {
-      state_.table[need.subject].get_queued(Queue::repair) |= items;
+    if (power_index == 0 && state_.is_repairer()) {
+      queue_repair(need, cycle);
     }
-    if (power_index == 0) {
+    // Busy gossip has no time for a second path.
+    if (power_index == 0 && !(state_.is_gossiping() && state_.neighborhood.has_backlog())) {
       responder_.subscribe(need.subject);
     }
   }

@@ -19,6 +19,8 @@ class NeedReceiver {
 
  private:
   [[nodiscard]] ItemMask find_answer(const NeedEntry& need, Cycle cycle) const;
+  /// Queues the answer to `need` for this radio's frames of the relay phase.
+  void queue_repair(const NeedEntry& need, Cycle cycle);
   void receive_absences(Cycle cycle);
   void receive_relay_needs(Cycle cycle);
   void offer_answer(const NeedEntry& need, Cycle cycle);

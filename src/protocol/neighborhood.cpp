@@ -10,6 +10,8 @@ constexpr std::size_t max_heard_relay_count = 32;
 constexpr Cycle team_timeout_cycles = 4;
 /// Longer than the team's timeout, because deputies may send in many consecutive slots of a relay.
 constexpr Cycle relay_timeout_cycles = 30;
+/// In gossip mode, a relay may be heard only in its uplinks.
+constexpr int gossip_timeout_rounds = 3;
 constexpr float loss_smoothing = 1.0F / 512;
 constexpr float recent_loss_smoothing = 1.0F / 40;
 /// A weaker link also loses uplinks to shadowing, which says nothing about this radio.
@@ -115,9 +117,16 @@ void Neighborhood::record_resignation(RadioId radio, Cycle cycle) {
   }
 }
 
-void Neighborhood::start_cycle(Cycle cycle) {
+void Neighborhood::start_cycle(Cycle cycle, bool is_gossiping) {
   cycle_ = cycle;
   oldest_neighbor_cycle_ = cycle - 2 * context_.schedule.get_shard_count();
+  for (HeardRelay& relay : relays_) {
+    if (is_gossiping &&
+        cycle - relay.heard_cycle <= gossip_timeout_rounds * context_.schedule.get_shard_count()) {
+      relay.team_cycle = cycle - 1;
+      relay.backbone_hash.reset();
+    }
+  }
   std::erase_if(relays_, [&](const HeardRelay& relay) {
     // A relay whose sweep frames collide here is heard only once per round, in its uplink.
     const Cycle least_cycles = relay.backbone_hash ? 0 : context_.schedule.get_shard_count() + 1;

@@ -66,7 +66,9 @@ class Neighborhood {
   /// The relay has resigned, whether or not it was heard.
   void record_resignation(RadioId radio, Cycle cycle);
   /// Forgets silent relays. Call once per cycle.
-  void start_cycle(Cycle cycle);
+  void start_cycle(Cycle cycle, bool is_gossiping);
+  /// A gossip frame of any radio has had no room for all that was urgent.
+  void record_backlog(Cycle cycle) { backlog_cycle_ = cycle; }
 
   [[nodiscard]] Cycle get_cycle() const { return cycle_; }
   [[nodiscard]] bool is_neighbor(RadioId radio) const {

@@ -6,6 +6,9 @@
 #include "protocol/digest_builder.hpp"
 #include "protocol/frame_link.hpp"
 #include "protocol/gnss_clock.hpp"
+#include "protocol/gossip_access.hpp"
+#include "protocol/gossip_mode.hpp"
+#include "protocol/gossip_queue.hpp"
 #include "protocol/map_view.hpp"
 #include "protocol/neighborhood.hpp"
 #include "protocol/relay_election.hpp"
@@ -27,9 +30,17 @@ struct NodeState {
         neighborhood(context),
         election(context, backbone, table, neighborhood),
         team(context, backbone, table, neighborhood, election),
+        gossip_access(context, table, neighborhood),
+        gossip_queue(context, table),
         congestion(context.schedule.get_shard_count()),
         digest(provisioning.radio_count),
-        builder(context, table, digest) {}
+        builder(context, table, gossip_queue, digest) {}
+
+  /// Empties `digest` for a frame of `cycle`.
+  void start_digest(Cycle cycle) {
+    digest.clear();
+    digest.header.gossip_epochs = gossip.count_epochs(cycle);
+  }
 
   /// Returns the time of the subject's last scheduled report up to `cycle`; negative if none.
   [[nodiscard]] IncidentTimeS get_due_time_s(RadioId subject, Cycle cycle) const {
@@ -46,9 +57,15 @@ struct NodeState {
     const bool is_echoed = echoed_notice == notice &&
                            cycle - notice_echo_cycle <= echo_rounds * schedule.get_shard_count();
     const bool matters =
-        notice.time_s > 0 && age_s >= 0 && (notice.is_raised || age_s <= recent_notice_s);
+        notice.time_s > 0 && age_s >= 0 &&
+        (!table.is_notice_in_track(context.get_own_id()) || age_s <= recent_notice_s);
     return matters && !is_echoed ? std::optional(notice) : std::nullopt;
   }
+
+  /// True from the first relay phase of gossip mode until the first relay phase after it.
+  [[nodiscard]] bool is_gossiping() const { return backbone.is_suspended(); }
+  /// True if this radio lists needs and answers them in the relay phase.
+  [[nodiscard]] bool is_repairer() const { return election.is_relay() || is_gossiping(); }
 
   [[nodiscard]] Fitness get_fitness() const {
     return {budget.get_energy_slack(), table[context.get_own_id()].track.motion != foot_motion,
@@ -65,6 +82,9 @@ struct NodeState {
   Neighborhood neighborhood;
   RelayElection election;
   Team team;
+  GossipMode gossip;
+  GossipAccess gossip_access;
+  GossipQueue gossip_queue;
   CongestionControl congestion;
   /// The one digest that is being decoded or built.
   Digest digest;
@@ -76,6 +96,8 @@ struct NodeState {
   /// The last cycle in which a relay has repeated this radio's notice.
   Cycle notice_echo_cycle = never;
   Notice echoed_notice;
+  /// The own notice is from an input or an echo since the boot, and not from storage alone.
+  bool is_own_notice_current = false;
 };
 
 }  // namespace ridgeline::core

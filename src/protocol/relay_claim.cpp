@@ -146,7 +146,7 @@ void RelayElection::update_claim(Cycle cycle) {
   const bool is_outdated = held == nullptr || *held != claim_;
   // Optional changes wait for a quiet cycle, which bounds the rate of claims in the whole mesh.
   const bool is_optimizing =
-      is_outdated || (!backbone_.is_flooding() && backbone_.is_quiet(cycle) &&
+      is_outdated || (!backbone_.is_suspended() && backbone_.is_quiet(cycle) &&
                       context_.draw_event(link_optimization_probability));
   const LinkList links = select_links(backbone_, neighborhood_, claim_.subject, claim_.links, cycle,
                                       is_optimizing, context_.is_large());
@@ -156,7 +156,7 @@ void RelayElection::update_claim(Cycle cycle) {
   width = context_.is_large() ? SweepWidth::usual : width;
   const bool is_moving = fitness_.is_aboard;
   if (is_outdated || links != list_relevant_links() || is_moving != claim_.is_moving ||
-      (width > backbone_.get_width(cycle, false) && !backbone_.is_flooding())) {
+      (width > backbone_.get_width(cycle, false) && !backbone_.is_suspended())) {
     claim_ = {claim_.subject, cycle, true, width, is_moving, links};
   } else if (context_.settings.relay_selection != 0 && should_resign(cycle)) {
     claim_ = {claim_.subject, cycle, false};

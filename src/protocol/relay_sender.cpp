@@ -19,8 +19,12 @@ constexpr int max_forwarded_anchor_count = 64;
 /// A frame repeats no more notices than this, so that many flags cannot displace the reports.
 constexpr int max_repeated_notice_count = 12;
 constexpr int last_known_interval_rounds = 8;
-/// In flood mode, a missing step becomes a need at this age.
-constexpr int flood_need_age_cycles = 3;
+/// In gossip mode, a missing step becomes a need at this age.
+constexpr int gossip_need_age_cycles = 4;
+/// During a backlog, a gossip frame carries claims with this probability.
+constexpr float backlog_claim_probability = 0.05F;
+/// A radio uses another's gossip slot only with urgent updates for this share of the roster.
+constexpr float shared_slot_update_share = 0.15F;
 /// An open frame needs this many items for each report of `Context::get_batch_size` above 1.
 constexpr int open_frame_batch_factor = 3;
 /// A sweep frame overflows if `DigestBuilder::get_omitted_weight` exceeds these.
@@ -65,7 +69,7 @@ void RelaySender::start_cycle(Cycle cycle) {
     }
   }
 
-  if (is_relay && state_.neighborhood.has_newcomer() &&
+  if (state_.is_repairer() && state_.neighborhood.has_newcomer() &&
       (!state_.is_catching_up || (state_.is_querying && !state_.view.may_have_lost_storage()))) {
     queue_silent_anchors(cycle);
   }
@@ -105,8 +109,7 @@ void RelaySender::add_shard_needs(Cycle due_cycle, bool has_gap) {
 /// chains, and the steps that are missing in such numbers that a frame must have been lost.
 int RelaySender::add_needs(Cycle cycle, DigestKind kind) {
   const int sweep_age_cycles = kind == DigestKind::spread ? 1 : 0;
-  const int min_age_cycles =
-      state_.backbone.is_flooding() ? flood_need_age_cycles : sweep_age_cycles;
+  const int min_age_cycles = state_.is_gossiping() ? gossip_need_age_cycles : sweep_age_cycles;
   BoundedList<NeedEntry>& needs = state_.digest.needs;
   for (int age = 0; age < state_.context.schedule.get_shard_count() && age <= cycle; ++age) {
     add_shard_needs(cycle - age, true);
@@ -168,7 +171,8 @@ bool RelaySender::add_notices(Cycle cycle, bool is_main_frame) {
     const bool is_urgent = age_s <= urgent_notice_s;
     const bool is_repeated =
         repeated_count < max_repeated_notice_count &&
-        (is_urgent || (is_main_frame && (state.notice.is_raised || age_s <= recent_notice_s)));
+        (is_urgent || (is_main_frame &&
+                       (!state_.table.is_notice_in_track(subject) || age_s <= recent_notice_s)));
     if (state.queued_count > 0 || is_repeated) {
       state_.digest.notices.append({subject, state.notice});
       has_new_notice = has_new_notice || state.queued_count > 0 || is_urgent;
@@ -208,15 +212,13 @@ void RelaySender::queue_all_anchors(Cycle cycle) {
   }
 }
 
-/// Floods collide more than sweeps, so only the first frame of a cycle includes `Queue::repeat`.
-/// Sweep frames omit that queue during a hash mismatch.
-std::span<const Queue> RelaySender::select_queues(Cycle cycle, DigestKind kind) const {
+/// Sweep frames omit `Queue::repeat` during a hash mismatch.
+std::span<const Queue> RelaySender::select_queues(DigestKind kind) const {
   std::span<const Queue> queues = kind == DigestKind::gather ? gather_queues : spread_queues;
   if (kind == DigestKind::gather && state_.context.is_large()) {
     queues = large_gather_queues;
   }
-  return (state_.backbone.is_flooding() && sent_cycle_ == cycle) ||
-                 (kind != DigestKind::open && state_.team.has_hash_mismatch())
+  return kind != DigestKind::open && state_.team.has_hash_mismatch()
              ? queues.first(queues.size() - 1)
              : queues;
 }
@@ -240,23 +242,43 @@ void RelaySender::add_relay_content(Cycle cycle, DigestKind kind, bool is_main_f
   }
 }
 
-bool RelaySender::prepare_digest(Cycle cycle, DigestKind kind) {
+bool RelaySender::prepare_gossip(const Slot& slot) {
+  GossipQueue& queue = state_.gossip_queue;
+  queue.list_updates(slot.cycle);
+  if (slot.turn == 0) {
+    return !queue.is_empty() || need_count_ > 0 || state_.backbone.has_unsent_claims();
+  }
+  return static_cast<float>(queue.count_urgent_updates()) >
+         shared_slot_update_share * static_cast<float>(state_.table.get_size());
+}
+
+bool RelaySender::prepare_digest(const Slot& slot, DigestKind kind) {
+  const Cycle cycle = slot.cycle;
+  const bool is_gossip = state_.is_gossiping();
   Digest& digest = state_.digest;
-  digest.clear();
+  state_.start_digest(cycle);
   digest.header.kind = kind;
+  digest.header.is_gossip = is_gossip;
+  digest.header.is_from_relay = is_gossip && state_.election.is_relay();
   digest.header.principal = digest.header.is_sweep() ? state_.team.get_principal() : std::nullopt;
   if (digest.header.has_hash()) {
     digest.header.backbone_hash = state_.backbone.get_hash(state_.team.get_component_member());
   }
-  state_.backbone.add_queued_claims(state_.team.get_component_member(), cycle, digest);
+  if (!is_gossip || !state_.neighborhood.has_backlog() ||
+      state_.context.draw_event(backlog_claim_probability)) {
+    state_.backbone.add_queued_claims(state_.team.get_component_member(), cycle, digest);
+  }
   // Without sweeps, the first frame of a cycle has the duties of the spread frame.
-  const bool is_flooding = state_.backbone.is_flooding();
-  const bool is_main_frame = kind == DigestKind::spread || (is_flooding && sent_cycle_ != cycle);
+
+  const bool is_main_frame = kind == DigestKind::spread || (is_gossip && sent_cycle_ != cycle);
   const bool has_new_notice = add_notices(cycle, is_main_frame);
 
   need_count_ = 0;
-  if (state_.election.is_relay()) {
+  if (state_.is_repairer()) {
     add_relay_content(cycle, kind, is_main_frame);
+  }
+  if (is_gossip) {
+    return prepare_gossip(slot) || has_new_notice;
   }
   if (kind == DigestKind::spread) {
     queue_cycle(cycle, Queue::spread, false);
@@ -265,7 +287,7 @@ bool RelaySender::prepare_digest(Cycle cycle, DigestKind kind) {
       state_.backbone.has_unsent_claims()) {
     return true;
   }
-  const QueueLength length = state_.builder.measure_queues(select_queues(cycle, kind), cycle);
+  const QueueLength length = state_.builder.measure_queues(select_queues(kind), cycle);
   const int min_weight = state_.is_catching_up
                              ? 1
                              : open_frame_batch_factor * (state_.context.get_batch_size() - 1) + 1;
@@ -274,6 +296,9 @@ bool RelaySender::prepare_digest(Cycle cycle, DigestKind kind) {
 
 /// Another member sends the cycle's steps. If it lacks some, a relay's need brings them back.
 void RelaySender::yield_slot(Cycle cycle, DigestKind kind) {
+  if (kind == DigestKind::open) {
+    return;
+  }
   state_.team.finish_sweep(kind);
   const Schedule& schedule = state_.context.schedule;
   for (int radio = cycle % schedule.get_shard_count(); radio < state_.table.get_size();
@@ -288,7 +313,7 @@ void RelaySender::yield_slot(Cycle cycle, DigestKind kind) {
 void RelaySender::send(LocalTimeUs now_us, const Slot& slot) {
   Team& team = state_.team;
   const DigestKind kind = team.get_kind(slot);
-  if (kind == DigestKind::open ? !state_.election.is_relay() : team.is_finished(kind)) {
+  if (kind == DigestKind::open ? !state_.is_repairer() : team.is_finished(kind)) {
     return;
   }
   if (slot.turn > 0 && state_.link.is_channel_busy()) {
@@ -300,8 +325,8 @@ void RelaySender::send(LocalTimeUs now_us, const Slot& slot) {
   }
   const std::optional<std::size_t> capacity = state_.link.get_capacity(now_us, slot, false);
   Body body;
-  if (!capacity || !prepare_digest(slot.cycle, kind) ||
-      !state_.builder.build(slot.cycle, select_queues(slot.cycle, kind), *capacity, body)) {
+  if (!capacity || !prepare_digest(slot, kind) ||
+      !state_.builder.build(slot.cycle, select_queues(kind), *capacity, body)) {
     return;
   }
   if (state_.link.send_if_idle(now_us, slot, body, 0)) {
@@ -333,6 +358,9 @@ void RelaySender::record_sent_frame(Cycle cycle, DigestKind kind) {
   state_.builder.mark_sent(cycle,
                            state_.digest.header.has_backlog || state_.neighborhood.has_backlog());
   state_.backbone.mark_sent(state_.digest);
+  if (state_.digest.header.is_gossip) {
+    state_.gossip_queue.record_digest(state_.digest, cycle, Overlap::high);
+  }
   if (kind != DigestKind::open) {
     state_.team.finish_sweep(kind);
     state_.neighborhood.record_team_frame(state_.team.get_relay(), cycle);

@@ -6,7 +6,8 @@
 
 namespace ridgeline::core {
 
-/// Fills a team's frames: claims, notices, new reports, repairs and the relay's own needs.
+/// Fills a team's frames and gossip frames: claims, notices, new reports, repairs and the relay's
+/// own needs.
 class RelaySender {
  public:
   explicit RelaySender(NodeState& state) : state_(state) {}
@@ -31,11 +32,13 @@ class RelaySender {
   /// Adds what a relay sends and a deputy does not: needs, status and the rotation of anchors.
   void add_relay_content(Cycle cycle, DigestKind kind, bool is_main_frame);
   /// Starts the digest. Returns false if a frame is not worth its overhead.
-  bool prepare_digest(Cycle cycle, DigestKind kind);
+  bool prepare_digest(const Slot& slot, DigestKind kind);
+  /// Lists the updates for a gossip frame. Returns false if they are not worth one.
+  bool prepare_gossip(const Slot& slot);
   void record_sent_frame(Cycle cycle, DigestKind kind);
   void queue_silent_anchors(Cycle cycle);
   void queue_all_anchors(Cycle cycle);
-  [[nodiscard]] std::span<const Queue> select_queues(Cycle cycle, DigestKind kind) const;
+  [[nodiscard]] std::span<const Queue> select_queues(DigestKind kind) const;
   void queue_cycle(Cycle missed_cycle, Queue queue, bool is_late_only);
   void yield_slot(Cycle cycle, DigestKind kind);
 

@@ -53,6 +53,17 @@ class ReportModel {
     code_cell(coder, is_driving(track.motion) ? fast_drift_ : slow_drift_, track.drift);
   }
 
+  /// Codes all of `renewal` except its times.
+  template <typename Coder>
+  void code_renewal(Coder& coder, Renewal& renewal) {
+    bool is_aboard = renewal.motion != foot_motion;
+    bool has_attributes = renewal.attributes != Attributes{};
+    code_kind(coder, is_aboard, has_attributes, renewal.attributes);
+    if (is_aboard) {
+      code_aboard_motion(coder, confirmed_motion_, renewal.motion);
+    }
+  }
+
  private:
   using MotionModel = UnaryModel<speed_limit_motion - 1>;
   struct Vehicle {
@@ -81,8 +92,8 @@ class ReportModel {
     }
     coder.code_bit(has_attributes_, has_attributes);
     if (has_attributes) {
-      coder.code_flag(2, is_aboard);
-      code_attributes(coder, attributes);
+      coder.code_bit(is_aboard_with_attributes_, is_aboard);
+      code_attributes(coder, is_aboard, attributes);
     } else {
       is_aboard = true;
     }
@@ -142,12 +153,26 @@ class ReportModel {
   }
 
   template <typename Coder>
-  void code_attributes(Coder& coder, Attributes& attributes) {
-    std::uint32_t slack_level = attributes.slack_level;
-    code_number(coder, slack_level_, slack_level);
+  void code_attributes(Coder& coder, bool is_aboard, Attributes& attributes) {
+    // Under congestion, the radios of each class have the same slack level.
+    std::uint32_t& slack_level = last_slack_levels_[is_aboard ? 1 : 0];
+    bool is_changed = attributes.slack_level != slack_level;
+    coder.code_bit(is_slack_changed_, is_changed);
+    if (is_changed) {
+      slack_level = attributes.slack_level;
+      code_number(coder, slack_level_, slack_level);
+    }
     if (require(coder, slack_level < slack_level_count)) {
       attributes.slack_level = static_cast<std::uint8_t>(slack_level);
     }
+    std::uint32_t sparseness = attributes.sparseness;
+    code_number(coder, sparseness_, sparseness);
+    if (require(coder, sparseness < sparseness_level_count)) {
+      attributes.sparseness = static_cast<std::uint8_t>(sparseness);
+    }
+    bool has_emergency = attributes.has_emergency;
+    coder.code_bit(has_emergency_, has_emergency);
+    attributes.has_emergency = has_emergency;
   }
 
   // The priors are rounded beta-binomial fits to the digests of five geometries, weakened where
@@ -162,7 +187,12 @@ class ReportModel {
   UnaryModel<turn_count / 2> turn_size_{{{{8, 6}, {12, 6}, {3, 2}}}, {}};
   MotionModel confirmed_motion_{{{{8, 1}, {1, 3}, {1, 3}, {3, 4}, {4, 1}}}, {}};
   MotionModel moving_motion_{{{{3, 12}, {2, 12}, {4, 12}, {8, 10}, {10, 3}, {6, 1}}}, {}};
+  BitModel is_aboard_with_attributes_;
+  BitModel is_slack_changed_;
+  std::array<std::uint32_t, 2> last_slack_levels_{};
   NumberModel slack_level_;
+  UnaryModel<sparseness_level_count - 1> sparseness_{{{{12, 2}}}, {}};
+  BitModel has_emergency_{24, 1};
   UnaryModel<12> foot_residual_;
   NumberModel slow_drift_{{{{32, 32}, {32, 6}, {24, 1}}}, {{{32, 18}, {12, 2}}}};
   NumberModel fast_drift_{{{{1, 24}, {1, 24}, {1, 24}, {1, 6}, {8, 2}, {12, 1}}}, {}};

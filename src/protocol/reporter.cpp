@@ -89,12 +89,14 @@ std::optional<Uplink> make_report(const Context& context, const Track& own_track
   const Observation& sample = input.observation;
   const auto [motion, load_slack_level] =
       apply_load(std::max<int>(input.load_level, 2 * input.congestion_level), sample.motion);
-  Attributes attributes{std::max<std::uint8_t>(load_slack_level, 3 * input.congestion_level)};
+  Attributes attributes = input.attributes;
+  attributes.slack_level = std::max<std::uint8_t>(load_slack_level, 3 * input.congestion_level);
   while (model.get_fix_slack_cm(attributes.slack_level) <
          std::uint64_t{sample.accuracy_cm} + max_rounding_cm) {
-    if (++attributes.slack_level == slack_level_count) {
+    if (attributes.slack_level == slack_level_count - 1) {
       return std::nullopt;
     }
+    ++attributes.slack_level;
   }
   const Cell cell = find_nearest_cell(sample.position);
   Uplink report;

@@ -14,8 +14,10 @@ struct ReportInput {
   Observation observation;
   std::uint8_t load_level = 0;
   bool is_anchor_required = false;
-  /// See `CongestionControl`. It widens the bound on foot too.
+  /// See `CongestionControl` and `GossipMode`. It widens the bound on foot too.
   std::uint8_t congestion_level = 0;
+  /// The attributes other than the slack level.
+  Attributes attributes{};
 };
 
 /// Returns `ReportInput::load_level` for a map with `live_count` live entries, `aboard_count` of

@@ -16,6 +16,8 @@ constexpr IncidentTimeS large_overdue_age_s = 50;
 /// the same cycles, so that one request replaces many.
 constexpr IncidentTimeS long_silence_s = 75;
 constexpr Cycle silent_interval_cycles = 3;
+/// The same for subjects that the relays lack too.
+constexpr Cycle lacked_interval_cycles = 2 * silent_interval_cycles;
 
 /// A request and its replies use the least power that leaves this margin.
 constexpr int link_margin_db = 15;
@@ -150,9 +152,10 @@ Requester::NeedCounts Requester::reset_weights(Cycle cycle) {
     }
     const std::optional<NeedEntry> need = find_overdue_need(subject, cycle);
     const Subject& held = state_.table[subject];
-    // The relays ask for what they lack, unless the subject's reports come by another path.
+    // The relays ask for what they lack, unless the subject's reports come by another path. Only a
+    // listener may be in range of such a path, so it also asks now and then.
     if (!need || (need->kind != NeedKind::last_known && held.is_lacked_by_relay &&
-                  !held.has_gap() && !held.is_pulled)) {
+                  !held.has_gap() && !held.is_pulled && cycle % lacked_interval_cycles != 0)) {
       continue;
     }
     if (is_deferred(*need, cycle)) {
@@ -211,12 +214,17 @@ void Requester::finish_request() { is_pending_ = std::exchange(preceding_power_i
 
 bool Requester::build_request(Cycle cycle, std::size_t capacity, Body& body) {
   Digest& digest = state_.digest;
-  digest.clear();
+  state_.start_digest(cycle);
   digest.header.power_index = get_power_index();
   int weight = 0;
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
-    const std::optional<NeedEntry> need = find_overdue_need(subject, cycle);
+    std::optional<NeedEntry> need = find_overdue_need(subject, cycle);
     if (need && (weights_[subject] > 0 || need->kind != NeedKind::silent)) {
+      // Gossip answers a silent need with a renewal, which requires a recent base.
+      if (need->kind == NeedKind::silent && state_.is_gossiping() &&
+          !state_.view.is_confirmed_since_boot(state_.table[subject].track)) {
+        need->kind = NeedKind::anchor;
+      }
       digest.needs.append(*need);
       weight += weights_[subject];
     }

@@ -68,7 +68,7 @@ float Responder::measure_priority(Cycle cycle) {
 
 bool Responder::build_reply(Cycle cycle, std::size_t capacity, Body& body) {
   Digest& digest = state_.digest;
-  digest.clear();
+  state_.start_digest(cycle);
   const std::size_t index = get_first_index();
   digest.header.power_index = states_[index].power_index;
   return state_.builder.build(cycle, std::span(queues).subspan(index, 1), capacity, body) &&

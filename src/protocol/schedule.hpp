@@ -88,11 +88,15 @@ class Schedule {
                                     int turn) const;
   /// Returns the number of teams whose sweep slots fit into a cycle at their usual size.
   [[nodiscard]] int get_team_capacity() const;
-  /// False if the team capacity is so low that the channel has no time for flooding or for relays
+  /// False if the team capacity is so low that the channel has no time for gossip or for relays
   /// that are not strictly needed.
   [[nodiscard]] bool has_spare_capacity() const;
   /// See `is_large_roster`. A large roster never has spare capacity.
   [[nodiscard]] bool is_large() const { return is_large_; }
+  /// Returns the ticks that a frame of `payload_bytes` takes.
+  [[nodiscard]] int count_frame_ticks(std::size_t payload_bytes) const {
+    return count_ticks(get_length_us(payload_bytes));
+  }
   /// Returns the number of open slots that sweeps of `size` leave.
   [[nodiscard]] int count_open_slots(SweepSize size) const;
   /// Open slots are numbered backward from the end of the relay phase.

@@ -6,7 +6,13 @@
 namespace ridgeline::core {
 namespace {
 
-void advance_log(Subject& subject, int round_count) {
+void advance_log(Subject& subject, IncidentTimeS time_s, IncidentTimeS round_s) {
+  const IncidentTimeS elapsed_s = time_s - subject.log_time_s;
+  if (elapsed_s <= 0) {
+    return;
+  }
+  subject.log_time_s = time_s;
+  const int round_count = elapsed_s == round_s ? 1 : elapsed_s / round_s;
   const auto shift = static_cast<unsigned>(std::min(round_count, log_depth));
   const auto shift_mask = [&](ItemMask& mask) {
     mask = static_cast<ItemMask>((mask & anchor_bit) | ((unsigned{mask} << shift) & step_bits));
@@ -31,11 +37,7 @@ SubjectTable::SubjectTable(const Context& context)
 
 bool SubjectTable::merge_step(RadioId subject, IncidentTimeS time_s, const Step& step) {
   Subject& state = subjects_[subject];
-  if (time_s > state.log_time_s) {
-    const IncidentTimeS elapsed_s = time_s - state.log_time_s;
-    advance_log(state, elapsed_s == round_s_ ? 1 : elapsed_s / round_s_);
-    state.log_time_s = time_s;
-  }
+  advance_log(state, time_s, round_s_);
   const ItemMask bit = get_step_bit(state, time_s);
   if (bit == 0 || (state.logged & bit) != 0) {
     return false;
@@ -57,6 +59,28 @@ bool SubjectTable::merge_anchor(RadioId subject, const Track& track) {
     return false;
   }
   set_track(subject, track);
+  state.is_lacked_by_relay = false;
+  apply_logged_steps(subject);
+  return true;
+}
+
+bool SubjectTable::merge_renewal(RadioId subject, const Renewal& renewal) {
+  Subject& state = subjects_[subject];
+  Track track = state.track;
+  if (track.confirmed_time_s >= renewal.confirmed_time_s) {
+    return false;
+  }
+  if (track.confirmed_time_s < renewal.base_time_s) {
+    // This leaves a gap, so the radio will list a need for the fix.
+    advance_log(state, renewal.confirmed_time_s, round_s_);
+    context_.platform.count_refusal(Refusal::anchor_missing, 1);
+    return false;
+  }
+  track.confirmed_time_s = renewal.confirmed_time_s;
+  track.motion = renewal.motion;
+  track.is_chain_start = false;
+  track.attributes = renewal.attributes;
+  continue_track(subject, track);
   state.is_lacked_by_relay = false;
   apply_logged_steps(subject);
   return true;
@@ -85,13 +109,35 @@ void SubjectTable::apply_logged_steps(RadioId subject) {
       return;
     }
     const Step& step = state.log[static_cast<std::size_t>(std::countr_zero(bit))];
-    set_track(subject, context_.model.apply_step(state.track, step));
+    continue_track(subject, context_.model.apply_step(state.track, step));
   }
 }
 
 void SubjectTable::set_track(RadioId subject, const Track& track) {
   subjects_[subject].track = track;
   mark_changed(subject);
+  if (track.attributes.has_emergency) {
+    adopt_flag(subject);
+  }
+}
+
+void SubjectTable::continue_track(RadioId subject, const Track& track) {
+  const bool had_emergency = subjects_[subject].track.attributes.has_emergency;
+  set_track(subject, track);
+  if (had_emergency) {
+    adopt_flag(subject);
+  }
+}
+
+/// Stands in for a missed notice. The least time that wins cannot override a later change.
+void SubjectTable::adopt_flag(RadioId subject) {
+  const Track& track = subjects_[subject].track;
+  Notice& notice = notices_[subject].notice;
+  if (notice.is_raised != track.attributes.has_emergency &&
+      notice.time_s < track.confirmed_time_s && subject != context_.get_own_id()) {
+    notice = {notice.time_s + 1, track.attributes.has_emergency};
+    has_notices_ = true;
+  }
 }
 
 void SubjectTable::mark_changed(RadioId subject) {
@@ -99,6 +145,14 @@ void SubjectTable::mark_changed(RadioId subject) {
     subjects_[subject].is_changed = true;
     changed_.push_back(subject);
   }
+}
+
+StepEntry SubjectTable::make_step_entry(RadioId subject, int index, Cycle cycle) const {
+  const Schedule& schedule = context_.schedule;
+  const Subject& state = subjects_[subject];
+  const int age =
+      cycle - state.log_time_s / schedule.get_cycle_s() + index * schedule.get_shard_count();
+  return {subject, static_cast<std::uint16_t>(age), state.log.at(index)};
 }
 
 std::optional<NeedEntry> SubjectTable::find_need(RadioId subject, IncidentTimeS time_s) const {
@@ -110,7 +164,7 @@ std::optional<NeedEntry> SubjectTable::find_need(RadioId subject, IncidentTimeS 
   NeedEntry need{subject, NeedKind::steps};
   const IncidentTimeS oldest_base_s = time_s - request_depth * round_s_;
   if (held_s == no_time || held_s < oldest_base_s || (time_s - held_s) % round_s_ != 0) {
-    const bool has_recent_step = state.logged != 0 && state.log_time_s > oldest_base_s;
+    const bool has_recent_step = state.log_time_s > std::max(no_time, oldest_base_s);
     need.kind = has_recent_step ? NeedKind::anchor : NeedKind::silent;
     return need;
   }

@@ -99,6 +99,8 @@ class SubjectTable {
   bool merge_step(RadioId subject, IncidentTimeS time_s, const Step& step);
   /// Returns true if `track` is newer than the held one.
   bool merge_anchor(RadioId subject, const Track& track);
+  /// Returns true if `renewal` has advanced the held track.
+  bool merge_renewal(RadioId subject, const Renewal& renewal);
   /// Returns true if `notice` is newer than the held one.
   bool merge_notice(RadioId subject, const Notice& notice);
 
@@ -112,6 +114,8 @@ class SubjectTable {
     }
     return 0;
   }
+  /// Returns `Subject::log[index]` as an entry of a digest of `cycle`.
+  [[nodiscard]] StepEntry make_step_entry(RadioId subject, int index, Cycle cycle) const;
   /// Returns what is missing to bring the subject up to its report at `time_s`.
   [[nodiscard]] std::optional<NeedEntry> find_need(RadioId subject, IncidentTimeS time_s) const;
   /// Returns the held items that satisfy `need`, which refers to the report at `time_s`.
@@ -121,6 +125,10 @@ class SubjectTable {
 
   NoticeState& get_notice(RadioId subject) { return notices_[subject]; }
   [[nodiscard]] const NoticeState& get_notice(RadioId subject) const { return notices_[subject]; }
+  /// True if the subject's track states the flag of its notice, and so delivers it too.
+  [[nodiscard]] bool is_notice_in_track(RadioId subject) const {
+    return notices_[subject].notice.is_raised == subjects_[subject].track.attributes.has_emergency;
+  }
   [[nodiscard]] bool has_notices() const { return has_notices_; }
 
   /// Lists the subjects whose `is_changed` is set. The consumer clears both.
@@ -130,6 +138,9 @@ class SubjectTable {
 
  private:
   void set_track(RadioId subject, const Track& track);
+  /// Sets a track that continues the held one, so that a cleared flag in it is a real change.
+  void continue_track(RadioId subject, const Track& track);
+  void adopt_flag(RadioId subject);
   void apply_logged_steps(RadioId subject);
 
   const Context& context_;

@@ -14,13 +14,9 @@ constexpr Cycle appointment_cycles = 5 * status_interval_cycles;
 constexpr int incumbent_bonus_db = 12;
 constexpr Cycle failed_relay_cycles = 3;
 /// A relay takes at most one in so many open slots, which leaves room for relays that it does not
-/// know yet. While the relays flood, that number grows with each heard relay up to the second
-/// limit.
+/// know yet.
 constexpr std::uint64_t min_contender_count = 4;
-constexpr std::uint64_t max_flooding_contender_count = 10;
-/// While the relays flood, only those within this many hops contend for the same open slot.
-constexpr std::size_t flooding_contention_hops = 2;
-/// The same in a large roster, which does not flood.
+/// In a large roster, only the relays within this many hops contend for the same open slot.
 constexpr std::size_t large_contention_hops = 3;
 /// A large roster prefers deputies at this margin. Nearer ones share the relay's shadowing and
 /// vehicle.
@@ -65,7 +61,7 @@ bool Team::should_take_over(Cycle cycle) {
 }
 
 void Team::plan_sweeps(Cycle cycle) {
-  if (backbone_.is_flooding()) {
+  if (backbone_.is_suspended()) {
     size_ = {};
     return;
   }
@@ -196,22 +192,15 @@ bool Team::wins_open_slot(const Slot& slot) const {
   const RelayGraph& graph = backbone_.get_graph();
   const VertexSet own = graph.find_vertex(context_.get_own_id());
   const std::size_t planned_hops = context_.is_large() ? large_contention_hops : max_backbone_size;
-  const VertexSet near =
-      graph.get_component(own, Links::all, all_vertices,
-                          backbone_.is_flooding() ? flooding_contention_hops : planned_hops) |
-      (backbone_.is_flooding() ? 0 : ~graph.get_component(own, Links::all));
+  const VertexSet near = graph.get_component(own, Links::all, all_vertices, planned_hops) |
+                         ~graph.get_component(own, Links::all);
   for (std::size_t vertex = 0; vertex < graph.get_size(); ++vertex) {
     if ((near >> vertex & 1U) != 0 && is_ahead(graph.get_radio(vertex))) {
       return false;
     }
   }
   const std::vector<HeardRelay>& relays = neighborhood_.get_relays();
-  const std::uint64_t contender_count =
-      backbone_.is_flooding()
-          ? std::clamp<std::uint64_t>(min_contender_count - 1 + relays.size(), min_contender_count,
-                                      max_flooding_contender_count)
-          : min_contender_count;
-  return ~own_priority < ~std::uint64_t{0} / contender_count &&
+  return ~own_priority < ~std::uint64_t{0} / min_contender_count &&
          std::none_of(relays.begin(), relays.end(),
                       [&](const HeardRelay& relay) { return is_ahead(relay.radio); });
 }

@@ -19,6 +19,8 @@ inline constexpr MotionClass airborne_motion = speed_limit_motion + 1;
 inline constexpr std::uint32_t airborne_speed_cmps = 10'000;
 inline constexpr std::uint8_t slack_level_count = 16;
 
+inline constexpr std::uint8_t sparseness_level_count = 4;
+
 inline constexpr IncidentTimeS no_time = -1;
 
 /// True for the classes that allow more than the foot speed.
@@ -32,7 +34,11 @@ constexpr bool has_known_speed(MotionClass motion) {
 /// The part of a radio's state that rarely changes.
 struct Attributes {
   /// Selects the bound on GNSS error plus prediction error; see `TrackModel::get_slack_cm`.
-  std::uint8_t slack_level = 0;
+  std::uint8_t slack_level : 4 = 0;
+  /// Higher levels own more gossip slots; see `GossipAccess`.
+  std::uint8_t sparseness : 2 = 0;
+  /// The subject's emergency flag. A `Notice` is faster, but only this arrives with every entry.
+  bool has_emergency : 1 = false;
 
   friend bool operator==(const Attributes&, const Attributes&) = default;
 };
@@ -66,6 +72,16 @@ struct Step {
   bool is_delta : 1 = false;
   bool has_attributes : 1 = false;
   friend bool operator==(const Step&, const Step&) = default;
+};
+
+/// States that a subject has had no new fix from `base_time_s` to `confirmed_time_s`. It so applies
+/// to any of its tracks from that interval, however many reports the receiver has missed.
+struct Renewal {
+  IncidentTimeS base_time_s = no_time;
+  IncidentTimeS confirmed_time_s = no_time;
+  MotionClass motion = foot_motion;
+  Attributes attributes{};
+  friend bool operator==(const Renewal&, const Renewal&) = default;
 };
 
 /// A subject's emergency flag. The later time wins; time 0 means that it was never set.

@@ -33,7 +33,9 @@ Words pack_record(const StoredRecord& record) {
   const Track& track = record.track;
 
   return {storage_format_version | std::uint64_t{track.motion} << 8U |
-              std::uint64_t{track.attributes.slack_level} << 16U,
+              std::uint64_t{track.attributes.slack_level} << 16U |
+              std::uint64_t{track.attributes.sparseness} << 40U |
+              (track.attributes.has_emergency ? 1ULL : 0) << 42U,
           pack_time(track.fix_time_s) | pack_time(track.confirmed_time_s) << 32U,
           pack_cell(track.cell) | pack_cell(track.drift) << 32U,
           pack_time(record.notice.time_s) | (record.notice.is_raised ? 1ULL : 0) << 32U |
@@ -48,14 +50,15 @@ std::optional<StoredRecord> unpack_record(const Words& words, IncidentTimeS dura
                     unpack_cell(words[2] >> 32U),
                     static_cast<MotionClass>(words[0] >> 8U),
                     false,
-                    {static_cast<std::uint8_t>(words[0] >> 16U)}};
+                    {static_cast<std::uint8_t>(words[0] >> 16U),
+                     static_cast<std::uint8_t>(words[0] >> 40U), (words[0] >> 42U & 1U) != 0}};
   const Notice notice{static_cast<IncidentTimeS>(words[3]), (words[3] >> 32U & 1U) != 0};
   const bool has_valid_times = track.fix_time_s >= 0 &&
                                track.fix_time_s <= track.confirmed_time_s &&
                                track.confirmed_time_s <= duration_s;
   const bool is_valid = (words[0] & 0xffU) == storage_format_version &&
                         (has_valid_times || track == Track{}) && track.motion <= airborne_motion &&
-                        track.attributes.slack_level < slack_level_count && notice.time_s >= 0 &&
+                        (words[0] >> 16U & 0xffU) < slack_level_count && notice.time_s >= 0 &&
                         notice.time_s / 2 <= duration_s;
   return is_valid ? std::optional(StoredRecord{track, notice, (words[3] >> 33U & 1U) != 0,
                                                (words[3] >> 34U & 1U) != 0})

@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <bit>
 
-#include "protocol/reporter.hpp"
 #include "protocol/uplink_codec.hpp"
 
 namespace ridgeline::core {
 namespace {
 
 constexpr int max_retry_count = 2;
+/// In gossip mode, a chain that has been echoed restarts after this many reports without an echo.
+constexpr int max_unechoed_count = 3;
 /// See `UplinkSender::has_lasting_gap`.
 constexpr int lasting_gap_rounds = 6;
 
@@ -26,15 +27,12 @@ void UplinkSender::send(LocalTimeUs now_us, const Slot& slot, const Observation&
   }
   const Subject& own = state_.table[own_id];
 
-  const bool is_anchor_lacked = !is_anchor_acknowledged_ && (lacked_items_ & anchor_bit) != 0;
-  // A first anchor leaves the wide bound to its first step, so that it fits into the slot.
-  const bool is_first = own.track.confirmed_time_s == no_time;
-  const std::uint8_t load_level = is_first ? 0 : measure_load_level(observation);
-  // In a large roster, changes of the level cost the relays more bits than the wider bounds save.
-  const std::uint8_t congestion_level =
-      is_first || context.is_large() ? 0 : state_.congestion.get_level();
-  std::optional<Uplink> uplink = make_report(
-      context, own.track, {observation, load_level, is_anchor_lacked, congestion_level});
+  // A first anchor leaves all attributes to its first step, so that it fits into the slot.
+  const bool is_first =
+      own.track.confirmed_time_s == no_time || should_restart_chain(observation.time_s);
+  std::optional<Uplink> uplink =
+      is_first ? make_report(context, {}, {observation})
+               : make_report(context, own.track, make_report_input(slot.cycle, observation));
   if (!uplink) {
     return;
   }
@@ -63,12 +61,41 @@ void UplinkSender::send(LocalTimeUs now_us, const Slot& slot, const Observation&
   lacked_items_ = report_item_;
 }
 
+/// Gossip forwards only what a neighbor could apply, so an echo acknowledges the whole chain.
+bool UplinkSender::should_restart_chain(IncidentTimeS time_s) const {
+  const Track& track = state_.table[state_.context.get_own_id()].track;
+  return state_.is_gossiping() &&
+         (unechoed_count_ >= (is_anchor_acknowledged_ ? max_unechoed_count : 1) ||
+          track.confirmed_time_s + state_.context.schedule.get_round_s() != time_s);
+}
+
+ReportInput UplinkSender::make_report_input(Cycle cycle, const Observation& observation) const {
+  const RadioId own_id = state_.context.get_own_id();
+  ReportInput input{observation, measure_load_level(observation),
+                    !is_anchor_acknowledged_ && (lacked_items_ & anchor_bit) != 0};
+  if (state_.is_gossiping()) {
+    input.congestion_level = static_cast<std::uint8_t>(state_.gossip.get_level(cycle));
+    input.attributes.sparseness =
+        state_.gossip_access.select_sparseness(state_.table[own_id].track.attributes.sparseness);
+  } else if (!state_.context.is_large()) {
+    // In a large roster, changes of the level cost the relays more bits than the wider bounds save.
+    input.congestion_level = state_.congestion.get_level();
+  }
+  input.attributes.has_emergency =
+      state_.is_own_notice_current && state_.table.get_notice(own_id).notice.is_raised;
+  return input;
+}
+
 /// Queues a new report, and resets its acknowledgement and retry state.
 void UplinkSender::track_report(const Observation& observation, bool is_anchor) {
   report_time_s_ = observation.time_s;
   report_item_ = is_anchor ? anchor_bit : 1;
   is_urgent_ = !is_acknowledged_ || observation.motion != foot_motion;
-  is_acknowledged_ = state_.election.is_relay();
+  if (state_.is_gossiping() && unechoed_count_ > 0) {
+    state_.gossip_queue.record_need(state_.context.get_own_id(), no_time);
+  }
+  unechoed_count_ = 1 + (state_.is_gossiping() && !is_anchor ? unechoed_count_ : 0);
+  is_acknowledged_ = is_forwarding_own_reports();
   is_anchor_acknowledged_ = is_acknowledged_ || (is_anchor_acknowledged_ && !is_anchor);
   state_.table[state_.context.get_own_id()].queue_news(state_.team.is_member() ? report_item_ : 0);
   lacked_items_ = 0;
@@ -174,7 +201,7 @@ int UplinkSender::count_missed_steps(Cycle missed_cycle) const {
 std::optional<CycleRequest> UplinkSender::find_cycle_request(Cycle cycle) const {
   const Context& context = state_.context;
   const std::vector<HeardRelay>& relays = state_.neighborhood.get_relays();
-  if (state_.election.is_relay() || relays.empty() || state_.neighborhood.has_backlog() ||
+  if (state_.is_repairer() || relays.empty() || state_.neighborhood.has_backlog() ||
       context.settings.listener_repair == 0) {
     return std::nullopt;
   }
@@ -199,7 +226,10 @@ void UplinkSender::record_echo(IncidentTimeS time_s, bool is_anchor) {
     is_acknowledged_ = true;
     lacked_items_ &= static_cast<ItemMask>(~report_item_);
   }
-  is_anchor_acknowledged_ = is_anchor_acknowledged_ || is_anchor;
+  const bool is_recent = report_time_s_ - time_s <= state_.context.schedule.get_round_s();
+  is_anchor_acknowledged_ =
+      is_anchor_acknowledged_ || (state_.is_gossiping() ? is_recent : is_anchor);
+  unechoed_count_ = is_recent ? 0 : unechoed_count_;
 }
 
 /// A single lost step on foot can wait for the next uplink, which repeats it for about one byte.
@@ -223,7 +253,7 @@ void UplinkSender::record_need(const NeedEntry& need, Cycle cycle) {
 
 ItemMask UplinkSender::take_retry(Cycle cycle) {
   if (lacked_items_ == 0 || retry_count_ >= max_retry_count || cycle == retry_cycle_ ||
-      state_.election.is_relay() || state_.context.settings.uplink_retry == 0) {
+      is_forwarding_own_reports() || state_.context.settings.uplink_retry == 0) {
     return 0;
   }
   ++retry_count_;

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/node_state.hpp"
+#include "protocol/reporter.hpp"
 #include "protocol/sample_filter.hpp"
 
 namespace ridgeline::core {
@@ -24,6 +25,13 @@ class UplinkSender {
   [[nodiscard]] ItemMask take_retry(Cycle cycle);
 
  private:
+  /// True for a relay, which has its own slot in each sweep.
+  [[nodiscard]] bool is_forwarding_own_reports() const {
+    return state_.election.is_relay() && !state_.is_gossiping();
+  }
+  /// True if, in gossip mode, the neighbors seem to lack the base of the next step.
+  [[nodiscard]] bool should_restart_chain(IncidentTimeS time_s) const;
+  [[nodiscard]] ReportInput make_report_input(Cycle cycle, const Observation& observation) const;
   [[nodiscard]] std::uint8_t measure_load_level(const Observation& observation) const;
   [[nodiscard]] bool has_lasting_gap(Cycle cycle) const;
   [[nodiscard]] NeighborStatus get_status(Cycle cycle) const;
@@ -41,6 +49,8 @@ class UplinkSender {
   /// The report is from a vehicle, or follows a lost one.
   bool is_urgent_ = false;
   ItemMask lacked_items_ = 0;
+  /// The number of reports since the last echo, from the last anchor or the start of gossip on.
+  int unechoed_count_ = 0;
   int need_count_ = 0;
   int retry_count_ = 0;
   Cycle retry_cycle_ = never;

@@ -95,8 +95,8 @@ class BackboneTest : public testing::Test, protected BackboneFixture {
     start_cycle(now);
   }
 
-  void start_cycle(Cycle cycle, bool is_disputed = false) {
-    backbone.start_cycle(cycle, backbone.get_graph().find_vertex(1), is_disputed);
+  void start_cycle(Cycle cycle) {
+    backbone.start_cycle(cycle, backbone.get_graph().find_vertex(1));
   }
 
   Digest send_frame(DigestKind kind) {
@@ -178,33 +178,21 @@ TEST_F(BackboneTest, OnlyUnlinkedClaimsExpire) {
   EXPECT_EQ(backbone.make_plan(1).get_size(), 3U);
 }
 
-TEST_F(BackboneTest, FloodsOnlyWhileADisputeLasts) {
-  Cycle cycle = now;
-  const auto is_flooding_after = [&](int cycle_count, bool is_disputed) {
-    for (; cycle_count > 0; --cycle_count) {
-      start_cycle(++cycle, is_disputed);
-    }
-    return backbone.is_flooding();
-  };
-  EXPECT_FALSE(is_flooding_after(5, false));
-  EXPECT_FALSE(is_flooding_after(1, true));
-  EXPECT_TRUE(is_flooding_after(100, true));
-  EXPECT_FALSE(is_flooding_after(5, false));
-}
-
-TEST_F(BackboneTest, FloodsOnlyWhileThereAreTooManyRelays) {
+TEST_F(BackboneTest, IsOverloadedOnlyWhileThereAreTooManyRelays) {
   for (RadioId radio = 4; radio < max_backbone_size; ++radio) {
     backbone.merge_claim(make_claim(radio, now, {{3}}), now);
   }
   start_cycle(now + 10);
-  EXPECT_TRUE(backbone.is_flooding());
+  EXPECT_TRUE(backbone.is_overloaded());
+  EXPECT_TRUE(backbone.is_oversized());
   for (RadioId radio = 4; radio < max_backbone_size; ++radio) {
     backbone.merge_claim(make_resignation(radio, now + 10), now + 10);
   }
   for (Cycle cycle = now + 11; cycle < now + 50; ++cycle) {
     start_cycle(cycle);
   }
-  EXPECT_FALSE(backbone.is_flooding());
+  EXPECT_FALSE(backbone.is_overloaded());
+  EXPECT_FALSE(backbone.is_oversized());
 }
 
 TEST_F(BackboneTest, ManyResignationsLeaveRoomForANewRelay) {

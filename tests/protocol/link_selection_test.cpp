@@ -29,7 +29,7 @@ class LinkSelectionTest : public testing::Test, protected BackboneFixture {
     for (const Cycle cycle : {now - 10, now - 1}) {
       neighborhood.record_relay_frame(relay, cycle, rssi_dbm, {});
     }
-    neighborhood.start_cycle(now);
+    neighborhood.start_cycle(now, /*is_gossiping=*/false);
   }
 
   [[nodiscard]] LinkList select_own_links(bool is_optimizing) const {

@@ -29,6 +29,8 @@ RadioId draw_radio(const Schedule& schedule) {
 Attributes draw_attributes() {
   Attributes attributes;
   attributes.slack_level = draw_integer(0, slack_level_count - 1);
+  attributes.sparseness = draw_integer(0, sparseness_level_count - 1);
+  attributes.has_emergency = draw_flag();
   return attributes;
 }
 
@@ -94,6 +96,9 @@ DigestHeader draw_header(const Schedule& schedule) {
   header.kind = *rc::gen::element(DigestKind::contention, DigestKind::gather, DigestKind::spread,
                                   DigestKind::open);
   header.has_backlog = draw_flag();
+  header.gossip_epochs = draw_flag() ? draw_integer(1, max_gossip_epochs) : 0;
+  header.is_gossip = header.gossip_epochs > 0 && header.kind == DigestKind::open && draw_flag();
+  header.is_from_relay = header.is_gossip && draw_flag();
   if (header.is_sweep() && draw_flag()) {
     header.principal = draw_radio(schedule);
   }
@@ -173,6 +178,14 @@ Digest draw_digest(const Schedule& schedule, Cycle cycle) {
   for (const RadioId subject : draw_subjects(schedule, 20)) {
     const int confirmed_s = draw_integer(0, schedule.get_report_time_s(get_last_cycle(subject)));
     digest.anchors.append({subject, draw_track(draw_integer(0, confirmed_s), confirmed_s)});
+  }
+  for (const RadioId subject : draw_subjects(schedule, 60)) {
+    const int span_s = schedule.get_round_s() * *rc::gen::element(1, 2, 4, 8, max_renewal_rounds);
+    const int confirmed_s = draw_integer(0, schedule.get_report_time_s(get_last_cycle(subject)));
+    if (digest.header.is_gossip && confirmed_s >= span_s) {
+      digest.renewals.append(
+          {subject, {confirmed_s - span_s, confirmed_s, draw_motion(), draw_attributes()}});
+    }
   }
   for (const RadioId subject : draw_subjects(schedule, 60)) {
     digest.needs.append(draw_need(subject, schedule.get_report_time_s(get_last_cycle(subject))));

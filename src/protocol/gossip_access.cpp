@@ -1,0 +1,130 @@
+#include "protocol/gossip_access.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "protocol/contention_turn.hpp"
+#include "protocol/hash.hpp"
+
+namespace ridgeline::core {
+namespace {
+
+/// A slot holds this payload, plus a byte for each two radios of the roster.
+constexpr std::size_t base_payload_bytes = 60;
+/// A radio may use the slots of the owners that it hears with this margin.
+constexpr int near_margin_db = 16;
+
+/// A radio's sparseness is the number of these shares that exceed the share of the roster that it
+/// hears with `sparseness_margin_db`.
+constexpr std::array<float, sparseness_level_count - 1> sparseness_shares = {0.04F, 0.014F, 0.005F};
+constexpr int sparseness_margin_db = 12;
+constexpr float sparseness_hysteresis = 1.3F;
+/// The sparseness that each candidate of a slot needs to own it. One of `uniform_slot_interval`
+/// slots has only the last candidate, so that every radio owns slots at regular intervals.
+constexpr auto required_sparseness =
+    std::to_array<std::uint8_t>({3, 3, 3, 3, 3, 3, 3, 3, 2, 2, 2, 2, 1, 1, 0});
+constexpr int uniform_slot_interval = 3;
+
+int count_slot_ticks(const Context& context) {
+  const Schedule& schedule = context.schedule;
+  const std::size_t payload_bytes =
+      std::min<std::size_t>(context.provisioning.radio.max_payload_bytes,
+                            base_payload_bytes + context.provisioning.radio_count / 2);
+  return std::max(1, std::min(schedule.count_frame_ticks(payload_bytes),
+                              schedule.get_slot_count(SlotKind::relay)));
+}
+
+/// Consecutive radio numbers are often one crew, so a golden ratio stride spreads the owners.
+int find_stride(int radio_count) {
+  int stride = radio_count * 618 / 1000;
+  while (std::gcd(stride, radio_count) != 1) {
+    ++stride;
+  }
+  return stride;
+}
+
+}  // namespace
+
+GossipAccess::GossipAccess(const Context& context, const SubjectTable& table,
+                           const Neighborhood& neighborhood)
+    : context_(context),
+      table_(table),
+      neighborhood_(neighborhood),
+      slot_ticks_(count_slot_ticks(context)),
+      slot_count_(
+          std::min(context.schedule.get_slot_count(SlotKind::relay) / slot_ticks_, max_slot_count)),
+      stride_(find_stride(context.schedule.get_radio_count())) {}
+
+/// Each slot has a sequence of candidates, and the first that is sparse enough for its position
+/// owns it. Radios that disagree on a candidate's sparseness so disagree on few slots.
+RadioId GossipAccess::find_owner(Cycle cycle, int index) const {
+  const std::uint64_t position =
+      (static_cast<std::uint64_t>(cycle) * slot_count_ + index) * stride_;
+  std::size_t rank =
+      (cycle + index) % uniform_slot_interval == 0 ? required_sparseness.size() - 1 : 0;
+  for (;; ++rank) {
+    const auto candidate =
+        static_cast<RadioId>((position + mix_bits(rank) % max_radio_count) % table_.get_size());
+    if (table_[candidate].track.attributes.sparseness >= required_sparseness.at(rank)) {
+      return candidate;
+    }
+  }
+}
+
+bool GossipAccess::is_heard(RadioId radio, int margin_db) const {
+  return neighborhood_.is_neighbor(radio) &&
+         neighborhood_.get_neighbor(radio).margin_db >= margin_db;
+}
+
+/// The margin of a driving radio is outdated within a round, so its carrier may be out of range.
+bool GossipAccess::is_near(RadioId radio) const {
+  return is_heard(radio, near_margin_db) && !is_driving(table_[radio].track.motion) &&
+         !is_driving(table_[context_.get_own_id()].track.motion);
+}
+
+void GossipAccess::start_cycle(Cycle cycle) {
+  cycle_ = cycle;
+  int near_count = 0;
+  for (RadioId radio = 0; radio < table_.get_size(); ++radio) {
+    near_count += is_near(radio) ? 1 : 0;
+  }
+  for (int index = 0; index < slot_count_; ++index) {
+    const RadioId owner = find_owner(cycle, index);
+    int turn = owner == context_.get_own_id() ? 0 : no_turn;
+    if (is_near(owner)) {
+      turn = select_contention_turn(context_.draw_share(), near_count,
+                                    context_.schedule.get_last_contention_turn());
+    }
+    turns_.at(index) = static_cast<std::int8_t>(turn);
+  }
+}
+
+Slot GossipAccess::get_slot(Cycle cycle, int index, int turn) const {
+  return context_.schedule.get_relay_slot(cycle, index * slot_ticks_, slot_ticks_, turn);
+}
+
+std::optional<Slot> GossipAccess::find_next_slot(Cycle cycle, IncidentTimeUs after_us) const {
+  for (int index = 0; cycle == cycle_ && index < slot_count_; ++index) {
+    if (const int turn = turns_.at(index);
+        turn != no_turn && get_slot(cycle, index, turn).start_us > after_us) {
+      return get_slot(cycle, index, turn);
+    }
+  }
+  return std::nullopt;
+}
+
+std::uint8_t GossipAccess::select_sparseness(std::uint8_t sparseness) const {
+  float neighbor_count = 0;
+  for (RadioId radio = 0; radio < table_.get_size(); ++radio) {
+    neighbor_count += is_heard(radio, sparseness_margin_db) ? 1 : 0;
+  }
+  const auto get_level = [&](float count) {
+    const float share = (count + 1) / static_cast<float>(table_.get_size());
+    return static_cast<std::uint8_t>(
+        std::ranges::count_if(sparseness_shares, [&](float limit) { return limit >= share; }));
+  };
+  return std::clamp(sparseness, get_level(neighbor_count * sparseness_hysteresis + 1),
+                    get_level(neighbor_count / sparseness_hysteresis));
+}
+
+}  // namespace ridgeline::core

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "protocol/context.hpp"
+#include "protocol/neighborhood.hpp"
+#include "protocol/subject_table.hpp"
+
+namespace ridgeline::core {
+
+/// Channel access in gossip mode. Each slot has one owner in the whole roster, so frames do not
+/// collide however far interference reaches. The owner has the first turn, and its near neighbors
+/// draw later ones. Radios with few near neighbors own more slots, which evens out the areas.
+class GossipAccess {
+ public:
+  GossipAccess(const Context& context, const SubjectTable& table, const Neighborhood& neighborhood);
+
+  void start_cycle(Cycle cycle);
+  /// Returns this radio's first turn in `cycle` after `after_us`.
+  [[nodiscard]] std::optional<Slot> find_next_slot(Cycle cycle, IncidentTimeUs after_us) const;
+  /// Returns the `Attributes::sparseness` that this radio should report, given its current one.
+  [[nodiscard]] std::uint8_t select_sparseness(std::uint8_t sparseness) const;
+
+ private:
+  static constexpr int max_slot_count = 128;
+  static constexpr std::int8_t no_turn = -1;
+
+  [[nodiscard]] RadioId find_owner(Cycle cycle, int index) const;
+  [[nodiscard]] bool is_heard(RadioId radio, int margin_db) const;
+  [[nodiscard]] bool is_near(RadioId radio) const;
+  [[nodiscard]] Slot get_slot(Cycle cycle, int index, int turn) const;
+
+  const Context& context_;
+  const SubjectTable& table_;
+  const Neighborhood& neighborhood_;
+  int slot_ticks_;
+  int slot_count_;
+  /// The step between the first candidates of consecutive slots. It is coprime to the roster size.
+  int stride_;
+
+  Cycle cycle_ = never;
+  std::array<std::int8_t, max_slot_count> turns_{};
+};
+
+}  // namespace ridgeline::core

@@ -1,0 +1,175 @@
+#include "protocol/gossip_queue.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "protocol/hash.hpp"
+
+namespace ridgeline::core {
+namespace {
+
+constexpr int medium_overlap_margin_db = 4;
+constexpr int high_overlap_margin_db = 30;
+
+/// An update's priority is the age of the report that the surroundings have, up to this. Updates
+/// that they probably have already rank below all others, and the rotation of anchors last.
+constexpr int max_priority = 60;
+constexpr int repeat_penalty = max_priority + 1;
+constexpr int rotation_priority = -repeat_penalty;
+/// Anchors of equal priority are grouped in squares of this many cells, since near cells are cheap.
+constexpr int group_width = 64;
+
+int get_priority(IncidentTimeS shared_s, IncidentTimeS now_s) {
+  return shared_s == no_time ? max_priority : std::min(now_s - shared_s, max_priority);
+}
+
+std::uint64_t get_group(Cell cell, std::uint64_t salt) {
+  const auto square = static_cast<std::uint64_t>(std::int64_t{cell.column / group_width} * 65536 +
+                                                 cell.row / group_width);
+  return mix_bits(salt + square) >> 48U;
+}
+
+}  // namespace
+
+Overlap estimate_overlap(int margin_db) {
+  if (margin_db >= high_overlap_margin_db) {
+    return Overlap::high;
+  }
+  return margin_db >= medium_overlap_margin_db ? Overlap::medium : Overlap::low;
+}
+
+GossipQueue::GossipQueue(const Context& context, const SubjectTable& table)
+    : context_(context), table_(table), times_(table.get_size()) {
+  updates_.reserve(table.get_size());
+}
+
+void GossipQueue::record_need(RadioId subject, IncidentTimeS held_s) {
+  Times& times = times_[subject];
+  times = {std::min(times.certain_s, held_s), std::min(times.probable_s, held_s)};
+}
+
+/// Two frames of medium overlap count as one of high overlap.
+void GossipQueue::record_report(RadioId subject, IncidentTimeS time_s, Overlap overlap) {
+  if (overlap == Overlap::low || table_[subject].track.confirmed_time_s < time_s) {
+    return;
+  }
+  Times& times = times_[subject];
+  if (overlap == Overlap::high || times.probable_s >= time_s) {
+    times.certain_s = std::max(times.certain_s, time_s);
+  }
+  times.probable_s = std::max(times.probable_s, time_s);
+}
+
+void GossipQueue::record_digest(const Digest& digest, Cycle cycle, Overlap overlap) {
+  for (const AnchorEntry& entry : digest.anchors) {
+    record_report(entry.subject, entry.track.confirmed_time_s, overlap);
+  }
+  for (const RenewalEntry& entry : digest.renewals) {
+    record_report(entry.subject, entry.renewal.confirmed_time_s, overlap);
+  }
+  // The oldest steps come last.
+  for (std::size_t index = digest.steps.size(); index-- > 0;) {
+    const StepEntry& entry = digest.steps[index];
+    record_report(entry.subject, context_.schedule.get_report_time_s(cycle - entry.cycle_age),
+                  overlap);
+  }
+}
+
+std::optional<Renewal> GossipQueue::make_renewal(const Track& track) const {
+  const int round_s = context_.schedule.get_round_s();
+  const auto round_count = static_cast<int>(
+      std::bit_floor(static_cast<unsigned>((track.confirmed_time_s - track.fix_time_s) / round_s)));
+  if (round_count == 0) {
+    return std::nullopt;
+  }
+  return Renewal{track.confirmed_time_s - std::min(round_count, max_renewal_rounds) * round_s,
+                 track.confirmed_time_s, track.motion, track.attributes};
+}
+
+ItemMask GossipQueue::select_items(const Subject& subject, IncidentTimeS base_s,
+                                   IncidentTimeS now_s) const {
+  if (const std::optional<Renewal> renewal = make_renewal(subject.track);
+      renewal && renewal->base_time_s <= base_s) {
+    return 0;
+  }
+  const int round_s = context_.schedule.get_round_s();
+  if (base_s == no_time || now_s - base_s >= (log_depth + 1) * round_s ||
+      (subject.track.confirmed_time_s - base_s) % round_s != 0) {
+    return anchor_bit;
+  }
+  ItemMask items = 0;
+  for (IncidentTimeS time_s = subject.track.confirmed_time_s; time_s > base_s; time_s -= round_s) {
+    const ItemMask bit = subject.logged & table_.get_step_bit(subject, time_s);
+    if (bit == 0) {
+      return anchor_bit;
+    }
+    items |= bit;
+  }
+  return items;
+}
+
+void GossipQueue::list_updates(Cycle cycle) {
+  const IncidentTimeS now_s = context_.schedule.get_report_time_s(cycle);
+  const std::uint64_t salt = context_.platform.get_random();
+  updates_.clear();
+  urgent_count_ = 0;
+  urgent_weight_ = 0;
+  for (RadioId radio = 0; radio < table_.get_size(); ++radio) {
+    const Subject& subject = table_[radio];
+    const IncidentTimeS held_s = subject.track.confirmed_time_s;
+    const Times& times = times_[radio];
+    if (held_s == no_time || held_s > now_s) {
+      continue;
+    }
+    ItemMask items = anchor_bit;
+    int priority = rotation_priority;
+    if ((subject.get_queued(Queue::repair) & anchor_bit) != 0) {
+      priority = max_priority;
+    } else if (held_s > times.probable_s) {
+      items = select_items(subject, times.probable_s, now_s);
+      priority = get_priority(times.probable_s, now_s);
+    } else if (held_s > times.certain_s) {
+      items = select_items(subject, times.certain_s, now_s);
+      priority = get_priority(times.certain_s, now_s) - repeat_penalty;
+    } else if ((subject.get_queued(Queue::repeat) & anchor_bit) == 0) {
+      continue;
+    }
+    if (priority >= 0) {
+      ++urgent_count_;
+      urgent_weight_ += items == anchor_bit ? anchor_weight : std::max(1, std::popcount(items));
+    }
+    const std::uint64_t group = items == anchor_bit ? get_group(subject.track.cell, salt) : 0;
+    updates_.push_back(
+        {static_cast<std::uint64_t>(max_priority - priority) << 32U | group << 16U | radio, radio,
+         items});
+  }
+  std::ranges::sort(updates_, {}, &Update::rank);
+}
+
+bool GossipQueue::append_update(const Update& update, Cycle cycle, Digest& digest) const {
+  const Subject& subject = table_[update.subject];
+  if (update.items == anchor_bit) {
+    return digest.anchors.append({update.subject, subject.track});
+  }
+  if (update.items == 0) {
+    return digest.renewals.append({update.subject, *make_renewal(subject.track)});
+  }
+  for (unsigned items = update.items; items != 0; items &= items - 1) {
+    if (!digest.steps.append(
+            table_.make_step_entry(update.subject, std::countr_zero(items), cycle))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool GossipQueue::fill_digest(Cycle cycle, std::size_t item_limit, Digest& digest) const {
+  std::size_t count = 0;
+  while (count < updates_.size() && digest.count_items() < item_limit &&
+         append_update(updates_[count], cycle, digest)) {
+    ++count;
+  }
+  return count >= urgent_count_;
+}
+
+}  // namespace ridgeline::core

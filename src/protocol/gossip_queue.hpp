@@ -1,0 +1,74 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/context.hpp"
+#include "protocol/subject_table.hpp"
+
+namespace ridgeline::core {
+
+/// How much of this radio's range a gossip frame has covered.
+enum class Overlap : std::uint8_t { low, medium, high };
+
+/// Returns the overlap of a frame that was received with `margin_db`.
+Overlap estimate_overlap(int margin_db);
+
+/// Decides what a radio forwards in gossip mode: first the subjects of which its surroundings have
+/// had no report for the longest, each up to its newest report. Under overload all subjects so get
+/// updates less often, but no update ages in a queue.
+class GossipQueue {
+ public:
+  GossipQueue(const Context& context, const SubjectTable& table);
+
+  /// Assumes that the surroundings have the subject's reports up to `time_s`.
+  void reset_subject(RadioId subject, IncidentTimeS time_s) { times_[subject] = {time_s, time_s}; }
+  /// A neighbor lacks the subject's reports after `held_s`, which may be `no_time`.
+  void record_need(RadioId subject, IncidentTimeS held_s);
+  /// Call for each sent gossip frame, and for each received one after merging it.
+  void record_digest(const Digest& digest, Cycle cycle, Overlap overlap);
+
+  /// Lists the pending updates for a frame of `cycle`.
+  void list_updates(Cycle cycle);
+  [[nodiscard]] bool is_empty() const { return updates_.empty(); }
+  /// Returns the number of listed updates that the surroundings probably lack.
+  [[nodiscard]] std::size_t count_urgent_updates() const { return urgent_count_; }
+  /// Returns their approximate size; see `QueueLength`.
+  [[nodiscard]] int get_urgent_weight() const { return urgent_weight_; }
+  /// Appends listed updates until `digest` has `item_limit` items. Returns false if that leaves out
+  /// an urgent one.
+  bool fill_digest(Cycle cycle, std::size_t item_limit, Digest& digest) const;
+
+ private:
+  /// The times of the newest reports that have been broadcast around this radio.
+  struct Times {
+    IncidentTimeS certain_s = no_time;
+    IncidentTimeS probable_s = no_time;
+  };
+  struct Update {
+    /// Lower values go first.
+    std::uint64_t rank = 0;
+    RadioId subject = 0;
+    /// Steps, the anchor, or 0 for a renewal.
+    ItemMask items = 0;
+  };
+
+  void record_report(RadioId subject, IncidentTimeS time_s, Overlap overlap);
+  /// Returns the renewal of `track` with the longest span, if its fix is at least a round old.
+  [[nodiscard]] std::optional<Renewal> make_renewal(const Track& track) const;
+  /// Returns the cheapest `Update::items` that lead from `base_s` to the subject's track.
+  [[nodiscard]] ItemMask select_items(const Subject& subject, IncidentTimeS base_s,
+                                      IncidentTimeS now_s) const;
+  bool append_update(const Update& update, Cycle cycle, Digest& digest) const;
+
+  const Context& context_;
+  const SubjectTable& table_;
+  std::vector<Times> times_;
+  std::vector<Update> updates_;
+  std::size_t urgent_count_ = 0;
+  int urgent_weight_ = 0;
+};
+
+}  // namespace ridgeline::core
