@@ -159,15 +159,19 @@ void RealTimeChannel::handle_local_conditional_frame(ConditionalRequest request)
   if (!accept_local_frame(request)) {
     return;
   }
-  // Most contenders already have a carrier, so their frames need not go to the other hosts.
   if (has_carrier(request)) {
     io_.send_to_radio(request.radio_id, TransmitResult{request.radio_id, host_start_us, false});
     return;
   }
-  io_.send_to_peers(request);
+  // Most contenders lose to an earlier turn, and their frames would congest the other media.
+  const bool is_announced = !expects_carrier(request);
+  if (is_announced) {
+    io_.send_to_peers(request);
+  }
   reserve_transceiver(request);
   const FrameKey key = get_key(request);
-  conditional_frames_.emplace(key, ConditionalFrame{std::move(request), host_start_us});
+  conditional_frames_.emplace(key,
+                              ConditionalFrame{std::move(request), host_start_us, is_announced});
 }
 
 void RealTimeChannel::handle_peer_conditional_frame(ConditionalRequest request) {
@@ -184,10 +188,30 @@ void RealTimeChannel::handle_peer_confirmation(const TransmitConfirmation& confi
   }
 }
 
+TrueTimeUs RealTimeChannel::get_idle_from_us(const ConditionalRequest& request) const {
+  return request.start_time_us -
+         std::clamp(request.idle_lead_us, turnaround_us_, turnaround_us_ + max_submission_lead_us);
+}
+
+bool RealTimeChannel::expects_carrier(const ConditionalRequest& request) const {
+  const auto is_carrier = [&](const TransmitRequest& other) {
+    if (other.start_time_us > request.start_time_us - turnaround_us_ ||
+        get_end_us(other) <= get_idle_from_us(request)) {
+      return false;
+    }
+    const float margin_db = timeline_.get_links().get_margin_db(other.radio_id, request.radio_id);
+    const auto& powers_dbm = scenario_.radio.tx_power_dbm;
+    return margin_db + powers_dbm.at(other.power_index) >= powers_dbm[0];
+  };
+  return std::ranges::any_of(queued_frames_,
+                             [&](const auto& entry) { return is_carrier(entry.second); }) ||
+         std::ranges::any_of(conditional_frames_, [&](const auto& entry) {
+           return entry.second.is_announced && is_carrier(entry.second.request);
+         });
+}
+
 bool RealTimeChannel::has_carrier(const ConditionalRequest& request) {
-  const std::int64_t idle_lead_us =
-      std::clamp(request.idle_lead_us, turnaround_us_, turnaround_us_ + max_submission_lead_us);
-  const TrueTimeUs begin_us = request.start_time_us - idle_lead_us;
+  const TrueTimeUs begin_us = get_idle_from_us(request);
   if (begin_us < decided_us_ - history_us_) {
     counters_.count_drop(TransportDrop::missed_carrier_deadline);
     return true;
@@ -206,10 +230,12 @@ void RealTimeChannel::decide_next_frame() {
     // A confirmation that has already arrived overrides this medium's own result.
     is_sent = is_sent || !unconfirmed_frames_.remove_frame(frame.key());
   } else {
-    if (is_sent) {
+    if (!is_sent) {
+      radio->transceiver.cancel_transmission(start_us);
+    } else if (frame.mapped().is_announced) {
       io_.send_to_peers(TransmitConfirmation{sender, start_us});
     } else {
-      radio->transceiver.cancel_transmission(start_us);
+      io_.send_to_peers(static_cast<const TransmitRequest&>(frame.mapped().request));
     }
     io_.send_to_radio(sender, TransmitResult{sender, frame.mapped().host_start_us, is_sent});
   }

@@ -83,6 +83,8 @@ class RealTimeChannel {
     ConditionalRequest request;
     /// For a local frame, the start as its radio stated it. The origin may have changed since.
     HostTimeUs host_start_us = 0;
+    /// False for a local frame that the other hosts get only if it is sent after all.
+    bool is_announced = true;
   };
 
   [[nodiscard]] LocalRadio* find_local_radio(RadioId radio);
@@ -101,6 +103,9 @@ class RealTimeChannel {
   void reserve_transceiver(const TransmitRequest& request);
   /// True if a frame that has started by now is a carrier in the interval that `request` senses.
   [[nodiscard]] bool has_carrier(const ConditionalRequest& request);
+  /// True if a frame that has yet to start will probably be such a carrier.
+  [[nodiscard]] bool expects_carrier(const ConditionalRequest& request) const;
+  [[nodiscard]] TrueTimeUs get_idle_from_us(const ConditionalRequest& request) const;
   void decide_next_frame();
   void start_next_frame();
   std::vector<FrameDelivery> decide_receptions(const CompletedFrame& completed);

@@ -228,6 +228,21 @@ TEST_F(RealTimeChannelTest, ConditionalFrameThatAlreadyHasACarrierIsNotForwarded
   EXPECT_TRUE(peer_payloads.empty());
 }
 
+TEST_F(RealTimeChannelTest, ExpectedLoserIsForwardedOnlyIfItIsSentAfterAll) {
+  scenario.faults = {make_fault(FaultKind::crash, {1}, 0.195, 1)};
+  start_channel();
+  for (const TrueTimeUs start_us : {100'000, 200'000}) {
+    channel->handle_peer_frame(make_frame(1, start_us));
+    channel->handle_local_conditional_frame(make_conditional_frame(0, origin_us + start_us + 1456));
+  }
+  advance_to(199'000);
+  EXPECT_TRUE(peer_payloads.empty());
+  advance_to(300'000);
+  EXPECT_THAT(get_results(), ElementsAre(Pair(101'456, false), Pair(201'456, true)));
+  ASSERT_EQ(peer_payloads.size(), 1);
+  EXPECT_EQ(select_all<TransmitRequest>(peer_payloads).at(0).start_time_us, 201'456);
+}
+
 TEST_F(RealTimeChannelTest, PeerFrameIsACarrierAtOnceAndIsDeliveredAfterItsConfirmation) {
   start_channel();
   channel->handle_peer_conditional_frame(make_conditional_frame(1, 100'000));
