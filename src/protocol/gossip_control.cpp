@@ -8,22 +8,23 @@ namespace {
 constexpr int mass_start_cycles = 12;
 constexpr float mass_start_share = 0.5F;
 
-/// A relay requests gossip after this many cycles with a dispute or with a backlog, if a neighbor
-/// is catching up or if this share of the roster is in the given range of ages.
-constexpr int failing_dispute_count = 3;
-constexpr int failing_backlog_count = 6;
+/// A relay requests gossip after this many cycles with a dispute or with a backlog, if this share
+/// of the roster is in the given range of ages.
+constexpr int failing_cycle_count = 6;
 constexpr float failing_late_share = 0.15F;
 constexpr int failing_min_age_s = 40;
 constexpr int failing_max_age_s = 60;
 
-/// Gossip is overloaded in a cycle with a backlog. At level 0, this share of the roster must also
-/// be in the given range of ages, or still be missing after `first_anchor_cycles`.
-constexpr float overload_late_share = 0.05F;
-constexpr int overload_min_age_s = 30;
-constexpr int overload_max_age_s = 75;
+/// Gossip is overloaded in a cycle with a backlog, if this share of the roster is in the given
+/// range of ages, or is still missing after `first_anchor_cycles`.
+constexpr float overload_late_share = 0.1F;
+constexpr int overload_min_age_s = 45;
+constexpr int overload_max_age_s = 90;
 constexpr int first_anchor_cycles = 6;
-/// This many overloaded cycles raise the level by `level_increment`. Fewer hold it.
-constexpr int raising_overload_count = 3;
+/// This many overloaded cycles raise the level by `level_increment`. Fewer hold it. Until a radio
+/// has caught up, positions matter more than precision.
+constexpr int raising_overload_count = 5;
+constexpr int catch_up_raising_overload_count = 3;
 constexpr int level_increment = 2;
 
 /// A reply revives a stale subject if its anchor is at most this old.
@@ -63,14 +64,11 @@ bool GossipControl::is_mass_start() const {
 /// Disputes and backlogs are usually over before an entry is late, and gossip widens the radius.
 bool GossipControl::has_failing_sweeps(Cycle cycle) const {
   const Backbone& backbone = state_.backbone;
-  if (backbone.is_overloaded() && (backbone.is_suspended() || backbone.is_oversized())) {
+  if (backbone.is_oversized()) {
     return true;
   }
-  if (dispute_count_ < failing_dispute_count && backlog_count_ < failing_backlog_count &&
-      !backbone.is_overloaded()) {
-    return false;
-  }
-  return state_.is_catching_up || state_.neighborhood.has_newcomer() ||
+  return (std::max(dispute_count_, backlog_count_) >= failing_cycle_count ||
+          backbone.is_overloaded()) &&
          static_cast<float>(
              count_late_subjects(cycle, failing_min_age_s, failing_max_age_s, false)) >
              failing_late_share * static_cast<float>(state_.table.get_size());
@@ -92,14 +90,15 @@ void GossipControl::update_level(Cycle cycle) {
   level_ = level;
   const bool is_overloaded =
       state_.neighborhood.has_backlog() &&
-      (level > 0 ||
-       static_cast<float>(count_late_subjects(cycle, overload_min_age_s, overload_max_age_s,
-                                              running_count_ > first_anchor_cycles)) >=
-           overload_late_share * static_cast<float>(state_.table.get_size()));
-  update_count(overload_count_, is_overloaded, 2 * raising_overload_count);
+      static_cast<float>(count_late_subjects(cycle, overload_min_age_s, overload_max_age_s,
+                                             running_count_ > first_anchor_cycles)) >=
+          overload_late_share * static_cast<float>(state_.table.get_size());
+  const int raising_count =
+      state_.is_catching_up ? catch_up_raising_overload_count : raising_overload_count;
+  update_count(overload_count_, is_overloaded, 2 * raising_count);
   if (overload_count_ > 0) {
-    state_.gossip.request_level(
-        cycle, level + (overload_count_ >= raising_overload_count ? level_increment : 0));
+    state_.gossip.request_level(cycle,
+                                level + (overload_count_ >= raising_count ? level_increment : 0));
   }
 }
 
@@ -134,7 +133,7 @@ void GossipControl::start_cycle(Cycle cycle) {
   if (state_.context.schedule.has_spare_capacity() && state_.clock.is_verified()) {
     ++running_count_;
     const bool is_relay = state_.election.is_relay();
-    update_count(dispute_count_, is_relay && state_.team.is_disputed(), failing_dispute_count + 1);
+    update_count(dispute_count_, is_relay && state_.team.is_disputed(), failing_cycle_count + 1);
     backlog_count_ = state_.neighborhood.has_backlog() ? backlog_count_ + 1 : 0;
     if (is_mass_start()) {
       state_.gossip.begin_now(cycle);
