@@ -1,6 +1,8 @@
 #include "protocol/track_store.hpp"
 
+#include <algorithm>
 #include <array>
+#include <cmath>
 #include <numeric>
 #include <optional>
 #include <tuple>
@@ -14,6 +16,10 @@ namespace {
 
 constexpr std::uint64_t storage_format_version = 1;
 constexpr std::uint8_t storage_key_domain = 0x80;
+/// A record of a large roster states its error bound at this bit of its fourth word. Without one,
+/// it is from a release whose default was at most `legacy_error_bound_m`.
+constexpr unsigned error_bound_shift = 40;
+constexpr int legacy_error_bound_m = 40;
 /// Four words of data and a checksum, each stored little-endian.
 using Words = std::array<std::uint64_t, stored_record_bytes / 8>;
 using Bytes = std::array<std::uint8_t, stored_record_bytes>;
@@ -65,6 +71,18 @@ std::optional<StoredRecord> unpack_record(const Words& words, IncidentTimeS dura
                   : std::nullopt;
 }
 
+/// Raises the slack level of a track that was confirmed under a wider bound than `error_bound_m`.
+void widen_slack(const Words& words, int error_bound_m, Track& track) {
+  const int stated_m = static_cast<std::uint8_t>(words[3] >> error_bound_shift);
+  const int stored_m = stated_m > 0 ? stated_m : legacy_error_bound_m;
+  // Two levels double the slack.
+  for (int bound_m = error_bound_m; bound_m < stored_m && track.fix_time_s < track.confirmed_time_s;
+       bound_m *= 2) {
+    track.attributes.slack_level =
+        std::min(track.attributes.slack_level + 2, slack_level_count - 1);
+  }
+}
+
 std::uint64_t compute_checksum(std::uint64_t seed, RadioId subject, const Words& words) {
   return std::accumulate(
       words.begin(), words.end() - 1, mix_bits(seed + subject),
@@ -88,6 +106,8 @@ TrackStore::TrackStore(const Context& context)
     : platform_(context.platform),
       checksum_seed_(derive_checksum_seed(context.provisioning)),
       incident_duration_s_(context.provisioning.incident_duration_s),
+      error_bound_m_(static_cast<std::uint8_t>(
+          context.is_large() ? std::ceil(context.settings.error_bound_m) : 0)),
       write_copy_(context.provisioning.radio_count) {}
 
 StoredRecord TrackStore::load(RadioId subject) {
@@ -104,6 +124,9 @@ StoredRecord TrackStore::load(RadioId subject) {
         std::tuple(record->track.confirmed_time_s, record->notice.time_s) >
             std::tuple(newest.track.confirmed_time_s, newest.notice.time_s)) {
       newest = *record;
+      if (error_bound_m_ > 0) {
+        widen_slack(words, error_bound_m_, newest.track);
+      }
       write_copy_[subject] = !copy;
     }
   }
@@ -112,6 +135,7 @@ StoredRecord TrackStore::load(RadioId subject) {
 
 void TrackStore::write(RadioId subject, const StoredRecord& record) {
   Words words = pack_record(record);
+  words[3] |= std::uint64_t{error_bound_m_} << error_bound_shift;
   words.back() = compute_checksum(checksum_seed_, subject, words);
   Bytes bytes{};
   for (std::size_t index = 0; index < words.size(); ++index) {

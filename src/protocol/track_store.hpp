@@ -36,6 +36,8 @@ class TrackStore {
   Platform& platform_;
   std::uint64_t checksum_seed_;
   IncidentTimeS incident_duration_s_;
+  /// In a large roster the error bound, rounded up, and otherwise 0.
+  std::uint8_t error_bound_m_;
   std::vector<bool> write_copy_;
 };
 

@@ -2,8 +2,11 @@
 // format gets a new version and an image of its own.
 #include <gtest/gtest.h>
 
+#include <array>
+
 #include "protocol/harness/node_driver.hpp"
 #include "protocol/harness/test_mesh.hpp"
+#include "protocol/track_store.hpp"
 
 namespace ridgeline::harness {
 namespace {
@@ -46,6 +49,30 @@ TEST(StorageFormatTest, Version1ImageIsRecovered) {
   EXPECT_EQ(view[2].age_ms / 1000, 320U - 115);
   EXPECT_TRUE(view[2].motion.is_aboard);
   EXPECT_TRUE(view[2].has_emergency);
+}
+
+/// Returns the track of `subject` that a radio of a large roster loads from `platform`.
+core::Track load_track(MemoryPlatform& platform, RadioId subject, double error_bound_m) {
+  const Provisioning provisioning = make_provisioning(2000);
+  const std::array settings = {SettingValue{"error_bound_m", error_bound_m}};
+  const core::Context context(provisioning, core::resolve_settings(provisioning, settings),
+                              platform);
+  core::TrackStore store(context);
+  const core::StoredRecord record = store.load(subject);
+  store.write(subject, record);
+  return record.track;
+}
+
+TEST(StorageFormatTest, ConfirmationUnderAWiderBoundKeepsItsSlack) {
+  MemoryPlatform platform(1);
+  platform.replace_storage(version_1_image);
+  // Radio 1's newest report is a fix, and radio 2's a confirmation under a bound of up to 40 m.
+  EXPECT_EQ(load_track(platform, 1, 26).attributes.slack_level, 0);
+  EXPECT_EQ(load_track(platform, 2, 26).attributes.slack_level, 2);
+  EXPECT_EQ(load_track(platform, 2, 26).attributes.slack_level, 2);
+
+  platform.replace_storage(version_1_image);
+  EXPECT_EQ(load_track(platform, 2, 40).attributes.slack_level, 0);
 }
 
 }  // namespace
