@@ -173,8 +173,8 @@ const RelayGraph& Backbone::get_graph() const {
   return graph_;
 }
 
-SweepPlan Backbone::make_plan(RadioId member) const {
-  return {make_graph(&Entry::effective), member};
+SweepPlan Backbone::make_plan(RadioId member, SweepWidth width) const {
+  return {make_graph(&Entry::effective), member, context_.schedule.get_stage_sharing(width)};
 }
 
 SweepWidth Backbone::get_width(Cycle cycle, bool is_effective) const {

@@ -31,7 +31,7 @@ class Backbone {
   /// Returns the graph of the newest claims.
   [[nodiscard]] const RelayGraph& get_graph() const;
   /// Returns the plan of the component of `member`, from the claims that are in effect.
-  [[nodiscard]] SweepPlan make_plan(RadioId member) const;
+  [[nodiscard]] SweepPlan make_plan(RadioId member, SweepWidth width = SweepWidth::usual) const;
   /// Returns the greatest width that the recent claims ask for: those in effect, or else all.
   [[nodiscard]] SweepWidth get_width(Cycle cycle, bool is_effective) const;
   /// Returns a hash of the claims in the component of `member`.

@@ -55,6 +55,12 @@ bool CatchUp::may_answer(RadioId subject) const {
          evidence_[subject].score >= answering_score;
 }
 
+ItemMask CatchUp::find_answer(const NeedEntry& need, Cycle cycle) const {
+  return may_answer(need.subject)
+             ? state_.table.find_answer(need, state_.get_due_time_s(need.subject, cycle))
+             : 0;
+}
+
 void CatchUp::record_query(bool is_near) {
   if (is_complete_ || state_.digest.header.power_index != 0) {
     return;

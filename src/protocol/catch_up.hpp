@@ -26,6 +26,8 @@ class CatchUp {
   [[nodiscard]] IncidentTimeS get_query_time_s(RadioId subject) const;
   /// False while the subject's track is from storage that may be old.
   [[nodiscard]] bool may_answer(RadioId subject) const;
+  /// Returns the items that satisfy a neighbor's `need` of `cycle`, if the radio may answer.
+  [[nodiscard]] ItemMask find_answer(const NeedEntry& need, Cycle cycle) const;
   /// Call for each sent or received request in `NodeState::digest`.
   void record_query(bool is_near);
   /// A new step or anchor of the subject has been merged.

@@ -29,8 +29,8 @@ std::optional<Slot> ContentionSender::find_next_slot(Cycle cycle, IncidentTimeUs
   if (attempt_ && attempt_->slot.start_us > after_us) {
     return attempt_->slot;
   }
-  const bool is_active =
-      responder_.is_active() || requester_.is_pending() || is_own_notice_due(cycle);
+  const bool is_active = responder_.is_active() || requester_.is_pending() || peers_.is_active() ||
+                         is_own_notice_due(cycle);
   const std::optional<Slot> exchange_slot =
       is_active ? access_.find_next_slot(cycle, after_us) : std::nullopt;
   const Slot short_slot =
@@ -57,7 +57,8 @@ bool ContentionSender::is_own_claim_due(Cycle cycle) const {
 }
 
 void ContentionSender::send_own_state(LocalTimeUs now_us, const Slot& slot, ItemMask own_items) {
-  requester_.plan_request(slot.cycle);
+  peers_.plan_request(slot.cycle);
+  requester_.plan_request(slot.cycle, !peers_.is_promising());
   const bool has_notice = is_own_notice_due(slot.cycle);
   if (has_notice || own_items != 0 || is_own_claim_due(slot.cycle)) {
     const std::optional<std::size_t> capacity = state_.link.get_capacity(now_us, slot, has_notice);
@@ -107,6 +108,9 @@ std::uint8_t ContentionSender::get_power_index(Content content) const {
   if (content == Content::notice) {
     return 0;
   }
+  if (content == Content::peer_request) {
+    return peers_.get_request_power_index();
+  }
   return content == Content::reply ? responder_.get_power_index() : requester_.get_power_index();
 }
 
@@ -116,6 +120,10 @@ void ContentionSender::plan_attempt(const Slot& slot) {
   if (notice_cycle_ < slot.cycle && is_own_notice_due(slot.cycle)) {
     content = Content::notice;
     priority = 1;
+  } else if (peers_.has_request()) {
+    const std::optional<Slot> turn = peers_.draw_request_turn(slot);
+    attempt_ = turn ? std::optional(Attempt{*turn, Content::peer_request}) : std::nullopt;
+    return;
   } else if (const float request_priority =
                  state_.is_catching_up ? catch_up_request_priority : usual_request_priority;
              requester_.is_pending() &&
@@ -133,6 +141,9 @@ bool ContentionSender::build_content(Content content, Cycle cycle, std::size_t c
   if (content == Content::notice) {
     notice_cycle_ = cycle;
     return is_own_notice_due(cycle) && build_own_digest(cycle, capacity, 0, body);
+  }
+  if (content == Content::peer_request) {
+    return peers_.build_request(cycle, capacity, body);
   }
   return content == Content::request
              ? requester_.is_pending() && requester_.build_request(cycle, capacity, body)
@@ -166,6 +177,8 @@ void ContentionSender::record_result(const Slot& slot, std::size_t body_bytes, b
   }
   if (submitted_content_ == Content::notice) {
     record_sent_own_digest();
+  } else if (submitted_content_ == Content::peer_request) {
+    peers_.record_sent_request();
   } else if (submitted_content_ == Content::request) {
     requester_.record_sent_request();
   } else {
@@ -178,6 +191,9 @@ void ContentionSender::record_result(const Slot& slot, std::size_t body_bytes, b
 
 void ContentionSender::contend(LocalTimeUs now_us, const Slot& slot) {
   if (slot.turn == 1) {
+    if (!is_own_notice_due(slot.cycle) && peers_.send_uncontended_frame(now_us, slot)) {
+      return;
+    }
     plan_attempt(slot);
   }
   if (attempt_ && attempt_->slot.start_us == slot.start_us) {

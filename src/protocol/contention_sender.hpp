@@ -6,6 +6,7 @@
 
 #include "protocol/contention_access.hpp"
 #include "protocol/node_state.hpp"
+#include "protocol/peer_exchange.hpp"
 #include "protocol/requester.hpp"
 #include "protocol/responder.hpp"
 
@@ -15,8 +16,13 @@ namespace ridgeline::core {
 /// notice, and the long ones for its notice, requests and replies.
 class ContentionSender {
  public:
-  ContentionSender(NodeState& state, Requester& requester, Responder& responder)
-      : state_(state), access_(state), requester_(requester), responder_(responder) {}
+  ContentionSender(NodeState& state, Requester& requester, Responder& responder,
+                   PeerExchange& peers)
+      : state_(state),
+        access_(state),
+        requester_(requester),
+        responder_(responder),
+        peers_(peers) {}
 
   void start_cycle();
   /// Returns the first slot of `cycle` after `after_us` in which the radio may have to send.
@@ -31,7 +37,7 @@ class ContentionSender {
   void record_frame(const Slot& slot, RadioId sender, std::size_t body_bytes);
 
  private:
-  enum class Content : std::uint8_t { notice, request, reply };
+  enum class Content : std::uint8_t { notice, request, peer_request, reply };
   struct Attempt {
     Slot slot;
     Content content = Content::reply;
@@ -50,6 +56,7 @@ class ContentionSender {
   ContentionAccess access_;
   Requester& requester_;
   Responder& responder_;
+  PeerExchange& peers_;
   int short_index_ = 0;
   std::optional<Attempt> attempt_;
   /// The content of the last frame that was submitted in a long slot.

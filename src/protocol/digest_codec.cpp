@@ -97,6 +97,9 @@ class DigestCodec {
       coder_.code_flag(64, header.has_all_claims);
     } else {
       code_index(coder_, max_power_level_count, header.power_index);
+      if (schedule_.is_large() && header.power_index > 0 && code_presence(coder_, 2, header.peer)) {
+        code_radio(*header.peer);
+      }
     }
     coder_.account(Purpose::control);
   }

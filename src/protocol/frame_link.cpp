@@ -39,7 +39,8 @@ LocalTimeUs FrameLink::get_start_us(const Slot& slot) const {
 LocalTimeUs FrameLink::get_submit_time_us(const Slot& slot) const {
   // The second lead is the time by which the host's timer may be late.
   return clock_.get_local_time_us(slot.start_us) - context_.schedule.get_turnaround_us() -
-         2 * context_.provisioning.transmit_lead_us - 2 * context_.schedule.get_guard_us();
+         2 * context_.provisioning.transmit_lead_us - 2 * context_.schedule.get_guard_us() -
+         context_.schedule.get_overhang_us(slot);
 }
 
 std::optional<std::size_t> FrameLink::get_capacity(LocalTimeUs now_us, const Slot& slot,
@@ -52,7 +53,9 @@ std::optional<std::size_t> FrameLink::get_capacity(LocalTimeUs now_us, const Slo
                         (is_emergency && clock_.has_recent_frame(now_us));
   const std::size_t framing_bytes = get_clear_bytes(slot) + tag_bytes;
   const std::size_t slot_bytes = context_.schedule.get_capacity_bytes(slot, margin_us);
-  if (!is_timed || get_start_us(slot) < std::max(earliest_us, busy_until_us_) ||
+  if (!is_timed ||
+      get_start_us(slot) - context_.schedule.get_overhang_us(slot) <
+          std::max(earliest_us, busy_until_us_) ||
       slot_bytes < framing_bytes) {
     return std::nullopt;
   }
@@ -66,7 +69,8 @@ std::optional<std::size_t> FrameLink::get_capacity(LocalTimeUs now_us, const Slo
 }
 
 void FrameLink::transmit(const Slot& slot, Transmission transmission, std::size_t clear_bytes) {
-  transmission.start_us = get_start_us(slot);
+  transmission.start_us =
+      get_start_us(slot) + context_.schedule.get_frame_offset_us(slot, transmission.payload.size());
   transmission.purpose_bytes[static_cast<std::size_t>(Purpose::tag)] = tag_bytes;
   // The header takes the bits that round the body up to whole bytes.
   const std::size_t body_bytes = transmission.payload.size() - clear_bytes - tag_bytes;
@@ -195,7 +199,8 @@ std::optional<OpenedFrame> FrameLink::open(LocalTimeUs now_us, const ReceivedFra
   if (!authenticate(frame.payload, opened)) {
     return refuse(Refusal::authentication);
   }
-  clock_.verify(now_us, start_us - slot->start_us);
+  clock_.verify(now_us, start_us - slot->start_us -
+                            context_.schedule.get_frame_offset_us(*slot, frame.payload.size()));
   return opened;
 }
 

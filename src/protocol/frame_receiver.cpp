@@ -34,8 +34,9 @@ void FrameReceiver::receive_uplink(const OpenedFrame& frame, float rssi_dbm) {
   const Schedule& schedule = state_.context.schedule;
   const Cycle cycle = frame.slot.cycle;
   if (frame.is_beacon) {
-    state_.neighborhood.record_uplink(frame.sender, cycle, rssi_dbm,
-                                      {.relay_count = 0, .is_catching_up = true});
+    state_.neighborhood.record_uplink(
+        frame.sender, cycle, rssi_dbm,
+        {.relay_count = 0, .is_catching_up = true, .gap_level = max_gap_level});
     return;
   }
   state_.table.prefetch(frame.sender);
@@ -213,6 +214,12 @@ void FrameReceiver::receive_digest(const OpenedFrame& frame, float rssi_dbm) {
     gossip_.record_reply(cycle);
   }
   receive_items(cycle, routing);
+  if (digest.header.peer) {
+    if (digest.header.peer == state_.context.get_own_id()) {
+      peers_.record_request(cycle);
+    }
+    return;
+  }
   const bool is_distant_request =
       state_.context.is_large() && digest.header.power_index > 1 &&
       state_.neighborhood.get_margin_db(rssi_dbm) < min_request_margin_db;
@@ -271,6 +278,7 @@ void FrameReceiver::record_news(RadioId subject, ItemMask items, const Routing& 
   catch_up_.record_news(subject, routing.is_reply && items == anchor_bit);
   if (routing.is_reply) {
     requester_.record_progress();
+    peers_.record_progress();
   }
   if (!routing.is_near && !routing.is_relayed) {
     responder_.record_news(subject, items);

@@ -13,13 +13,14 @@ class FrameReceiver {
  public:
   FrameReceiver(NodeState& state, UplinkSender& uplinks, RelaySender& relay,
                 ContentionSender& contention, Requester& requester, Responder& responder,
-                CatchUp& catch_up, GossipControl& gossip)
+                PeerExchange& peers, CatchUp& catch_up, GossipControl& gossip)
       : state_(state),
         uplinks_(uplinks),
         relay_(relay),
         contention_(contention),
         requester_(requester),
         responder_(responder),
+        peers_(peers),
         catch_up_(catch_up),
         gossip_(gossip) {}
 
@@ -69,6 +70,7 @@ class FrameReceiver {
   ContentionSender& contention_;
   Requester& requester_;
   Responder& responder_;
+  PeerExchange& peers_;
   CatchUp& catch_up_;
   GossipControl& gossip_;
   Cycle component_cycle_ = never;

@@ -82,7 +82,8 @@ int GapEvidence::weigh_gap(Cycle cycle, bool is_catching_up) const {
   // While claims are arriving, the relays may yet link themselves.
   const bool is_quiet = backbone_.is_quiet(cycle);
   if (is_split) {
-    return weigh_split(cycle, is_quiet);
+    // The claims of a large roster's cold start are never quiet, and a split adds to its backlog.
+    return weigh_split(cycle, is_quiet || (is_catching_up && context_.is_large()));
   }
   return has_weak_gap() || (is_quiet && context_.is_small()) ? 1 : 0;
 }

@@ -24,9 +24,10 @@ MeshNode::MeshNode(const Provisioning& provisioning, const Settings& settings, P
       relay_(state_),
       requester_(state_, catch_up_),
       responder_(state_),
-      contention_(state_, requester_, responder_),
-      receiver_(state_, uplinks_, relay_, contention_, requester_, responder_, catch_up_, gossip_) {
-}
+      peers_(state_, requester_, catch_up_),
+      contention_(state_, requester_, responder_, peers_),
+      receiver_(state_, uplinks_, relay_, contention_, requester_, responder_, peers_, catch_up_,
+                gossip_) {}
 
 void MeshNode::handle_boot(LocalTimeUs now_us) {
   state_.view.load_storage();

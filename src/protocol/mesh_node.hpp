@@ -55,6 +55,7 @@ class MeshNode final : public Node {
 
   Requester requester_;
   Responder responder_;
+  PeerExchange peers_;
   ContentionSender contention_;
   FrameReceiver receiver_;
 

@@ -22,6 +22,7 @@ inline constexpr IncidentTimeS recent_notice_s = 30;
 
 inline constexpr std::uint8_t max_gossip_epochs = 15;
 inline constexpr std::uint8_t max_reported_relay_count = 3;
+inline constexpr std::uint8_t max_gap_level = 11;
 inline constexpr std::uint32_t backbone_hash_count = 1U << 12U;
 
 /// What a radio tells its neighbors for relay election.
@@ -31,6 +32,10 @@ struct NeighborStatus {
   bool is_relay = false;
   /// It is catching up after a boot, or has lacked a reporting subject's anchor for several rounds.
   bool is_catching_up = false;
+  /// The bit width of its number of reporting subjects that are not live, up to `max_gap_level`. It
+  /// is 0 unless the roster is large and `is_catching_up` is set. With an anchor it is not sent,
+  /// and the maximum.
+  std::uint8_t gap_level = 0;
   /// It asks for all claims. It is a deputy, or any listener if `Context::is_small`.
   bool lacks_backbone = false;
   /// A radio has volunteered in an earlier uplink of the cycle, which other neighbors may have
@@ -175,6 +180,9 @@ struct DigestHeader {
   std::optional<RelayStatus> status;
   /// In a contention frame only: its transmit power, which the replies to its needs use too.
   std::uint8_t power_index = 0;
+  /// In a contention frame of a large roster at low power: the one radio that is to answer its
+  /// needs.
+  std::optional<RadioId> peer;
   /// The sender has more to send than its slot holds. Relay frames ignore a small remainder.
   bool has_backlog = false;
   /// In a spread frame: the sender lacks each step of the cycle that the frame lacks.

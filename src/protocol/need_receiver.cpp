@@ -25,14 +25,8 @@ void NeedReceiver::receive(Cycle cycle) {
   }
 }
 
-ItemMask NeedReceiver::find_answer(const NeedEntry& need, Cycle cycle) const {
-  return catch_up_.may_answer(need.subject)
-             ? state_.table.find_answer(need, state_.get_due_time_s(need.subject, cycle))
-             : 0;
-}
-
 void NeedReceiver::queue_repair(const NeedEntry& need, Cycle cycle) {
-  const ItemMask items = find_answer(need, cycle);
+  const ItemMask items = catch_up_.find_answer(need, cycle);
   if (!state_.is_gossiping()) {
     state_.table[need.subject].get_queued(Queue::repair) |= items;
   } else if (items != 0) {
@@ -105,8 +99,9 @@ void NeedReceiver::offer_answer(const NeedEntry& need, Cycle cycle) {
   const bool is_overdue = is_silent || need.kind == NeedKind::anchor ||
                           need.step_mask > (state_.context.is_small() ? 0 : 1);
   const IncidentTimeS due_s = state_.get_due_time_s(need.subject, cycle);
-  const ItemMask answer =
-      is_overdue && need.subject != state_.context.get_own_id() ? find_answer(need, cycle) : 0;
+  const ItemMask answer = is_overdue && need.subject != state_.context.get_own_id()
+                              ? catch_up_.find_answer(need, cycle)
+                              : 0;
   if (answer == 0) {
     return;
   }
@@ -121,7 +116,7 @@ void NeedReceiver::offer_answer(const NeedEntry& need, Cycle cycle) {
 void NeedReceiver::receive_contention_needs(Cycle cycle) {
   const std::uint8_t power_index = state_.digest.header.power_index;
   for (const NeedEntry& need : state_.digest.needs) {
-    const ItemMask items = find_answer(need, cycle);
+    const ItemMask items = catch_up_.find_answer(need, cycle);
     responder_.queue_items(need.subject, items, power_index);
     if (power_index == 0 && state_.is_repairer()) {
       queue_repair(need, cycle);

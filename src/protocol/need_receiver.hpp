@@ -18,7 +18,6 @@ class NeedReceiver {
   void receive(Cycle cycle);
 
  private:
-  [[nodiscard]] ItemMask find_answer(const NeedEntry& need, Cycle cycle) const;
   /// Queues the answer to `need` for this radio's frames of the relay phase.
   void queue_repair(const NeedEntry& need, Cycle cycle);
   void receive_absences(Cycle cycle);

@@ -87,8 +87,8 @@ void Neighborhood::record_uplink(RadioId sender, Cycle cycle, float rssi_dbm,
   } else if (neighbor.is_relay) {
     record_resignation(sender, cycle);
   }
-  neighbor = {cycle, get_margin_db(rssi_dbm), status.relay_count, status.is_relay,
-              status.is_catching_up};
+  neighbor = {cycle,           get_margin_db(rssi_dbm), status.relay_count,
+              status.is_relay, status.is_catching_up,   status.gap_level};
 }
 
 void Neighborhood::record_relay_frame(RadioId sender, Cycle cycle, float rssi_dbm,
@@ -99,7 +99,7 @@ void Neighborhood::record_relay_frame(RadioId sender, Cycle cycle, float rssi_db
     relay->team_cycle = cycle;
     relay->backbone_hash = header.has_hash() ? header.backbone_hash : relay->backbone_hash;
   }
-  neighbors_[sender].is_relay |= !header.principal;
+  neighbors_[sender].is_relay = neighbors_[sender].is_relay || !header.principal;
 
   backlog_cycle_ = header.has_backlog ? cycle : backlog_cycle_;
 }

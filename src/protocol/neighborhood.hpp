@@ -15,8 +15,9 @@ struct Neighbor {
   /// Signal strength above the sensitivity.
   std::uint8_t margin_db = 0;
   std::uint8_t relay_count = max_reported_relay_count;
-  bool is_relay = false;
-  bool is_catching_up = false;
+  bool is_relay : 1 = false;
+  bool is_catching_up : 1 = false;
+  std::uint8_t gap_level = 0;
 };
 
 /// A relay whose frames are heard.
@@ -38,6 +39,7 @@ struct HeardRelay {
 
 struct NeighborCounts {
   [[nodiscard]] bool are_catching_up() const { return catching_up * 4 >= total * 3; }
+  [[nodiscard]] bool has_many_catching_up() const { return catching_up * 4 >= total; }
   [[nodiscard]] bool has_deputy_candidates() const { return near >= 2; }
 
   int total = 0;

@@ -100,6 +100,11 @@ bool RelayElection::should_resign(Cycle cycle) const {
       heard_count > excess_relay_count) {
     return context_.draw_event(excess_resign_probability);
   }
+  // A resignation disturbs the sweeps for a few cycles, which delays a large roster's cold start.
+  if (context_.is_large() && fitness_.is_catching_up && neighborhood_.has_backlog() &&
+      !backbone_.is_crowded()) {
+    return false;
+  }
   const bool is_saturated = backbone_.is_crowded() && !context_.schedule.has_spare_capacity();
   const bool has_short_tenure = context_.is_large() &&
                                 backbone_.get_graph().get_size() >= short_tenure_relay_count &&
@@ -152,8 +157,12 @@ void RelayElection::update_claim(Cycle cycle) {
                                       is_optimizing, context_.is_large());
   SweepWidth width =
       held == nullptr && fitness_.is_catching_up ? SweepWidth::widest : get_needed_width(cycle);
-  // Open slots are reused at a distance in a large roster, so they carry more than wider sweeps.
-  width = context_.is_large() ? SweepWidth::usual : width;
+  // A large roster answers with more shared stages, which only pay off during the cold start.
+  if (context_.is_large()) {
+    width = fitness_.is_catching_up && (held == nullptr || neighborhood_.has_backlog())
+                ? SweepWidth::wide
+                : SweepWidth::usual;
+  }
   const bool is_moving = fitness_.is_aboard;
   if (is_outdated || links != list_relevant_links() || is_moving != claim_.is_moving ||
       (width > backbone_.get_width(cycle, false) && !backbone_.is_suspended())) {

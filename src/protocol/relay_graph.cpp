@@ -5,6 +5,20 @@
 namespace ridgeline::core {
 namespace {
 
+/// The first distance that a plan tries for shared stages.
+constexpr std::size_t max_interference_hops = 9;
+
+/// Returns the first member of `members` with the greatest value. The set must not be empty.
+template <typename GetValue>
+std::size_t find_greatest(VertexSet members, GetValue get_value) {
+  std::size_t greatest = get_first_vertex(members);
+  for (; members != 0; members &= members - 1) {
+    const std::size_t member = get_first_vertex(members);
+    greatest = get_value(member) > get_value(greatest) ? member : greatest;
+  }
+  return greatest;
+}
+
 /// Returns the vertex that reaches all of `component` in the fewest hops.
 std::size_t find_center(const RelayGraph& graph, VertexSet component) {
   for (std::size_t hop_limit = 0;; ++hop_limit) {
@@ -70,7 +84,7 @@ bool RelayGraph::is_bypassed(VertexSet vertex, Links links, VertexSet usable) co
   return (neighbors & ~component & ~get_neighbors(component, links)) == 0;
 }
 
-SweepPlan::SweepPlan(const RelayGraph& graph, RadioId member) {
+SweepPlan::SweepPlan(const RelayGraph& graph, RadioId member, StageSharing sharing) {
   const VertexSet component = graph.find_component(member, Links::all);
   if (component == 0) {
     return;
@@ -79,6 +93,7 @@ SweepPlan::SweepPlan(const RelayGraph& graph, RadioId member) {
   const auto append = [&](std::size_t vertex, std::size_t parent) {
     planned |= make_vertex_set(vertex);
     radios_[size_] = graph.get_radio(vertex);
+    stages_[size_] = static_cast<std::uint8_t>(stage_count_++);
     parents_[size_++] = static_cast<std::uint8_t>(parent);
   };
   const auto find_unplanned = [&](std::size_t rank, Links links) {
@@ -97,6 +112,52 @@ SweepPlan::SweepPlan(const RelayGraph& graph, RadioId member) {
     }
     for (VertexSet rest = find_unplanned(rank, Links::strong); rest != 0; rest &= rest - 1) {
       append(get_first_vertex(rest), rank);
+    }
+  }
+  for (std::size_t hops = max_interference_hops;
+       hops >= sharing.min_interference_hops && stage_count_ > sharing.preferred_stage_count;
+       --hops) {
+    share_stages(graph, hops);
+  }
+}
+
+/// True if the link to the parent of `rank` or to one of its children is weak.
+bool SweepPlan::has_weak_link(const RelayGraph& graph, std::size_t rank) const {
+  const VertexSet strong = graph.get_neighbors(graph.find_vertex(radios_[rank]), Links::strong);
+  for (VertexSet rest = get_children(rank) | (rank > 0 ? make_vertex_set(parents_[rank]) : 0);
+       rest != 0; rest &= rest - 1) {
+    if ((graph.find_vertex(radios_[get_first_vertex(rest)]) & strong) == 0) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// List scheduling: each stage takes the ranks with the largest subtrees first. A weak link
+/// tolerates less interference, so its ends keep one more hop of distance.
+void SweepPlan::share_stages(const RelayGraph& graph, std::size_t interference_hops) {
+  std::array<std::uint8_t, max_backbone_size> descendant_counts{};
+  for (std::size_t rank = size_; rank-- > 1;) {
+    descendant_counts[parents_[rank]] += descendant_counts[rank] + 1;
+  }
+  VertexSet ready_ranks = make_vertex_set(0);
+  for (stage_count_ = 0; ready_ranks != 0; ++stage_count_) {
+    VertexSet senders = 0;
+    VertexSet near_senders = 0;
+    for (VertexSet candidates = ready_ranks; candidates != 0;) {
+      const std::size_t rank =
+          find_greatest(candidates, [&](std::size_t other) { return descendant_counts[other]; });
+      candidates &= ~make_vertex_set(rank);
+      const VertexSet vertex = graph.find_vertex(radios_[rank]);
+      const VertexSet near =
+          graph.get_component(vertex, Links::all, all_vertices,
+                              interference_hops + (has_weak_link(graph, rank) ? 1 : 0));
+      if ((vertex & near_senders) == 0 && (near & senders) == 0) {
+        senders |= vertex;
+        near_senders |= near;
+        stages_[rank] = static_cast<std::uint8_t>(stage_count_);
+        ready_ranks = (ready_ranks & ~make_vertex_set(rank)) | get_children(rank);
+      }
     }
   }
 }

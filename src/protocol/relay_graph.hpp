@@ -55,25 +55,34 @@ class RelayGraph {
 };
 
 /// A spanning tree of one component. Rank 0 is the root, and a parent ranks before its children.
-/// Reports are gathered in descending order of rank, and spread in ascending order.
+/// Each rank sends in one *stage* of a sweep, which is later than its parent's. Reports are
+/// gathered in descending order of stage, and spread in ascending order.
 class SweepPlan {
  public:
   SweepPlan() = default;
-  /// Plans the component of `member`. The result is the same for each of its vertices.
-  SweepPlan(const RelayGraph& graph, RadioId member);
+  /// Plans the component of `member`. The result is the same for each of its vertices. Ranks
+  /// share stages at the greatest distance that reaches the preferred count of `sharing`.
+  SweepPlan(const RelayGraph& graph, RadioId member, StageSharing sharing = {});
 
   [[nodiscard]] std::size_t get_size() const { return size_; }
   [[nodiscard]] std::optional<std::size_t> find_rank(RadioId radio) const;
   [[nodiscard]] RadioId get_radio(std::size_t rank) const { return radios_[rank]; }
   /// The root is its own parent.
   [[nodiscard]] std::size_t get_parent(std::size_t rank) const { return parents_[rank]; }
+  [[nodiscard]] std::size_t get_stage(std::size_t rank) const { return stages_[rank]; }
+  [[nodiscard]] std::size_t get_stage_count() const { return stage_count_; }
   [[nodiscard]] int get_depth(std::size_t rank) const;
   [[nodiscard]] VertexSet get_children(std::size_t rank) const;
 
  private:
+  [[nodiscard]] bool has_weak_link(const RelayGraph& graph, std::size_t rank) const;
+  void share_stages(const RelayGraph& graph, std::size_t interference_hops);
+
   std::array<RadioId, max_backbone_size> radios_{};
   std::array<std::uint8_t, max_backbone_size> parents_{};
+  std::array<std::uint8_t, max_backbone_size> stages_{};
   std::size_t size_ = 0;
+  std::size_t stage_count_ = 0;
 };
 
 }  // namespace ridgeline::core

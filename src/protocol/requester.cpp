@@ -11,7 +11,7 @@ namespace {
 /// last report has come in a reply too.
 constexpr IncidentTimeS overdue_age_s = 45;
 constexpr IncidentTimeS early_overdue_age_s = 35;
-constexpr IncidentTimeS large_overdue_age_s = 50;
+constexpr IncidentTimeS large_overdue_age_s = 75;
 /// Subjects that are silent for longer are requested only in one of so many cycles. All radios use
 /// the same cycles, so that one request replaces many.
 constexpr IncidentTimeS long_silence_s = 75;
@@ -31,7 +31,9 @@ constexpr int sufficient_progress_count = 16;
 /// Queries for fewer subjects stay at full power. Larger ones alternate with low power.
 constexpr int min_bulk_need_count = 16;
 /// In a large roster, a listener with more needs sends no request while the relays have a backlog.
-constexpr int max_backlog_need_count = 100;
+constexpr int max_backlog_need_count = 12;
+/// In a large roster, each failure adds this many cycles to the backoff window of a listener.
+constexpr int large_backoff_cycles = 8;
 /// In a large roster, a request for more subjects may use full power only in one of so many cycles.
 constexpr int max_full_power_need_count = 64;
 constexpr Cycle bulk_full_power_interval_cycles = 8;
@@ -41,6 +43,15 @@ constexpr std::uint8_t full_weight = 255;
 constexpr int far_request_divisor = 4;
 
 }  // namespace
+
+std::uint8_t find_least_power_index(const RadioParameters& radio, int spare_db) {
+  std::uint8_t index = 0;
+  while (index + 1U < radio.power_level_count &&
+         radio.tx_power_dbm[0] - radio.tx_power_dbm[index + 1] <= spare_db) {
+    ++index;
+  }
+  return index;
+}
 
 Requester::Requester(NodeState& state, CatchUp& catch_up)
     : state_(state), catch_up_(catch_up), weights_(state.table.get_size()) {}
@@ -86,8 +97,7 @@ bool Requester::should_wait_for_relays(const NeedCounts& counts) const {
       counts.due + counts.deferred <= max_backlog_need_count) {
     return false;
   }
-  const NeighborCounts neighbors = state_.neighborhood.count_neighbors();
-  return !state_.is_catching_up || neighbors.catching_up * 4 >= neighbors.total;
+  return !state_.is_catching_up || state_.neighborhood.count_neighbors().has_many_catching_up();
 }
 
 std::uint8_t Requester::find_power_index(int failure_count) const {
@@ -102,14 +112,9 @@ std::uint8_t Requester::find_power_index(int failure_count) const {
       best_margin_db = std::max<int>(best_margin_db, neighbor.margin_db);
     }
   }
-  const RadioParameters& radio = state_.context.provisioning.radio;
-  const int spare_db = best_margin_db - link_margin_db - margin_per_failure_db * failure_count;
-  std::uint8_t index = 0;
-  while (index + 1U < radio.power_level_count &&
-         radio.tx_power_dbm[0] - radio.tx_power_dbm[index + 1] <= spare_db) {
-    ++index;
-  }
-  return index;
+  return find_least_power_index(
+      state_.context.provisioning.radio,
+      best_margin_db - link_margin_db - margin_per_failure_db * failure_count);
 }
 
 /// Only a query at full power shows that no neighbor holds a newer track.
@@ -132,14 +137,21 @@ std::uint8_t Requester::select_power_index(Cycle cycle, const NeedCounts& counts
   return is_full_power ? 0 : find_power_index(0);
 }
 
+/// Hundreds of listeners of a large roster can lack the same reports, and their requests would fill
+/// the slots.
+bool Requester::has_long_backoff() const {
+  return state_.context.is_large() && !state_.election.is_relay();
+}
+
 void Requester::update_backoff(Cycle cycle) {
   if (progress_count_ < std::min((requested_count_ + 3) / 4, sufficient_progress_count)) {
     failure_count_ = std::min(failure_count_ + 1, max_failure_count);
   } else if (power_index_ == 0) {
     failure_count_ = std::min(failure_count_, full_power_failure_count);
   }
-  next_cycle_ =
-      cycle + state_.context.draw_index(std::max(1, failure_count_ - full_power_failure_count));
+  const int window_cycles = has_long_backoff() ? failure_count_ * large_backoff_cycles
+                                               : failure_count_ - full_power_failure_count;
+  next_cycle_ = cycle + state_.context.draw_index(std::max(1, window_cycles));
 }
 
 Requester::NeedCounts Requester::reset_weights(Cycle cycle) {
@@ -172,15 +184,17 @@ Requester::NeedCounts Requester::reset_weights(Cycle cycle) {
   return counts;
 }
 
-void Requester::plan_request(Cycle cycle) {
+void Requester::plan_request(Cycle cycle, bool is_allowed) {
   if (requested_count_ > 0 && !is_pending_) {
     update_backoff(cycle);
   }
   const NeedCounts counts = reset_weights(cycle);
   is_waiting_for_relays_ = should_wait_for_relays(counts);
   failure_count_ = counts.due + counts.deferred > 0 ? failure_count_ : 0;
-  is_pending_ = (counts.queries > 0 || (counts.due > 0 && cycle >= next_cycle_)) &&
-                state_.neighborhood.count_neighbors().total > 0;
+  is_pending_ =
+      is_allowed &&
+      ((counts.queries > 0 && !has_long_backoff()) || (counts.due > 0 && cycle >= next_cycle_)) &&
+      state_.neighborhood.count_neighbors().total > 0;
   requested_count_ = is_pending_ ? counts.due : 0;
   if (is_pending_) {
     total_weight_ = counts.due * full_weight;

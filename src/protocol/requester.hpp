@@ -10,6 +10,9 @@
 
 namespace ridgeline::core {
 
+/// Returns the index of the least power that is at most `spare_db` below the highest.
+std::uint8_t find_least_power_index(const RadioParameters& radio, int spare_db);
+
 /// Asks the neighbors for the reports that the relays have not delivered: first the near ones at
 /// low power, and then all. A neighbor's request for the same subjects replaces the radio's own.
 class Requester {
@@ -17,8 +20,10 @@ class Requester {
   Requester(NodeState& state, CatchUp& catch_up);
 
   /// Decides whether to send a request before the next call. Call once per cycle, after the relay
-  /// phase.
-  void plan_request(Cycle cycle);
+  /// phase. Without `is_allowed`, it sends none.
+  void plan_request(Cycle cycle, bool is_allowed);
+  /// Returns the need for the subject, if its track is too old to wait for the relays.
+  [[nodiscard]] std::optional<NeedEntry> find_overdue_need(RadioId subject, Cycle cycle) const;
   /// Call for a neighbor's request in `NodeState::digest`.
   void record_request(Cycle cycle, bool is_near);
   /// A reply has brought a report that this radio lacked.
@@ -45,7 +50,6 @@ class Requester {
   };
 
   [[nodiscard]] bool is_overdue(RadioId subject, Cycle cycle) const;
-  [[nodiscard]] std::optional<NeedEntry> find_overdue_need(RadioId subject, Cycle cycle) const;
   [[nodiscard]] bool is_deferred(const NeedEntry& need, Cycle cycle) const;
   [[nodiscard]] bool should_wait_for_relays(const NeedCounts& counts) const;
   /// Returns the least power for the best neighbor, and more after each failure.
@@ -53,6 +57,7 @@ class Requester {
   [[nodiscard]] std::uint8_t select_power_index(Cycle cycle, const NeedCounts& counts) const;
   /// The request stays pending only if one at full power follows.
   void finish_request();
+  [[nodiscard]] bool has_long_backoff() const;
   void update_backoff(Cycle cycle);
   NeedCounts reset_weights(Cycle cycle);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/frame_cipher.hpp"
 #include "protocol/hash.hpp"
 
 namespace ridgeline::core {
@@ -30,6 +31,13 @@ constexpr int min_team_count = 8;
 constexpr int spare_team_capacity = 20;
 /// The sweeps leave room for this many open slots.
 constexpr int reserved_open_slot_count = 2;
+/// The preferred stage count in percent of the team capacity, and the least distance in a stage.
+/// Dense sharing loses three times as many sweep frames, but leaves open slots for the anchors of a
+/// cold start.
+constexpr int usual_stage_percent = 75;
+constexpr std::size_t usual_interference_hops = 5;
+constexpr int dense_stage_percent = 62;
+constexpr std::size_t dense_interference_hops = 3;
 /// The length of wide sweep slots, in percent of the usual length.
 constexpr int wide_gather_percent = 120;
 constexpr int wide_spread_percent = 140;
@@ -56,8 +64,13 @@ Schedule::Schedule(const Provisioning& provisioning, const Settings& settings)
   const std::size_t uplink_bytes = settings.deltas == 0
                                        ? full_fix_uplink_payload_bytes
                                        : static_cast<std::size_t>(settings.uplink_bytes);
-  uplinks = {0, get_airtime_us(radio_, uplink_bytes) + 2 * guard_us_,
-             uplink_stride_ * get_shard_size(0)};
+  const std::size_t overhang_bytes =
+      settings.deltas == 0 ? 0
+                           : std::min(static_cast<std::size_t>(settings.uplink_overhang_bytes),
+                                      uplink_bytes - tag_bytes);
+  const std::int64_t slot_airtime_us = get_airtime_us(radio_, uplink_bytes - overhang_bytes);
+  uplink_overhang_us_ = (get_airtime_us(radio_, uplink_bytes) - slot_airtime_us + 1) / 2;
+  uplinks = {0, slot_airtime_us + 2 * guard_us_, uplink_stride_ * get_shard_size(0)};
 
   const std::int64_t cycle_us = cycle_s_ * microseconds_per_second;
   const std::int64_t shared_us = cycle_us - uplinks.get_end_us() - turnaround_us_;
@@ -106,12 +119,13 @@ int Schedule::count_ticks(std::int64_t length_us) const {
 
 /// Many teams share the phase in smaller slots, and still leave room for open slots.
 Schedule::SweepTicks Schedule::get_sweep_ticks(SweepSize size) const {
-  const int available = count_available_ticks() / std::max(1, static_cast<int>(size.team_count));
+  const int available = count_available_ticks() / std::max(1, static_cast<int>(size.stage_count));
   const int total = sweep_ticks_.gather + sweep_ticks_.spread;
   const SweepTicks wide{sweep_ticks_.gather * wide_gather_percent / 100,
                         sweep_ticks_.spread * wide_spread_percent / 100};
-  const SweepTicks ticks = size.width == SweepWidth::usual ? sweep_ticks_ : wide;
-  if (size.width != SweepWidth::widest && ticks.gather + ticks.spread <= available) {
+  const SweepWidth width = is_large_ ? SweepWidth::usual : size.width;
+  const SweepTicks ticks = width == SweepWidth::usual ? sweep_ticks_ : wide;
+  if (width != SweepWidth::widest && ticks.gather + ticks.spread <= available) {
     return ticks;
   }
   const int max_ticks = count_ticks(get_length_us(radio_.max_payload_bytes));
@@ -190,13 +204,13 @@ Slot Schedule::delay_slot(Slot slot, int turn) const {
   return slot;
 }
 
-Slot Schedule::get_sweep_slot(Cycle cycle, bool is_spread, std::size_t rank, SweepSize size,
+Slot Schedule::get_sweep_slot(Cycle cycle, bool is_spread, std::size_t stage, SweepSize size,
                               int turn) const {
   const SweepTicks ticks = get_sweep_ticks(size);
-  const int last_rank = static_cast<int>(size.team_count) - 1;
-  const auto position = static_cast<int>(rank);
-  const int tick = is_spread ? last_rank * ticks.gather + position * ticks.spread
-                             : (last_rank - position) * ticks.gather;
+  const int last_stage = static_cast<int>(size.stage_count) - 1;
+  const auto position = static_cast<int>(stage);
+  const int tick = is_spread ? last_stage * ticks.gather + position * ticks.spread
+                             : (last_stage - position) * ticks.gather;
   const int free_count = get_slot_count(SlotKind::relay) - tick;
   return get_relay_slot(cycle, tick, std::min(free_count, is_spread ? ticks.spread : ticks.gather),
                         turn);
@@ -206,17 +220,27 @@ int Schedule::get_team_capacity() const {
   return count_available_ticks() / (sweep_ticks_.gather + sweep_ticks_.spread);
 }
 
+StageSharing Schedule::get_stage_sharing(SweepWidth width) const {
+  if (!is_large_) {
+    return {};
+  }
+  const bool is_dense = width != SweepWidth::usual;
+  return {static_cast<std::size_t>(get_team_capacity() *
+                                   (is_dense ? dense_stage_percent : usual_stage_percent) / 100),
+          is_dense ? dense_interference_hops : usual_interference_hops};
+}
+
 bool Schedule::has_spare_capacity() const {
   return !is_large_ && get_team_capacity() >= spare_team_capacity;
 }
 
 int Schedule::count_open_slots(SweepSize size) const {
-  if (size.team_count == 0) {
+  if (size.stage_count == 0) {
     return get_slot_count(SlotKind::relay) / open_ticks_;
   }
   const SweepTicks ticks = get_sweep_ticks(size);
   const int used_count =
-      static_cast<int>(size.team_count) * (ticks.gather + ticks.spread) - ticks.gather;
+      static_cast<int>(size.stage_count) * (ticks.gather + ticks.spread) - ticks.gather;
   return (get_slot_count(SlotKind::relay) - used_count) / open_ticks_;
 }
 
@@ -249,9 +273,16 @@ std::optional<Slot> Schedule::find_slot(IncidentTimeUs time_us, int turn) const 
                                                                       : std::nullopt;
 }
 
+std::int64_t Schedule::get_frame_offset_us(const Slot& slot, std::size_t payload_bytes) const {
+  return get_overhang_us(slot) > 0
+             ? (slot.length_us - 2 * guard_us_ - get_airtime_us(radio_, payload_bytes)) / 2
+             : 0;
+}
+
 std::size_t Schedule::get_capacity_bytes(const Slot& slot, std::int64_t clock_error_us) const {
-  const auto airtime_us = static_cast<double>(slot.length_us - 2 * clock_error_us -
-                                              (slot.kind == SlotKind::uplink ? 0 : turnaround_us_));
+  const auto airtime_us =
+      static_cast<double>(slot.length_us + 2 * (get_overhang_us(slot) - clock_error_us) -
+                          (slot.kind == SlotKind::uplink ? 0 : turnaround_us_));
   const double bytes =
       std::floor(airtime_us * radio_.bitrate_bps / 8e6 + 1e-9) - radio_.overhead_bytes;
   return static_cast<std::size_t>(std::clamp<double>(bytes, 0, radio_.max_payload_bytes));

@@ -28,12 +28,21 @@ struct Slot {
   std::int64_t length_us = 0;
 };
 
-/// Wider sweep slots add capacity and latency. The widest take most of the relay phase.
+/// Wider sweep slots add capacity and latency. The widest take most of the relay phase. In a large
+/// roster the slots keep their size, and more shared stages leave more open slots instead.
 enum class SweepWidth : std::uint8_t { usual, wide, widest };
+
+/// How far teams may share the stages of a sweep; see `SweepPlan`.
+struct StageSharing {
+  /// Up to this many teams, each has a stage of its own.
+  std::size_t preferred_stage_count = SIZE_MAX;
+  /// Relays within this many hops never share a stage. At least 1.
+  std::size_t min_interference_hops = 1;
+};
 
 /// What the sweep slots depend on.
 struct SweepSize {
-  std::size_t team_count = 0;
+  std::size_t stage_count = 0;
   SweepWidth width = SweepWidth::usual;
 };
 
@@ -83,11 +92,13 @@ class Schedule {
   [[nodiscard]] Slot delay_slot(Slot slot, int turn) const;
   /// Returns a contention slot with room for `payload_bytes`, or up to the end of its phase.
   [[nodiscard]] Slot extend_slot(Slot slot, std::size_t payload_bytes) const;
-  /// Returns the gather or spread slot of the team with `rank`, from the start of `turn`.
-  [[nodiscard]] Slot get_sweep_slot(Cycle cycle, bool is_spread, std::size_t rank, SweepSize size,
+  /// Returns the gather or spread slot of `stage`, from the start of `turn`.
+  [[nodiscard]] Slot get_sweep_slot(Cycle cycle, bool is_spread, std::size_t stage, SweepSize size,
                                     int turn) const;
   /// Returns the number of teams whose sweep slots fit into a cycle at their usual size.
   [[nodiscard]] int get_team_capacity() const;
+  /// Only a large roster shares stages, and more so if `width` is not the usual one.
+  [[nodiscard]] StageSharing get_stage_sharing(SweepWidth width) const;
   /// False if the team capacity is so low that the channel has no time for gossip or for relays
   /// that are not strictly needed.
   [[nodiscard]] bool has_spare_capacity() const;
@@ -105,7 +116,15 @@ class Schedule {
   /// Returns the slot whose start is nearest to `time_us`, if the first cycle has begun. `turn`
   /// is what the frame states, and counts only in relay and long contention slots.
   [[nodiscard]] std::optional<Slot> find_slot(IncidentTimeUs time_us, int turn) const;
-  /// Returns the largest payload that stays inside `slot` if the clock is off by `clock_error_us`.
+  /// Returns the delay of a frame's start in `slot`. If uplinks may overhang their slots, they are
+  /// centered, so that a long one overlaps only a neighbor that is long too. Otherwise it is 0.
+  [[nodiscard]] std::int64_t get_frame_offset_us(const Slot& slot, std::size_t payload_bytes) const;
+  /// Returns how much earlier than `slot` its longest frame starts.
+  [[nodiscard]] std::int64_t get_overhang_us(const Slot& slot) const {
+    return slot.kind == SlotKind::uplink ? uplink_overhang_us_ : 0;
+  }
+  /// Returns the largest payload that stays inside `slot` and its overhang at both ends, if the
+  /// clock is off by `clock_error_us`.
   [[nodiscard]] std::size_t get_capacity_bytes(const Slot& slot, std::int64_t clock_error_us) const;
 
  private:
@@ -148,6 +167,7 @@ class Schedule {
   std::int64_t guard_us_;
   std::int64_t turnaround_us_;
   std::int64_t turn_us_;
+  std::int64_t uplink_overhang_us_ = 0;
   /// Indexed by `SlotKind`, which is their order in time.
   std::array<Phase, 4> phases_;
   SweepTicks sweep_ticks_;

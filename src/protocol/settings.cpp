@@ -24,6 +24,9 @@ constexpr auto fields = std::to_array<SettingField>({
      &Settings::error_bound_m},
     {{"uplink_bytes", 9, 32, "Largest payload of an uplink, with its tag"},
      &Settings::uplink_bytes},
+    {{"uplink_overhang_bytes", 0, 8,
+      "How much the largest uplink exceeds its slot, half at each end"},
+     &Settings::uplink_overhang_bytes},
     {{"gather_bits", 1, 64, "Size of a gather slot, in bits per radio of a shard"},
      &Settings::gather_bits},
     {{"spread_bits", 1, 64, "Size of a spread slot, in bits per radio of a shard"},
@@ -89,17 +92,19 @@ void divide_round(double round_s, double min_cycle_s, double frame_s, Settings& 
   settings.shard_count = std::max(2.0, std::round(round_s / settings.cycle_s));
 }
 
-/// Leaves the relays a fixed time per round. The bounds widen from 1,000 to 2,000 radios.
+/// Leaves the relays a fixed time per round.
 void apply_large_roster_defaults(double frame_s, double uplink_s, Settings& settings) {
   constexpr double min_round_s = 28;
   constexpr double shared_s = 22;
-  const double load = std::clamp(uplink_s / 6.5 - 1, 0.0, 1.0);
   const double round_s = std::max({min_round_s, uplink_s + shared_s, uplink_s * 1.5});
   divide_round(round_s, round_s < 30 ? 4 : 5, frame_s, settings);
-  settings.error_bound_m = 26 + 14 * load;
-  settings.gather_bits = 2.7 - 0.3 * load;
-  settings.spread_bits = 3.9 - 0.6 * load;
-  settings.contention_share = 0.1;
+  settings.error_bound_m = 26;
+  // A slot holds a delta, and the largest uplink an anchor with its drift and attributes.
+  settings.uplink_bytes = 12;
+  settings.uplink_overhang_bytes = 6;
+  settings.gather_bits = 2.9;
+  settings.spread_bits = 4.2;
+  settings.contention_share = 0.2;
   settings.start_margin_db = 8;
   settings.velocity_gain = 0.6;
 }

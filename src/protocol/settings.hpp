@@ -19,6 +19,7 @@ struct Settings {
   double shard_count = 0;
   double error_bound_m = 0;
   double uplink_bytes = 0;
+  double uplink_overhang_bytes = 0;
   double gather_bits = 0;
   double spread_bits = 0;
   double turn_ms = 0;

@@ -65,15 +65,17 @@ void Team::plan_sweeps(Cycle cycle) {
     size_ = {};
     return;
   }
-  plan_ = backbone_.make_plan(get_relay());
+  const SweepWidth width = backbone_.get_width(cycle, true);
+  plan_ = backbone_.make_plan(get_relay(), width);
   rank_ = plan_.find_rank(get_relay());
-  size_ = {plan_.get_size(), backbone_.get_width(cycle, true)};
+  size_ = {plan_.get_stage_count(), width};
   // A relay that is not yet part of its neighbors' plan keeps clear of their sweeps.
   const std::vector<HeardRelay>& relays = neighborhood_.get_relays();
   for (std::size_t index = 0; plan_.get_size() <= 2 && index < relays.size(); ++index) {
-    const std::size_t team_count = backbone_.make_plan(relays[index].radio).get_size();
-    if (team_count > size_.team_count) {
-      size_.team_count = team_count;
+    const std::size_t stage_count =
+        backbone_.make_plan(relays[index].radio, width).get_stage_count();
+    if (stage_count > size_.stage_count) {
+      size_.stage_count = stage_count;
       rank_.reset();
     }
   }
@@ -212,8 +214,8 @@ std::optional<Slot> Team::find_next_slot(Cycle cycle, IncidentTimeUs after_us) c
       continue;
     }
     for (const int turn : {principal_ ? turn_ : 0, principal_ ? turn_ : schedule.get_last_turn()}) {
-      const Slot slot =
-          schedule.get_sweep_slot(cycle, kind == DigestKind::spread, *rank_, size_, turn);
+      const Slot slot = schedule.get_sweep_slot(cycle, kind == DigestKind::spread,
+                                                plan_.get_stage(*rank_), size_, turn);
       if (slot.start_us > after_us) {
         return slot;
       }
@@ -231,7 +233,9 @@ std::optional<Slot> Team::find_next_slot(Cycle cycle, IncidentTimeUs after_us) c
 
 DigestKind Team::get_kind(const Slot& slot) const {
   const auto get_tick = [&](bool is_spread) {
-    return context_.schedule.get_sweep_slot(slot.cycle, is_spread, *rank_, size_, 0).index;
+    return context_.schedule
+        .get_sweep_slot(slot.cycle, is_spread, plan_.get_stage(*rank_), size_, 0)
+        .index;
   };
   if (rank_ && slot.index == get_tick(true)) {
     return DigestKind::spread;

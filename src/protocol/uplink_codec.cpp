@@ -52,6 +52,13 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, Uplink& up
   // An anchor usually follows a boot, when the status is far from its usual value.
   coder.code_flag(uplink.anchor ? 4 : 32, uplink.status.is_relay);
   coder.code_flag(uplink.anchor ? 2 : 64, uplink.status.is_catching_up);
+  if (schedule.is_large() && uplink.status.is_catching_up) {
+    if (uplink.anchor) {
+      uplink.status.gap_level = max_gap_level;
+    } else {
+      code_index(coder, max_gap_level + 1, uplink.status.gap_level);
+    }
+  }
   coder.code_flag(256, uplink.status.lacks_backbone);
   coder.code_flag(uplink.anchor ? 2 : 32, uplink.status.has_heard_volunteer);
   // In unary, from the highest count down.

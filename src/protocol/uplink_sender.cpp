@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "protocol/peer_exchange.hpp"
 #include "protocol/uplink_codec.hpp"
 
 namespace ridgeline::core {
@@ -175,8 +176,14 @@ bool UplinkSender::has_lasting_gap(Cycle cycle) const {
 NeighborStatus UplinkSender::get_status(Cycle cycle) const {
   const std::size_t relay_count = std::min<std::size_t>(
       state_.neighborhood.count_relays(coverage_margin_db), max_reported_relay_count);
-  return {static_cast<std::uint8_t>(relay_count), state_.election.is_elected(),
-          state_.is_catching_up || has_lasting_gap(cycle), state_.team.lacks_backbone(),
+  const bool is_catching_up = state_.is_catching_up || has_lasting_gap(cycle);
+  const std::uint8_t gap_level =
+      is_catching_up && state_.context.is_large() ? measure_gap_level(state_, cycle) : 0;
+  return {static_cast<std::uint8_t>(relay_count),
+          state_.election.is_elected(),
+          is_catching_up,
+          gap_level,
+          state_.team.lacks_backbone(),
           state_.neighborhood.has_heard_volunteer(cycle)};
 }
 

@@ -113,6 +113,9 @@ DigestHeader draw_header(const Schedule& schedule) {
     header.has_all_claims = draw_flag();
   } else {
     header.power_index = static_cast<std::uint8_t>(draw_integer(0, max_power_level_count - 1));
+    if (schedule.is_large() && header.power_index > 0 && draw_flag()) {
+      header.peer = draw_radio(schedule);
+    }
   }
   return header;
 }
@@ -151,6 +154,9 @@ Uplink draw_uplink(const Schedule& schedule, Cycle cycle) {
   }
   uplink.status.is_relay = draw_flag();
   uplink.status.is_catching_up = draw_flag();
+  if (schedule.is_large() && uplink.status.is_catching_up) {
+    uplink.status.gap_level = uplink.anchor ? max_gap_level : draw_integer(0, max_gap_level);
+  }
   uplink.status.lacks_backbone = draw_flag();
   uplink.status.has_heard_volunteer = draw_flag();
   uplink.status.relay_count = draw_integer(0, max_reported_relay_count);

@@ -140,6 +140,37 @@ RC_GTEST_PROP(SweepPlanTest, UsesWeakLinksOnlyToJoinStrongComponents, ()) {
   RC_ASSERT(weak_link_count + 1 == strong_components.size());
 }
 
+RC_GTEST_PROP(SweepPlanTest, SharesAStageOnlyBetweenDistantRelaysAfterTheirParents, ()) {
+  const ReferenceGraph reference = draw_graph();
+  const RelayGraph& graph = reference.graph;
+  const auto preferred_count = static_cast<std::size_t>(draw_integer(1, 24));
+  const auto min_interference_hops = static_cast<std::size_t>(draw_integer(1, 5));
+  const SweepPlan plan(graph, get_radio(draw_vertex(reference)),
+                       {preferred_count, min_interference_hops});
+  std::set<std::size_t> stages;
+  for (std::size_t rank = 0; rank < plan.get_size(); ++rank) {
+    stages.insert(plan.get_stage(rank));
+    RC_ASSERT((rank == 0 || plan.get_stage(rank) > plan.get_stage(plan.get_parent(rank))));
+    RC_ASSERT((plan.get_size() > preferred_count || plan.get_stage(rank) == rank));
+    const VertexSet near = graph.get_component(graph.find_vertex(plan.get_radio(rank)), Links::all,
+                                               all_vertices, min_interference_hops);
+    for (std::size_t other = 0; other < rank; ++other) {
+      RC_ASSERT((plan.get_stage(other) != plan.get_stage(rank) ||
+                 (graph.find_vertex(plan.get_radio(other)) & near) == 0));
+    }
+  }
+  RC_ASSERT(stages.size() == plan.get_stage_count());
+  RC_ASSERT(*stages.rbegin() + 1 == plan.get_stage_count());
+}
+
+TEST(SweepPlanTest, ArmsOfALineShareNoMoreStagesThanNeeded) {
+  const RelayGraph graph = make_line(21);
+  EXPECT_EQ(SweepPlan(graph, get_radio(0), {21, 3}).get_stage_count(), 21U);
+  EXPECT_EQ(SweepPlan(graph, get_radio(0), {16, 3}).get_stage_count(), 15U);
+  // Each arm has 10 relays. The root and the first relay of each arm need a stage of their own.
+  EXPECT_EQ(SweepPlan(graph, get_radio(0), {1, 3}).get_stage_count(), 12U);
+}
+
 TEST(SweepPlanTest, RootOfALineIsItsMiddle) {
   for (std::size_t size = 1; size <= max_backbone_size; ++size) {
     const SweepPlan plan(make_line(size), get_radio(0));

@@ -54,7 +54,7 @@ class ScheduleTest : public testing::TestWithParam<Configuration> {
   static void for_each_size(const std::function<void(SweepSize)>& check) {
     for (std::size_t count = 1; count <= max_backbone_size && !HasFailure(); ++count) {
       for (const SweepWidth width : {SweepWidth::usual, SweepWidth::wide, SweepWidth::widest}) {
-        SCOPED_TRACE(fmt::format("team_count={} width={}", count, static_cast<int>(width)));
+        SCOPED_TRACE(fmt::format("stage_count={} width={}", count, static_cast<int>(width)));
         check({count, width});
       }
     }
@@ -63,11 +63,11 @@ class ScheduleTest : public testing::TestWithParam<Configuration> {
   /// Returns the sweep slots at `turn`, in the order in which the plan needs them.
   [[nodiscard]] std::vector<Slot> list_sweep_slots(SweepSize size, int turn) const {
     std::vector<Slot> slots;
-    for (std::size_t rank = size.team_count - 1; rank > 0; --rank) {
-      slots.push_back(schedule.get_sweep_slot(cycle, false, rank, size, turn));
+    for (std::size_t stage = size.stage_count - 1; stage > 0; --stage) {
+      slots.push_back(schedule.get_sweep_slot(cycle, false, stage, size, turn));
     }
-    for (std::size_t rank = 0; rank < size.team_count; ++rank) {
-      slots.push_back(schedule.get_sweep_slot(cycle, true, rank, size, turn));
+    for (std::size_t stage = 0; stage < size.stage_count; ++stage) {
+      slots.push_back(schedule.get_sweep_slot(cycle, true, stage, size, turn));
     }
     return slots;
   }
@@ -105,6 +105,7 @@ class ScheduleTest : public testing::TestWithParam<Configuration> {
   const Schedule schedule{provisioning, resolve_settings(provisioning, GetParam().settings)};
 };
 
+// `OverhangTest` covers the part of an uplink that may exceed its slot.
 TEST_P(ScheduleTest, FullFramesOfConsecutiveSlotsNeverOverlap) {
   for_each_size([&](SweepSize size) {
     for (int turn = 0; turn <= schedule.get_last_turn(); ++turn) {
@@ -113,7 +114,7 @@ TEST_P(ScheduleTest, FullFramesOfConsecutiveSlotsNeverOverlap) {
         const Slot& slot = slots[index];
         const Slot& next = slots[index + 1];
         const std::int64_t end_us =
-            slot.start_us + 2 * schedule.get_guard_us() +
+            slot.start_us + 2 * (schedule.get_guard_us() - schedule.get_overhang_us(slot)) +
             get_airtime_us(provisioning.radio, get_capacity_bytes(slot)) +
             (slot.kind == SlotKind::uplink ? 0 : schedule.get_turnaround_us());
         // The next slot's earliest frame is that of turn 0.
@@ -185,10 +186,42 @@ TEST_P(ScheduleTest, EachRadioOwnsOneUplinkSlotPerRound) {
 // A relay whose input is lost sends at the last turn, and its subtree depends on that frame.
 TEST_P(ScheduleTest, LastTurnOfASmallBackboneHoldsAFrame) {
   constexpr std::size_t header_bytes = 4;
-  for (std::size_t team_count = 1; team_count <= 8; ++team_count) {
-    for (const Slot& slot : list_sweep_slots({team_count}, schedule.get_last_turn())) {
+  for (std::size_t stage_count = 1; stage_count <= 8; ++stage_count) {
+    for (const Slot& slot : list_sweep_slots({stage_count}, schedule.get_last_turn())) {
       ASSERT_GT(get_capacity_bytes(slot), sender_bytes + tag_bytes + header_bytes)
-          << "team_count=" << team_count << " " << format_slot(slot);
+          << "stage_count=" << stage_count << " " << format_slot(slot);
+    }
+  }
+}
+
+TEST_P(ScheduleTest, FindSlotAcceptsAnUplinkOfEachSize) {
+  for (const int index : {0, schedule.get_slot_count(SlotKind::uplink) - 1}) {
+    const Slot slot = schedule.get_slot(cycle, SlotKind::uplink, index);
+    for (std::size_t size = tag_bytes; size <= get_capacity_bytes(slot); ++size) {
+      const std::int64_t offset_us = schedule.get_frame_offset_us(slot, size);
+      ASSERT_GE(offset_us, -schedule.get_overhang_us(slot));
+      ASSERT_EQ(schedule.find_slot(slot.start_us + offset_us, 0).value_or(Slot{never}).start_us,
+                slot.start_us)
+          << "size=" << size << " " << format_slot(slot);
+    }
+  }
+}
+
+TEST(OverhangTest, AdjacentUplinksOverlapOnlyIfTogetherTheyExceedTwoSlots) {
+  const Provisioning provisioning = harness::make_provisioning(2000);
+  const std::vector<SettingValue> settings = {{"uplink_bytes", 12}, {"uplink_overhang_bytes", 6}};
+  const Schedule schedule(provisioning, resolve_settings(provisioning, settings));
+  const Slot first = schedule.get_slot(cycle, SlotKind::uplink, 0);
+  const Slot second = schedule.get_slot(cycle, SlotKind::uplink, 1);
+  ASSERT_EQ(schedule.get_capacity_bytes(first, schedule.get_guard_us()), 12U);
+  for (std::size_t first_size = tag_bytes; first_size <= 12; ++first_size) {
+    const std::int64_t end_us = first.start_us + schedule.get_frame_offset_us(first, first_size) +
+                                get_airtime_us(provisioning.radio, first_size) +
+                                2 * schedule.get_guard_us();
+    for (std::size_t second_size = tag_bytes; second_size <= 12; ++second_size) {
+      EXPECT_EQ(end_us > second.start_us + schedule.get_frame_offset_us(second, second_size),
+                first_size + second_size > 12)
+          << "first_size=" << first_size << " second_size=" << second_size;
     }
   }
 }

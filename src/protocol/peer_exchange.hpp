@@ -1,0 +1,83 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "protocol/catch_up.hpp"
+#include "protocol/node_state.hpp"
+#include "protocol/requester.hpp"
+
+namespace ridgeline::core {
+
+/// Returns this radio's `NeighborStatus::gap_level`.
+std::uint8_t measure_gap_level(const NodeState& state, Cycle cycle);
+
+/// While a radio of a large roster catches up, it copies the reports that it lacks from one near
+/// neighbor with a much lower gap level, its *peer*. The request names the peer, which replies at
+/// once and without contention, until it is done or the long contention slots end. Both use low
+/// power, so all crews exchange at the same time. See journal/large-rosters.md.
+class PeerExchange {
+ public:
+  PeerExchange(NodeState& state, const Requester& requester, const CatchUp& catch_up)
+      : state_(state), requester_(requester), catch_up_(catch_up) {}
+
+  /// Drops the last cycle's frames, and decides whether to send a request in `cycle`. Call once per
+  /// cycle, before its long contention slots.
+  void plan_request(Cycle cycle);
+  /// True if a peer probably holds the missing reports, so that other requests are not needed.
+  [[nodiscard]] bool is_promising() const { return is_promising_; }
+  [[nodiscard]] bool is_active() const { return request_ || reply_power_index_; }
+
+  [[nodiscard]] bool has_request() const { return request_.has_value(); }
+  [[nodiscard]] std::uint8_t get_request_power_index() const { return request_power_index_; }
+  /// Returns `slot` from a random turn on, or `nullopt` if the request waits for a later slot.
+  [[nodiscard]] std::optional<Slot> draw_request_turn(const Slot& slot) const;
+  /// Encodes the pending request. Returns false if it is obsolete or does not fit.
+  bool build_request(Cycle cycle, std::size_t capacity, Body& body);
+  /// Call once the request is known to be sent.
+  void record_sent_request();
+  /// A reply has brought a report that this radio lacked.
+  void record_progress() { ++progress_count_; }
+
+  /// Call for a request in `NodeState::digest` that names this radio as its peer.
+  void record_request(Cycle cycle);
+  /// Sends a frame that needs no idle channel from the start of `slot`: the next one of a reply, or
+  /// a request that has waited too long. Returns false if there is none.
+  bool send_uncontended_frame(LocalTimeUs now_us, const Slot& slot);
+
+ private:
+  struct Request {
+    RadioId peer = 0;
+    /// The reply may fill all long contention slots.
+    bool is_bulk = false;
+    /// From this slot on, the request ignores the carrier.
+    int forced_slot_index = 0;
+  };
+
+  /// Replaces `NodeState::digest` with a list of the needs.
+  void list_needs(Cycle cycle);
+  [[nodiscard]] std::optional<RadioId> select_peer(int gap_level_limit) const;
+  void update_backoff(Cycle cycle, bool is_cold_start);
+  void send_reply(const Slot& slot, std::size_t capacity);
+  void finish_reply();
+
+  NodeState& state_;
+  const Requester& requester_;
+  const CatchUp& catch_up_;
+  std::optional<Request> request_;
+  std::uint8_t request_power_index_ = 0;
+  /// Present while `Queue::near_reply` may hold items for a radio that has named this one.
+  std::optional<std::uint8_t> reply_power_index_;
+  bool is_promising_ = false;
+  /// These refer to the time since `plan_request`.
+  bool has_requested_ = false;
+  int progress_count_ = 0;
+  int expected_progress_count_ = 0;
+  int failure_count_ = 0;
+  /// The number of consecutive cycles in which the request found no idle slot.
+  int starved_count_ = 0;
+  Cycle next_cycle_ = never;
+};
+
+}  // namespace ridgeline::core
