@@ -92,10 +92,12 @@ Schedule::Schedule(const Provisioning& provisioning, const Settings& settings)
 
   sweep_ticks_ = {count_sweep_ticks(settings.gather_bits), count_sweep_ticks(settings.spread_bits)};
   open_ticks_ = std::max(1, std::min(static_cast<int>(full_us / ticks.length_us), ticks.count / 8));
+  root_gap_ticks_ =
+      settings.build_lead_ms > 0 ? count_ticks(std::llround(settings.build_lead_ms * 1000)) : 0;
   last_contention_turn_ = static_cast<int>(std::clamp<std::int64_t>(
       (long_slots.length_us - short_us) / turn_us_, 1, max_deputy_count + 1));
   is_feasible_ = short_slots.count > 0 && long_slots.length_us >= short_us + turn_us_ &&
-                 ticks.count >= 2 * min_team_count * count_sweep_ticks(0);
+                 ticks.count >= 2 * (min_team_count * count_sweep_ticks(0) + root_gap_ticks_);
 }
 
 int Schedule::count_sweep_ticks(double bits_per_radio) const {
@@ -110,7 +112,8 @@ int Schedule::count_sweep_ticks(double bits_per_radio) const {
 }
 
 int Schedule::count_available_ticks() const {
-  return get_slot_count(SlotKind::relay) - reserved_open_slot_count * open_ticks_;
+  return get_slot_count(SlotKind::relay) - reserved_open_slot_count * open_ticks_ -
+         2 * root_gap_ticks_;
 }
 
 int Schedule::count_ticks(std::int64_t length_us) const {
@@ -209,7 +212,8 @@ Slot Schedule::get_sweep_slot(Cycle cycle, bool is_spread, std::size_t stage, Sw
   const SweepTicks ticks = get_sweep_ticks(size);
   const int last_stage = static_cast<int>(size.stage_count) - 1;
   const auto position = static_cast<int>(stage);
-  const int tick = is_spread ? last_stage * ticks.gather + position * ticks.spread
+  const int gap_ticks = (stage == 0 ? 1 : 2) * root_gap_ticks_;
+  const int tick = is_spread ? last_stage * ticks.gather + gap_ticks + position * ticks.spread
                              : (last_stage - position) * ticks.gather;
   const int free_count = get_slot_count(SlotKind::relay) - tick;
   return get_relay_slot(cycle, tick, std::min(free_count, is_spread ? ticks.spread : ticks.gather),
@@ -239,8 +243,8 @@ int Schedule::count_open_slots(SweepSize size) const {
     return get_slot_count(SlotKind::relay) / open_ticks_;
   }
   const SweepTicks ticks = get_sweep_ticks(size);
-  const int used_count =
-      static_cast<int>(size.stage_count) * (ticks.gather + ticks.spread) - ticks.gather;
+  const int used_count = static_cast<int>(size.stage_count) * (ticks.gather + ticks.spread) -
+                         ticks.gather + 2 * root_gap_ticks_;
   return (get_slot_count(SlotKind::relay) - used_count) / open_ticks_;
 }
 

@@ -172,6 +172,9 @@ class Schedule {
   std::array<Phase, 4> phases_;
   SweepTicks sweep_ticks_;
   int open_ticks_ = 0;
+  /// The idle ticks before and after the root's slot. Its frame depends on the previous one, and
+  /// the next one on it, so each must arrive `build_lead_ms` before the following slot.
+  int root_gap_ticks_ = 0;
   int last_contention_turn_ = 0;
   bool is_feasible_ = true;
 };

@@ -23,6 +23,19 @@ TEST(ListenBeforeTalk, TurnsAndContentionSlotsDoNotDependOnTheLead) {
   EXPECT_NE(describe_schedule(provisioning), describe_schedule(make_provisioning(400)));
 }
 
+TEST(ListenBeforeTalk, FramesAroundTheRootsSlotEndBeforeTheNextIsBuilt) {
+  const Provisioning provisioning = make_listen_before_talk_provisioning(400);
+  const core::Schedule schedule(provisioning, core::resolve_settings(provisioning, {}));
+  const auto get_gap_us = [&](bool is_spread, std::size_t rank, std::size_t next_rank) {
+    const core::Slot slot = schedule.get_sweep_slot(0, is_spread, rank, {12}, 0);
+    return schedule.get_sweep_slot(0, true, next_rank, {12}, 0).start_us - slot.start_us -
+           slot.length_us;
+  };
+  EXPECT_GE(get_gap_us(false, 1, 0), 2 * provisioning.transmit_lead_us);
+  EXPECT_GE(get_gap_us(true, 0, 1), 2 * provisioning.transmit_lead_us);
+  EXPECT_EQ(get_gap_us(true, 1, 2), 0);
+}
+
 /// A link that has submitted one conditional frame, with nearly all of its airtime.
 class ConditionalFrameTest : public testing::Test {
  protected:

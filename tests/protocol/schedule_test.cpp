@@ -240,6 +240,8 @@ INSTANTIATE_TEST_SUITE_P(
         {.name = "SlowTurnaround", .turnaround_ms = 10},
         {.name = "ShortTransmitLead", .radio_count = 40, .transmit_lead_us = 1000},
         {.name = "LongTransmitLead", .radio_count = 40, .transmit_lead_us = 20'000},
+        {.name = "BuildLead", .settings = {{"build_lead_ms", 10}}},
+        {.name = "LongBuildLead", .radio_count = 40, .settings = {{"build_lead_ms", 40}}},
         {.name = "NoDeputies", .settings = {{"deputies", 0}}},
         {.name = "ShortCycle", .radio_count = 20, .settings = {{"cycle_s", 1}}},
         {.name = "LargeSlots", .settings = {{"gather_bits", 64}, {"spread_bits", 64}}}}));
