@@ -77,23 +77,24 @@ bool GossipAccess::is_heard(RadioId radio, int margin_db) const {
 }
 
 /// The margin of a driving radio is outdated within a round, so its carrier may be out of range.
-bool GossipAccess::is_near(RadioId radio) const {
-  return is_heard(radio, near_margin_db) && !is_driving(table_[radio].track.motion) &&
+bool GossipAccess::can_sense(RadioId radio, int margin_db) const {
+  return is_heard(radio, margin_db) && !is_driving(table_[radio].track.motion) &&
          !is_driving(table_[context_.get_own_id()].track.motion);
 }
 
-void GossipAccess::start_cycle(Cycle cycle) {
+void GossipAccess::start_cycle(Cycle cycle, bool borrows_slots) {
   cycle_ = cycle;
+  borrows_slots_ = borrows_slots;
   int near_count = 0;
   for (RadioId radio = 0; radio < table_.get_size(); ++radio) {
-    near_count += is_near(radio) ? 1 : 0;
+    near_count += can_sense(radio, near_margin_db) ? 1 : 0;
   }
   for (int index = 0; index < slot_count_; ++index) {
     const RadioId owner = find_owner(cycle, index);
     int turn = owner == context_.get_own_id() ? 0 : no_turn;
-    if (is_near(owner)) {
+    if (can_sense(owner, borrows_slots ? coverage_margin_db : near_margin_db)) {
       turn = select_contention_turn(context_.draw_share(), near_count,
-                                    context_.schedule.get_last_contention_turn());
+                                    std::max(1, context_.schedule.get_last_contention_turn() - 1));
     }
     turns_.at(index) = static_cast<std::int8_t>(turn);
   }
@@ -104,10 +105,13 @@ Slot GossipAccess::get_slot(Cycle cycle, int index, int turn) const {
 }
 
 std::optional<Slot> GossipAccess::find_next_slot(Cycle cycle, IncidentTimeUs after_us) const {
+  const int last_turn = context_.schedule.get_last_contention_turn();
   for (int index = 0; cycle == cycle_ && index < slot_count_; ++index) {
-    if (const int turn = turns_.at(index);
-        turn != no_turn && get_slot(cycle, index, turn).start_us > after_us) {
-      return get_slot(cycle, index, turn);
+    const int first_turn = turns_.at(index);
+    for (const int turn : {first_turn, first_turn == 0 ? last_turn : first_turn}) {
+      if (turn != no_turn && get_slot(cycle, index, turn).start_us > after_us) {
+        return get_slot(cycle, index, turn);
+      }
     }
   }
   return std::nullopt;

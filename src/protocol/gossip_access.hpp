@@ -11,13 +11,22 @@
 namespace ridgeline::core {
 
 /// Channel access in gossip mode. Each slot has one owner in the whole roster, so frames do not
-/// collide however far interference reaches. The owner has the first turn, and its near neighbors
-/// draw later ones. Radios with few near neighbors own more slots, which evens out the areas.
+/// collide however far interference reaches. The owner has the first and the last turn, and its
+/// near neighbors draw those between. Radios with few near neighbors own more slots, which evens
+/// out the areas.
 class GossipAccess {
  public:
   GossipAccess(const Context& context, const SubjectTable& table, const Neighborhood& neighborhood);
 
-  void start_cycle(Cycle cycle);
+  /// With `borrows_slots`, the radio has a turn in the slots of all its neighbors. That is safe
+  /// only
+  /// if it can sense most other senders.
+  void start_cycle(Cycle cycle, bool borrows_slots);
+  [[nodiscard]] bool borrows_slots() const { return borrows_slots_; }
+
+  [[nodiscard]] bool is_owner(const Slot& slot) const {
+    return turns_.at(slot.index / slot_ticks_) == 0;
+  }
   /// Returns this radio's first turn in `cycle` after `after_us`.
   [[nodiscard]] std::optional<Slot> find_next_slot(Cycle cycle, IncidentTimeUs after_us) const;
   /// Returns the `Attributes::sparseness` that this radio should report, given its current one.
@@ -29,7 +38,7 @@ class GossipAccess {
 
   [[nodiscard]] RadioId find_owner(Cycle cycle, int index) const;
   [[nodiscard]] bool is_heard(RadioId radio, int margin_db) const;
-  [[nodiscard]] bool is_near(RadioId radio) const;
+  [[nodiscard]] bool can_sense(RadioId radio, int margin_db) const;
   [[nodiscard]] Slot get_slot(Cycle cycle, int index, int turn) const;
 
   const Context& context_;
@@ -41,6 +50,7 @@ class GossipAccess {
   int stride_;
 
   Cycle cycle_ = never;
+  bool borrows_slots_ = false;
   std::array<std::int8_t, max_slot_count> turns_{};
 };
 

@@ -83,6 +83,14 @@ bool GossipControl::has_new_stale_subject(Cycle cycle) const {
                              stale_age_s + state_.context.schedule.get_round_s(), false) > 0;
 }
 
+bool GossipControl::is_bridge() const {
+  if (!state_.election.is_relay()) {
+    return false;
+  }
+  const NeighborCounts counts = state_.neighborhood.count_neighbors();
+  return !counts.has_deputy_candidates() && 2 * counts.total >= state_.table.get_size();
+}
+
 void GossipControl::update_level(Cycle cycle) {
   const int level = state_.gossip.get_level(cycle);
   // A raised level needs some cycles to take effect.
@@ -152,7 +160,8 @@ void GossipControl::start_cycle(Cycle cycle) {
   }
   state_.backbone.set_suspended(is_active);
   if (is_active) {
-    state_.gossip_access.start_cycle(cycle);
+    state_.gossip_access.start_cycle(cycle,
+                                     is_bridge() && state_.gossip_queue.has_overdue_update(cycle));
   }
 }
 

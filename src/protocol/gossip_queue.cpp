@@ -14,8 +14,10 @@ constexpr int high_overlap_margin_db = 30;
 /// An update's priority is the age of the report that the surroundings have, up to this. Updates
 /// that they probably have already rank below all others, and the rotation of anchors last.
 constexpr int max_priority = 60;
+
 constexpr int repeat_penalty = max_priority + 1;
 constexpr int rotation_priority = -repeat_penalty;
+constexpr int overdue_priority = 30;
 /// Anchors of equal priority are grouped in squares of this many cells, since near cells are cheap.
 constexpr int group_width = 64;
 
@@ -106,6 +108,18 @@ ItemMask GossipQueue::select_items(const Subject& subject, IncidentTimeS base_s,
     items |= bit;
   }
   return items;
+}
+
+bool GossipQueue::has_overdue_update(Cycle cycle) const {
+  const IncidentTimeS now_s = context_.schedule.get_report_time_s(cycle);
+  for (RadioId radio = 0; radio < table_.get_size(); ++radio) {
+    const IncidentTimeS shared_s = times_[radio].probable_s;
+    if (table_[radio].track.confirmed_time_s > shared_s &&
+        get_priority(shared_s, now_s) >= overdue_priority) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void GossipQueue::list_updates(Cycle cycle) {

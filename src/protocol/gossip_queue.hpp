@@ -30,6 +30,8 @@ class GossipQueue {
   /// Call for each sent gossip frame, and for each received one after merging it.
   void record_digest(const Digest& digest, Cycle cycle, Overlap overlap);
 
+  /// True if the surroundings have waited rounds for a report that this radio holds.
+  [[nodiscard]] bool has_overdue_update(Cycle cycle) const;
   /// Lists the pending updates for a frame of `cycle`.
   void list_updates(Cycle cycle);
   [[nodiscard]] bool is_empty() const { return updates_.empty(); }

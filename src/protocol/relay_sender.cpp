@@ -23,7 +23,9 @@ constexpr int last_known_interval_rounds = 8;
 constexpr int gossip_need_age_cycles = 4;
 /// During a backlog, a gossip frame carries claims with this probability.
 constexpr float backlog_claim_probability = 0.05F;
-/// A radio uses another's gossip slot only with urgent updates for this share of the roster.
+/// The shares of the roster that must have urgent updates for a radio to use the first turn of its
+/// own gossip slot, or another's slot.
+constexpr float first_turn_update_share = 0.05F;
 constexpr float shared_slot_update_share = 0.15F;
 /// An open frame needs this many items for each report of `Context::get_batch_size` above 1.
 constexpr int open_frame_batch_factor = 3;
@@ -245,11 +247,13 @@ void RelaySender::add_relay_content(Cycle cycle, DigestKind kind, bool is_main_f
 bool RelaySender::prepare_gossip(const Slot& slot) {
   GossipQueue& queue = state_.gossip_queue;
   queue.list_updates(slot.cycle);
-  if (slot.turn == 0) {
+  if (slot.turn > 0 && state_.gossip_access.is_owner(slot)) {
     return !queue.is_empty() || need_count_ > 0 || state_.backbone.has_unsent_claims();
   }
+  const float min_share = slot.turn == 0 ? first_turn_update_share : shared_slot_update_share;
   return static_cast<float>(queue.count_urgent_updates()) >
-         shared_slot_update_share * static_cast<float>(state_.table.get_size());
+             min_share * static_cast<float>(state_.table.get_size()) ||
+         (state_.gossip_access.borrows_slots() && queue.has_overdue_update(slot.cycle));
 }
 
 bool RelaySender::prepare_digest(const Slot& slot, DigestKind kind) {

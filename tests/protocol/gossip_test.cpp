@@ -62,10 +62,10 @@ class GossipTest : public testing::Test, protected BackboneFixture {
     GossipAccess access(context, table, neighborhood);
     std::set<IncidentTimeUs> starts_us;
     for (Cycle index = 1; index <= 100; ++index) {
-      access.start_cycle(index);
+      access.start_cycle(index, /*borrows_slots=*/false);
       for (auto slot = access.find_next_slot(index, 0); slot;
            slot = access.find_next_slot(index, slot->start_us)) {
-        starts_us.insert(slot->start_us);
+        starts_us.insert(context.schedule.delay_slot(*slot, 0).start_us);
       }
     }
     return starts_us;
@@ -88,6 +88,26 @@ TEST_F(GossipTest, EachSlotHasOneOwnerAndSparseRadiosOwnMore) {
     }
   }
   EXPECT_GT(list_owned_slots(subject).size(), 5 * all_starts_us.size() / radio_count);
+}
+
+TEST_F(GossipTest, OnlyABorrowerHasTurnsInTheSlotsOfADistantNeighbor) {
+  Neighborhood neighborhood(context);
+  neighborhood.record_uplink(subject, 0, static_cast<float>(provisioning.radio.sensitivity_dbm + 5),
+                             {});
+  GossipAccess access(context, table, neighborhood);
+  const auto count_borrowed_turns = [&](bool borrows_slots) {
+    int count = 0;
+    for (Cycle index = 1; index <= 100; ++index) {
+      access.start_cycle(index, borrows_slots);
+      for (auto slot = access.find_next_slot(index, 0); slot;
+           slot = access.find_next_slot(index, slot->start_us)) {
+        count += access.is_owner(*slot) ? 0 : 1;
+      }
+    }
+    return count;
+  };
+  EXPECT_EQ(count_borrowed_turns(false), 0);
+  EXPECT_GT(count_borrowed_turns(true), 0);
 }
 
 TEST_F(GossipTest, SendsARenewalOnlyIfTheSurroundingsHaveTheFix) {
