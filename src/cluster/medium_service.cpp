@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <asio.hpp>
 #include <chrono>
@@ -23,6 +24,8 @@ constexpr int max_datagrams_per_wakeup = 4096;
 constexpr std::int64_t boot_delay_s = 3;
 /// Time for the other hosts to verify the timebase.
 constexpr std::int64_t join_delay_s = 4;
+/// Hundreds of radios wake at once, and each of their frames has to pass the medium in time.
+constexpr int medium_nice_value = -12;
 
 std::int64_t get_unix_time_us() {
   return std::chrono::duration_cast<std::chrono::microseconds>(
@@ -318,6 +321,10 @@ class MediumService final : public MediumIo {
 
 MediumCounters run_medium(const Scenario& scenario, const Deployment& deployment,
                           const MediumSettings& settings, const RecordSink& sink) {
+  if (setpriority(PRIO_PROCESS, 0, medium_nice_value) != 0) {
+    spdlog::info("no permission for nice value {}; a busy host will miss more deadlines",
+                 medium_nice_value);
+  }
   return MediumService(scenario, deployment, settings, sink).run();
 }
 
