@@ -17,12 +17,13 @@ constexpr int max_cold_peer_gap_level = 6;
 /// minus a penalty per gap level, plus a random value whose range grows with each failure.
 constexpr int max_scored_margin_db = 70;
 constexpr int gap_level_penalty_db = 2;
-constexpr int random_range_db = 10;
+constexpr int random_range_db = 4;
 constexpr int random_range_per_failure_db = 3;
 /// A peer has at least this margin at the second highest power.
 constexpr int min_link_margin_db = 6;
-/// A request and its reply use the least power that leaves this margin.
-constexpr int link_margin_db = 15;
+/// A request and its reply use the least power that leaves this margin, because other pairs
+/// interfere.
+constexpr int peer_link_margin_db = 27;
 
 constexpr std::size_t max_request_body_bytes = 200;
 constexpr std::size_t min_bulk_need_count = 150;
@@ -164,7 +165,7 @@ void PeerExchange::plan_request(Cycle cycle) {
   request_ = {*peer, state_.digest.needs.size() >= min_bulk_need_count,
               is_forced ? state_.context.draw_index(slot_count / 2) : slot_count};
   expected_progress_count_ = std::clamp((1 << gap_level) / 8, 1, sufficient_progress_count);
-  const int spare_db = state_.neighborhood.get_neighbor(*peer).margin_db - link_margin_db;
+  const int spare_db = state_.neighborhood.get_neighbor(*peer).margin_db - peer_link_margin_db;
   request_power_index_ = std::max<std::uint8_t>(
       1, find_least_power_index(state_.context.provisioning.radio, spare_db));
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
+#include <utility>
 
 #include "protocol/frame_cipher.hpp"
 #include "protocol/hash.hpp"
@@ -41,6 +43,17 @@ constexpr std::size_t dense_interference_hops = 3;
 /// The length of wide sweep slots, in percent of the usual length.
 constexpr int wide_gather_percent = 120;
 constexpr int wide_spread_percent = 140;
+
+/// Returns the multiplicative inverse of `value`, which must be coprime to `modulus`.
+int invert_modulo(int value, int modulus) {
+  int inverse = 0;
+  for (int remainder = modulus, coefficient = 1; value != 0;) {
+    const int quotient = remainder / value;
+    inverse = std::exchange(coefficient, inverse - quotient * coefficient);
+    remainder = std::exchange(value, remainder - quotient * value);
+  }
+  return (inverse + modulus) % modulus;
+}
 
 }  // namespace
 
@@ -154,6 +167,21 @@ IncidentTimeUs Schedule::get_cycle_start_us(Cycle cycle) const {
   return get_report_time_s(cycle) * microseconds_per_second + cycle_offset_us_;
 }
 
+/// Overhanging uplinks collide at the relays if their senders are near each other, as radios with
+/// consecutive numbers often are. This multiplies by a unit that changes with the cycle.
+int Schedule::scatter_uplink(Cycle cycle, int index, bool is_inverse) const {
+  if (uplink_overhang_us_ == 0) {
+    return index;
+  }
+  const int count = get_shard_size(0);
+  auto factor = static_cast<int>(mix_bits(~static_cast<std::uint64_t>(cycle)) %
+                                 static_cast<std::uint64_t>(count));
+  while (std::gcd(factor, count) != 1) {
+    ++factor;
+  }
+  return index * (is_inverse ? invert_modulo(factor, count) : factor) % count;
+}
+
 /// An involution that changes with the cycle. A radio cannot hear the slots next to its own while
 /// it turns around, so no two radios may be adjacent in every round.
 int Schedule::permute_uplink(Cycle cycle, int index) const {
@@ -175,13 +203,15 @@ Slot Schedule::get_slot(Cycle cycle, SlotKind kind, int index) const {
 }
 
 Slot Schedule::get_uplink_slot(Cycle cycle, RadioId radio) const {
-  return get_slot(cycle, SlotKind::uplink,
-                  uplink_stride_ * permute_uplink(cycle, radio / shard_count_));
+  return get_slot(
+      cycle, SlotKind::uplink,
+      uplink_stride_ * permute_uplink(cycle, scatter_uplink(cycle, radio / shard_count_, false)));
 }
 
 std::optional<RadioId> Schedule::find_uplink_sender(const Slot& slot) const {
-  const RadioId sender = get_member(slot.cycle % shard_count_,
-                                    permute_uplink(slot.cycle, slot.index / uplink_stride_));
+  const RadioId sender = get_member(
+      slot.cycle % shard_count_,
+      scatter_uplink(slot.cycle, permute_uplink(slot.cycle, slot.index / uplink_stride_), true));
   return sender < radio_count_ && slot.index % uplink_stride_ == 0 ? std::optional(sender)
                                                                    : std::nullopt;
 }

@@ -152,6 +152,7 @@ class Schedule {
   [[nodiscard]] std::int64_t get_length_us(std::size_t payload_bytes) const;
   [[nodiscard]] IncidentTimeUs get_cycle_start_us(Cycle cycle) const;
 
+  [[nodiscard]] int scatter_uplink(Cycle cycle, int index, bool is_inverse) const;
   [[nodiscard]] int permute_uplink(Cycle cycle, int index) const;
 
   RadioParameters radio_;

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <set>
 #include <string>
 #include <vector>
@@ -224,6 +225,21 @@ TEST(OverhangTest, AdjacentUplinksOverlapOnlyIfTogetherTheyExceedTwoSlots) {
           << "first_size=" << first_size << " second_size=" << second_size;
     }
   }
+}
+
+TEST(OverhangTest, ConsecutiveMembersOfAShardAreRarelyAdjacent) {
+  const Provisioning provisioning = harness::make_provisioning(2000);
+  const Schedule schedule(provisioning, resolve_settings(provisioning, {}));
+  int adjacent_count = 0;
+  for (int round = 0; round < 1000; ++round) {
+    const auto get_index = [&](int member) {
+      return schedule
+          .get_uplink_slot(round * schedule.get_shard_count(), schedule.get_member(0, member))
+          .index;
+    };
+    adjacent_count += std::abs(get_index(10) - get_index(11)) == 1 ? 1 : 0;
+  }
+  EXPECT_LT(adjacent_count, 30);
 }
 
 INSTANTIATE_TEST_SUITE_P(
