@@ -125,7 +125,10 @@ void CatchUp::update_view(LocalTimeUs now_us) {
       !state_.view.may_have_lost_storage() || now_us - first_fix_us_ > max_catch_up_us;
   is_complete_ = true;
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
-    if (is_final || subject == state_.context.get_own_id() || evidence_[subject].is_updated ||
+    // In a large roster one peer answers, and its track may be stale while others hold a newer one.
+    const bool is_superseded = state_.context.is_large() && state_.table[subject].has_gap();
+    if (is_final || subject == state_.context.get_own_id() ||
+        (evidence_[subject].is_updated && !is_superseded) ||
         evidence_[subject].score >= showing_score) {
       state_.view.show_recovered(subject);
     } else if (!state_.view.is_confirmed_since_boot(state_.table[subject].track) &&
