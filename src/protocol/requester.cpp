@@ -11,7 +11,7 @@ namespace {
 /// last report has come in a reply too.
 constexpr IncidentTimeS overdue_age_s = 45;
 constexpr IncidentTimeS early_overdue_age_s = 35;
-constexpr IncidentTimeS large_overdue_age_s = 110;
+constexpr IncidentTimeS large_overdue_age_s = 85;
 /// Subjects that are silent for longer are requested only in one of so many cycles. All radios use
 /// the same cycles, so that one request replaces many.
 constexpr IncidentTimeS long_silence_s = 75;

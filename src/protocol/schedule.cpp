@@ -34,10 +34,10 @@ constexpr int spare_team_capacity = 20;
 /// The sweeps leave room for this many open slots.
 constexpr int reserved_open_slot_count = 2;
 /// The preferred stage count in percent of the team capacity, and the least distance in a stage.
-/// Dense sharing loses three times as many sweep frames, but leaves open slots for the anchors of a
+/// Dense sharing loses about twice as many sweep frames, but leaves open slots for the anchors of a
 /// cold start.
-constexpr int usual_stage_percent = 75;
-constexpr std::size_t usual_interference_hops = 5;
+constexpr int usual_stage_percent = 70;
+constexpr std::size_t usual_interference_hops = 4;
 constexpr int dense_stage_percent = 62;
 constexpr std::size_t dense_interference_hops = 3;
 /// The length of wide sweep slots, in percent of the usual length.

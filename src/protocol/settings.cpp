@@ -104,7 +104,7 @@ void apply_large_roster_defaults(double frame_s, double uplink_s, Settings& sett
   settings.uplink_overhang_bytes = 6;
   settings.gather_bits = 2.9;
   settings.spread_bits = 4.2;
-  settings.contention_share = 0.2;
+  settings.contention_share = 0.24;
   settings.start_margin_db = 8;
   settings.velocity_gain = 0.6;
 }
