@@ -11,6 +11,8 @@ namespace {
 constexpr std::size_t max_chosen_notice_count = 64;
 /// This many needs have priority over the reports, except in the sweeps of a large roster.
 constexpr std::size_t reserved_need_count = 24;
+/// From this many needs on, a gossip frame lists them all: its sender lacks more than it can offer.
+constexpr std::size_t dominant_need_count = 60;
 /// A relay frame sets `DigestHeader::has_backlog` only if it omits at least this weight.
 constexpr int min_backlog_weight = 120;
 constexpr int min_gossip_backlog_weight = 15;
@@ -214,6 +216,13 @@ void DigestBuilder::encode_items(Cycle cycle, std::span<const Queue> queues, std
   body.size = encode_digest(context_.schedule, cycle, digest_, body.buffer, body.purpose_bytes);
 }
 
+std::size_t DigestBuilder::count_reserved_needs() const {
+  if (digest_.header.is_gossip && digest_.needs.size() >= dominant_need_count) {
+    return digest_.needs.size();
+  }
+  return context_.is_large() && digest_.header.is_sweep() ? 0 : reserved_need_count;
+}
+
 bool DigestBuilder::build(Cycle cycle, std::span<const Queue> queues, std::size_t capacity,
                           Body& body) {
   omitted_weight_ = 0;
@@ -229,8 +238,7 @@ bool DigestBuilder::build(Cycle cycle, std::span<const Queue> queues, std::size_
   };
   // Needs get the space that the reports leave, and a little more.
   const std::size_t max_count = context_.settings.aggregation != 0 ? SIZE_MAX : 1;
-  const std::size_t min_need_count =
-      context_.is_large() && digest_.header.is_sweep() ? 0 : reserved_need_count;
+  const std::size_t min_need_count = count_reserved_needs();
   while (!encode(max_count) && digest_.needs.size() > min_need_count) {
     drop_some(context_, digest_.needs);
   }

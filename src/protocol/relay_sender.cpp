@@ -247,7 +247,8 @@ void RelaySender::add_relay_content(Cycle cycle, DigestKind kind, bool is_main_f
 bool RelaySender::prepare_gossip(const Slot& slot) {
   GossipQueue& queue = state_.gossip_queue;
   queue.list_updates(slot.cycle);
-  if (slot.turn > 0 && state_.gossip_access.is_owner(slot)) {
+  // In a small roster every radio owns enough slots, so no owner waits for its neighbors.
+  if ((slot.turn > 0 || state_.context.is_small()) && state_.gossip_access.is_owner(slot)) {
     return !queue.is_empty() || need_count_ > 0 || state_.backbone.has_unsent_claims();
   }
   const float min_share = slot.turn == 0 ? first_turn_update_share : shared_slot_update_share;
