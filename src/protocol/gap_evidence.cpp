@@ -85,7 +85,8 @@ int GapEvidence::weigh_gap(Cycle cycle, bool is_catching_up) const {
     // The claims of a large roster's cold start are never quiet, and a split adds to its backlog.
     return weigh_split(cycle, is_quiet || (is_catching_up && context_.is_large()));
   }
-  return has_weak_gap() || (is_quiet && context_.is_small()) ? 1 : 0;
+  // In gossip mode the relays rarely send their hashes, so a missing one is no evidence.
+  return has_weak_gap() || (is_quiet && context_.is_small() && !backbone_.is_suspended()) ? 1 : 0;
 }
 
 bool GapEvidence::has_weak_gap() const {

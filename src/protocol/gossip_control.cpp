@@ -56,6 +56,13 @@ bool GossipControl::is_mass_start() const {
   if (!state_.is_catching_up || running_count_ >= mass_start_cycles) {
     return false;
   }
+  // While sweeps are running, the first uplinks are too small a sample of the neighbors.
+  if (running_count_ <= state_.context.schedule.get_shard_count() &&
+      std::ranges::any_of(state_.neighborhood.get_relays(), [](const HeardRelay& relay) {
+        return relay.backbone_hash.has_value();
+      })) {
+    return false;
+  }
   const NeighborCounts counts = state_.neighborhood.count_neighbors();
   return counts.total > 0 && static_cast<float>(counts.catching_up) >=
                                  static_cast<float>(counts.total) * mass_start_share;
