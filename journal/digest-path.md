@@ -53,6 +53,9 @@ lists were an estimated 60 B per relay and cycle.
 
 ## Flooding as the fallback
 
+[Gossip mode](gossip.md) has since replaced this.
+
+
 With 30 to 60 relays, or links that change every few seconds, no plan holds. Relays then use open
 slots only, and contend with those within two hops. On 12 hard cases (ten seeds of the fault search,
 real terrain, everyone driving) the mean live share rose from 0.72 to 0.88. Four claims per frame at

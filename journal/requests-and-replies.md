@@ -75,8 +75,8 @@ multiplied `rebuild` violations by 2,000.
 
 ## What remains
 
-[Guarantees](../docs/guarantees.md) has the current counts. The failures that I examined have one of
-these causes.
+The failures that I examined then had one of these causes. [Gossip mode](gossip.md) addresses the first,
+and [listen-before-talk](real-time-medium.md) the third.
 
 - **Flooding jams itself** in long chains where interference reaches far beyond reception (path loss
   exponent 2.5, capture at 14 dB), or where everyone drives. Lost frames look like gaps, so more radios
