@@ -49,7 +49,7 @@ a standard error of about 1.3.
 | Steps coded per subject in runs, and repeating earlier confirmations | None once renewals existed | No |
 | A needy owner gives its next slots to its neighbors | None | No |
 | The mode in uplinks, or announced in short slots | None | No |
-| Random claims in each frame | None | No |
+| Random claims in each frame | None | Yes: see below |
 
 ## Wrong guesses
 
@@ -67,9 +67,18 @@ a standard error of about 1.3.
 - **Small rosters elected needless relays during gossip,** because a missing backbone hash counted as a
   gap. The churn made entries stale when the sweeps resumed.
 
+- **The fault search hid a regression in bytes.** A one-hour camp rose from 137 to 292 B/radio/min,
+  because gossip never ended: claims spread too poorly for a plan, and each return to the sweeps failed.
+  On four 25-minute runs, random claims in each frame cut 236 B to 177, and more slots for relays to 135.
+  Neither had shown a gain on the failing seeds. Dispersed squads stayed in gossip because their lists
+  still held resigned relays; a limit of 32 during gossip cut 213 B to 175.
+- **The flag in the track looked sufficient,** so I stopped attaching raised notices to anchors, stopped the
+  subject's repeats, and trusted an echo after a boot. The independent check lost or revived a flag
+  through each of the three. They are reverted, and are tests now.
+
 ## Costs
 
-Eight 14-hour runs of `lumen-ridge.toml`, before the last two changes: 118.4 against 118.0 B/radio/min,
+Eight 14-hour runs of `lumen-ridge.toml`, before the bridge rule and the later changes: 118.4 against 118.0 B/radio/min,
 with a standard error of 0.3 for the difference. One-hour reference runs rise from 128 to 133, because
 the first 70 to 230 s are gossip.
 

@@ -30,6 +30,10 @@ constexpr float max_claim_rate = 2;
 constexpr double max_claim_rate_per_relay = 0.2;
 constexpr float recovery_load = 0.92F;
 constexpr std::size_t max_overloaded_claims_per_frame = 2;
+/// In gossip mode resignations spread late, so the list overstates the relay count.
+constexpr float max_suspended_relay_count = 32;
+/// A gossip frame also repeats about this many random claims, since no hash mismatch repairs them.
+constexpr float repeated_claim_count = 2;
 
 /// A neighbor may resign a silent relay in the cycle in which that relay renews its claim.
 auto get_version(const ClaimEntry& claim) { return std::tuple(claim.cycle, !claim.is_relay); }
@@ -109,7 +113,8 @@ bool Backbone::is_crowded() const {
 }
 
 bool Backbone::is_oversized() const {
-  return static_cast<float>(get_graph().get_size()) > max_planned_relay_count;
+  return static_cast<float>(get_graph().get_size()) >
+         (is_suspended_ ? max_suspended_relay_count : max_planned_relay_count);
 }
 
 void Backbone::update_load() {
@@ -234,6 +239,8 @@ void Backbone::add_queued_claims(RadioId member, Cycle cycle, Digest& digest) co
        ++offset) {
     const Entry& entry = entries_[(first + offset) % entries_.size()];
     if (entry.queued_count > (digest.header.kind == DigestKind::gather ? 1 : 0) ||
+        (is_suspended_ &&
+         context_.draw_event(repeated_claim_count / static_cast<float>(entries_.size()))) ||
         (graph.find_vertex(entry.newest.subject) & component) != 0) {
       digest.header.has_all_claims &=
           entry.newest.cycle <= cycle && digest.claims.append(entry.newest);

@@ -115,6 +115,20 @@ void CatchUp::start_cycle(LocalTimeUs now_us) {
   state_.is_querying = now_us - first_fix_us_ >= query_delay_us;
 }
 
+bool CatchUp::may_show(RadioId subject) const {
+  const Subject& state = state_.table[subject];
+  const Schedule& schedule = state_.context.schedule;
+  // In a large roster one peer answers, and its track may be stale while others hold a newer one.
+  if (evidence_[subject].is_updated && !(state_.context.is_large() && state.has_gap())) {
+    return true;
+  }
+  // Reports that keep arriving without a base outweigh unanswered queries.
+  const IncidentTimeS silence_s =
+      schedule.get_report_time_s(state_.neighborhood.get_cycle()) - state.log_time_s;
+  return evidence_[subject].score >= showing_score &&
+         !(state.has_gap() && silence_s <= request_depth * schedule.get_round_s());
+}
+
 void CatchUp::update_view(LocalTimeUs now_us) {
   const bool is_fix_late = first_fix_us_ + min_catch_up_us > catch_up_end_us;
   if (is_complete_ || now_us < (is_fix_late ? first_fix_us_ + late_catch_up_us : catch_up_end_us)) {
@@ -125,11 +139,7 @@ void CatchUp::update_view(LocalTimeUs now_us) {
       !state_.view.may_have_lost_storage() || now_us - first_fix_us_ > max_catch_up_us;
   is_complete_ = true;
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
-    // In a large roster one peer answers, and its track may be stale while others hold a newer one.
-    const bool is_superseded = state_.context.is_large() && state_.table[subject].has_gap();
-    if (is_final || subject == state_.context.get_own_id() ||
-        (evidence_[subject].is_updated && !is_superseded) ||
-        evidence_[subject].score >= showing_score) {
+    if (is_final || subject == state_.context.get_own_id() || may_show(subject)) {
       state_.view.show_recovered(subject);
     } else if (!state_.view.is_confirmed_since_boot(state_.table[subject].track) &&
                !state_.view.is_recovered(subject)) {

@@ -47,6 +47,8 @@ class CatchUp {
   };
 
   void update_evidence();
+  /// True if the evidence suffices to show a track after a possible storage loss.
+  [[nodiscard]] bool may_show(RadioId subject) const;
 
   NodeState& state_;
   LocalTimeUs first_fix_us_ = 0;

@@ -11,6 +11,10 @@ namespace {
 /// The probability that a radio with only a request contends for a slot. Replies mostly come first.
 constexpr float catch_up_request_priority = 0.6F;
 constexpr float usual_request_priority = 0.06F;
+/// A listener sends a raised flag that no frame has carried for this many cycles, with this
+/// probability per cycle.
+constexpr Cycle orphaned_notice_cycles = 6;
+constexpr float orphaned_notice_probability = 0.3F;
 /// Longer frames at full power collide too often with those of radios that cannot hear the sender.
 constexpr std::size_t max_full_power_payload_bytes = 200;
 
@@ -66,6 +70,38 @@ void ContentionSender::send_own_state(LocalTimeUs now_us, const Slot& slot, Item
       state_.link.send(slot, body, 0);
       record_sent_own_digest();
     }
+  } else {
+    send_orphaned_notice(now_us, slot);
+  }
+}
+
+/// The subject and the relays may all have lost their storage.
+void ContentionSender::send_orphaned_notice(LocalTimeUs now_us, const Slot& slot) {
+  SubjectTable& table = state_.table;
+  if (!table.has_notices() || state_.is_repairer()) {
+    return;
+  }
+
+  const int first = state_.context.draw_index(table.get_size());
+  for (int offset = 0; offset < table.get_size(); ++offset) {
+    const auto subject = static_cast<RadioId>((first + offset) % table.get_size());
+    NoticeState& held = table.get_notice(subject);
+    if (!held.notice.is_raised || table.is_notice_in_track(subject) ||
+        slot.cycle - held.frame_cycle < orphaned_notice_cycles ||
+        held.notice.time_s > state_.context.schedule.get_report_time_s(slot.cycle)) {
+      continue;
+    }
+    state_.start_digest(slot.cycle);
+    state_.digest.notices.append({subject, held.notice});
+    Body body;
+    body.size = encode_digest(state_.context.schedule, slot.cycle, state_.digest, body.buffer,
+                              body.purpose_bytes);
+    if (state_.context.draw_event(orphaned_notice_probability) &&
+        state_.link.get_capacity(now_us, slot, false).value_or(0) >= body.size) {
+      state_.link.send(slot, body, 0);
+      held.frame_cycle = slot.cycle;
+    }
+    return;
   }
 }
 

@@ -189,8 +189,8 @@ void DigestBuilder::collect_items(Cycle cycle, std::span<const Queue> queues,
   }
 }
 
-/// A radio that needs a subject's anchor has probably missed its notice too. The anchor itself can
-/// raise the flag, but not clear it: its subject may only have lost its storage.
+/// A radio that needs a subject's anchor has probably missed its notice too. The flag in the
+/// anchor lacks the time that orders it against older notices.
 void DigestBuilder::attach_notices(Cycle cycle) {
   BoundedList<NoticeEntry>& notices = digest_.notices;
   notices.clear();
@@ -201,7 +201,6 @@ void DigestBuilder::attach_notices(Cycle cycle) {
     const NoticeEntry entry{digest_.anchors[index].subject,
                             table_.get_notice(digest_.anchors[index].subject).notice};
     if (entry.notice.time_s > 0 &&
-        !(entry.notice.is_raised && table_.is_notice_in_track(entry.subject)) &&
         entry.notice.time_s <= context_.schedule.get_report_time_s(cycle + 1) &&
         std::find(chosen_notices_.begin(), chosen_notices_.end(), entry) == chosen_notices_.end()) {
       notices.append(entry);

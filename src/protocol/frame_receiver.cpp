@@ -305,6 +305,9 @@ void FrameReceiver::receive_renewal(const RenewalEntry& entry, const Routing& ro
   } else if (state_.table.merge_renewal(entry.subject, entry.renewal)) {
     route_items(entry.subject, 0, true, routing);
     record_news(entry.subject, 0, routing);
+  } else if (state_.table[entry.subject].track.confirmed_time_s < entry.renewal.base_time_s) {
+    // The sender holds a newer track.
+    catch_up_.record_news(entry.subject, false);
   }
 }
 
@@ -342,6 +345,7 @@ void FrameReceiver::receive_anchor(RadioId subject, const Track& track, const Ro
 void FrameReceiver::receive_notice(const NoticeEntry& entry, Cycle cycle, Overlap overlap) {
   state_.table.merge_notice(entry.subject, entry.notice);
   NoticeState& held = state_.table.get_notice(entry.subject);
+  held.frame_cycle = entry.notice == held.notice ? cycle : held.frame_cycle;
   if (entry.subject != state_.context.get_own_id() && !state_.team.is_member() &&
       !state_.is_gossiping()) {
     held.queued_count = 0;
@@ -351,7 +355,6 @@ void FrameReceiver::receive_notice(const NoticeEntry& entry, Cycle cycle, Overla
   if (entry.subject == state_.context.get_own_id() && entry.notice == held.notice &&
       state_.digest.header.kind != DigestKind::contention) {
     state_.echoed_notice = entry.notice;
-    state_.is_own_notice_current = true;
     held.queued_count = state_.election.is_relay() ? held.queued_count : 0;
     state_.notice_echo_cycle = cycle;
   }

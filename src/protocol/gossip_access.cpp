@@ -9,8 +9,9 @@
 namespace ridgeline::core {
 namespace {
 
-/// A slot holds this payload, plus a byte for each two radios of the roster.
+/// A slot holds this payload, plus this many bytes per radio of the roster.
 constexpr std::size_t base_payload_bytes = 60;
+constexpr double payload_bytes_per_radio = 0.35;
 /// A radio may use the slots of the owners that it hears with this margin.
 constexpr int near_margin_db = 16;
 
@@ -27,9 +28,10 @@ constexpr int uniform_slot_interval = 3;
 
 int count_slot_ticks(const Context& context) {
   const Schedule& schedule = context.schedule;
-  const std::size_t payload_bytes =
-      std::min<std::size_t>(context.provisioning.radio.max_payload_bytes,
-                            base_payload_bytes + context.provisioning.radio_count / 2);
+  const std::size_t payload_bytes = std::min<std::size_t>(
+      context.provisioning.radio.max_payload_bytes,
+      base_payload_bytes +
+          static_cast<std::size_t>(context.provisioning.radio_count * payload_bytes_per_radio));
   return std::max(1, std::min(schedule.count_frame_ticks(payload_bytes),
                               schedule.get_slot_count(SlotKind::relay)));
 }
@@ -96,7 +98,7 @@ void GossipAccess::start_cycle(Cycle cycle, bool borrows_slots) {
       turn = select_contention_turn(context_.draw_share(), near_count,
                                     std::max(1, context_.schedule.get_last_contention_turn() - 1));
     }
-    turns_.at(index) = static_cast<std::int8_t>(turn);
+    turns_.at(index) = static_cast<std::int16_t>(turn);
   }
 }
 

@@ -12,8 +12,7 @@ namespace ridgeline::core {
 
 /// Channel access in gossip mode. Each slot has one owner in the whole roster, so frames do not
 /// collide however far interference reaches. The owner has the first and the last turn, and its
-/// near neighbors draw those between. Radios with few near neighbors own more slots, which evens
-/// out the areas.
+/// near neighbors draw those between. Relays and radios with few near neighbors own more slots.
 class GossipAccess {
  public:
   GossipAccess(const Context& context, const SubjectTable& table, const Neighborhood& neighborhood);
@@ -29,12 +28,13 @@ class GossipAccess {
   }
   /// Returns this radio's first turn in `cycle` after `after_us`.
   [[nodiscard]] std::optional<Slot> find_next_slot(Cycle cycle, IncidentTimeUs after_us) const;
-  /// Returns the `Attributes::sparseness` that this radio should report, given its current one.
+  /// Returns the `Attributes::sparseness` that this radio should report as a listener, given its
+  /// current one.
   [[nodiscard]] std::uint8_t select_sparseness(std::uint8_t sparseness) const;
 
  private:
   static constexpr int max_slot_count = 128;
-  static constexpr std::int8_t no_turn = -1;
+  static constexpr std::int16_t no_turn = -1;
 
   [[nodiscard]] RadioId find_owner(Cycle cycle, int index) const;
   [[nodiscard]] bool is_heard(RadioId radio, int margin_db) const;
@@ -51,7 +51,7 @@ class GossipAccess {
 
   Cycle cycle_ = never;
   bool borrows_slots_ = false;
-  std::array<std::int8_t, max_slot_count> turns_{};
+  std::array<std::int16_t, max_slot_count> turns_{};
 };
 
 }  // namespace ridgeline::core

@@ -174,7 +174,8 @@ void GossipControl::start_cycle(Cycle cycle) {
 
 /// Subjects that the relays lack and a neighbor has are beyond a gap in the backbone.
 void GossipControl::record_reply(Cycle cycle) {
-  if (state_.is_catching_up || !state_.context.schedule.has_spare_capacity()) {
+  if (state_.is_gossiping() || state_.is_catching_up ||
+      !state_.context.schedule.has_spare_capacity()) {
     return;
   }
   const IncidentTimeS now_s = state_.context.schedule.get_report_time_s(cycle);

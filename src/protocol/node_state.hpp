@@ -58,7 +58,8 @@ struct NodeState {
                            cycle - notice_echo_cycle <= echo_rounds * schedule.get_shard_count();
     const bool matters =
         notice.time_s > 0 && age_s >= 0 &&
-        (!table.is_notice_in_track(context.get_own_id()) || age_s <= recent_notice_s);
+        (!table.is_notice_in_track(context.get_own_id()) || age_s <= recent_notice_s ||
+         (notice.is_raised && echoed_notice != notice));
     return matters && !is_echoed ? std::optional(notice) : std::nullopt;
   }
 
@@ -96,7 +97,7 @@ struct NodeState {
   /// The last cycle in which a relay has repeated this radio's notice.
   Cycle notice_echo_cycle = never;
   Notice echoed_notice;
-  /// The own notice is from an input or an echo since the boot, and not from storage alone.
+  /// The own notice is from an input since the boot. A stored one may be outdated, even if echoed.
   bool is_own_notice_current = false;
 };
 

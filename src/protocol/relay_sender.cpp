@@ -21,7 +21,7 @@ constexpr int max_repeated_notice_count = 12;
 constexpr int last_known_interval_rounds = 8;
 /// In gossip mode, a missing step becomes a need at this age.
 constexpr int gossip_need_age_cycles = 4;
-/// During a backlog, a gossip frame carries claims with this probability.
+/// During a backlog above level 0, a gossip frame carries claims with this probability.
 constexpr float backlog_claim_probability = 0.05F;
 /// The shares of the roster that must have urgent updates for a radio to use the first turn of its
 /// own gossip slot, or another's slot.
@@ -269,7 +269,7 @@ bool RelaySender::prepare_digest(const Slot& slot, DigestKind kind) {
   if (digest.header.has_hash()) {
     digest.header.backbone_hash = state_.backbone.get_hash(state_.team.get_component_member());
   }
-  if (!is_gossip || !state_.neighborhood.has_backlog() ||
+  if (!is_gossip || !state_.neighborhood.has_backlog() || state_.gossip.get_level(cycle) == 0 ||
       state_.context.draw_event(backlog_claim_probability)) {
     state_.backbone.add_queued_claims(state_.team.get_component_member(), cycle, digest);
   }

@@ -86,17 +86,18 @@ Schedule::Schedule(const Provisioning& provisioning, const Settings& settings)
   uplinks = {0, slot_airtime_us + 2 * guard_us_, uplink_stride_ * get_shard_size(0)};
 
   const std::int64_t cycle_us = cycle_s_ * microseconds_per_second;
-  const std::int64_t shared_us = cycle_us - uplinks.get_end_us() - turnaround_us_;
+  const std::int64_t shared_us =
+      cycle_us - uplinks.get_end_us() - turnaround_us_ - 2 * uplink_overhang_us_;
   const auto contention_us =
       static_cast<std::int64_t>(static_cast<double>(shared_us) * settings.contention_share);
-  ticks = {uplinks.get_end_us() + turnaround_us_, uplinks.length_us,
+  ticks = {uplinks.get_end_us() + uplink_overhang_us_ + turnaround_us_, uplinks.length_us,
            static_cast<int>((shared_us - contention_us) / uplinks.length_us)};
   const std::int64_t short_us = get_length_us(short_payload_bytes);
   short_slots = {ticks.get_end_us(), short_us,
                  static_cast<int>(std::min(contention_us / short_phase_divisor / short_us + 1,
                                            max_contention_slot_count))};
   const std::int64_t full_us = get_length_us(radio_.max_payload_bytes);
-  const std::int64_t long_us = cycle_us - short_slots.get_end_us();
+  const std::int64_t long_us = cycle_us - uplink_overhang_us_ - short_slots.get_end_us();
   const std::int64_t max_long_us =
       std::max(get_length_us(long_payload_bytes), (max_deputy_count + 1) * turn_us_ + short_us);
   const std::int64_t long_count =

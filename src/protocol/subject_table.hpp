@@ -76,6 +76,8 @@ struct NoticeState {
   Notice notice;
   /// The number of frames that are to carry it, because it is new here or to a neighbor.
   std::uint8_t queued_count = 0;
+  /// The last cycle in which a sent or received frame carried it.
+  Cycle frame_cycle = never;
   /// See `StoredRecord::is_provisional`.
   bool is_provisional = false;
 };

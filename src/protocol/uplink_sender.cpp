@@ -76,8 +76,12 @@ ReportInput UplinkSender::make_report_input(Cycle cycle, const Observation& obse
                     !is_anchor_acknowledged_ && (lacked_items_ & anchor_bit) != 0};
   if (state_.is_gossiping()) {
     input.congestion_level = static_cast<std::uint8_t>(state_.gossip.get_level(cycle));
-    input.attributes.sparseness =
-        state_.gossip_access.select_sparseness(state_.table[own_id].track.attributes.sparseness);
+    // The relays stand where reports must pass, and their claims must spread before the sweeps
+    // resume.
+    input.attributes.sparseness = state_.election.is_elected()
+                                      ? sparseness_level_count - 1
+                                      : state_.gossip_access.select_sparseness(
+                                            state_.table[own_id].track.attributes.sparseness);
   } else if (!state_.context.is_large()) {
     // In a large roster, changes of the level cost the relays more bits than the wider bounds save.
     input.congestion_level = state_.congestion.get_level();

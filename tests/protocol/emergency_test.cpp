@@ -155,6 +155,64 @@ TEST_F(EmergencyTest, DeadRadiosFlagReachesObserversThatRestart) {
   expect_flag_on_all_maps_for(200);
 }
 
+TEST_F(EmergencyTest, FlagRaisedOutOfRangeIsDeliveredOverAOneWayLink) {
+  subject_radio.track = make_patrol_track(subject_start_m, 1000);
+  warm_up_mesh();
+  subject_radio.is_isolated = true;
+  mesh.set_emergency(subject, true);
+  mesh.run_until(warm_up_s + 60);
+  mesh.filter_frame = [](const AirFrame&, RadioId receiver) { return receiver != subject; };
+  subject_radio.is_isolated = false;
+  mesh.run_until(mesh.get_time_s() + 45);
+  EXPECT_EQ(count_maps_with_flag(), 5);
+}
+
+TEST_F(EmergencyTest, EchoOfAFlagFromOldStorageDoesNotOverrideItsClear) {
+  raise_flag_after_warm_up();
+  mesh.run_until(200);
+  const Bytes old_storage = subject_radio.platform.get_durable_storage();
+  set_flag_and_expect_delivery(false, 200);
+  mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
+    return (frame.sender >= neighbor) == (receiver >= neighbor);
+  };
+  restart_radio(neighbor, 1, Bytes{});
+  restart_radio(subject, 1, old_storage);
+  mesh.run_until(500);
+  mesh.filter_frame = {};
+  mesh.run_until(700);
+  EXPECT_EQ(count_maps_with_flag(), 0);
+}
+
+TEST_F(EmergencyTest, ClearFromOldStorageDoesNotOverrideAFlagLearnedAfterARestart) {
+  raise_flag_after_warm_up();
+  set_flag_and_expect_delivery(false, 45);
+  const Bytes old_storage = subject_radio.platform.get_durable_storage();
+  set_flag_and_expect_delivery(true, 100);
+  for (RadioId radio = 0; radio < subject; ++radio) {
+    restart_radio(radio, 2, Bytes{});
+    mesh.run_until(mesh.get_time_s() + 100);
+  }
+  restart_radio(subject, 1, old_storage);
+  expect_flag_on_all_maps_for(200);
+}
+
+TEST_F(EmergencyTest, FlagReturnsFromItsOnlyHolder) {
+  raise_flag_after_warm_up();
+  for (RadioId holder = 0; holder < subject; ++holder) {
+    mesh.get_radio(holder).is_isolated = true;
+    for (RadioId radio = 0; radio <= subject; ++radio) {
+      if (radio != holder) {
+        mesh.crash_radio(radio);
+        mesh.boot_radio(radio, Bytes{});
+      }
+    }
+    mesh.run_until(mesh.get_time_s() + 200);
+    mesh.get_radio(holder).is_isolated = false;
+    mesh.run_until(mesh.get_time_s() + 110);
+    ASSERT_EQ(count_maps_with_flag(), 5) << "holder=" << holder;
+  }
+}
+
 /// The parameter is the length of an interruption in seconds.
 class InterruptedEmergencyTest : public EmergencyTest, public testing::WithParamInterface<int> {
  protected:

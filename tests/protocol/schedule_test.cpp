@@ -106,7 +106,7 @@ class ScheduleTest : public testing::TestWithParam<Configuration> {
   const Schedule schedule{provisioning, resolve_settings(provisioning, GetParam().settings)};
 };
 
-// `OverhangTest` covers the part of an uplink that may exceed its slot.
+// An uplink may overhang only into another uplink slot, which `OverhangTest` covers.
 TEST_P(ScheduleTest, FullFramesOfConsecutiveSlotsNeverOverlap) {
   for_each_size([&](SweepSize size) {
     for (int turn = 0; turn <= schedule.get_last_turn(); ++turn) {
@@ -118,8 +118,11 @@ TEST_P(ScheduleTest, FullFramesOfConsecutiveSlotsNeverOverlap) {
             slot.start_us + 2 * (schedule.get_guard_us() - schedule.get_overhang_us(slot)) +
             get_airtime_us(provisioning.radio, get_capacity_bytes(slot)) +
             (slot.kind == SlotKind::uplink ? 0 : schedule.get_turnaround_us());
+        const std::int64_t boundary_us =
+            std::abs(schedule.get_overhang_us(slot) - schedule.get_overhang_us(next));
         // The next slot's earliest frame is that of turn 0.
-        ASSERT_LE(end_us, schedule.get_slot(next.cycle, next.kind, next.index).start_us)
+        ASSERT_LE(end_us + boundary_us,
+                  schedule.get_slot(next.cycle, next.kind, next.index).start_us)
             << format_slot(slot);
       }
     }
