@@ -1,5 +1,8 @@
 # Large rosters
 
+The first design made 2,000 radios work at all. [The second](#second-design) gave them the error limit,
+and most of `rebuild`. Its [results](#results-of-the-second-design) replace those of the first.
+
 ## Problem
 
 Among 2,000 radios, 48% of the entries were live from 120 s to 300 s, and `rebuild` had 1,494,801
@@ -99,7 +102,7 @@ Weak bypass links alone raised `live_share` from 0.9969 / 0.9977 to 0.9982 / 0.9
   neighbors answer gave 288, 687, 0 and 0. Eight shards with a 23 m bound broke `rebuild` in three of
   four cold starts.
 
-## Remaining gaps
+## Gaps of the first design
 
 | gap | cause |
 |---|---|
@@ -110,3 +113,141 @@ Weak bypass links alone raised `live_share` from 0.9969 / 0.9977 to 0.9982 / 0.9
 | 1,000 radios spend 76 bytes. | Half as many radios share the same 17 relays. |
 
 Rosters above 2,000 radios, rosters from 401 to 699 and other geometries were not measured.
+
+## Second design
+
+### Channel budget
+
+The foot radius p95 of 400 m needs an age of at most 31 s, so a round of 28 s. In its 4 s cycle the
+uplinks took 1,873 ms and contention 213 ms. A team needs 100 to 114 ms for both sweep frames, so 17.5
+teams filled the remaining 1,914 ms, and left nothing for repairs or for a cold start. That needs 6.5 KB
+of anchors from each relay. A third of a gather frame is the code of its subset of the shard.
+
+The changes below made a 28 s round run in the steady state, but not within `rebuild` or 70 bytes. The
+round therefore stays at 35 s, and the gained time pays for an error bound of 26 m instead of 40 m.
+
+| area | change |
+|---|---|
+| Sweeps | Distant teams share a *stage*. The plan takes the greatest distance that fits the sweeps into 70% of the team capacity, and at least five hops. In a cold start it is 62% and four hops. |
+| Uplinks | A slot holds 6 bytes instead of 9. Frames are centered and may have 12, so two overlap only if together they exceed 12. The order of the slots changes with the cycle. |
+| Catch-up | Uplinks state a *gap level*. A radio copies from one near neighbor with a much lower level, its *peer*, at low power. `contention_share` is 0.24 instead of 0.1. |
+| Requests | A listener asks all neighbors after 85 s instead of 50 s, backs off longer, and waits out a backlog from 13 needs. |
+| Election | While a radio catches up, a split counts at once, and a relay does not resign during a backlog. |
+| Storage | A record states its error bound, and a confirmation under a wider one keeps its slack. |
+
+### Results of the second design
+
+`generate.py DIR --radios 2000 --duration-s 3600 --seed SEED`, then `ridgeline simulate`, at commit
+391f11f. None of these seeds was used for tuning. The last column is a second run, in which 100 radios
+restart with empty storage from 900 s to 910 s.
+
+| seed | bytes | `rebuild` | `live_share` | worst subject / observer | foot error p95, m | foot radius p50 / p95, m | `rebuild` by the restarts |
+|---|---|---|---|---|---|---|---|
+| 31 | 63.3 | 0 | 0.9954 | 0.971 / 0.984 | 38.6 | 131 / **556** | 0 |
+| 32 | 63.3 | 0 | 0.9952 | 0.973 / 0.988 | 38.1 | 131 / **556** | **496** |
+| 33 | **70.8** | 0 | 0.9947 | 0.966 / 0.988 | 38.6 | 131 / **556** | **14** |
+| 34 | **72.3** | **325** | 0.9918 | 0.959 / 0.968 | 39.96 | 131 / **576** | 0 |
+| 35 | 60.6 | 0 | 0.9966 | 0.970 / 0.990 | 38.1 | 131 / **556** | **470** |
+| 36, four hours, at 41eee64 | 61.5 | 0 | 0.9935 | 0.982 / 0.984 | 38.3 | 131 / **560** | not run |
+
+No other promise was violated. No 14-hour run was made. One run each of other cases, with the first
+design in parentheses:
+
+| case | bytes | `rebuild` | `live_share` | foot error p95, m |
+|---|---|---|---|---|
+| `ring.toml` with 2,000 radios, 1,200 s | 92.0 (77.1) | 0 (0) | **0.987** (0.997) | **40.5** (49.4) |
+| `lumen-ridge.toml` with 1,000 radios, 1,200 s | 74.8 | 0 | 0.9998 | 32.1 |
+| 2,500 radios, seed 37, 900 s | 160.7 (107.1) | 754,278 (1,887,283) | 0.911 (0.974) | infinite (62.1) |
+| The same with `error_bound_m=40` | 106.7 | 327,862 | 0.977 | 61.0 |
+| 3,000 radios, 900 s | 113.1 | 144 million | 0.835 | infinite |
+| 4,000 radios, 600 s | 102.7 | 1.8 billion | 0.463 | infinite |
+| 5,000 radios, 600 s | 84.4 | 3.9 billion | 0.344 | infinite |
+
+The reports of `lumen-ridge.toml` and `restart-empty.toml` with 400 radios over 700 s are identical
+before and after the second design's first commit.
+
+### Each part alone
+
+Seeds 1, 3, 4 and 7, which were used for tuning, for 462 s with 100 restarts from 330 s to 340 s. The run
+ends 2 s after their deadline. Runs diverge, so only large differences count.
+
+| variant | `rebuild` violations | `live_share` | bytes |
+|---|---|---|---|
+| First design | 40,254 / 36,512 / 28,847 / 76,754 | 0.997 / 0.989 / 0.994 / 0.992 | 134 to 145 |
+| **Second design** | 0 / 677 / 639 / 0 | 0.997 / 0.988 / 0.983 / 0.988 | 152 to 177 |
+| Without peers | 1,813 / 5,346 / 5,062 / 4,633 | 0.996 / 0.991 / 0.988 / 0.991 | 179 to 203 |
+| Without shared stages | 1,899 / 19,185 / 49,365 / 319,561 | 0.978 / 0.967 / 0.954 / 0.955 | 168 to 202 |
+| Without overhang: 9-byte slots and frames | 0 / 111 / 3,712 / 327 | 0.985 / 0.993 / 0.989 / 0.991 | 158 to 180 |
+| 9-byte slots, 12-byte frames | 42 / 1,600 / 4,842 / 1,566 | 0.990 / 0.992 / 0.980 / 0.989 | 150 to 221 |
+| 30 s round (`shard_count=6`) | 3,443 / 16,617 / 2,643 / 303,662 | 0.988 / 0.955 / 0.964 / 0.932 | 187 to 245 |
+| 28 s round (`cycle_s=4`, `error_bound_m=30`) | 14,376 / 57,256 / 54,699 / 146,407 | 0.974 / 0.957 / 0.954 / 0.948 | 192 to 253 |
+
+The overhang's gain is within the noise here. Over eight seeds it had 2,559 violations against 38,365,
+but 28,543 of those are one run. It stays because an anchor with drift far from the origin does not
+fit into 9 bytes. Such subjects were missing from all maps for minutes. Its cost is that first anchors
+collide, so a cold start elects a few duplicate relays.
+
+The following were measured on the way, each on the state of that moment.
+
+| option | before | after | kept |
+|---|---|---|---|
+| Shared stages, 28 s round; `live_share` of five 400 s cold starts | 0.73 to 0.90 | 0.91 to 0.98 | Yes |
+| Stages shared beyond 5 hops instead of 3; steady bytes of four seeds, both election rules below on, then off | 58 to 97 | 53 to 57 | Beyond 4, as a compromise with restarts |
+| A split counts at once; mean `live_share` of eight 280 s cold starts | 0.935 | 0.950 | While catching up. Always on, the two election rules added about 0.6 relays |
+| No resignation during a backlog; the same | 0.935 | 0.951 | While catching up |
+| Lower gap score and join backoff; the same | 0.935 | 0.937 | No |
+| `start_margin_db` 11; the same | 0.935 | 0.931 | No |
+| Six reserved open slots instead of two; the same | 0.935 | 0.938 | No |
+| Peer links with 27 dB of margin instead of 15, and less randomness in the choice; entries missing 15 s before the deadline | 2,705 / 524 / 1,759 | 428 / 201 / 231 | Yes; 36 dB was worse |
+| `contention_share` 0.29 instead of 0.24; mean `live_share` of six runs | 0.991 | 0.982 | No |
+| Listeners ask after 110 s instead of 75 s, with less sharing; bytes of one 45-minute run | 71.1 | 66.0 | 85 s: later requests left more entries missing after restarts |
+
+The longer backoff and the lower limit of needs during a backlog were measured only together: they save
+about 20 bytes per radio per minute over a 305 s cold start. Peer requests that ignore the carrier after
+a cycle without an idle slot showed no gain beyond the noise on four seeds. In one run a radio showed a
+peer's stale track as a last known position, which violated `ordering`. It now withholds a track while
+later steps of its subject are logged. That case has no test of its own.
+
+### What failed
+
+None of this code was kept.
+
+- **A 28 s round.** Two 40-minute runs had a radius p95 of 386 and 358 m, but 121 and 115 bytes, an
+  error p95 of 44 m, and over 22,000 `rebuild` violations each. With the maps copied in by the test
+  driver, the steady state met both accuracy limits at 66 to 81 bytes. The cold start is the obstacle,
+  and then the bytes.
+- **Open frames beside the sweeps,** from relays more than three hops from a stage's senders. They raised
+  the open frames from about 5 to 25 per cycle, but their interference broke sweep links. The mean `live_share` of five cold starts
+  fell from 0.77 to 0.67.
+- **A maximal independent set of relays per open slot.** It gave 40% more open frames, and a
+  `live_share` of 0.987 to 0.998 instead of 0.998 to 0.9996.
+- **Four times the slack for the first rounds.** With the level in the first anchor, `live_share` from
+  120 s to 200 s rose from 0.92 to 0.96 at a 28 s round. Returning to the usual bound then overflowed the
+  sweeps for 100 s, whether it was spread evenly or geometrically. At 35 s it gained nothing.
+- **Peers instead of all low-power requests.** Wrong guess: that relays get their anchors from each
+  other. A relay misses 15% of its upstream frames and gets most of that from its own crew, and several
+  responders serve it better than one. `live_share` fell from 0.95 to 0.77, or to 0.90 with a peer
+  request by each relay in each cycle.
+- **Peer requests without a gap level.** Most asked for reports that no neighbor had, at up to 275 bytes
+  per radio per minute.
+- **Peer requests without carrier sense.** Wrong guess: that capture separates pairs within a crew. Half
+  of the simultaneous requests were lost, and two thirds in vehicles.
+- **Counting any reply as success in a cold start.** Gap levels are up to a round old, so during a split
+  all radios asked in each cycle: over 500 bytes.
+- **Gather slots that grow toward the root, forwarding a grandchild's gather frame, a strong link from
+  4 dB, and a bypass of at most three hops for a resignation.** None showed a gain in four or five
+  cold starts. The first was not measured alone.
+
+### Remaining gaps
+
+| gap | cause |
+|---|---|
+| The foot radius p95 is about 556 m instead of 400 m. | The 35 s round. |
+| 100 restarts still break `rebuild` in three of five runs, with up to 500 violations. | A few radios whose nearest neighbor is far lose most replies to other pairs. Others lack a subject that is stale everywhere. |
+| One of six cold starts breaks `rebuild`. | Under load the teams disagree on the plan for five cycles or more, and a tree link that fails under interference is not noticed while open frames arrive. |
+| `live_share` fell from 0.998 to 0.995, and bytes rose from 55 to about 66. | The tighter bound, about twice as many lost sweep frames, and later requests. |
+| The design ends between 2,000 and 2,500 radios. | The defaults above 2,000 radios were not tuned, and keep the 26 m bound. |
+
+One lost gather frame delays a whole subtree, and its repair costs every team a second subset code.
+Reliable gathering is the next step toward a 28 s round: a tree that prefers short links, or a second
+path for each subtree. Neither was tried.
