@@ -122,11 +122,13 @@ bool CatchUp::may_show(RadioId subject) const {
   if (evidence_[subject].is_updated && !(state_.context.is_large() && state.has_gap())) {
     return true;
   }
-  // Reports that keep arriving without a base outweigh unanswered queries.
+  // Reports that the relays keep forwarding outweigh unanswered queries, unless they lack the base
+  // too.
   const IncidentTimeS silence_s =
       schedule.get_report_time_s(state_.neighborhood.get_cycle()) - state.log_time_s;
   return evidence_[subject].score >= showing_score &&
-         !(state.has_gap() && silence_s <= request_depth * schedule.get_round_s());
+         !(state.has_gap() && state.is_relayed && !state.is_lacked_by_relay &&
+           silence_s <= request_depth * schedule.get_round_s());
 }
 
 void CatchUp::update_view(LocalTimeUs now_us) {

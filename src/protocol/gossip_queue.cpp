@@ -22,7 +22,8 @@ constexpr int overdue_priority = 30;
 constexpr int group_width = 64;
 
 int get_priority(IncidentTimeS shared_s, IncidentTimeS now_s) {
-  return shared_s == no_time ? max_priority : std::min(now_s - shared_s, max_priority);
+  return shared_s == no_time ? max_priority
+                             : std::min<IncidentTimeS>(now_s - shared_s, max_priority);
 }
 
 std::uint64_t get_group(Cell cell, std::uint64_t salt) {

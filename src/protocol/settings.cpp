@@ -96,9 +96,11 @@ void divide_round(double round_s, double min_cycle_s, double frame_s, Settings& 
 void apply_large_roster_defaults(double frame_s, double uplink_s, Settings& settings) {
   constexpr double min_round_s = 28;
   constexpr double shared_s = 22;
+  constexpr double max_tight_uplink_s = 13.1;
   const double round_s = std::max({min_round_s, uplink_s + shared_s, uplink_s * 1.5});
   divide_round(round_s, round_s < 30 ? 4 : 5, frame_s, settings);
-  settings.error_bound_m = 26;
+  // Beyond 2,000 radios, the steps of the tighter bound do not fit into the sweeps.
+  settings.error_bound_m = uplink_s <= max_tight_uplink_s ? 26 : 40;
   // A slot holds a delta, and the largest uplink an anchor with its drift and attributes.
   settings.uplink_bytes = 12;
   settings.uplink_overhang_bytes = 6;
