@@ -177,9 +177,10 @@ std::optional<Slot> PeerExchange::draw_request_turn(const Slot& slot) const {
     return std::nullopt;
   }
   const int last_turn = schedule.get_last_contention_turn();
-  const int turn_count =
+  const int contention_turn_count =
       std::max(1, request_->is_bulk ? std::min(bulk_turn_count, last_turn - 1) : last_turn - 1);
-  return schedule.delay_slot(slot, std::min(last_turn, 2 + state_.context.draw_index(turn_count)));
+  return schedule.delay_slot(
+      slot, std::min(last_turn, 2 + state_.context.draw_index(contention_turn_count)));
 }
 
 bool PeerExchange::build_request(Cycle cycle, std::size_t capacity, Body& body) {

@@ -61,7 +61,7 @@ struct Track {
 /// confirmation. It has the same value wherever it is relayed.
 struct Step {
   /// For a delta, the new cell minus `TrackModel::get_expected_cell`.
-  Cell residual;
+  Cell residual{};
   Attributes attributes{};
   /// In a confirmation, `foot_motion` keeps the class of the base, so that the usual step is also
   /// the shortest for a radio aboard. Leaving a vehicle therefore takes a delta.
