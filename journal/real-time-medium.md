@@ -100,6 +100,24 @@ No variant brought 2,000 radios back to a lead of 0. With only the relay slots, 
 slots, built 10 ms early, their live share was 98.8% and 98.9% on four seeds, so both matter. Not
 tried: building a sweep frame as soon as its input arrives, up to one lead before the slot.
 
+### Forwarding conditional frames
+
+I first forwarded every conditional frame that had no carrier yet. Four hosts with 400 radios did not
+mind. On eight hosts with 2,000 radios, most of those frames were losers of a contention slot, and the
+media fell behind in bursts. One run each; the later rows also have a newer core:
+
+| change | run | frames from other hosts, per frame on air and peer | missed their deadline | deliveries over 8 ms late |
+|---|---|---|---|---|
+| Forward all | 420 s | 2.6 | 10.9% | 16.0% |
+| Forward only those that no known frame is expected to block | 150 s | 1.2 | 5.2% | 14.9% |
+| The same, with the medium at nice -12 | 150 s | 1.2 | 3.4% | 4.6% |
+
+A frame that is sent against the expectation goes out at its decision, 1 ms before its start. Dropping it
+would be simpler, but one host would then differ from the simulator. I had rejected a higher priority
+earlier (below) because it does not remove the tail. It still does not, but now every contender builds a
+frame, so the medium competes with more runnable radios. Lowering the radios' priority instead needs no
+permission, but would starve them on a shared machine.
+
 ## Clocks between hosts
 
 | option | result |
