@@ -4,11 +4,9 @@ The scorer and the protocol come from one code base, so a shared mistake could p
 model that wrote neither of them listed the promises, and wrote `benchmarks/check_records.py` before
 it read either's source. This is not a human review.
 
-**Result of the third round:** in the simulator with default options, 24 runs with overlapping faults
-kept every promise, though last known positions can still return late. **At the transmit lead that real
-processes need, `rebuild` fails under faults and with 2,000 radios, and `ordering` fails rarely for last
-known positions.** No record shows a wrong radius, fix, airtime or energy use. One real run has 45 ages
-that its frame records do not support, probably because a killed host lost a record.
+**Result of the fourth round:** with 400 real processes, no report has a violation and none of the 28
+checks fired, also through host failures. **2,000 processes violate `rebuild`**, and nothing else. The
+third round's two open findings were faults of the records, and are fixed.
 
 ## Promises and checks
 
@@ -173,7 +171,7 @@ simulated host failures of `docs/cluster.md` with seeds 101 to 106, shows that t
 | 2,000 radios, lead of 10 ms | `rebuild` 164,772,503 | `rebuild` 673,712; all others 0 | 219 million |
 | 2,000 radios, lead of 5 ms | `rebuild` 477,791 | `rebuild` 688; all others 0 | Not run |
 
-Both new findings are probably faults of the records, not of the maps. Neither is fixed.
+Both new findings are probably faults of the records, not of the maps. The fourth round fixed both.
 
 - **The 45 understated ages** are one confirmation of subject 68 for 355 s, shown by three observers.
   Its last recorded frame is from 340.209 s, so its next slot was at 355.209 s. Its host was killed at
@@ -182,6 +180,53 @@ Both new findings are probably faults of the records, not of the maps. Neither i
   cannot prove it. If so, `frames.csv` and the byte count omit the last frames of a killed host.
 - **The frame while stopped** is at 213.72 s. Its host resumed at about 213.7 s, and the inferred
   `resume` event is at 214 s.
+
+## Fourth round, at commits 0a25636 and 391f11f
+
+The core now has listen-before-talk and gossip. A different model ran this round. It wrote neither the
+checker nor the repair, gossip or catch-up logic, but it did write the core's conditional frames and the
+record changes below. The promises are those listed above, and the checker is unchanged.
+
+### The third round's open findings
+
+The old records were not available, so I confirmed both mechanisms in new runs instead.
+
+- **Understated ages.** A medium forwards a frame before its start, but only the sender's host recorded
+  it, and synced once a second. Now every host records every frame. In seven runs with host failures, 4
+  to 63 frames were only in other hosts' records; those that I looked at were from a host's last seconds. Before, `frames.csv`
+  and the byte count would have lacked them, while the maps showed their content.
+- **A frame while stopped.** Outages were inferred in whole seconds, so a host that resumed at 213.7 s
+  was paused until 214 s. An outage now shrinks to exclude the frames of the host's radios; one run's
+  pause ends at 217.866 s. That scores more, not less. The price is that `frames.while_stopped` cannot
+  fire at the edge of an inferred outage. For a scenario's own faults it is as strict as before.
+
+### Real processes
+
+[docs/cluster.md](../docs/cluster.md#measurements) has the commands. These are all runs that were long
+enough for `rebuild`; none was replaced by another. The failure runs at 391f11f repeat those at 0a25636
+because the core changed.
+
+| commit | run | report | checker | live share | bytes |
+|---|---|---|---|---|---|
+| f51f55c | 400 radios, one host, 600 s | No violation | Not run | 100.00% | 185 |
+| f51f55c | Four hosts with failures, seed 102; host 3 lost power instead of its disk | No violation | All 0 | 99.97% | 396 |
+| f51f55c | Clock disagreement | No violation | All 0 | 100.00% | 289 |
+| 102e205, with the root's gap | 2,000 radios | **`rebuild` 12,289** | All 0 | 97.3% | 154 |
+| First gossip core | Four hosts, 200 s, four runs | No violation | Not run | 99.995% or more | |
+| 0a25636 | Four hosts with failures, seeds 102, 104, 105 | No violation | All 0 | 99.99, 99.98, 99.97% | 348, 349, 359 |
+| 0a25636 | Clock disagreement | No violation | All 0 | 100.00% | 286 |
+| 0a25636 | 2,000 radios | **`rebuild` 4,909** | `rebuild` 80; all others 0 | 96.1% | 175 |
+| 0a25636 | 400 radios, one host, 1,800 s | No violation | All 0 | 100.00% | 142 |
+| 391f11f | Four hosts with failures, seeds 102, 104, 105 | No violation | All 0 | 99.99, 99.99, 99.98% | 351, 342, 353 |
+| 391f11f | Clock disagreement | No violation | All 0 | 99.99% | 331 |
+| 391f11f | 2,000 radios | **`rebuild` 24,346** | All 0 | 94.7% | 202 |
+
+The failure runs had 12 observers, three on each host, and about 6,400 views each. In two of the
+2,000-radio runs, none of the checker's eight observers had a `rebuild` violation.
+
+In the simulator at a lead of 5 ms, the core before gossip showed an older last known position after a
+storage loss in at least 4 of 64 runs with overlapping faults, over eight variants of listen-before-talk. With
+gossip, none of 24 did.
 
 ## What the records cannot show
 
