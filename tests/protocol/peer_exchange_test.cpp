@@ -75,9 +75,9 @@ TEST_P(PeerExchangeTest, GapLevelIgnoresAbsentRadios) {
 INSTANTIATE_TEST_SUITE_P(Hosts, PeerExchangeTest,
                          testing::Values(make_provisioning(roster_size),
                                          make_listen_before_talk_provisioning(roster_size)),
-                         [](const testing::TestParamInfo<Provisioning>& info) {
-                           return info.param.has_listen_before_talk ? "ListenBeforeTalk"
-                                                                    : "CarrierSense";
+                         [](const testing::TestParamInfo<Provisioning>& parameter) {
+                           return parameter.param.has_listen_before_talk ? "ListenBeforeTalk"
+                                                                         : "CarrierSense";
                          });
 
 }  // namespace
