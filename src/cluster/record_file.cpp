@@ -17,6 +17,8 @@ namespace ridgeline {
 namespace {
 
 constexpr std::uint8_t record_version = 3;
+/// Version 2 has the same layout, but each host recorded only its own radios' frames.
+constexpr std::uint8_t min_record_version = 2;
 /// Above the size of any `ViewBatch`. A larger length is the result of a torn write.
 constexpr std::uint32_t max_block_bytes = 1U << 30U;
 /// The length and the checksum of a block's body.
@@ -76,7 +78,7 @@ std::optional<Record> read_record(int descriptor) {
   Record record;
   reader.read(version);
   reader.read(record);
-  if (version != record_version || !reader.is_complete()) {
+  if (version < min_record_version || version > record_version || !reader.is_complete()) {
     throw InputError(fmt::format("a record of format version {} cannot be read as version {}",
                                  version, record_version));
   }

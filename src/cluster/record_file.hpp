@@ -25,7 +25,7 @@ FileDescriptor open_file(const std::filesystem::path& path, int open_flags);
 void write_all(int descriptor, std::span<const std::uint8_t> bytes);
 
 /// Reads the next record of a file or a blocking pipe. Returns `nullopt` at the end and at a torn
-/// block. Throws `InputError` for an intact block of another format version.
+/// block. Throws `InputError` for an intact block of an unknown format version.
 std::optional<Record> read_record(int descriptor);
 
 /// An append-only file that knows how much of it is durable. Thread-safe.

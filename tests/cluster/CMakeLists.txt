@@ -1,2 +1,3 @@
-ridgeline_add_tests(cluster ridgeline_cluster)
+find_package(ZLIB REQUIRED)
+ridgeline_add_tests(cluster ridgeline_cluster ZLIB::ZLIB)
 ridgeline_add_process_tests(cluster commands one_host several_hosts)

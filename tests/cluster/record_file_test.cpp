@@ -1,0 +1,38 @@
+#include "cluster/record_file.hpp"
+
+#include <fcntl.h>
+#include <gtest/gtest.h>
+#include <zlib.h>
+
+#include "protocol/byte_order.hpp"
+#include "scenario/input_error.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace ridgeline {
+namespace {
+
+/// Writes one record with the given format version, and reads it back.
+std::optional<Record> read_record_of_version(std::uint8_t version) {
+  constexpr std::size_t header_bytes = 8;
+  ProcessEnd process_end;
+  process_end.radio_id = 7;
+  std::vector<std::uint8_t> block = encode_record(process_end);
+  const std::span body = std::span(block).subspan(header_bytes);
+  body[0] = version;
+  core::store_little_endian(crc32_z(0, body.data(), body.size()), std::span(block).subspan(4, 4));
+  TemporaryDirectory directory;
+  const auto path = directory.write_file("records", std::string(block.begin(), block.end()));
+  return read_record(open_file(path, O_RDONLY).get());
+}
+
+TEST(RecordFileTest, ReadsVersions2And3AndRefusesOthers) {
+  for (const std::uint8_t version : {2, 3}) {
+    const Record record = read_record_of_version(version).value_or(ProcessEnd{});
+    EXPECT_EQ(std::get<ProcessEnd>(record).radio_id, 7);
+  }
+  EXPECT_THROW(read_record_of_version(1), InputError);
+  EXPECT_THROW(read_record_of_version(4), InputError);
+}
+
+}  // namespace
+}  // namespace ridgeline
