@@ -26,6 +26,10 @@ backlog raised the level to 4. `pauses.toml` and even `broken-limits.toml` then 
 400 to 1,000 m instead of about 105 m. I could not find a signal that separates the two cases: the age of
 the radio's own pending updates was no better than the age of its entries.
 
+Later cores failed 11, 27, 45 and 37 seeds, each on a new range of 10,000. The first of these preceded the
+fixes for the camp and the flag under [wrong guesses](#wrong-guesses). Withholding a last known position
+that may not be the newest trades `ordering` failures for `vanished` ones.
+
 With gossip always on and no election, an hour of the reference workload had a live share of 1.00000 at
 170 B/radio/min, and a foot radius of 78 / 208 m. The planned sweeps so save only a quarter of the
 bytes, but halve the radius.
