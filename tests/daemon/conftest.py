@@ -185,9 +185,8 @@ def incident(tmp_path):
     result.medium.start()
     yield result
     for radio in result.radios:
-                if not radio.process.stderr.closed:
+        if not radio.process.stderr.closed:
             print(f"exit status before teardown: {radio.process.poll()}\n{radio.kill_process()}")
-
     result.medium.is_stopping = True
     result.medium.join()
     result.medium.socket.close()
