@@ -5,6 +5,8 @@
 #include <bit>
 #include <utility>
 
+#include "protocol/gossip_frame.hpp"
+
 namespace ridgeline::core {
 namespace {
 
@@ -16,17 +18,9 @@ constexpr std::array spread_queues = {Queue::spread, Queue::repair, Queue::repea
 /// In a large roster, a relay that has more anchors to forward lists no needs, because most of the
 /// anchors that it lacks are still queued at other relays.
 constexpr int max_forwarded_anchor_count = 64;
-/// A frame repeats no more notices than this, so that many flags cannot displace the reports.
-constexpr int max_repeated_notice_count = 12;
 constexpr int last_known_interval_rounds = 8;
 /// In gossip mode, a missing step becomes a need at this age.
 constexpr int gossip_need_age_cycles = 4;
-/// During a backlog above level 0, a gossip frame carries claims with this probability.
-constexpr float backlog_claim_probability = 0.05F;
-/// The shares of the roster that must have urgent updates for a radio to use the first turn of its
-/// own gossip slot, or another's slot.
-constexpr float first_turn_update_share = 0.05F;
-constexpr float shared_slot_update_share = 0.15F;
 /// An open frame needs this many items for each report of `Context::get_batch_size` above 1.
 constexpr int open_frame_batch_factor = 3;
 /// A sweep frame overflows if `DigestBuilder::get_omitted_weight` exceeds these.
@@ -154,38 +148,6 @@ void RelaySender::add_silent_needs(Cycle cycle) {
   }
 }
 
-bool RelaySender::add_notices(Cycle cycle, bool is_main_frame) {
-  if (!state_.table.has_notices()) {
-    return false;
-  }
-  const IncidentTimeS now_s = state_.context.schedule.get_report_time_s(cycle + 1);
-  const int radio_count = state_.table.get_size();
-  const int first = next_notice_subject_;
-  bool has_new_notice = false;
-  int repeated_count = 0;
-  for (int offset = 0; offset < radio_count; ++offset) {
-    const auto subject = static_cast<RadioId>((first + offset) % radio_count);
-    const NoticeState& state = state_.table.get_notice(subject);
-    const IncidentTimeS age_s = now_s - state.notice.time_s;
-    if (state.notice.time_s == 0 || age_s < 0) {
-      continue;
-    }
-    const bool is_urgent = age_s <= urgent_notice_s;
-    const bool is_repeated =
-        repeated_count < max_repeated_notice_count &&
-        (is_urgent || (is_main_frame &&
-                       (!state_.table.is_notice_in_track(subject) || age_s <= recent_notice_s)));
-    if (state.queued_count > 0 || is_repeated) {
-      state_.digest.notices.append({subject, state.notice});
-      has_new_notice = has_new_notice || state.queued_count > 0 || is_urgent;
-    }
-    if (state.queued_count == 0 && is_repeated && ++repeated_count == max_repeated_notice_count) {
-      next_notice_subject_ = (subject + 1) % radio_count;
-    }
-  }
-  return has_new_notice;
-}
-
 /// While a neighbor catches up, spare room goes to all anchors in turn. That serves any number of
 /// listeners without a request.
 void RelaySender::queue_all_anchors(Cycle cycle) {
@@ -244,19 +206,6 @@ void RelaySender::add_relay_content(Cycle cycle, DigestKind kind, bool is_main_f
   }
 }
 
-bool RelaySender::prepare_gossip(const Slot& slot) {
-  GossipQueue& queue = state_.gossip_queue;
-  queue.list_updates(slot.cycle);
-  // In a small roster every radio owns enough slots, so no owner waits for its neighbors.
-  if ((slot.turn > 0 || state_.context.is_small()) && state_.gossip_access.is_owner(slot)) {
-    return !queue.is_empty() || need_count_ > 0 || state_.backbone.has_unsent_claims();
-  }
-  const float min_share = slot.turn == 0 ? first_turn_update_share : shared_slot_update_share;
-  return static_cast<float>(queue.count_urgent_updates()) >
-             min_share * static_cast<float>(state_.table.get_size()) ||
-         (state_.gossip_access.borrows_slots() && queue.has_overdue_update(slot.cycle));
-}
-
 bool RelaySender::prepare_digest(const Slot& slot, DigestKind kind) {
   const Cycle cycle = slot.cycle;
   const bool is_gossip = state_.is_gossiping();
@@ -269,21 +218,19 @@ bool RelaySender::prepare_digest(const Slot& slot, DigestKind kind) {
   if (digest.header.has_hash()) {
     digest.header.backbone_hash = state_.backbone.get_hash(state_.team.get_component_member());
   }
-  if (!is_gossip || !state_.neighborhood.has_backlog() || state_.gossip.get_level(cycle) == 0 ||
-      state_.context.draw_event(backlog_claim_probability)) {
+  if (!is_gossip || has_room_for_claims(state_, cycle)) {
     state_.backbone.add_queued_claims(state_.team.get_component_member(), cycle, digest);
   }
   // Without sweeps, the first frame of a cycle has the duties of the spread frame.
-
   const bool is_main_frame = kind == DigestKind::spread || (is_gossip && sent_cycle_ != cycle);
-  const bool has_new_notice = add_notices(cycle, is_main_frame);
+  const bool has_new_notice = notices_.add_notices(cycle, is_main_frame);
 
   need_count_ = 0;
   if (state_.is_repairer()) {
     add_relay_content(cycle, kind, is_main_frame);
   }
   if (is_gossip) {
-    return prepare_gossip(slot) || has_new_notice;
+    return prepare_gossip_frame(state_, slot, need_count_ > 0) || has_new_notice;
   }
   if (kind == DigestKind::spread) {
     queue_cycle(cycle, Queue::spread, false);

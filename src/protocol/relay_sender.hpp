@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "protocol/node_state.hpp"
+#include "protocol/notice_repeater.hpp"
 
 namespace ridgeline::core {
 
@@ -10,7 +11,7 @@ namespace ridgeline::core {
 /// own needs.
 class RelaySender {
  public:
-  explicit RelaySender(NodeState& state) : state_(state) {}
+  explicit RelaySender(NodeState& state) : state_(state), notices_(state) {}
 
   /// Call after the team has planned the cycle.
   void start_cycle(Cycle cycle);
@@ -27,14 +28,10 @@ class RelaySender {
   int add_needs(Cycle cycle, DigestKind kind);
   void add_shard_needs(Cycle due_cycle, bool has_gap);
   void add_silent_needs(Cycle cycle);
-  /// Returns true if one of the added notices is queued or urgent.
-  bool add_notices(Cycle cycle, bool is_main_frame);
   /// Adds what a relay sends and a deputy does not: needs, status and the rotation of anchors.
   void add_relay_content(Cycle cycle, DigestKind kind, bool is_main_frame);
   /// Starts the digest. Returns false if a frame is not worth its overhead.
   bool prepare_digest(const Slot& slot, DigestKind kind);
-  /// Lists the updates for a gossip frame. Returns false if they are not worth one.
-  bool prepare_gossip(const Slot& slot);
   void record_sent_frame(Cycle cycle, DigestKind kind);
   void queue_silent_anchors(Cycle cycle);
   void queue_all_anchors(Cycle cycle);
@@ -43,10 +40,10 @@ class RelaySender {
   void yield_slot(Cycle cycle, DigestKind kind);
 
   NodeState& state_;
+  NoticeRepeater notices_;
   bool was_relay_ = false;
   bool was_member_ = false;
   int need_count_ = 0;
-  int next_notice_subject_ = 0;
   Cycle uplink_cycle_ = never;
   Cycle sent_cycle_ = never;
   /// The last cycle in which all anchors were queued.

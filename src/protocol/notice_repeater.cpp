@@ -1,0 +1,43 @@
+#include "protocol/notice_repeater.hpp"
+
+namespace ridgeline::core {
+namespace {
+
+/// A frame repeats no more notices than this, so that many flags cannot displace the reports.
+constexpr int max_repeated_notice_count = 12;
+
+}  // namespace
+
+bool NoticeRepeater::add_notices(Cycle cycle, bool is_main_frame) {
+  if (!state_.table.has_notices()) {
+    return false;
+  }
+  const IncidentTimeS now_s = state_.context.schedule.get_report_time_s(cycle + 1);
+  const int radio_count = state_.table.get_size();
+  const int first = next_notice_subject_;
+  bool has_new_notice = false;
+  int repeated_count = 0;
+  for (int offset = 0; offset < radio_count; ++offset) {
+    const auto subject = static_cast<RadioId>((first + offset) % radio_count);
+    const NoticeState& state = state_.table.get_notice(subject);
+    const IncidentTimeS age_s = now_s - state.notice.time_s;
+    if (state.notice.time_s == 0 || age_s < 0) {
+      continue;
+    }
+    const bool is_urgent = age_s <= urgent_notice_s;
+    const bool is_repeated =
+        repeated_count < max_repeated_notice_count &&
+        (is_urgent || (is_main_frame &&
+                       (!state_.table.is_notice_in_track(subject) || age_s <= recent_notice_s)));
+    if (state.queued_count > 0 || is_repeated) {
+      state_.digest.notices.append({subject, state.notice});
+      has_new_notice = has_new_notice || state.queued_count > 0 || is_urgent;
+    }
+    if (state.queued_count == 0 && is_repeated && ++repeated_count == max_repeated_notice_count) {
+      next_notice_subject_ = (subject + 1) % radio_count;
+    }
+  }
+  return has_new_notice;
+}
+
+}  // namespace ridgeline::core
