@@ -12,8 +12,8 @@ constexpr IncidentTimeS max_storage_age_s = 120;
 
 /// An age that is displayed to 0.01 s and rounded up stays below `stale_age_ms`.
 constexpr std::uint32_t max_live_age_ms = stale_age_ms - 10;
-/// A simulator reads the maps of all radios in turn, so none of them is in the cache.
-constexpr std::size_t prefetch_distance = 24;
+/// The number of `ShownTrack` values that fit into a cache line.
+constexpr std::size_t prefetch_stride = 3;
 
 }  // namespace
 
@@ -45,16 +45,17 @@ void MapView::start_commit() {
   written_.swap(table_.get_changed());
   for (const RadioId subject : written_) {
     table_.prefetch(subject);
-    __builtin_prefetch(&table_.get_notice(subject));
   }
+  // A radio starts a new chain after each boot, so its own record's times only order the copies.
+  const Track own_track{own_version_s_, own_version_s_};
+  const NoticeState no_notice;
   for (const RadioId subject : written_) {
     table_[subject].is_changed = false;
-    // A radio starts a new chain after each boot, so its own record's times only order the copies.
-    const Track track = subject == context_.get_own_id() ? Track{own_version_s_, own_version_s_}
-                                                         : table_[subject].track;
-    const NoticeState& notice = table_.get_notice(subject);
-    store_.write(subject, {track, notice.notice, notice.is_provisional,
-                           is_incomplete_ && subject == context_.get_own_id()});
+    const bool is_own = subject == context_.get_own_id();
+    const NoticeState& notice =
+        is_own || table_.has_notices() ? table_.get_notice(subject) : no_notice;
+    store_.write(subject, {is_own ? own_track : table_[subject].track, notice.notice,
+                           notice.is_provisional, is_incomplete_ && is_own});
   }
   is_committing_ = true;
   context_.platform.start_sync();
@@ -63,8 +64,7 @@ void MapView::start_commit() {
 void MapView::finish_commit(bool is_durable) {
   for (const RadioId subject : written_) {
     table_.prefetch(subject);
-    __builtin_prefetch(&shown_[subject].fix);
-    __builtin_prefetch(&shown_[subject].is_fix);
+    __builtin_prefetch(&shown_[subject]);
   }
   for (const RadioId subject : written_) {
     if (!is_durable) {
@@ -112,53 +112,77 @@ void MapView::reset_own_entry() {
 
 void MapView::show_track(RadioId subject, bool is_fix) {
   const Track& track = table_[subject].track;
-  const TrackModel& model = context_.model;
-  const Fix fix = model.get_fix(track);
-  // Assigning a whole `Shown` would build it on the stack, and stall on store forwarding.
-  Shown& shown = shown_[subject];
+  // Assigning a whole `ShownTrack` would build it on the stack, and stall on store forwarding.
+  ShownTrack& shown = shown_[subject];
+  shown.fix_time_s = track.fix_time_s;
   shown.confirmed_time_s = track.confirmed_time_s;
-  shown.slack_cm = model.get_slack_cm(track);
-  shown.motion = model.get_motion_state(track.motion);
+  shown.cell = track.cell;
+  shown.drift = track.drift;
+  shown.motion = track.motion;
+  shown.slack_level = track.attributes.slack_level;
   shown.is_fix = is_fix;
-
-  shown.confirmed_position = extrapolate_fix(fix, track.confirmed_time_s);
-  shown.hold_end_s = get_hold_end_s(fix, track.confirmed_time_s);
-  shown.fix = fix;
 }
 
-inline void MapView::fill_entry(const Shown& shown, std::int64_t latest_ms, IncidentTimeS now_s,
-                                MapEntry& entry) const {
-  const std::int64_t signed_age_ms = latest_ms - shown.confirmed_time_s * 1000LL;
+void MapView::fill_entry(const ShownTrack& shown, ViewTime time, MapEntry& entry) const {
+  const std::int64_t signed_age_ms = time.latest_ms - shown.confirmed_time_s * 1000LL;
   if (!shown.is_fix &&
       (shown.confirmed_time_s == no_time || !shown.is_recovered || signed_age_ms < 0)) {
     entry = {};
     return;
   }
+  const TrackModel& model = context_.model;
+  const Track track{.fix_time_s = shown.fix_time_s,
+                    .confirmed_time_s = shown.confirmed_time_s,
+                    .cell = shown.cell,
+                    .drift = shown.drift,
+                    .attributes = {.slack_level = shown.slack_level}};
+  const Fix fix = model.get_fix(track);
+  const Position confirmed_position = extrapolate_fix(fix, shown.confirmed_time_s);
   const auto age_ms = static_cast<std::uint32_t>(std::max<std::int64_t>(signed_age_ms, 0));
-  entry.fix_time_s = shown.fix.time_s;
-  entry.fix_position = shown.fix.position;
-  entry.estimate = shown.confirmed_position;
+  entry.fix_time_s = fix.time_s;
+  entry.fix_position = fix.position;
+  entry.estimate = confirmed_position;
   entry.estimate_time_s = shown.confirmed_time_s;
+  entry.motion = model.get_motion_state(shown.motion);
   entry.radius_cm =
-      shown.slack_cm + context_.model.get_reach_model().get_reach_cm(shown.motion, age_ms);
+      model.get_slack_cm(track) + model.get_reach_model().get_reach_cm(entry.motion, age_ms);
   entry.age_ms = age_ms;
-  entry.motion = shown.motion;
   entry.has_emergency = false;
   if (!shown.is_fix) {
     entry.status = EntryStatus::recovered;
-    entry.estimate = shown.fix.position;
+    entry.estimate = fix.position;
   } else if (age_ms > max_live_age_ms) {
     entry.status = EntryStatus::stale;
     return;
   } else {
     entry.status = EntryStatus::live;
-    entry.estimate_time_s = std::max(now_s, shown.confirmed_time_s);
-    if (now_s <= shown.hold_end_s) {
+    entry.estimate_time_s = std::max(time.now_s, shown.confirmed_time_s);
+    if (time.now_s <= get_hold_end_s(fix, shown.confirmed_time_s)) {
       return;
     }
-    entry.estimate = extrapolate_fix(shown.fix, now_s);
+    entry.estimate = extrapolate_fix(fix, time.now_s);
   }
-  entry.radius_cm += get_distance_cm(entry.estimate, shown.confirmed_position);
+  entry.radius_cm += get_distance_cm(entry.estimate, confirmed_position);
+}
+
+void MapView::fill_entries(ViewTime time, std::span<MapEntry> entries) const {
+  ViewCache* cache = context_.platform.get_view_cache();
+  const std::span shown(shown_);
+  if (cache == nullptr || !ViewCache::is_cacheable(time)) {
+    for (std::size_t subject = 0; subject < shown.size(); ++subject) {
+      fill_entry(shown[subject], time, entries[subject]);
+    }
+    return;
+  }
+  // A simulator reads the maps of all radios in turn, so none of them is in the CPU cache.
+  for (std::size_t subject = 0; subject < shown.size(); subject += prefetch_stride) {
+    __builtin_prefetch(&shown[subject]);
+  }
+  for (std::size_t subject = 0; subject < shown.size(); ++subject) {
+    entries[subject] = cache->get_entry(subject, shown[subject], time, [&](MapEntry& entry) {
+      fill_entry(shown[subject], time, entry);
+    });
+  }
 }
 
 void MapView::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
@@ -167,11 +191,7 @@ void MapView::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
     const std::int64_t latest_ms = (time_us + clock_.get_error_us(now_us) + 999) / 1000;
     const auto now_s = static_cast<IncidentTimeS>((time_us + microseconds_per_second / 2) /
                                                   microseconds_per_second);
-    const std::span shown(shown_);
-    for (std::size_t subject = 0; subject < shown.size(); ++subject) {
-      __builtin_prefetch(&shown[std::min(subject + prefetch_distance, shown.size() - 1)]);
-      fill_entry(shown[subject], latest_ms, now_s, entries[subject]);
-    }
+    fill_entries({latest_ms, now_s}, entries);
   } else {
     std::fill_n(entries.begin(), shown_.size(), MapEntry{});
   }

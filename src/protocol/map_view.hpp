@@ -8,6 +8,7 @@
 #include "protocol/gnss_clock.hpp"
 #include "protocol/subject_table.hpp"
 #include "protocol/track_store.hpp"
+#include "protocol/view_cache.hpp"
 
 namespace ridgeline::core {
 
@@ -40,28 +41,16 @@ class MapView {
   void get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const;
 
  private:
-  struct Shown {
-    Fix fix{no_time, {}, {}};
-    IncidentTimeS confirmed_time_s = no_time;
-    /// The prediction from `confirmed_time_s` to `hold_end_s`.
-    Position confirmed_position;
-    IncidentTimeS hold_end_s = 0;
-    std::uint32_t slack_cm = 0;
-    MotionState motion;
-    bool is_fix = false;
-    bool is_recovered = false;
-  };
-
   void set_incomplete(bool is_incomplete);
   void show_track(RadioId subject, bool is_fix);
-  void fill_entry(const Shown& shown, std::int64_t latest_ms, IncidentTimeS now_s,
-                  MapEntry& entry) const;
+  void fill_entry(const ShownTrack& shown, ViewTime time, MapEntry& entry) const;
+  void fill_entries(ViewTime time, std::span<MapEntry> entries) const;
 
   const Context& context_;
   const GnssClock& clock_;
   SubjectTable& table_;
   TrackStore store_;
-  std::vector<Shown> shown_;
+  std::vector<ShownTrack> shown_;
   std::vector<RadioId> written_;
   bool is_committing_ = false;
 

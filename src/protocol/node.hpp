@@ -14,6 +14,7 @@ namespace ridgeline {
 
 namespace core {
 class DigestCache;
+class ViewCache;
 }  // namespace core
 
 /// What a payload's bytes are spent on. The host accounts for the frame overhead itself.
@@ -94,6 +95,8 @@ class Platform {
   /// A simulator returns a cache that its nodes share, valid until the node's handler returns.
   /// It changes no result. A host of one node gains nothing from it.
   virtual core::DigestCache* get_digest_cache() { return nullptr; }
+  /// The same for `Node::get_view`.
+  virtual core::ViewCache* get_view_cache() { return nullptr; }
 };
 
 inline constexpr LocalTimeUs no_timeout = std::numeric_limits<LocalTimeUs>::max();

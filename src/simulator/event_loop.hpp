@@ -97,7 +97,7 @@ class EventLoop {
   FrameHandler handle_frame_;
   std::int64_t lookahead_us_;
   WorkerPool workers_;
-  DigestCaches digest_caches_;
+  ThreadCaches caches_;
   /// Radio `r` is in shard `r % size`, which spreads each crew, and so each frame's receivers.
   std::vector<std::unique_ptr<Shard>> shards_;
   std::vector<ShardControl> controls_;

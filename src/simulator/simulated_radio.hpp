@@ -18,6 +18,7 @@
 #include "medium/transceiver.hpp"
 #include "protocol/digest_cache.hpp"
 #include "protocol/node.hpp"
+#include "protocol/view_cache.hpp"
 #include "scoring/scorer.hpp"
 #include "simulator/scoring_inputs.hpp"
 #include "simulator/simulation.hpp"
@@ -37,7 +38,14 @@ struct QueuedReport {
   IncidentTimeS confirmed_time_s = 0;
 };
 
-using DigestCaches = tbb::enumerable_thread_specific<core::DigestCache>;
+/// What the nodes that run on one thread share.
+struct NodeCaches {
+  explicit NodeCaches(std::size_t radio_count) : views(radio_count) {}
+
+  core::DigestCache digests;
+  core::ViewCache views;
+};
+using ThreadCaches = tbb::enumerable_thread_specific<NodeCaches>;
 
 /// What the radios of one shard share. Only that shard's thread uses it.
 struct RadioEnvironment {
@@ -45,7 +53,7 @@ struct RadioEnvironment {
   const NodeFactory& create_node;
   std::int64_t transmit_lead_us;
   Scorer& scorer;
-  DigestCaches& digest_caches;
+  ThreadCaches& caches;
   Channel channel;
   std::vector<QueuedFrame> submitted_frames;
   /// The scorer accepts no report while it checks views, which overlaps with the events.
@@ -98,7 +106,8 @@ class SimulatedRadio final : public Platform {
   void start_sync() override;
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
-  core::DigestCache* get_digest_cache() override { return &environment_->digest_caches.local(); }
+  core::DigestCache* get_digest_cache() override { return &environment_->caches.local().digests; }
+  core::ViewCache* get_view_cache() override { return &environment_->caches.local().views; }
 
  private:
   /// A frame that awaits its carrier sense.

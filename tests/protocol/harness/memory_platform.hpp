@@ -33,6 +33,7 @@ class MemoryPlatform : public Platform {
   void start_sync() override;
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
+  core::ViewCache* get_view_cache() override { return view_cache; }
 
   /// Ends the pending sync. Returns true if the writes became durable.
   bool complete_sync();
@@ -58,6 +59,7 @@ class MemoryPlatform : public Platform {
   /// Gives the result of `is_channel_busy`. The default is that of a radio with no neighbor.
   std::function<bool()> sense_carrier = [] { return false; };
   double battery_share = 1;
+  core::ViewCache* view_cache = nullptr;
   /// While true, each sync fails and drops its writes, as on a full disk.
   bool is_sync_failing = false;
 
