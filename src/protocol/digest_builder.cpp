@@ -30,6 +30,13 @@ bool drop_some(const Context& context, BoundedList<Entry>& entries) {
   return true;
 }
 
+void add_items(QueueLength& length, unsigned items) {
+  if (items != 0) {
+    length.steps += std::popcount(items & step_bits);
+    length.anchors += (items & anchor_bit) != 0 ? 1 : 0;
+  }
+}
+
 }  // namespace
 
 DigestBuilder::DigestBuilder(const Context& context, SubjectTable& table,
@@ -68,10 +75,15 @@ QueueLength DigestBuilder::measure_queues(std::span<const Queue> queues, Cycle c
     for (const Queue queue : queues) {
       items |= get_items(table_[subject], queue, {}, cycle);
     }
-    if (items != 0) {
-      length.steps += std::popcount(items & step_bits);
-      length.anchors += (items & anchor_bit) != 0 ? 1 : 0;
-    }
+    add_items(length, items);
+  }
+  return length;
+}
+
+QueueLength DigestBuilder::measure_reply_queue(Queue queue, Cycle cycle) {
+  QueueLength length;
+  for (const RadioId subject : table_.list_reply_subjects()) {
+    add_items(length, get_items(table_[subject], queue, {}, cycle));
   }
   return length;
 }

@@ -43,6 +43,8 @@ class DigestBuilder {
   /// Returns the weight of the urgent items that the last digest had no room for.
   [[nodiscard]] int get_omitted_weight() const { return omitted_weight_; }
   [[nodiscard]] QueueLength measure_queues(std::span<const Queue> queues, Cycle cycle) const;
+  /// The same for `Queue::near_reply` or `Queue::far_reply`, without a scan of the roster.
+  [[nodiscard]] QueueLength measure_reply_queue(Queue queue, Cycle cycle);
 
  private:
   /// Returns the sendable items in `queue` that are in none of `earlier_queues`.

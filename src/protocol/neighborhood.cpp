@@ -65,6 +65,7 @@ HeardRelay* Neighborhood::record_relay(RadioId radio, Cycle cycle, float rssi_db
 
 void Neighborhood::record_uplink(RadioId sender, Cycle cycle, float rssi_dbm,
                                  const NeighborStatus& status) {
+  counts_.reset();
   Neighbor& neighbor = neighbors_[sender];
   const Cycle elapsed_cycles = cycle - neighbor.heard_cycle;
   const int shard_count = context_.schedule.get_shard_count();
@@ -118,6 +119,7 @@ void Neighborhood::record_resignation(RadioId radio, Cycle cycle) {
 }
 
 void Neighborhood::start_cycle(Cycle cycle, bool is_gossiping) {
+  counts_.reset();
   cycle_ = cycle;
   oldest_neighbor_cycle_ = cycle - 2 * context_.schedule.get_shard_count();
   for (HeardRelay& relay : relays_) {
@@ -139,17 +141,21 @@ void Neighborhood::start_cycle(Cycle cycle, bool is_gossiping) {
 }
 
 NeighborCounts Neighborhood::count_neighbors() const {
+  if (counts_) {
+    return *counts_;
+  }
   NeighborCounts counts;
   for (const Neighbor& neighbor : neighbors_) {
-    if (neighbor.heard_cycle >= oldest_neighbor_cycle_) {
-      ++counts.total;
-      counts.catching_up += neighbor.is_catching_up ? 1 : 0;
-      const bool is_near = neighbor.margin_db >= deputy_margin_db;
-      counts.near += is_near ? 1 : 0;
-      counts.covered +=
-          is_near && neighbor.heard_cycle > cycle_ && neighbor.relay_count > 0 ? 1 : 0;
-    }
+    // Branches on these conditions would be unpredictable.
+    const int count = neighbor.heard_cycle >= oldest_neighbor_cycle_ ? 1 : 0;
+    const int near_count = count & (neighbor.margin_db >= deputy_margin_db ? 1 : 0);
+    counts.total += count;
+    counts.catching_up += count & (neighbor.is_catching_up ? 1 : 0);
+    counts.near += near_count;
+    counts.covered +=
+        near_count & (neighbor.heard_cycle > cycle_ ? 1 : 0) & (neighbor.relay_count > 0 ? 1 : 0);
   }
+  counts_ = counts;
   return counts;
 }
 

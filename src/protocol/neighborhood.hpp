@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "protocol/context.hpp"
@@ -106,6 +107,8 @@ class Neighborhood {
   const Context& context_;
   std::vector<Neighbor> neighbors_;
   std::vector<HeardRelay> relays_;
+  /// The result of `count_neighbors`, until the next uplink or cycle.
+  mutable std::optional<NeighborCounts> counts_;
   Cycle cycle_ = -1;
   Cycle oldest_neighbor_cycle_ = 0;
   Cycle backlog_cycle_ = never;

@@ -205,7 +205,7 @@ void PeerExchange::record_sent_request() {
 
 void PeerExchange::record_request(Cycle cycle) {
   for (const NeedEntry& need : state_.digest.needs) {
-    state_.table[need.subject].get_queued(Queue::near_reply) |= catch_up_.find_answer(need, cycle);
+    state_.table.queue_reply(need.subject, Queue::near_reply, catch_up_.find_answer(need, cycle));
   }
   const std::uint8_t power_index = state_.digest.header.power_index;
   reply_power_index_ = std::min(reply_power_index_.value_or(power_index), power_index);

@@ -1,6 +1,7 @@
 #include "protocol/requester.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <utility>
 
 namespace ridgeline::core {
@@ -56,17 +57,20 @@ std::uint8_t find_least_power_index(const RadioParameters& radio, int spare_db) 
 Requester::Requester(NodeState& state, CatchUp& catch_up)
     : state_(state), catch_up_(catch_up), weights_(state.table.get_size()) {}
 
-bool Requester::is_overdue(RadioId subject, Cycle cycle) const {
+IncidentTimeS Requester::get_overdue_time_s(Cycle cycle, bool is_pulled) const {
   const Schedule& schedule = state_.context.schedule;
-  const IncidentTimeS held_s = state_.table[subject].track.confirmed_time_s;
   const IncidentTimeS age_s = std::max<IncidentTimeS>(
-      state_.is_catching_up || state_.context.is_small() || state_.table[subject].is_pulled
-          ? early_overdue_age_s
-          : overdue_age_s,
+      state_.is_catching_up || state_.context.is_small() || is_pulled ? early_overdue_age_s
+                                                                      : overdue_age_s,
       schedule.get_round_s() + schedule.get_cycle_s());
   const bool is_delayed = state_.context.is_large() && !state_.is_catching_up;
-  return held_s <= schedule.get_report_time_s(cycle) -
-                       (is_delayed ? std::max(age_s, large_overdue_age_s) : age_s) &&
+  return schedule.get_report_time_s(cycle) -
+         (is_delayed ? std::max(age_s, large_overdue_age_s) : age_s);
+}
+
+bool Requester::is_overdue(RadioId subject, Cycle cycle) const {
+  const Subject& held = state_.table[subject];
+  return held.track.confirmed_time_s <= get_overdue_time_s(cycle, held.is_pulled) &&
          subject != state_.context.get_own_id();
 }
 
@@ -157,9 +161,16 @@ void Requester::update_backoff(Cycle cycle) {
 Requester::NeedCounts Requester::reset_weights(Cycle cycle) {
   NeedCounts counts;
   std::ranges::fill(weights_, 0);
+  const IncidentTimeS latest_overdue_s = get_overdue_time_s(cycle, true);
+  if (oldest_held_s_ > latest_overdue_s) {
+    return counts;
+  }
+  oldest_held_s_ = std::numeric_limits<IncidentTimeS>::max();
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
+    const IncidentTimeS held_s = state_.table[subject].track.confirmed_time_s;
+    oldest_held_s_ = std::min(oldest_held_s_, held_s);
     // Few subjects are overdue, and copying an empty `std::optional` stalls on store forwarding.
-    if (!is_overdue(subject, cycle)) {
+    if (held_s > latest_overdue_s || !is_overdue(subject, cycle)) {
       continue;
     }
     const std::optional<NeedEntry> need = find_overdue_need(subject, cycle);

@@ -59,12 +59,16 @@ class Requester {
   void finish_request();
   [[nodiscard]] bool has_long_backoff() const;
   void update_backoff(Cycle cycle);
+  /// Returns the newest confirmation time with which a track is overdue.
+  [[nodiscard]] IncidentTimeS get_overdue_time_s(Cycle cycle, bool is_pulled) const;
   NeedCounts reset_weights(Cycle cycle);
 
   NodeState& state_;
   CatchUp& catch_up_;
   /// Per subject, how much it counts toward a request. Overheard requests reduce it.
   std::vector<std::uint8_t> weights_;
+  /// No other radio's track is older. Tracks only advance, so the result of a scan stays valid.
+  IncidentTimeS oldest_held_s_ = no_time;
   int total_weight_ = 0;
   /// The request is canceled when `total_weight_` falls to this.
   int min_weight_ = 0;

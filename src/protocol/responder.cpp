@@ -30,7 +30,7 @@ void Responder::start_cycle() {
   for (std::size_t index = 0; index < queues.size(); ++index) {
     if (states_[index].has_items && ++states_[index].idle_count > max_idle_cycles) {
       states_[index].has_items = false;
-      for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
+      for (const RadioId subject : state_.table.list_reply_subjects()) {
         state_.table[subject].get_queued(queues[index]) = 0;
       }
     }
@@ -40,7 +40,7 @@ void Responder::start_cycle() {
 void Responder::queue_items(RadioId subject, ItemMask items, std::uint8_t power_index) {
   if (items != 0) {
     const std::size_t index = power_index > 0 ? 0 : 1;
-    state_.table[subject].get_queued(queues[index]) |= items;
+    state_.table.queue_reply(subject, queues[index], items);
     QueueState& state = states_[index];
     state = {true, state.has_items ? std::min(state.power_index, power_index) : power_index};
   }
@@ -54,10 +54,9 @@ void Responder::subscribe(RadioId subject) {
 
 float Responder::measure_priority(Cycle cycle) {
   for (std::size_t index = 0; index < queues.size(); ++index) {
-    const int weight =
-        states_[index].has_items
-            ? state_.builder.measure_queues(std::span(queues).subspan(index, 1), cycle).get_weight()
-            : 0;
+    const int weight = states_[index].has_items
+                           ? state_.builder.measure_reply_queue(queues[index], cycle).get_weight()
+                           : 0;
     states_[index].has_items = weight > 0;
     if (weight > 0) {
       return std::clamp(static_cast<float>(weight) / full_priority_weight, min_priority, 1.0F);

@@ -31,8 +31,10 @@ SubjectTable::SubjectTable(const Context& context)
     : context_(context),
       round_s_(context.schedule.get_round_s()),
       subjects_(context.provisioning.radio_count),
-      notices_(context.provisioning.radio_count) {
+      notices_(context.provisioning.radio_count),
+      is_reply_subject_(context.provisioning.radio_count) {
   changed_.reserve(subjects_.size());
+  reply_subjects_.reserve(subjects_.size());
 }
 
 bool SubjectTable::merge_step(RadioId subject, IncidentTimeS time_s, const Step& step) {
@@ -192,6 +194,25 @@ ItemMask SubjectTable::find_answer(const NeedEntry& need, IncidentTimeS time_s) 
     answer |= (mask & 1U) != 0 ? bit : 0;
   }
   return answer;
+}
+
+void SubjectTable::queue_reply(RadioId subject, Queue queue, ItemMask items) {
+  subjects_[subject].get_queued(queue) |= items;
+  if (items != 0 && !is_reply_subject_[subject]) {
+    is_reply_subject_[subject] = true;
+    reply_subjects_.push_back(subject);
+  }
+}
+
+std::span<const RadioId> SubjectTable::list_reply_subjects() {
+  std::erase_if(reply_subjects_, [this](RadioId subject) {
+    const Subject& state = subjects_[subject];
+    const bool is_empty =
+        (state.get_queued(Queue::near_reply) | state.get_queued(Queue::far_reply)) == 0;
+    is_reply_subject_[subject] = !is_empty;
+    return is_empty;
+  });
+  return reply_subjects_;
 }
 
 void SubjectTable::clear_team_queues() {

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "protocol/context.hpp"
@@ -122,6 +123,10 @@ class SubjectTable {
   [[nodiscard]] std::optional<NeedEntry> find_need(RadioId subject, IncidentTimeS time_s) const;
   /// Returns the held items that satisfy `need`, which refers to the report at `time_s`.
   [[nodiscard]] ItemMask find_answer(const NeedEntry& need, IncidentTimeS time_s) const;
+  /// The only way to add items to `Queue::near_reply` or `Queue::far_reply`.
+  void queue_reply(RadioId subject, Queue queue, ItemMask items);
+  /// Returns the subjects that have items in either of those queues, in any order.
+  std::span<const RadioId> list_reply_subjects();
   /// Empties the queues that only a team member uses.
   void clear_team_queues();
 
@@ -150,6 +155,9 @@ class SubjectTable {
   std::vector<Subject> subjects_;
   std::vector<NoticeState> notices_;
   std::vector<RadioId> changed_;
+  /// A superset of `list_reply_subjects`, and its membership by subject.
+  std::vector<RadioId> reply_subjects_;
+  std::vector<bool> is_reply_subject_;
   bool has_notices_ = false;
 };
 
