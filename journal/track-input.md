@@ -53,6 +53,11 @@ Windows-1252 on Western systems, so one accent in a name refused a whole roster.
 now selects UTF-16, and a first megabyte that is not UTF-8 selects Windows-1252; `iconv` converts.
 The cost: another code page garbles names instead of being refused. Numbers are ASCII in all of them.
 
+That cost was a silently wrong result, so the fallback is gone again. Windows-1250's `Łukasz` became
+`£ukasz`, and one Windows-1252 byte in a title row turned a UTF-8 file's `José` into `JosÃ©`. Only the
+cells in use must be UTF-8, so ASCII data under an accented title still loads. UTF-16 stays, since its
+byte order mark states the encoding.
+
 ## Import speed
 
 40 GPX files of 50,400 points took 11.7, 11.5 and 12.9 s. The profile was flat: about 42% geodesics and
