@@ -6,6 +6,7 @@
 #include "medium/link_model.hpp"
 #include "scoring/scorer.hpp"
 #include "simulator/event_loop.hpp"
+#include "simulator/huge_pages.hpp"
 #include "simulator/scoring_inputs.hpp"
 
 namespace ridgeline {
@@ -14,6 +15,10 @@ namespace {
 /// A part of the geometry job takes about 15 us, for which its thread runs no event.
 constexpr std::size_t radios_per_part = 32;
 constexpr std::size_t links_per_part = 1200;
+/// The heap moves into huge pages after this many scored entries, which take about half a second,
+/// and again each time that their number has grown by `collapse_interval_factor`.
+constexpr std::uint64_t first_collapse_entry_count = 5'000'000;
+constexpr std::uint64_t collapse_interval_factor = 4;
 
 ScoringSetup make_setup(const Scenario& scenario, const SimulatedProtocol& protocol,
                         const SimulationOptions& options) {
@@ -85,6 +90,7 @@ class Simulation {
       move_radios(time_s);
       sample_radios(time_s);
       begin_scoring(time_s);
+      collapse_heap_if_due(time_s);
     }
     // Scores the views at `duration_s`. It runs no event.
     run_until(scenario_.duration_s * microseconds_per_second);
@@ -108,6 +114,13 @@ class Simulation {
       record_frame(frame);
     }
     sent_frames_.clear();
+  }
+
+  void collapse_heap_if_due(IncidentTimeS time_s) {
+    if (std::uint64_t{radio_count_} * radio_count_ * time_s >= collapse_entry_count_) {
+      collapse_entry_count_ *= collapse_interval_factor;
+      collapse_heap_pages();
+    }
   }
 
   void record_frame(const SentFrame& frame) {
@@ -238,6 +251,7 @@ class Simulation {
   /// The second whose views the next `run_until` scores.
   std::optional<IncidentTimeS> scored_time_s_;
   std::vector<SentFrame> sent_frames_;
+  std::uint64_t collapse_entry_count_ = first_collapse_entry_count;
 
   // The current second, by radio.
   std::vector<std::uint8_t> relay_flags_;
