@@ -6,6 +6,8 @@
 #include <limits>
 #include <numbers>
 
+#include "medium/vector_clones.hpp"
+
 namespace ridgeline {
 namespace {
 
@@ -63,8 +65,10 @@ void LinkModel::set_conditions(std::span<const RadioCondition> conditions) {
     partition_groups_[radio] = conditions[radio].partition_group;
     fault_losses_[radio] = conditions[radio].loss;
   }
+  has_loss_fault_ = std::ranges::any_of(fault_losses_, [](double loss) { return loss >= 0; });
 }
 
+RIDGELINE_VECTOR_CLONES
 void LinkModel::fill_margins(RadioId sender, std::span<const RadioId> receivers,
                              std::span<float> margins_db) const {
   shadowing_.fill_shadowing(sender, receivers, margins_db);

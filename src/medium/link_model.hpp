@@ -36,7 +36,8 @@ class LinkModel {
   [[nodiscard]] float get_margin_db(RadioId sender, RadioId receiver) const;
   /// Returns the share of the time for which the link is bad, in either direction.
   [[nodiscard]] double get_loss(RadioId first, RadioId second) const {
-    const double fault_loss = std::max(fault_losses_[first], fault_losses_[second]);
+    const double fault_loss =
+        has_loss_fault_ ? std::max(fault_losses_[first], fault_losses_[second]) : -1;
     return fault_loss < 0 ? channel_.loss : fault_loss;
   }
   [[nodiscard]] double get_max_scored_loss() const { return channel_.max_scored_loss; }
@@ -51,6 +52,7 @@ class LinkModel {
   std::vector<Vector2> positions_m_;
   std::vector<std::uint32_t> partition_groups_;
   std::vector<double> fault_losses_;
+  bool has_loss_fault_ = false;
 };
 
 }  // namespace ridgeline

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "medium/vector_clones.hpp"
+
 namespace ridgeline {
 
 Shadowing::Shadowing(std::uint64_t seed, const ChannelParameters& channel, std::size_t radio_count)
@@ -23,6 +25,7 @@ void Shadowing::move_radio(RadioId radio, IncidentTimeS time_s, double distance_
   }
 }
 
+RIDGELINE_VECTOR_CLONES
 void Shadowing::fill_shadowing(RadioId sender, std::span<const RadioId> receivers,
                                std::span<float> shadowing_db) const {
   // The copies stay in registers.

@@ -5,10 +5,13 @@
 #include <numeric>
 #include <utility>
 
+#include "medium/vector_clones.hpp"
+
 namespace ridgeline {
 namespace {
 
 /// Returns one bit for each of up to `bits_per_word` receivers.
+RIDGELINE_VECTOR_CLONES
 std::uint64_t test_scored_links(const LinkModel& links, RadioId sender,
                                 std::span<const RadioId> receivers) {
   std::array<float, bits_per_word> margins_db;
