@@ -167,6 +167,9 @@ bool CsvBlock::get_flag(std::size_t column_index) const {
 }
 
 void CsvBlock::throw_cell_error(std::size_t column_index, std::string_view cause) const {
+  if (!is_valid_utf8(get_text(column_index))) {
+    cause = "not UTF-8, and the file does not state its encoding; save it as \"CSV UTF-8\"";
+  }
   throw InputError(fmt::format("{}:{}: {} = {}: {}", layout_->path, line_number_,
                                layout_->columns[column_index].name,
                                quote_text(get_text(column_index)), cause));

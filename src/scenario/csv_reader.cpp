@@ -67,18 +67,17 @@ std::string CsvReader::read_text() {
   if (stream_.bad()) {
     throw InputError(fmt::format("{}:{}: read error", layout_.path, next_line_number_));
   }
-  if (!decoder_) {
-    // A full block may end within a character, so only its whole lines show the encoding.
-    const std::size_t size = stream_ ? text.find_last_of("\r\n") : text.size();
-    decoder_.emplace(find_text_encoding(std::string_view{text}.substr(0, size)));
+  const bool is_first_read = layout_.cell_indices.empty();
+  if (is_first_read && (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF"))) {
+    decoder_.emplace();
   }
-  const bool is_valid = decoder_->decode_text(text, !stream_);
+  const bool is_valid = !decoder_ || decoder_->decode_text(text, !stream_);
   normalize_line_endings(text, follows_carriage_return_);
   if (!is_valid) {
     text.insert(0, incomplete_line_);
-    throw InputError(fmt::format(
-        "{}:{}: the text is not UTF-8, UTF-16 or Windows-1252; save the file as \"CSV UTF-8\"",
-        layout_.path, next_line_number_ + get_line_number(text, text.size()) - 1));
+    throw InputError(
+        fmt::format("{}:{}: the text is not valid UTF-16; save the file as \"CSV UTF-8\"",
+                    layout_.path, next_line_number_ + get_line_number(text, text.size()) - 1));
   }
   return text;
 }

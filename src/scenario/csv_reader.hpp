@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "scenario/text_decoder.hpp"
+#include "scenario/utf16_decoder.hpp"
 
 namespace ridgeline {
 
@@ -47,6 +47,7 @@ class CsvBlock {
   /// Accepts 0 and 1, false and true, no and yes.
   [[nodiscard]] bool get_flag(std::size_t column_index) const;
   [[nodiscard]] std::size_t get_line_number() const { return line_number_; }
+  /// Names the encoding instead of `cause` if the cell is not UTF-8.
   [[noreturn]] void throw_cell_error(std::size_t column_index, std::string_view cause) const;
 
  private:
@@ -71,8 +72,8 @@ class CsvBlock {
   std::size_t written_cell_count_ = 0;
 };
 
-/// Streams a CSV file as spreadsheets save it: in any encoding of `find_text_encoding`, with any of
-/// `, ; |` or tab as the separator, any line ending, title rows above the header, and columns in
+/// Streams a CSV file as spreadsheets save it: in UTF-8, or UTF-16 with a byte order mark, with any
+/// of `, ; |` or tab as the separator, any line ending, title rows above the header, and columns in
 /// any order among unknown ones.
 class CsvReader {
  public:
@@ -94,8 +95,8 @@ class CsvReader {
   void detect_decimal_mark(const std::string& text);
 
   std::ifstream stream_;
-  /// Set by the first read.
-  std::optional<TextDecoder> decoder_;
+  /// Unset for UTF-8.
+  std::optional<Utf16Decoder> decoder_;
   CsvLayout layout_;
   std::string first_block_text_;
   std::string incomplete_line_;

@@ -16,7 +16,7 @@ enum Column : std::uint8_t { radio_column, name_column, crew_column, role_column
 std::string get_display_text(const CsvBlock& block, Column column) {
   const std::string_view text = block.get_text(column);
   if (!is_valid_utf8(text)) {
-    block.throw_cell_error(column, "not UTF-8; save the file as \"CSV UTF-8\"");
+    block.throw_cell_error(column, "not UTF-8");
   }
   if (text.size() > max_roster_text_bytes) {
     block.throw_cell_error(column,

@@ -29,14 +29,26 @@ std::string encode_utf16(std::u16string_view text, std::endian byte_order) {
   return bytes;
 }
 
-TEST(Roster, ReadsEachSpreadsheetEncoding) {
+TEST(Roster, ReadsUtf16InBothByteOrders) {
   const Roster expected = {{"Núñez O’Neil", "", ""}, {}, {}};
   const std::u16string text = u"\uFEFFradio\tname\r\n0\tNúñez O’Neil\r\n";
   EXPECT_EQ(parse_roster(encode_utf16(text, std::endian::little)), expected);
   EXPECT_EQ(parse_roster(encode_utf16(text, std::endian::big)), expected);
-  EXPECT_EQ(parse_roster("radio;name\r\n0;N\372\361ez O\222Neil\r\n"), expected);
+}
+
+TEST(Roster, RefusesANameThatIsNotUtf8InsteadOfGuessingItsCodePage) {
+  // "Łukasz" in Windows-1250, and "£ukasz" in Windows-1252.
+  EXPECT_THAT(
+      [] { parse_roster("radio;name\r\n0;\xA3ukasz\r\n"); },
+      throws_input_error("roster.csv:2: name = \"\\xa3ukasz\": not UTF-8, and the file does "
+                         "not state its encoding; save it as \"CSV UTF-8\""));
   EXPECT_THAT([] { parse_roster("\uFEFFradio,name\n1,Jos\xE9\n"); },
               throws_input_error("roster.csv:2: name = \"Jos\\xe9\": not UTF-8"));
+}
+
+TEST(Roster, TextOutsideTheUsedCellsDoesNotAffectTheEncoding) {
+  const Roster expected = {{"José", "", ""}, {}, {}};
+  EXPECT_EQ(parse_roster("\xC9quipe 1\nradio,name,note\n0,José,5\xB0\n"), expected);
 }
 
 TEST(Roster, ReadsACharacterThatSpansTwoBlocks) {
@@ -56,7 +68,7 @@ TEST(Roster, NamesTheLineOfEachError) {
   };
   expect_error("3,A\n", "roster.csv:2: radio = \"3\": expected an integer from 0 to 2");
   expect_error("1,A\n1,B\n", "roster.csv:3: radio = \"1\": line 2 lists this radio differently");
-  expect_error("0,A\n1,\x81\n", "roster.csv:3: the text is not UTF-8, UTF-16 or Windows-1252");
+  expect_error("0,A\n1,\x81\n", "roster.csv:3: name = \"\\x81\": not UTF-8");
   expect_error("1,Doe, Pat\n", "quote cells that contain ','");
   expect_error("1," + std::string(257, 'x'), "limit of 256 bytes");
 }

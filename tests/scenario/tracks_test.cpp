@@ -126,7 +126,8 @@ TEST(TracksFile, NamesTheLineAndCauseOfMalformedRows) {
   expect_error(header + "0,0,0,0,0\n0,2,0,0,0\n", "radio 1 has none");
   expect_error(header + "0,0,1,5,0,0\n", "6 cells, but the header has 5");
   expect_error(header + "0,0,\"1,0,0\n", "tracks.csv:2: a quoted cell has no closing quote");
-  expect_error(std::string("\xFF\xFEt\0i", 5), "tracks.csv:1: the text is not UTF-8, UTF-16");
+  expect_error(std::string("\xFF\xFEt\0i", 5), "tracks.csv:1: the text is not valid UTF-16");
+  expect_error(header + "0,0,1\240234,0,0\n", "tracks.csv:2: east_m = \"1\\xa0234\": not UTF-8");
   expect_error(header + std::string("0,\0", 3), "tracks.csv:2: a NUL character is not text");
   expect_error(header + std::string(3U << 20U, 'x'), "limit of 1 MiB");
 }
