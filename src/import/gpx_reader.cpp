@@ -125,7 +125,12 @@ class GpxReader {
   [[nodiscard]] Recording read_path(pugi::xml_node element) const {
     Recording recording;
     recording.path = path_;
-    recording.name = get_child_text(element, "name");
+    if (const std::string_view name = get_child_text(element, "name"); is_valid_utf8(name)) {
+      recording.name = name;
+    } else {
+      recording.changes.push_back(fmt::format(
+          "name {} is not UTF-8 and is ignored; save the file as UTF-8", quote_text(name)));
+    }
     const bool is_route = get_local_name(element) == "rte";
     const std::vector segments = is_route ? std::vector{element} : find_children(element, "trkseg");
     std::size_t zoneless_count = 0;

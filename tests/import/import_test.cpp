@@ -69,6 +69,17 @@ bool is_aboard(const ImportResult& result, double time_s) {
   return result.scenario.get_track_state(0, time_s).is_aboard;
 }
 
+TEST(ImportNames, ReportsANameInAnUndeclaredEncodingInsteadOfTruncatingIt) {
+  const std::string text =
+      format_file("<trk><name>Jos\xE9 Doe</name><trkseg>" + format_point(0, 0) +
+                  format_point(10, 10) + "</trkseg></trk>");
+  const ImportResult result = import_texts({text});
+  EXPECT_EQ(result.scenario.roster.at(0).name, "file0");
+  EXPECT_THAT(result.summary, HasSubstr("name \"Jos\\xe9 Doe\" is not UTF-8"));
+  const std::string declaration = "<?xml version='1.0' encoding='ISO-8859-1'?>";
+  EXPECT_EQ(import_texts({declaration + text}).scenario.roster.at(0).name, "José Doe");
+}
+
 TEST(Import, KeepsTheLocationAndJoinsSegmentsAcrossAGap) {
   const ImportResult result = import_points(format_point(0, 0) + format_point(10, 10) +
                                             "</trkseg><trkseg/><trkseg>" + format_point(110, 210));
