@@ -106,8 +106,14 @@ class FakeMedium(threading.Thread):
 
 class Radio:
     def __init__(self, arguments):
+        # In the test run's process group, a paused radio would get SIGHUP if that group became
+        # orphaned. In its own it misses that group's signals, so it ends with this process instead.
         self.process = subprocess.Popen(
-            arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+            ["setpriv", "--pdeathsig=KILL", *arguments],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            process_group=0,
         )
         line = self.process.stdout.readline()
         assert line.startswith("listening on http://127.0.0.1:"), self.process.stderr.read()

@@ -1,6 +1,7 @@
 """GNSS input through libgps: from a real gpsd, and from a mock for what needs hardware."""
 
 import json
+import random
 import signal
 import socket
 import subprocess
@@ -110,3 +111,20 @@ def test_arrival_time_drops_a_report_that_waited_through_a_pause(incident, gpsd)
     radio.process.send_signal(signal.SIGCONT)
     wait_until(lambda: radio.get_metric("unusable_gnss_samples_total") == 1)
     assert radio.get_metric("gnss_samples_total") == 0
+
+
+@pytest.mark.parametrize("protocol, time_source", [("ridgeline", "pps"), ("flood", "arrival")])
+def test_radio_survives_pauses_at_random_instants(incident, gpsd, protocol, time_source):
+    radio = incident.start_radio(0, gpsd=gpsd.address, gpsd_time=time_source, protocol=protocol)
+    gpsd.accept_client()
+    generator = random.Random(1)
+    for _ in range(300):
+        radio.process.send_signal(signal.SIGSTOP)
+        gpsd.send_pulse(int(time.time()))
+        gpsd.send_fix(int(time.time()))
+        time.sleep(generator.uniform(0, 0.01))
+        radio.process.send_signal(signal.SIGCONT)
+        time.sleep(generator.uniform(0, 0.01))
+        assert radio.get_json("/api/view")["observer"] == 0
+    radio.process.terminate()
+    assert radio.process.wait(timeout=60) == 0

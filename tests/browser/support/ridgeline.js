@@ -36,9 +36,14 @@ export function runRidgeline(directory, commandLine) {
   return spawnSync(EXECUTABLE, commandLine.split(" "), { cwd: directory, encoding: "utf8" });
 }
 
-/** Starts a command, and waits for the first HTTP address on its standard output. */
-export async function startServer(directory, commandLine) {
-  const child = spawn(EXECUTABLE, commandLine.split(" "), { cwd: directory });
+/**
+ * Starts a command, and waits for the first HTTP address on its standard output. The command gets
+ * its own process group, since a paused member of an orphaned group receives SIGHUP. It so misses
+ * Ctrl-C, and receives `parentDeathSignal` when this process ends.
+ */
+export async function startServer(directory, commandLine, parentDeathSignal = "INT") {
+  const command = [`--pdeathsig=${parentDeathSignal}`, EXECUTABLE, ...commandLine.split(" ")];
+  const child = spawn("setpriv", command, { cwd: directory, detached: true });
   const exit = once(child, "exit");
   let log = "";
   child.stderr.on("data", (text) => (log += text));
@@ -72,5 +77,6 @@ export async function startRadio(people, files = {}) {
     `radio scenario.toml --id 0 --radio-count ${people.length} --roster roster.csv ` +
       `--incident-start ${Math.floor(Date.now() / 1000)} --key-file incident.key ` +
       `--state-directory state --medium 127.0.0.1:${medium.address().port} --http 127.0.0.1:0`,
+    "KILL",
   );
 }
