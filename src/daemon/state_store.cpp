@@ -92,6 +92,11 @@ StateStore::StateStore(const std::filesystem::path& directory, const Provisionin
 
 void StateStore::lock_directory(const std::filesystem::path& directory) {
   std::error_code error;
+  unsynced_directories_ = {std::filesystem::absolute(directory, error)};
+  while (!error && !std::filesystem::exists(unsynced_directories_.back(), error) &&
+         unsynced_directories_.back().has_relative_path()) {
+    unsynced_directories_.push_back(unsynced_directories_.back().parent_path());
+  }
   std::filesystem::create_directories(directory, error);
   directory_ = FileDescriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory_.is_open()) {
@@ -185,10 +190,17 @@ std::error_code StateStore::sync() {
     }
   }
   // Linux marks pages clean after a failed writeback, so `dirty_pages_` must outlast a failure.
-  if (fdatasync(file_.get()) != 0 || (!is_directory_synced_ && fsync(directory_.get()) != 0)) {
+  if (fdatasync(file_.get()) != 0) {
     return get_last_error();
   }
-  is_directory_synced_ = true;
+  for (; !unsynced_directories_.empty(); unsynced_directories_.pop_back()) {
+    const FileDescriptor directory(
+        open(unsynced_directories_.back().c_str(), O_RDONLY | O_CLOEXEC));
+    // A parent may be writable but not readable, and then no retry can succeed.
+    if (directory.is_open() ? fsync(directory.get()) != 0 : errno != EACCES) {
+      return get_last_error();
+    }
+  }
   dirty_pages_.reset();
   return {};
 }

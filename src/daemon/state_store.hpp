@@ -48,7 +48,9 @@ class StateStore {
   /// Content of the file, as a whole number of pages. It grows with the highest offset written.
   std::vector<std::uint8_t> image_;
   std::bitset<storage_capacity_bytes / page_bytes + 1> dirty_pages_;
-  bool is_directory_synced_ = false;
+  /// The state directory and the parent of each directory that was created for it. Until they are
+  /// synced, a power loss can remove the file.
+  std::vector<std::filesystem::path> unsynced_directories_;
 };
 
 }  // namespace ridgeline
