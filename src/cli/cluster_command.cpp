@@ -1,14 +1,13 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include <cstdlib>
 #include <memory>
-#include <system_error>
 
 #include "baselines/registry.hpp"
 #include "cli/commands.hpp"
 #include "cli/host_options.hpp"
 #include "cli/report_options.hpp"
+#include "cli/work_directory.hpp"
 #include "cluster/cluster_report.hpp"
 #include "cluster/launcher.hpp"
 #include "daemon/cot_sender.hpp"
@@ -21,47 +20,12 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// The shell's convention for a command that SIGINT ended.
-constexpr int exit_interrupted = 130;
-
 struct ClusterOptions {
   HostOptions host;
   ReportOptions report;
   LaunchSettings launch;
   std::string protocol_name{default_protocol_name};
   bool is_score_only = false;
-};
-
-/// The given directory, which is kept, or a temporary one, which is removed.
-class WorkDirectory {
- public:
-  explicit WorkDirectory(const fs::path& path) : path_(path), is_temporary_(path.empty()) {
-    std::error_code error;
-    if (is_temporary_) {
-      std::string pattern = fs::temp_directory_path() / "ridgeline-XXXXXX";
-      error.assign(mkdtemp(pattern.data()) == nullptr ? errno : 0, std::generic_category());
-      path_ = pattern;
-    } else {
-      fs::create_directories(get_record_directory(path_), error);
-    }
-    if (error) {
-      throw InputError(fmt::format("cannot create {}: {}", path_.string(), error.message()));
-    }
-  }
-  WorkDirectory(const WorkDirectory&) = delete;
-  WorkDirectory& operator=(const WorkDirectory&) = delete;
-  ~WorkDirectory() {
-    std::error_code ignored_error;
-    if (is_temporary_) {
-      fs::remove_all(path_, ignored_error);
-    }
-  }
-
-  [[nodiscard]] const fs::path& get_path() const { return path_; }
-
- private:
-  fs::path path_;
-  bool is_temporary_;
 };
 
 /// Returns a command line with the arguments that `medium` and `radio` share.

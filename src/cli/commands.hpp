@@ -10,6 +10,8 @@ inline constexpr int exit_promise_violated = 1;
 inline constexpr int exit_bad_input = 2;
 /// Any other failure, such as a full disk or a defect in the program.
 inline constexpr int exit_failure = 3;
+/// The shell's convention for a command that SIGINT ended.
+inline constexpr int exit_interrupted = 130;
 
 void add_simulate_command(CLI::App& app, int& exit_status);
 void add_fuzz_command(CLI::App& app, int& exit_status);

@@ -37,17 +37,22 @@ volatile std::sig_atomic_t has_interrupt = 0;
 class InterruptGuard {
  public:
   InterruptGuard() {
-    set_handlers([](int) { has_interrupt = 1; });
+    struct sigaction action {};
+    action.sa_handler = [](int) { has_interrupt = 1; };
+    action.sa_flags = SA_RESTART;
+    sigaction(SIGINT, &action, &previous_interrupt_action_);
+    sigaction(SIGTERM, &action, &previous_termination_action_);
   }
   InterruptGuard(const InterruptGuard&) = delete;
   InterruptGuard& operator=(const InterruptGuard&) = delete;
-  ~InterruptGuard() { set_handlers(SIG_DFL); }
+  ~InterruptGuard() {
+    sigaction(SIGINT, &previous_interrupt_action_, nullptr);
+    sigaction(SIGTERM, &previous_termination_action_, nullptr);
+  }
 
  private:
-  static void set_handlers(void (*handler)(int)) {
-    std::signal(SIGINT, handler);
-    std::signal(SIGTERM, handler);
-  }
+  struct sigaction previous_interrupt_action_ {};
+  struct sigaction previous_termination_action_ {};
 };
 
 FileDescriptor lock_directory(const fs::path& directory) {
