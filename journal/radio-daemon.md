@@ -91,3 +91,34 @@ was empty, not by the time of the read, or a report queued during SIGSTOP would 
 
 gpsd moved the 2007 log to 2026 by adding 1,024 weeks. The core refused all 67 samples, correctly,
 but `/health` counted them as usable. It now names the date and the window.
+
+## A radio that ended during a pause
+
+Once in CI a radio was gone after SIGCONT, with no log and no segmentation fault. 400 repeats passed.
+My guesses were all wrong: `EINTR` in `accept`, a pause during the creation of the HTTP threads, and an
+uninitialized buffer in libgps. 1,559 starts with the test's sequence on two contended cores gave no
+failure. I also dismissed SIGHUP from an orphaned process group, because POSIX sends it to the whole
+group and the other tests had survived.
+
+A driver that paused radios at random instants from `exec` on then lost one of about 3,600 processes in
+376,918 pauses, to SIGHUP, in the second in which the shell that had started the driver exited. A
+probe without Ridgeline showed that the test machine's kernel signals only the *stopped* members of a newly
+orphaned group. The failed test had run in the first seconds of its CI run, and CTest resets the
+disposition that `nohup` sets.
+
+| CTest runs that test in the background, and its shell exits after 1.3 s | result |
+|---|---|
+| Radio in the test run's process group | 3 of 3 fail as in CI, with SIGHUP |
+| Radio in its own group, with a parent-death signal (chosen) | 3 of 3 pass |
+
+`cluster` already starts its children that way. Ignoring SIGHUP in the radio would also have passed, but
+would leave it running after its terminal has closed.
+
+## Two radios with one number
+
+Started by hand, a second radio with the same `--id` took the first one's GNSS samples and frames, and
+no log said so. The medium could tell the two apart by their boot times, but only at the older one's
+next status, up to 1 s later, and not at all while it is paused. A radio and its medium are always on
+one host, so the radio instead binds an abstract Unix socket that is named after the key, the medium's
+port and its number. That refuses the second process before it has state or sends anything, and needs
+no change to the datagrams.

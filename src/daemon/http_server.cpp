@@ -94,7 +94,13 @@ HttpServer::HttpServer(HttpOptions options, const IncidentInfo& incident, RadioS
     return httplib::Server::HandlerResponse::Handled;
   });
   bind_socket();
-  accept_thread_ = std::thread([this] { server_->listen_after_bind(); });
+  accept_thread_ = std::thread([this] {
+    if (!server_->listen_after_bind()) {
+      spdlog::error(
+          "accept failed on {}; the radio keeps running, but serves no HTTP until a restart",
+          format_network_address(options_.address));
+    }
+  });
   // `stop` has no effect before the accept loop runs.
   while (!server_->is_running()) {
     std::this_thread::sleep_for(std::chrono::milliseconds(1));

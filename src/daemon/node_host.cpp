@@ -8,6 +8,7 @@
 #include <asio/post.hpp>
 #include <chrono>
 #include <stdexcept>
+#include <utility>
 
 #include "daemon/incident_info.hpp"
 
@@ -18,6 +19,7 @@ namespace {
 constexpr std::int64_t max_input_delay_us = microseconds_per_second;
 /// Applies if the transmit lead is shorter than a round trip to the medium.
 constexpr std::int64_t min_carrier_timeout_us = 1000;
+constexpr std::int64_t medium_silence_warning_s = 5;
 
 std::uint64_t read_entropy() {
   std::uint64_t value = 0;
@@ -220,7 +222,16 @@ void NodeHost::schedule_timeout() {
 }
 
 void NodeHost::schedule_status() {
-  dispatch_event([this](LocalTimeUs /*now_us*/) { send_status(); });
+  dispatch_event([this](LocalTimeUs /*now_us*/) {
+    if (++unanswered_status_count_ == medium_silence_warning_s + 1) {
+      spdlog::warn(
+          "no reply from the medium at {} for {} s; it must be running, with the same key and a "
+          "radio {} on this host",
+          format_network_address(options_.medium), medium_silence_warning_s,
+          options_.provisioning.radio_id);
+    }
+    send_status();
+  });
   status_timer_.expires_after(std::chrono::seconds(1));
   status_timer_.async_wait([this](const asio::error_code& error) {
     if (!error) {
@@ -283,6 +294,9 @@ void NodeHost::handle_message(LocalTimeUs now_us, const std::optional<LinkMessag
   } else if (const auto* status = std::get_if<MediumStatus>(&*message)) {
     statistics_.battery_share = status->battery_share;
     statistics_.last_medium_reply_us = now_us;
+    if (std::exchange(unanswered_status_count_, 0) > medium_silence_warning_s) {
+      spdlog::info("the medium replies again");
+    }
   } else if (const auto* emergency = std::get_if<EmergencyInput>(&*message)) {
     node_->handle_emergency(now_us, emergency->is_raised);
   }

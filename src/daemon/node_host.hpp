@@ -90,6 +90,8 @@ class NodeHost final : public RadioService, private Platform {
   LocalTimeUs node_timeout_us_ = no_timeout;
   /// The payload sizes of the conditional frames that await their result, by start time.
   std::map<LocalTimeUs, std::size_t> conditional_sizes_;
+  /// Periodic status messages, one a second, since the medium's last reply.
+  std::int64_t unanswered_status_count_ = 0;
   std::uint16_t http_port_ = 0;
   bool is_listening_ = false;
   bool is_status_due_ = false;

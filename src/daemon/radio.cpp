@@ -12,6 +12,7 @@
 
 #include "daemon/gpsd_client.hpp"
 #include "daemon/node_host.hpp"
+#include "daemon/radio_lock.hpp"
 #include "daemon/state_store.hpp"
 #include "scenario/input_error.hpp"
 
@@ -63,8 +64,12 @@ void run_radio(const RadioConfiguration& configuration) {
 
   asio::io_context io_context(1);
   asio::signal_set signals(io_context, SIGINT, SIGTERM);
-  signals.async_wait([&](const asio::error_code& /*error*/, int /*signal*/) { io_context.stop(); });
+  signals.async_wait([&](const asio::error_code& /*error*/, int signal_number) {
+    spdlog::info("stopping on {}", signal_number == SIGINT ? "SIGINT" : "SIGTERM");
+    io_context.stop();
+  });
 
+  const FileDescriptor radio_id_lock = lock_radio_id(provisioning, configuration.medium);
   StateStore store(configuration.state_directory, provisioning, configuration.protocol.get_name());
   NodeHost host(io_context, {provisioning, configuration.medium, !configuration.gpsd}, store,
                 std::bind_front(&Protocol::create_node, &configuration.protocol));
