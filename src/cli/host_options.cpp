@@ -3,6 +3,8 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
+#include "cli/number_validator.hpp"
+
 namespace ridgeline {
 
 Deployment HostOptions::make_deployment(const Scenario& loaded_scenario) const {
@@ -27,12 +29,12 @@ void add_host_options(CLI::App& command, HostOptions& options) {
   command
       .add_option("--transmit-lead-ms", options.medium.transmit_lead_ms,
                   "Time by which radios submit each frame early")
-      ->check(CLI::Range(0.0, 1000.0))
+      ->check(make_range_validator(0.0, 1000.0))
       ->capture_default_str();
   command
       .add_option("--join-timeout-s", options.medium.join_timeout_s,
                   "How long to wait for the other hosts before the start")
-      ->check(CLI::Range(1.0, 86400.0))
+      ->check(make_range_validator(1.0, 86400.0))
       ->capture_default_str();
 }
 

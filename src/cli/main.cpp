@@ -2,6 +2,8 @@
 
 #include <CLI/CLI.hpp>
 #include <exception>
+#include <regex>
+#include <string>
 
 #include "cli/commands.hpp"
 #include "scenario/input_error.hpp"
@@ -9,10 +11,19 @@
 namespace ridgeline {
 namespace {
 
+/// Error messages quote arguments, and a key that was passed as one must not reach a log.
+std::string redact_keys(const std::string& message) {
+  return std::regex_replace(message, std::regex(R"((^|[\s:='"])[0-9a-fA-F]{32}(?![\w/.-]))"),
+                            "$1[redacted]");
+}
+
 int run_command_line(int argc, char** argv) {
   CLI::App app("Position sharing for an off-grid radio mesh", "ridgeline");
   app.set_version_flag("--version", RIDGELINE_VERSION);
   app.require_subcommand(1);
+  app.failure_message([](const CLI::App* command, const CLI::Error& error) {
+    return redact_keys(CLI::FailureMessage::simple(command, error));
+  });
   int exit_status = exit_success;
   add_simulate_command(app, exit_status);
   add_fuzz_command(app, exit_status);
@@ -39,7 +50,7 @@ int main(int argc, char** argv) {
   try {
     return ridgeline::run_command_line(argc, argv);
   } catch (const ridgeline::InputError& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
+    fmt::print(stderr, "error: {}\n", ridgeline::redact_keys(error.what()));
     return ridgeline::exit_bad_input;
   } catch (const std::exception& error) {
     fmt::print(stderr, "error: {}\n", error.what());

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <ctime>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -9,6 +10,7 @@
 #include "cli/host_options.hpp"
 #include "daemon/incident_info.hpp"
 #include "daemon/key_file.hpp"
+#include "scenario/input_error.hpp"
 
 namespace ridgeline {
 namespace {
@@ -29,6 +31,13 @@ void run_medium_command(const MediumOptions& options) {
   MediumSettings settings = options.host.medium;
   if (options.incident_start) {
     settings.incident_start_unix_s = parse_unix_time_s(*options.incident_start);
+    // A restarted `cluster` needs the end record, and among several hosts no wall clock is binding.
+    if (!options.should_emit_records && options.host.hosts.empty() &&
+        *settings.incident_start_unix_s + scenario.duration_s < std::time(nullptr)) {
+      throw InputError(
+          fmt::format("--incident-start {}: the scenario's duration_s={} has already ended",
+                      *options.incident_start, scenario.duration_s));
+    }
   }
   const MediumCounters counters = run_medium(scenario, deployment, settings, [&](Record record) {
     if (options.should_emit_records) {

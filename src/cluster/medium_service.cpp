@@ -189,6 +189,12 @@ class MediumService final : public MediumIo {
         handle_message(std::move(*message), source);
       } else {
         counters_.count_drop(TransportDrop::foreign_datagram);
+        if (!std::exchange(has_logged_foreign_datagram_, true)) {
+          spdlog::warn(
+              "refused a datagram from {}:{}, whose sender has another key, version or deployment; "
+              "further ones are only counted",
+              source.address().to_string(), source.port());
+        }
       }
     }
   }
@@ -315,6 +321,7 @@ class MediumService final : public MediumIo {
   HostTimeUs next_heartbeat_us_ = 0;
   /// When the scenario ends, once that is known. A host without a timebase stops then.
   std::optional<HostTimeUs> end_time_us_;
+  bool has_logged_foreign_datagram_ = false;
 };
 
 }  // namespace

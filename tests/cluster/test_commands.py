@@ -4,10 +4,19 @@ import json
 import os
 import signal
 import socket
+import subprocess
 import urllib.request
 
 import pytest
-from conftest import RADIO_COUNT, find_free_ports, finish_command, read_map_address, wait_until
+from conftest import (
+    PROGRAM,
+    RADIO_COUNT,
+    TIMEOUT_S,
+    find_free_ports,
+    finish_command,
+    read_map_address,
+    wait_until,
+)
 
 
 def read_json(url):
@@ -21,6 +30,26 @@ def test_interrupt_leaves_no_process_and_no_directory(incident):
     command.send_signal(signal.SIGINT)
     assert finish_command(command)[0] == 130
     assert not incident.find_processes()
+    assert not list(incident.directory.glob("ridgeline-*"))
+
+
+def test_interrupt_after_the_last_second_leaves_no_directory(incident):
+    incident.write_scenario(duration_s=5)
+    hosts = ",".join(f"127.0.0.1:{port}" for port in find_free_ports(2))
+    command, lost_command = (
+        incident.start_command(
+            f"--hosts={hosts}", f"--host-index={index}", "--key-file=incident.key", option
+        )
+        for index, option in enumerate(["--merge-timeout-s=600", "--work-directory=lost"])
+    )
+    read_map_address(command)
+    lost_command.kill()
+    finish_command(lost_command)
+    # The medium has ended, and the launcher waits for the lost host's records.
+    wait_until(lambda: incident.find_processes().keys() == {command.pid})
+    assert list(incident.directory.glob("ridgeline-*"))
+    command.send_signal(signal.SIGINT)
+    assert finish_command(command)[0] == 130
     assert not list(incident.directory.glob("ridgeline-*"))
 
 
@@ -88,9 +117,31 @@ def test_medium_counts_datagrams_from_outside_the_deployment(incident):
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         for size in (0, 40, 3000):
             sender.sendto(bytes(size), ("127.0.0.1", port))
-    exit_status, output = finish_command(command)
-    assert exit_status == 0
-    assert json.loads(output)["transport_drops"]["foreign_datagram"] == 3
+    counters, log = command.communicate(timeout=TIMEOUT_S)
+    assert command.returncode == 0
+    assert json.loads(counters)["transport_drops"]["foreign_datagram"] == 3
+    assert log.count("refused a datagram from 127.0.0.1:") == 1
+
+
+def test_medium_refuses_a_scenario_that_has_already_ended(incident):
+    exit_status, output = finish_command(
+        incident.start_command(
+            "--port=0", "--key-file=incident.key", "--incident-start=2020-01-01T00:00:00Z",
+            subcommand="medium",
+        )
+    )
+    assert exit_status == 2 and "duration_s=600 has already ended" in output
+
+
+def test_absent_temporary_directory_is_named(incident):
+    result = subprocess.run(
+        [PROGRAM, "cluster", incident.scenario_path],
+        env={**os.environ, "TMPDIR": str(incident.directory / "absent")},
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_S,
+    )
+    assert result.returncode == 2 and "cannot use TMPDIR: No such file" in result.stderr
 
 
 def test_absent_host_is_named(incident):
@@ -110,6 +161,7 @@ def test_absent_host_is_named(incident):
         ("--hosts=127.0.0.1:1 --host-index=1 --key-file=incident.key", "--host-index: 1"),
         ("--hosts=127.0.0.1 --host-index=0 --key-file=incident.key", "HOST:PORT"),
         ("--hosts=127.0.0.1:1,127.0.0.1:1 --host-index=0 --key-file=incident.key", "listed more"),
+        ("--transmit-lead-ms=nan", "nan is not a number"),
         ("--key-file=tracks.csv", "tracks.csv"),
         ("--work-directory=tracks.csv", "cannot create tracks.csv"),
         ("--work-directory=empty --score-only", "holds no second"),

@@ -1,6 +1,7 @@
 """Start-up, refusal of bad input, and shutdown of `ridgeline radio`."""
 
 import signal
+import socket
 import subprocess
 import urllib.request
 
@@ -26,6 +27,7 @@ def run_to_failure(arguments):
         ({"cot": "127.0.0.1:6969"}, "udp://HOST:PORT"),
         ({"on_foot": True}, "--gpsd"),
         ({"gpsd": "127.0.0.1:1", "gpsd_time": "arrival"}, "too coarse"),
+        ({"transmit_lead_ms": "nan"}, "--transmit-lead-ms: nan is not a number"),
         ({"roster": "absent.csv"}, "absent.csv"),
         ({"set": "radio.bitrate=1"}, "bitrate"),
     ],
@@ -37,10 +39,39 @@ def test_bad_input_is_named_and_creates_no_state(incident, overrides, expected_t
 
 def test_state_directory_serves_one_process_and_one_radio(incident):
     radio = incident.start_radio(0)
-    assert "another radio process" in run_to_failure(incident.get_arguments(0))
+    assert "another radio process" in run_to_failure(incident.get_arguments(0, id=1))
     radio.kill_process()
     assert "radio_id=0" in run_to_failure(incident.get_arguments(0, id=1))
     assert incident.start_radio(0).get_json("/api/view")["observer"] == 0
+
+
+def test_radio_number_serves_one_process_on_a_medium_even_a_paused_one(incident):
+    radio = incident.start_radio(0)
+    radio.process.send_signal(signal.SIGSTOP)
+    medium_port = incident.medium.socket.getsockname()[1]
+    for host in ("127.0.0.1", "localhost"):
+        arguments = incident.get_arguments(1, id=0, medium=f"{host}:{medium_port}")
+        assert "already runs with --id 0" in run_to_failure(arguments)
+    assert not incident.get_state_path(1).parent.exists()
+
+    with socket.socket(type=socket.SOCK_DGRAM) as other_medium:
+        other_medium.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{other_medium.getsockname()[1]}"
+        assert incident.start_radio(2, id=0, medium=address).get_json("/api/view")["observer"] == 0
+    radio.kill_process()
+    assert incident.start_radio(1, id=0).get_json("/api/view")["observer"] == 0
+
+
+def test_silent_medium_is_logged(incident):
+    with socket.socket(type=socket.SOCK_DGRAM) as silent_medium:
+        silent_medium.bind(("127.0.0.1", 0))
+        silent_medium.settimeout(60)
+        address = f"127.0.0.1:{silent_medium.getsockname()[1]}"
+        radio = incident.start_radio(0, medium=address)
+        # One status a second, and one more when the radio starts listening.
+        for _ in range(8):
+            silent_medium.recv(1500)
+    assert radio.kill_process().count(f"no reply from the medium at {address}") == 1
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
@@ -51,6 +82,7 @@ def test_signal_ends_the_process_while_an_event_stream_is_open(incident, signal_
         assert stream.readline() == b"event: view\n"
         radio.process.send_signal(signal_number)
         assert radio.process.wait(timeout=60) == 0
+    assert f"stopping on {signal_number.name}" in radio.kill_process()
 
 
 def test_key_appears_in_no_output(incident):
@@ -60,5 +92,8 @@ def test_key_appears_in_no_output(incident):
     text = "".join(radio.send_request(path)[1] for path in ("/api/incident", "/metrics"))
     text += radio.kill_process()
     text += run_to_failure(incident.get_arguments(1, key_file=incident.key_digits))
+    key_text = (incident.directory / "key").read_text().strip()
+    for arguments in (["--key", key_text], [f"--key={incident.key_digits}"], ["--set", key_text]):
+        text += run_to_failure(incident.get_arguments(1) + arguments)
     state = incident.get_state_path(1).read_bytes()
     assert incident.key_digits not in text + state.hex() + state.decode("latin-1")
