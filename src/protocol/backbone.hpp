@@ -6,6 +6,7 @@
 
 #include "protocol/context.hpp"
 #include "protocol/message.hpp"
+#include "protocol/prefetch.hpp"
 #include "protocol/relay_graph.hpp"
 
 namespace ridgeline::core {
@@ -65,6 +66,7 @@ class Backbone {
   void mark_sent(const Digest& digest);
   /// Decides whether the queued claims of another team's sweep frame go toward the root too.
   void route_claims(const Digest& digest, bool is_from_child);
+  void prefetch_claims() const { prefetch_values(std::span(entries_)); }
 
  private:
   struct Entry {

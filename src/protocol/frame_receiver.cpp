@@ -1,5 +1,7 @@
 #include "protocol/frame_receiver.hpp"
 
+#include <algorithm>
+
 #include "protocol/digest_cache.hpp"
 #include "protocol/digest_codec.hpp"
 #include "protocol/need_receiver.hpp"
@@ -19,6 +21,8 @@ constexpr int mismatch_limit_with_recent_claims = 3;
 /// In a large roster, a request below the two highest powers is answered only from this margin on.
 /// Its sender has a nearer neighbor, and distant responders would not hear each other.
 constexpr int min_request_margin_db = 13;
+/// Merging this many steps takes longer than a cache miss.
+constexpr std::size_t prefetch_distance = 20;
 
 }  // namespace
 
@@ -39,8 +43,6 @@ void FrameReceiver::receive_uplink(const OpenedFrame& frame, float rssi_dbm) {
         {.relay_count = 0, .is_catching_up = true, .gap_level = max_gap_level});
     return;
   }
-  state_.table.prefetch(frame.sender);
-  __builtin_prefetch(&state_.neighborhood.get_neighbor(frame.sender));
   const std::optional<Uplink> uplink = decode_uplink(schedule, cycle, frame.body);
   if (!uplink) {
     state_.context.platform.count_refusal(Refusal::malformed, 1);
@@ -194,8 +196,9 @@ void FrameReceiver::receive_digest(const OpenedFrame& frame, float rssi_dbm) {
     state_.context.platform.count_refusal(Refusal::malformed, 1);
     return;
   }
-  for (const StepEntry& entry : digest.steps) {
-    state_.table.prefetch(entry.subject);
+  // `receive_items` starts with the last step.
+  for (std::size_t count = 1; count <= std::min(digest.steps.size(), prefetch_distance); ++count) {
+    state_.table.prefetch(digest.steps[digest.steps.size() - count].subject);
   }
   state_.gossip.merge_epochs(cycle, digest.header.gossip_epochs);
   receive_claims(frame.sender, cycle);
@@ -246,6 +249,7 @@ void FrameReceiver::receive_items(Cycle cycle, const Routing& routing) {
   }
   // The oldest steps come last, and each is the base of a later one.
   for (std::size_t index = digest.steps.size(); index-- > 0;) {
+    state_.table.prefetch(digest.steps[index - std::min(index, prefetch_distance)].subject);
     const StepEntry& entry = digest.steps[index];
     receive_step(entry.subject, state_.context.schedule.get_report_time_s(cycle - entry.cycle_age),
                  entry.step, routing);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/predictor.hpp"
+#include "protocol/prefetch.hpp"
 
 namespace ridgeline::core {
 namespace {
@@ -12,8 +13,8 @@ constexpr IncidentTimeS max_storage_age_s = 120;
 
 /// An age that is displayed to 0.01 s and rounded up stays below `stale_age_ms`.
 constexpr std::uint32_t max_live_age_ms = stale_age_ms - 10;
-/// The number of `ShownTrack` values that fit into a cache line.
-constexpr std::size_t prefetch_stride = 3;
+/// Copying this many cached entries takes longer than a cache miss.
+constexpr std::size_t prefetch_distance = 160;
 
 }  // namespace
 
@@ -175,10 +176,9 @@ void MapView::fill_entries(ViewTime time, std::span<MapEntry> entries) const {
     return;
   }
   // A simulator reads the maps of all radios in turn, so none of them is in the CPU cache.
-  for (std::size_t subject = 0; subject < shown.size(); subject += prefetch_stride) {
-    __builtin_prefetch(&shown[subject]);
-  }
+  prefetch_values(shown.first(std::min(shown.size(), prefetch_distance)));
   for (std::size_t subject = 0; subject < shown.size(); ++subject) {
+    __builtin_prefetch(&shown[std::min(subject + prefetch_distance, shown.size() - 1)]);
     entries[subject] = cache->get_entry(subject, shown[subject], time, [&](MapEntry& entry) {
       fill_entry(shown[subject], time, entry);
     });

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/digest_codec.hpp"
+#include "protocol/prefetch.hpp"
 
 namespace ridgeline::core {
 namespace {
@@ -168,6 +169,18 @@ LocalTimeUs MeshNode::get_earliest_channel_access(LocalTimeUs now_us) const {
 
 void MeshNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
   state_.view.get_view(now_us, entries);
+}
+
+void MeshNode::prefetch_state(std::span<const RadioId> senders) const {
+  prefetch_values(std::span(this, 1));
+  for (const RadioId sender : senders) {
+    state_.table.prefetch(sender);
+    __builtin_prefetch(&state_.neighborhood.get_neighbor(sender));
+  }
+  if (!senders.empty()) {
+    prefetch_values(std::span(state_.neighborhood.get_relays()));
+    state_.backbone.prefetch_claims();
+  }
 }
 
 void MeshNode::plan_tick(LocalTimeUs now_us) {

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <tuple>
 
+#include "protocol/prefetch.hpp"
+
 namespace ridgeline::core {
 namespace {
 
@@ -144,6 +146,7 @@ NeighborCounts Neighborhood::count_neighbors() const {
   if (counts_) {
     return *counts_;
   }
+  prefetch_values(std::span(neighbors_));
   NeighborCounts counts;
   for (const Neighbor& neighbor : neighbors_) {
     // Branches on these conditions would be unpredictable.

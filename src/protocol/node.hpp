@@ -134,6 +134,8 @@ class Node {
   virtual void get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const = 0;
   /// True while the node forwards other radios' state as an elected relay.
   [[nodiscard]] virtual bool is_relay() const = 0;
+  /// A simulator's hint that calls follow, among them frames of `senders`. It changes no result.
+  virtual void prefetch_state(std::span<const RadioId> /*senders*/) const {}
 };
 
 /// A protocol's shared predictor: a pure integer function of a fix and a time at or after it.

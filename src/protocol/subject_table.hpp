@@ -94,7 +94,7 @@ class SubjectTable {
   /// Hides the cache miss of a later access. A simulator's tables exceed any processor's cache.
   void prefetch(RadioId subject) const {
     __builtin_prefetch(&subjects_[subject].track);
-    __builtin_prefetch(&subjects_[subject].log.back());
+    __builtin_prefetch(std::as_bytes(std::span(&subjects_[subject], 1)).last(1).data());
   }
   [[nodiscard]] RadioId get_size() const { return static_cast<RadioId>(subjects_.size()); }
 

@@ -27,6 +27,8 @@ struct PairHistory {
   bool is_connected_stale : 1 = false;
 };
 static_assert(sizeof(PairHistory) == 8);
+/// Checking this many entries takes longer than a cache miss.
+inline constexpr std::size_t pair_prefetch_distance = 256;
 
 /// An entry that is a violation only if a connected neighbor holds a position in a time range.
 struct NeighborQuery {

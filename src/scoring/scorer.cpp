@@ -10,6 +10,7 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/prefetch.hpp"
 #include "scoring/budget_checks.hpp"
 #include "scoring/emergency_tracker.hpp"
 #include "scoring/observer_history.hpp"
@@ -195,6 +196,11 @@ void Scorer::begin_second(GroundTruth truth) {
     minute.lowest_battery_share = std::min(minute.lowest_battery_share, battery_share);
   }
   state.world.begin_second(std::move(truth));
+}
+
+void Scorer::prefetch_history(RadioId observer) const {
+  const std::span<const PairHistory> pairs = state_->histories[observer].pairs;
+  core::prefetch_values(pairs.first(std::min(pairs.size(), pair_prefetch_distance)));
 }
 
 void Scorer::check_view(const ObserverView& view) {

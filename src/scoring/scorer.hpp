@@ -40,6 +40,8 @@ class Scorer {
 
   void begin_second(GroundTruth truth);
   void check_view(const ObserverView& view);
+  /// Hides cache misses of the next `check_view` for `observer`. Thread-safe.
+  void prefetch_history(RadioId observer) const;
   void end_second();
 
   /// Returns the number of violations so far. Not during steps 2 to 4.

@@ -34,6 +34,7 @@ std::size_t SteadyEntries::accept_entries(const World& world, const ObserverView
   const IncidentTimeS time_s = world.time_s;
   std::uint64_t scored_count = 0;
   for (; subject < entries.size(); ++subject) {
+    __builtin_prefetch(&pairs[std::min(subject + pair_prefetch_distance, pairs.size() - 1)]);
     const MapEntry& entry = entries[subject];
     if (!continues_live(entry, pairs[subject], time_s) ||
         (std::memcmp(&entry, &runs[subject].entry, number_bytes) != 0 &&

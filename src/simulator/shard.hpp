@@ -87,7 +87,9 @@ class Shard {
   /// The last `end_us` of `run_deferred_events`, and the radio that it visits next.
   TrueTimeUs deferred_end_us_ = 0;
   std::size_t deferred_index_ = 0;
+  // Scratch buffers.
   std::vector<MapEntry> view_buffer_;
+  std::vector<RadioId> senders_;
 };
 
 }  // namespace ridgeline

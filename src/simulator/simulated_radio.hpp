@@ -18,6 +18,7 @@
 #include "medium/transceiver.hpp"
 #include "protocol/digest_cache.hpp"
 #include "protocol/node.hpp"
+#include "protocol/prefetch.hpp"
 #include "protocol/view_cache.hpp"
 #include "scoring/scorer.hpp"
 #include "simulator/scoring_inputs.hpp"
@@ -78,6 +79,13 @@ class SimulatedRadio final : public Platform {
   void run_events_before(TrueTimeUs time_us) {
     while (environment_->next_events_us[receiver_index_] < time_us) {
       run_next_event();
+    }
+  }
+  /// Starts loading the state that the next events use, among them frames of `senders`.
+  void prefetch_state(std::span<const RadioId> senders) const {
+    core::prefetch_values(std::span(this, 1));
+    if (node_ != nullptr) {
+      node_->prefetch_state(senders);
     }
   }
   void boot(TrueTimeUs time_us);

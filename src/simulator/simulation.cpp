@@ -225,6 +225,7 @@ class Simulation {
     if (!radio.is_running()) {
       return;
     }
+    scorer_.prefetch_history(radio_id);
     radio.fill_view(time_us, entries);
     const ObserverView view{radio_id, time_us, entries, geometry_.scored_positions,
                             relay_flags_[radio_id] != 0};
