@@ -112,7 +112,8 @@ disposition that `nohup` sets.
 | Radio in its own group, with a parent-death signal (chosen) | 3 of 3 pass |
 
 `cluster` already starts its children that way. Ignoring SIGHUP in the radio would also have passed, but
-would leave it running after its terminal has closed.
+would leave it running after its terminal has closed. Under ASan and UBSan, 762 processes of all
+five protocols then survived 146,845 pauses, with GNSS from the medium and from a mock of gpsd.
 
 ## Two radios with one number
 
