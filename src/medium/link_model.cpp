@@ -29,6 +29,15 @@ float approximate_log(float value) {
          ratio * (2 + square * (2.0F / 3 + square * (2.0F / 5)));
 }
 
+/// Adds `margin_at_1m_db - slope_db * ln(squared_distances_m2[k])` to each `margins_db[k]`.
+RIDGELINE_VECTOR_CLONES
+void add_path_margins(std::span<const float> squared_distances_m2, float margin_at_1m_db,
+                      float slope_db, std::span<float> margins_db) {
+  for (std::size_t index = 0; index < squared_distances_m2.size(); ++index) {
+    margins_db[index] += margin_at_1m_db - slope_db * approximate_log(squared_distances_m2[index]);
+  }
+}
+
 }  // namespace
 
 LinkModel::LinkModel(const Scenario& scenario)
@@ -68,7 +77,6 @@ void LinkModel::set_conditions(std::span<const RadioCondition> conditions) {
   has_loss_fault_ = std::ranges::any_of(fault_losses_, [](double loss) { return loss >= 0; });
 }
 
-RIDGELINE_VECTOR_CLONES
 void LinkModel::fill_margins(RadioId sender, std::span<const RadioId> receivers,
                              std::span<float> margins_db) const {
   shadowing_.fill_shadowing(sender, receivers, margins_db);
@@ -86,10 +94,8 @@ void LinkModel::fill_margins(RadioId sender, std::span<const RadioId> receivers,
         margins_db[begin + index] = -infinity;
       }
     }
-    for (std::size_t index = 0; index < count; ++index) {
-      margins_db[begin + index] +=
-          margin_at_1m_db_ - slope_db_ * approximate_log(squared_distances_m2[index]);
-    }
+    add_path_margins(std::span(squared_distances_m2).first(count), margin_at_1m_db_, slope_db_,
+                     margins_db.subspan(begin));
   }
   if (terrain_losses_) {
     const std::span<const float> losses_db = terrain_losses_->get_losses_db(sender);

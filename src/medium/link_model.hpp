@@ -40,6 +40,8 @@ class LinkModel {
         has_loss_fault_ ? std::max(fault_losses_[first], fault_losses_[second]) : -1;
     return fault_loss < 0 ? channel_.loss : fault_loss;
   }
+  /// Returns false if `get_loss` is the same for all links.
+  [[nodiscard]] bool has_loss_fault() const { return has_loss_fault_; }
   [[nodiscard]] double get_max_scored_loss() const { return channel_.max_scored_loss; }
 
  private:

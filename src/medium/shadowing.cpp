@@ -6,6 +6,23 @@
 #include "medium/vector_clones.hpp"
 
 namespace ridgeline {
+namespace {
+
+template <typename Vector>
+RIDGELINE_VECTOR_CLONES void fill_products(const Vector& sender, const Vector* vectors,
+                                           std::span<const RadioId> receivers, float scale,
+                                           std::span<float> products) {
+  // The copy stays in registers.
+  const auto first = sender.components;
+  for (std::size_t index = 0; index < receivers.size(); ++index) {
+    const auto& second = vectors[receivers[index]].components;
+    products[index] =
+        static_cast<float>(std::inner_product(first.begin(), first.end(), second.begin(), 0)) *
+        scale;
+  }
+}
+
+}  // namespace
 
 Shadowing::Shadowing(std::uint64_t seed, const ChannelParameters& channel, std::size_t radio_count)
     : random_(seed, RandomStream::shadowing),
@@ -25,18 +42,10 @@ void Shadowing::move_radio(RadioId radio, IncidentTimeS time_s, double distance_
   }
 }
 
-RIDGELINE_VECTOR_CLONES
 void Shadowing::fill_shadowing(RadioId sender, std::span<const RadioId> receivers,
                                std::span<float> shadowing_db) const {
-  // The copies stay in registers.
-  const auto first = unit_vectors_[sender].components;
-  const float db_per_product = db_per_product_;
-  for (std::size_t index = 0; index < receivers.size(); ++index) {
-    const auto& second = unit_vectors_[receivers[index]].components;
-    shadowing_db[index] =
-        static_cast<float>(std::inner_product(first.begin(), first.end(), second.begin(), 0)) *
-        db_per_product;
-  }
+  fill_products(unit_vectors_[sender], unit_vectors_.data(), receivers, db_per_product_,
+                shadowing_db);
 }
 
 void Shadowing::update_vector(RadioId radio, IncidentTimeS time_s, double correlation) {

@@ -51,6 +51,7 @@ class EventLoop {
   /// but not started, if it no longer runs.
   void refresh_radios();
 
+  [[nodiscard]] std::size_t get_thread_count() const { return workers_.get_thread_count(); }
   /// Returns a runner that uses the shards' threads.
   [[nodiscard]] TaskRunner get_task_runner();
   [[nodiscard]] SimulatedRadio& get_radio(RadioId radio) {

@@ -16,11 +16,18 @@ std::uint64_t test_scored_links(const LinkModel& links, RadioId sender,
                                 std::span<const RadioId> receivers) {
   std::array<float, bits_per_word> margins_db;
   links.fill_margins(sender, receivers, margins_db);
+  const double max_loss = links.get_max_scored_loss();
   std::uint64_t word = 0;
+  if (links.has_loss_fault() || links.get_loss(sender, sender) > max_loss) {
+    for (std::size_t index = 0; index < receivers.size(); ++index) {
+      const double loss = links.get_loss(sender, receivers[index]);
+      word |= std::uint64_t{is_scored_link(margins_db[index], loss, max_loss)} << index;
+    }
+    return word;
+  }
+  // Only the margin matters, and the compiler vectorizes this loop.
   for (std::size_t index = 0; index < receivers.size(); ++index) {
-    const double loss = links.get_loss(sender, receivers[index]);
-    const bool is_scored = is_scored_link(margins_db[index], loss, links.get_max_scored_loss());
-    word |= std::uint64_t{is_scored} << index;
+    word |= static_cast<std::uint64_t>(is_scored_link(margins_db[index], 0)) << index;
   }
   return word;
 }
@@ -97,8 +104,10 @@ void fill_lower_triangle(const LinkModel& links, std::size_t radio_count, BitMat
   };
   std::vector<RadioId> radios(get_first_row(part_index + 1));
   std::iota(radios.begin(), radios.end(), RadioId{0});
-  for (std::size_t row = get_first_row(part_index); row < radios.size(); ++row) {
-    for (std::size_t column = 0; column < row; column += bits_per_word) {
+  const std::size_t first_row = get_first_row(part_index);
+  // The receivers of one word stay in the first-level cache for all rows.
+  for (std::size_t column = 0; column < radios.size(); column += bits_per_word) {
+    for (std::size_t row = std::max(first_row, column + 1); row < radios.size(); ++row) {
       matrix.get_row(row)[column / bits_per_word] = test_scored_links(
           links, radios[row],
           std::span(radios).subspan(column, std::min(bits_per_word, row - column)));

@@ -15,10 +15,14 @@ namespace {
 /// A part of the geometry job takes about 15 us, for which its thread runs no event.
 constexpr std::size_t radios_per_part = 32;
 constexpr std::size_t links_per_part = 1200;
-/// The heap moves into huge pages after this many scored entries, which take about half a second,
-/// and again each time that their number has grown by `collapse_interval_factor`.
-constexpr std::uint64_t first_collapse_entry_count = 5'000'000;
-constexpr std::uint64_t collapse_interval_factor = 4;
+/// In a large roster, parts are longer, so that each has several rows of links.
+constexpr std::size_t min_rows_per_part = 6;
+/// The heap moves into huge pages after this time per thread, and again each time that the run has
+/// grown by `collapse_interval_factor`. The copy is serial, so a shorter run would not regain its
+/// time.
+constexpr std::int64_t first_collapse_time_s = 60;
+constexpr std::int64_t collapse_interval_factor = 4;
+constexpr RadioId min_collapse_radio_count = 100;
 
 ScoringSetup make_setup(const Scenario& scenario, const SimulatedProtocol& protocol,
                         const SimulationOptions& options) {
@@ -117,8 +121,8 @@ class Simulation {
   }
 
   void collapse_heap_if_due(IncidentTimeS time_s) {
-    if (std::uint64_t{radio_count_} * radio_count_ * time_s >= collapse_entry_count_) {
-      collapse_entry_count_ *= collapse_interval_factor;
+    if (time_s == collapse_time_s_ && radio_count_ >= min_collapse_radio_count) {
+      collapse_time_s_ *= collapse_interval_factor;
       collapse_heap_pages();
     }
   }
@@ -167,7 +171,9 @@ class Simulation {
     const std::size_t radio_count = radio_count_;
     return {{1, copy_geometry},
             {1 + radio_count / radios_per_part, move_part},
-            {1 + radio_count * radio_count / 2 / links_per_part, fill_part},
+            {1 + std::min(radio_count * radio_count / 2 / links_per_part,
+                          radio_count / min_rows_per_part),
+             fill_part},
             {1, mirror_links}};
   }
 
@@ -252,7 +258,8 @@ class Simulation {
   /// The second whose views the next `run_until` scores.
   std::optional<IncidentTimeS> scored_time_s_;
   std::vector<SentFrame> sent_frames_;
-  std::uint64_t collapse_entry_count_ = first_collapse_entry_count;
+  std::int64_t collapse_time_s_ =
+      first_collapse_time_s * static_cast<std::int64_t>(event_loop_.get_thread_count());
 
   // The current second, by radio.
   std::vector<std::uint8_t> relay_flags_;

@@ -25,6 +25,16 @@ TEST(ScoredLinks, NeedThreeDecibelsOfMarginLowLossAndNoPartition) {
   EXPECT_THAT(matrix.get_row(0), ElementsAre(~std::uint64_t{1}, 0b001011));
 }
 
+TEST(ScoredLinks, NoLinkIsScoredOnAChannelWithTooMuchLoss) {
+  for (const double loss : {0.30, 0.31}) {
+    Scenario scenario = make_static_scenario(make_star_positions(2, 100));
+    scenario.channel.loss = loss;
+    BitMatrix matrix(3);
+    fill_scored_links(LinkModel(scenario), 3, matrix);
+    EXPECT_THAT(matrix.get_row(0), ElementsAre(loss <= 0.30 ? 0b110 : 0)) << "loss=" << loss;
+  }
+}
+
 TEST(ScoredLinks, EveryCellFollowsItsOwnMargin) {
   constexpr RadioId radio_count = 150;
   Scenario scenario = make_static_scenario(make_star_positions(radio_count - 1, 1500));
