@@ -141,10 +141,12 @@ void CatchUp::update_view(LocalTimeUs now_us) {
       !state_.view.may_have_lost_storage() || now_us - first_fix_us_ > max_catch_up_us;
   is_complete_ = true;
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
+    if (state_.view.is_recovered(subject)) {
+      continue;
+    }
     if (is_final || subject == state_.context.get_own_id() || may_show(subject)) {
       state_.view.show_recovered(subject);
-    } else if (!state_.view.is_confirmed_since_boot(state_.table[subject].track) &&
-               !state_.view.is_recovered(subject)) {
+    } else if (!state_.view.is_confirmed_since_boot(state_.table[subject].track)) {
       is_complete_ = false;
     }
   }

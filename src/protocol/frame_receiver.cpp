@@ -5,6 +5,7 @@
 #include "protocol/digest_cache.hpp"
 #include "protocol/digest_codec.hpp"
 #include "protocol/need_receiver.hpp"
+#include "protocol/prefetch.hpp"
 #include "protocol/uplink_codec.hpp"
 
 namespace ridgeline::core {
@@ -241,12 +242,12 @@ void FrameReceiver::receive_items(Cycle cycle, const Routing& routing) {
   for (const NoticeEntry& entry : digest.notices) {
     receive_notice(entry, cycle, routing.overlap);
   }
-  for (const AnchorEntry& entry : digest.anchors) {
+  const auto prefetch = [&](const auto& entry) { state_.table.prefetch(entry.subject); };
+  visit_with_prefetch(digest.anchors, prefetch, [&](const AnchorEntry& entry) {
     receive_anchor(entry.subject, entry.track, routing);
-  }
-  for (const RenewalEntry& entry : digest.renewals) {
-    receive_renewal(entry, routing);
-  }
+  });
+  visit_with_prefetch(digest.renewals, prefetch,
+                      [&](const RenewalEntry& entry) { receive_renewal(entry, routing); });
   // The oldest steps come last, and each is the base of a later one.
   for (std::size_t index = digest.steps.size(); index-- > 0;) {
     state_.table.prefetch(digest.steps[index - std::min(index, prefetch_distance)].subject);

@@ -167,10 +167,9 @@ bool UplinkSender::has_lasting_gap(Cycle cycle) const {
   const IncidentTimeS time_s = schedule.get_report_time_s(cycle);
   for (RadioId radio = 0; radio < state_.table.get_size(); ++radio) {
     const Subject& subject = state_.table[radio];
-    if (subject.log_time_s >= time_s - 2 * schedule.get_round_s() &&
-        std::popcount(subject.logged) >= 3 &&
-        subject.track.confirmed_time_s < time_s - lasting_gap_rounds * schedule.get_round_s() &&
-        !subject.is_lacked_by_relay) {
+    if (subject.track.confirmed_time_s < time_s - lasting_gap_rounds * schedule.get_round_s() &&
+        subject.log_time_s >= time_s - 2 * schedule.get_round_s() &&
+        std::popcount(subject.logged) >= 3 && !subject.is_lacked_by_relay) {
       return true;
     }
   }
