@@ -23,9 +23,8 @@ constexpr double crowded_capacity_share = 0.75;
 /// The same for a large roster, whose defaults size the sweeps for about this many teams.
 constexpr std::size_t large_crowded_relay_count = 19;
 
-/// The backbone is overloaded above `max_planned_relay_count` relays, or above the greater of the
-/// two rates of claims per cycle. It recovers at `recovery_load` times these limits.
-constexpr float max_planned_relay_count = 26;
+/// The backbone is overloaded above `RosterConstants::max_planned_relay_count`, or above the
+/// greater of the two rates of claims per cycle. It recovers at `recovery_load` times these limits.
 constexpr float max_claim_rate = 2;
 constexpr double max_claim_rate_per_relay = 0.2;
 constexpr float recovery_load = 0.92F;
@@ -114,13 +113,14 @@ bool Backbone::is_crowded() const {
 
 bool Backbone::is_oversized() const {
   return static_cast<float>(get_graph().get_size()) >
-         (is_suspended_ ? max_suspended_relay_count : max_planned_relay_count);
+         (is_suspended_ ? max_suspended_relay_count
+                        : context_.settings.roster.max_planned_relay_count);
 }
 
 void Backbone::update_load() {
   const auto relay_count = static_cast<float>(get_graph().get_size());
   const float load = std::max(
-      relay_count / max_planned_relay_count,
+      relay_count / context_.settings.roster.max_planned_relay_count,
       claim_rate_ / std::max<float>(max_claim_rate, relay_count * max_claim_rate_per_relay));
   is_overloaded_ = load > (is_overloaded_ ? recovery_load : 1);
 }

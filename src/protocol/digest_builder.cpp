@@ -9,8 +9,9 @@ namespace ridgeline::core {
 namespace {
 
 constexpr std::size_t max_chosen_notice_count = 64;
-/// This many needs have priority over the reports, except in the sweeps of a large roster.
+/// This many needs have priority over the reports: usually, and in the sweeps of a large roster.
 constexpr std::size_t reserved_need_count = 24;
+constexpr std::size_t reserved_sweep_need_count = 16;
 /// From this many needs on, a gossip frame lists them all: its sender lacks more than it can offer.
 constexpr std::size_t dominant_need_count = 60;
 /// A relay frame sets `DigestHeader::has_backlog` only if it omits at least this weight.
@@ -231,7 +232,8 @@ std::size_t DigestBuilder::count_reserved_needs() const {
   if (digest_.header.is_gossip && digest_.needs.size() >= dominant_need_count) {
     return digest_.needs.size();
   }
-  return context_.is_large() && digest_.header.is_sweep() ? 0 : reserved_need_count;
+  return context_.is_large() && digest_.header.is_sweep() ? reserved_sweep_need_count
+                                                          : reserved_need_count;
 }
 
 bool DigestBuilder::build(Cycle cycle, std::span<const Queue> queues, std::size_t capacity,

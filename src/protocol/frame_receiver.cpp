@@ -19,9 +19,6 @@ constexpr int recent_claim_cycles = 2;
 /// The number of cycles with a hash mismatch after which the whole component is queued.
 constexpr int mismatch_limit = 2;
 constexpr int mismatch_limit_with_recent_claims = 3;
-/// In a large roster, a request below the two highest powers is answered only from this margin on.
-/// Its sender has a nearer neighbor, and distant responders would not hear each other.
-constexpr int min_request_margin_db = 13;
 /// Merging this many steps takes longer than a cache miss.
 constexpr std::size_t prefetch_distance = 20;
 
@@ -192,8 +189,14 @@ void FrameReceiver::receive_digest(const OpenedFrame& frame, float rssi_dbm) {
   const bool is_valid = cache != nullptr
                             ? cache->decode_digest(schedule, cycle, frame.body, state_.digest)
                             : decode_digest(schedule, cycle, frame.body, state_.digest);
+  const bool is_relayed = digest.header.kind != DigestKind::contention;
+  const bool is_relay_slot =
+      frame.slot.kind == SlotKind::relay || (state_.context.is_large() && frame.slot.is_extra());
+  // A peer's reply may continue in the relay phase; see `DistantSlots`.
+  const bool is_continued_reply =
+      state_.context.is_large() && digest.header.power_index > 0 && digest.needs.empty();
   if (!is_valid || digest.header.power_index >= radio.power_level_count ||
-      (digest.header.kind == DigestKind::contention) == (frame.slot.kind == SlotKind::relay)) {
+      (is_relayed != is_relay_slot && !is_continued_reply)) {
     state_.context.platform.count_refusal(Refusal::malformed, 1);
     return;
   }
@@ -203,7 +206,6 @@ void FrameReceiver::receive_digest(const OpenedFrame& frame, float rssi_dbm) {
   }
   state_.gossip.merge_epochs(cycle, digest.header.gossip_epochs);
   receive_claims(frame.sender, cycle);
-  const bool is_relayed = frame.slot.kind == SlotKind::relay;
   const bool is_relay = state_.election.is_relay();
   Routing routing = is_relayed ? receive_relay_header(frame.sender, cycle, rssi_dbm)
                                : Routing{.queues_gather = is_relay, .queues_spread = is_relay};

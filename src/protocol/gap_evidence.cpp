@@ -81,12 +81,22 @@ int GapEvidence::weigh_gap(Cycle cycle, bool is_catching_up) const {
   });
   // While claims are arriving, the relays may yet link themselves.
   const bool is_quiet = backbone_.is_quiet(cycle);
+  // A radio that has restarted among running ones lacks most claims, and sees splits everywhere.
+  if (is_split && context_.is_large() && !neighborhood_.is_general_start() &&
+      relays.front().backbone_hash != backbone_.get_hash(relays.front().radio)) {
+    return 0;
+  }
   if (is_split) {
     // The claims of a large roster's cold start are never quiet, and a split adds to its backlog.
     return weigh_split(cycle, is_quiet || (is_catching_up && context_.is_large()));
   }
   // In gossip mode the relays rarely send their hashes, so a missing one is no evidence.
   return has_weak_gap() || (is_quiet && context_.is_small() && !backbone_.is_suspended()) ? 1 : 0;
+}
+
+VertexSet GapEvidence::find_strongly_linked(VertexSet vertex) const {
+  return backbone_.get_graph().get_component(vertex, Links::strong, all_vertices,
+                                             context_.settings.roster.max_strong_path_hops);
 }
 
 bool GapEvidence::has_weak_gap() const {
@@ -101,11 +111,28 @@ bool GapEvidence::has_weak_gap() const {
     }
   }
   heard &= ~graph.get_moving();
-  if ((heard & ~graph.get_component(heard & -heard, Links::strong)) == 0) {
+  if ((heard & ~find_strongly_linked(heard & -heard)) == 0) {
     return false;
   }
   const HeardRelay& strongest = neighborhood_.get_relays().front();
   return strongest.backbone_hash == backbone_.get_hash(strongest.radio);
+}
+
+int GapEvidence::get_bridge_margin_db() const {
+  const RelayGraph& graph = backbone_.get_graph();
+  const std::vector<HeardRelay>& relays = neighborhood_.get_relays();
+  if (relays.empty()) {
+    return 0;
+  }
+  const VertexSet near = find_strongly_linked(graph.find_vertex(relays.front().radio));
+  int margin_db = 0;
+  for (const HeardRelay& relay : std::span(relays).subspan(1)) {
+    const VertexSet vertex = graph.find_vertex(relay.radio);
+    if ((vertex & (near | graph.get_moving())) == 0) {
+      margin_db = std::max(margin_db, relay.get_lasting_margin_db());
+    }
+  }
+  return margin_db;
 }
 
 bool GapEvidence::has_unlinked_relay(Cycle cycle) const {

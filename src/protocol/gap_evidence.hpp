@@ -32,6 +32,8 @@ class GapEvidence {
   [[nodiscard]] int weigh_gap(Cycle cycle, bool is_catching_up) const;
   /// True if this radio could replace a weak link, before that breaks.
   [[nodiscard]] bool has_weak_gap() const;
+  /// Returns the best margin of a relay across a gap from the strongest one, or 0 without any.
+  [[nodiscard]] int get_bridge_margin_db() const;
   /// True if a relay is heard in uplinks only, and its claim is overdue.
   [[nodiscard]] bool has_unlinked_relay(Cycle cycle) const;
   /// True if this radio hears several relays, and one of them reports that it hears none.
@@ -42,6 +44,8 @@ class GapEvidence {
  private:
   /// True if recent deficits or lapses show that reports do not pass between the heard relays.
   [[nodiscard]] bool has_delivery_gap(bool is_catching_up) const;
+  /// Returns the vertices within `RosterConstants::max_strong_path_hops` of `vertex`.
+  [[nodiscard]] VertexSet find_strongly_linked(VertexSet vertex) const;
   /// Returns the weight of a cycle in which the heard relays are in different components.
   [[nodiscard]] int weigh_split(Cycle cycle, bool is_quiet) const;
 

@@ -6,6 +6,7 @@ namespace ridgeline::core {
 namespace {
 
 constexpr std::size_t max_detour_hops = 6;
+constexpr std::size_t max_local_bypass_hops = 3;
 /// A link is weak if the team at its other end has been silent for longer.
 constexpr Cycle failing_link_cycles = 3;
 
@@ -39,20 +40,26 @@ bool is_reachable(const RelayGraph& graph, RadioId own_id, RadioId other, Links 
 }
 
 /// True if the paths over `links` between the two vertices are long, or all pass through one
-/// vertex.
-bool is_detour(const RelayGraph& graph, VertexSet own, VertexSet other, Links links) {
+/// vertex. A path of more than `max_bypass_hops` does not count as a way around that vertex.
+bool is_detour(const RelayGraph& graph, VertexSet own, VertexSet other, Links links,
+               std::size_t max_bypass_hops) {
   const VertexSet near = graph.get_component(own, links, all_vertices, max_detour_hops);
   for (VertexSet rest = near & ~own & ~other; rest != 0; rest &= rest - 1) {
-    if ((graph.get_component(own, links, ~(rest & -rest)) & other) == 0) {
+    if ((graph.get_component(own, links, ~(rest & -rest), max_bypass_hops) & other) == 0) {
       return true;
     }
   }
   return (near & other) == 0;
 }
 
-/// Removes one link whose ends stay connected without it, if there is one.
-void remove_redundant_link(const Backbone& backbone, RadioId own_id, LinkList& links) {
+/// Removes one candidate link whose ends stay connected without it, if there is one.
+template <typename IsCandidate>
+void remove_redundant_link(const Backbone& backbone, RadioId own_id, LinkList& links,
+                           IsCandidate is_candidate) {
   for (const Link& candidate : links) {
+    if (!is_candidate(candidate)) {
+      continue;
+    }
     LinkList others;
     for (const Link& link : links) {
       if (link.radio != candidate.radio) {
@@ -65,6 +72,14 @@ void remove_redundant_link(const Backbone& backbone, RadioId own_id, LinkList& l
       return;
     }
   }
+}
+
+/// A plan cannot tell a weak link from one that hardly works, and might choose the latter.
+void remove_marginal_link(const Backbone& backbone, const Neighborhood& neighborhood,
+                          RadioId own_id, LinkList& links) {
+  remove_redundant_link(backbone, own_id, links, [&](const Link& link) {
+    return link.is_weak && neighborhood.find_relay(link.radio)->margin_db < weak_margin_db;
+  });
 }
 
 /// Returns those of `links` whose relay is still heard, with `is_weak` updated.
@@ -95,9 +110,9 @@ bool is_link_candidate(const Backbone& backbone, const HeardRelay& relay, Cycle 
 }  // namespace
 
 LinkList select_links(const Backbone& backbone, const Neighborhood& neighborhood, RadioId own_id,
-                      const LinkList& links, Cycle cycle, bool is_optimizing,
-                      bool allows_weak_bypass) {
+                      const LinkList& links, Cycle cycle, bool is_optimizing, bool is_large) {
   LinkList selected = refresh_links(neighborhood, links, cycle, is_optimizing);
+  const std::size_t max_strong_bypass_hops = is_large ? max_local_bypass_hops : max_backbone_size;
   const bool is_new = backbone.get_graph().find_vertex(own_id) == 0;
   RelayGraph graph = make_trial_graph(backbone, own_id, selected);
   for (const HeardRelay& relay : neighborhood.get_relays()) {
@@ -112,17 +127,23 @@ LinkList select_links(const Backbone& backbone, const Neighborhood& neighborhood
     const bool is_weak = link.is_weak || ((own | other) & graph.get_moving()) != 0;
     const bool is_required = !is_reachable(graph, own_id, relay.radio,
                                            is_weak || !is_optimizing ? Links::all : Links::strong);
-    const bool is_usable = !is_weak || (allows_weak_bypass && relay.get_lasting_margin_db() > 0);
+    const bool is_usable =
+        !is_weak || (is_large && relay.get_lasting_margin_db() >= weak_margin_db);
     // Of two established relays, the one with the higher number claims an optional link.
-    const bool is_useful = is_optimizing && is_usable && (is_new || own_id > relay.radio) &&
-                           (graph.get_neighbors(own, Links::all) & other) == 0 &&
-                           is_detour(graph, own, other, is_weak ? Links::all : Links::strong);
+    const bool is_useful =
+        is_optimizing && is_usable && (is_new || own_id > relay.radio) &&
+        (graph.get_neighbors(own, Links::all) & other) == 0 &&
+        (is_weak ? is_detour(graph, own, other, Links::all, max_backbone_size)
+                 : is_detour(graph, own, other, Links::strong, max_strong_bypass_hops));
     if (is_required && other != 0 && selected.size() == LinkList::capacity) {
-      remove_redundant_link(backbone, own_id, selected);
+      remove_redundant_link(backbone, own_id, selected, [](const Link& /*link*/) { return true; });
     }
     if ((is_required || is_useful) && selected.append(link)) {
       graph = make_trial_graph(backbone, own_id, selected);
     }
+  }
+  if (is_large && is_optimizing) {
+    remove_marginal_link(backbone, neighborhood, own_id, selected);
   }
   return selected;
 }

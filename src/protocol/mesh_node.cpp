@@ -225,6 +225,8 @@ std::optional<MeshNode::Action> MeshNode::find_action(Cycle cycle, IncidentTimeU
     next = state_.gossip_access.find_next_slot(cycle, after_us);
   } else if (state_.team.is_member()) {
     next = state_.team.find_next_slot(cycle, after_us);
+  } else {
+    next = peers_.find_relay_slot(cycle, after_us);
   }
   const std::optional<Slot> contention = contention_.find_next_slot(cycle, after_us);
   if (contention && (!next || contention->start_us < next->start_us)) {
@@ -279,6 +281,7 @@ void MeshNode::start_cycle(LocalTimeUs now_us, Cycle cycle) {
   state_.team.start_cycle(cycle);
   relay_.start_cycle(cycle);
   contention_.start_cycle();
+  peers_.start_cycle(cycle);
 }
 
 void MeshNode::run_action(LocalTimeUs now_us, const Action& action) {
@@ -289,8 +292,10 @@ void MeshNode::run_action(LocalTimeUs now_us, const Action& action) {
     uplinks_.send(now_us, slot, cycle_observation_);
   } else if (!state_.clock.is_verified()) {
     return;
-  } else if (slot.kind == SlotKind::relay) {
-    relay_.send(now_us, slot);
+  } else if (slot.kind == SlotKind::relay || slot.is_extra()) {
+    if (!peers_.continue_reply(now_us, slot)) {
+      relay_.send(now_us, slot);
+    }
   } else if (slot.kind == SlotKind::short_contention) {
     contention_.send_own_state(now_us, slot, uplinks_.take_retry(slot.cycle));
   } else {

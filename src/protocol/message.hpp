@@ -32,7 +32,7 @@ struct NeighborStatus {
   bool is_relay = false;
   /// It is catching up after a boot, or has lacked a reporting subject's anchor for several rounds.
   bool is_catching_up = false;
-  /// The bit width of its number of reporting subjects that are not live, up to `max_gap_level`. It
+  /// The bit width of its number of missing subjects (see `MapProgress`), up to `max_gap_level`. It
   /// is 0 unless the roster is large and `is_catching_up` is set. With an anchor it is not sent,
   /// and the maximum.
   std::uint8_t gap_level = 0;

@@ -10,6 +10,7 @@ namespace {
 
 /// A listener records a lapse if it holds this many batches of steps that a spread frame lacks.
 constexpr int lapse_batch_count = 3;
+constexpr float mean_responder_count = 4;
 
 }  // namespace
 
@@ -39,6 +40,29 @@ void NeedReceiver::queue_repair(const NeedEntry& need, Cycle cycle) {
     const bool has_base = need.kind == NeedKind::steps || need.kind == NeedKind::silent;
     state_.gossip_queue.record_need(need.subject, has_base ? std::max(no_time, held_s) : no_time);
   }
+}
+
+/// In a large roster hundreds of neighbors hold an answer, and each misses some of the others'
+/// replies. So only a few radios, drawn per digest, answer what most radios hold.
+bool NeedReceiver::should_answer(const NeedEntry& need, Cycle cycle) {
+  const Context& context = state_.context;
+  const std::uint8_t power_index = state_.digest.header.power_index;
+  const std::int64_t age_s =
+      context.schedule.get_report_time_s(cycle) - state_.table[need.subject].track.confirmed_time_s;
+  // A query at full power is evidence that no neighbor holds a newer last known position.
+  if (!context.is_large() ||
+      (need.kind == NeedKind::last_known && power_index == 0 && age_s * 1000 > stale_age_ms)) {
+    return true;
+  }
+  if (!is_responder_) {
+    const RadioParameters& radio = context.provisioning.radio;
+    const int margin_db =
+        static_cast<int>(radio.tx_power_dbm[0] - radio.tx_power_dbm[power_index]) +
+        (power_index > 1 ? min_request_margin_db : 0);
+    const int candidate_count = 1 + state_.neighborhood.count_near_neighbors(margin_db);
+    is_responder_ = context.draw_event(mean_responder_count / static_cast<float>(candidate_count));
+  }
+  return *is_responder_;
 }
 
 void NeedReceiver::receive_absences(Cycle cycle) {
@@ -106,7 +130,7 @@ void NeedReceiver::offer_answer(const NeedEntry& need, Cycle cycle) {
     return;
   }
   Subject& subject = state_.table[need.subject];
-  responder_.queue_items(need.subject, answer, 0);
+  responder_.queue_items(need.subject, should_answer(need, cycle) ? answer : 0, 0);
   if (is_silent &&
       subject.track.confirmed_time_s >= due_s - state_.context.schedule.get_round_s()) {
     state_.election.record_deficit();
@@ -116,13 +140,15 @@ void NeedReceiver::offer_answer(const NeedEntry& need, Cycle cycle) {
 void NeedReceiver::receive_contention_needs(Cycle cycle) {
   const std::uint8_t power_index = state_.digest.header.power_index;
   for (const NeedEntry& need : state_.digest.needs) {
-    const ItemMask items = catch_up_.find_answer(need, cycle);
-    responder_.queue_items(need.subject, items, power_index);
+    const bool is_responder = should_answer(need, cycle);
+    responder_.queue_items(need.subject, is_responder ? catch_up_.find_answer(need, cycle) : 0,
+                           power_index);
     if (power_index == 0 && state_.is_repairer()) {
       queue_repair(need, cycle);
     }
     // Busy gossip has no time for a second path.
-    if (power_index == 0 && !(state_.is_gossiping() && state_.neighborhood.has_backlog())) {
+    if (power_index == 0 && is_responder &&
+        !(state_.is_gossiping() && state_.neighborhood.has_backlog())) {
       responder_.subscribe(need.subject);
     }
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "protocol/catch_up.hpp"
 #include "protocol/node_state.hpp"
 #include "protocol/responder.hpp"
@@ -7,7 +9,11 @@
 
 namespace ridgeline::core {
 
-/// Queues the items that the sender of a digest lacks. It has no state of its own.
+/// In a large roster, a request below the two highest powers is answered only from this margin on.
+/// Its sender has a nearer neighbor, and distant responders would not hear each other.
+inline constexpr int min_request_margin_db = 13;
+
+/// Queues the items that the sender of a digest lacks. Use one instance per digest.
 class NeedReceiver {
  public:
   NeedReceiver(NodeState& state, UplinkSender& uplinks, Responder& responder,
@@ -20,6 +26,8 @@ class NeedReceiver {
  private:
   /// Queues the answer to `need` for this radio's frames of the relay phase.
   void queue_repair(const NeedEntry& need, Cycle cycle);
+  /// True if this radio is to answer `need` in a contention slot.
+  [[nodiscard]] bool should_answer(const NeedEntry& need, Cycle cycle);
   void receive_absences(Cycle cycle);
   void receive_relay_needs(Cycle cycle);
   void offer_answer(const NeedEntry& need, Cycle cycle);
@@ -29,6 +37,8 @@ class NeedReceiver {
   UplinkSender& uplinks_;
   Responder& responder_;
   const CatchUp& catch_up_;
+  /// The draw of `should_answer` for the digest.
+  std::optional<bool> is_responder_;
 };
 
 }  // namespace ridgeline::core

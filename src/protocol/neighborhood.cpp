@@ -71,7 +71,9 @@ void Neighborhood::record_uplink(RadioId sender, Cycle cycle, float rssi_dbm,
   Neighbor& neighbor = neighbors_[sender];
   const Cycle elapsed_cycles = cycle - neighbor.heard_cycle;
   const int shard_count = context_.schedule.get_shard_count();
-  if (elapsed_cycles <= 4 * shard_count) {
+  // After many restarts in a large roster, the silence before them would make all relays retire.
+  const bool has_restarted = context_.is_large() && status.gap_level == max_gap_level;
+  if (elapsed_cycles <= 4 * shard_count && !has_restarted) {
     // The previous uplink was lost with the same probability as any other.
     const float lost = elapsed_cycles > shard_count ? 1 : 0;
     loss_ += (lost - loss_) * loss_smoothing;
@@ -124,6 +126,9 @@ void Neighborhood::start_cycle(Cycle cycle, bool is_gossiping) {
   counts_.reset();
   cycle_ = cycle;
   oldest_neighbor_cycle_ = cycle - 2 * context_.schedule.get_shard_count();
+  is_mass_start_ =
+      context_.is_large() && has_newcomer() && count_neighbors().has_many_catching_up();
+  is_general_start_ = is_mass_start_ && count_neighbors().are_catching_up();
   for (HeardRelay& relay : relays_) {
     if (is_gossiping &&
         cycle - relay.heard_cycle <= gossip_timeout_rounds * context_.schedule.get_shard_count()) {
@@ -160,6 +165,12 @@ NeighborCounts Neighborhood::count_neighbors() const {
   }
   counts_ = counts;
   return counts;
+}
+
+int Neighborhood::count_near_neighbors(int margin_db) const {
+  return static_cast<int>(std::ranges::count_if(neighbors_, [&](const Neighbor& neighbor) {
+    return neighbor.heard_cycle >= oldest_neighbor_cycle_ && neighbor.margin_db >= margin_db;
+  }));
 }
 
 std::size_t Neighborhood::count_relays(int margin_db) const {

@@ -79,6 +79,12 @@ class Neighborhood {
   }
   [[nodiscard]] const Neighbor& get_neighbor(RadioId radio) const { return neighbors_[radio]; }
   [[nodiscard]] NeighborCounts count_neighbors() const;
+  /// True in a large roster, if many neighbors were catching up at the start of the cycle.
+  [[nodiscard]] bool is_mass_start() const { return is_mass_start_; }
+  /// The same for most neighbors, so that few can supply anchors or know the backbone.
+  [[nodiscard]] bool is_general_start() const { return is_general_start_; }
+  /// Returns the number of neighbors with at least `margin_db`.
+  [[nodiscard]] int count_near_neighbors(int margin_db) const;
   /// Returns the heard relays, the strongest first as of the start of the cycle.
   [[nodiscard]] const std::vector<HeardRelay>& get_relays() const { return relays_; }
   [[nodiscard]] std::size_t count_relays(int margin_db) const;
@@ -122,6 +128,8 @@ class Neighborhood {
   /// The same over a shorter time, and only of links with a margin.
   float recent_loss_ = 0.15F;
   bool is_lossy_ = false;
+  bool is_mass_start_ = false;
+  bool is_general_start_ = false;
 };
 
 }  // namespace ridgeline::core

@@ -9,6 +9,7 @@
 #include "protocol/gossip_access.hpp"
 #include "protocol/gossip_mode.hpp"
 #include "protocol/gossip_queue.hpp"
+#include "protocol/map_progress.hpp"
 #include "protocol/map_view.hpp"
 #include "protocol/neighborhood.hpp"
 #include "protocol/relay_election.hpp"
@@ -27,6 +28,7 @@ struct NodeState {
         backbone(context),
         table(context),
         view(context, clock, table),
+        progress(context, table, view),
         neighborhood(context),
         election(context, backbone, table, neighborhood),
         team(context, backbone, table, neighborhood, election),
@@ -80,6 +82,7 @@ struct NodeState {
   Backbone backbone;
   SubjectTable table;
   MapView view;
+  MapProgress progress;
   Neighborhood neighborhood;
   RelayElection election;
   Team team;

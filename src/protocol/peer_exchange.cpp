@@ -1,22 +1,32 @@
 #include "protocol/peer_exchange.hpp"
 
 #include <algorithm>
-#include <array>
-#include <bit>
 #include <utility>
+
+#include "protocol/responder.hpp"
 
 namespace ridgeline::core {
 namespace {
 
 /// A peer this many levels lower holds at least half of what the radio lacks.
 constexpr int min_gap_level_difference = 2;
-/// In a cold start, a neighbor above this level still waits for the relays, which will serve both.
-constexpr int max_cold_peer_gap_level = 6;
+/// In a general start, a neighbor above this level still waits for the relays, which will serve
+/// both.
+constexpr int max_waiting_peer_gap_level = 6;
+/// Once the relays have no backlog, each neighbor lacks other subjects, and the stated levels are
+/// too high. A radio up to this level then accepts a peer with a higher one.
+constexpr int max_tolerant_gap_level = 8;
+/// During the relays' backlog in a general start, a listener plans a request with this probability.
+constexpr float backlog_request_probability = 0.25F;
 
 /// The neighbor with the highest score is the peer. The score is its margin up to the first limit,
 /// minus a penalty per gap level, plus a random value whose range grows with each failure.
 constexpr int max_scored_margin_db = 70;
 constexpr int gap_level_penalty_db = 2;
+constexpr int restarted_penalty_db = 6;
+/// A long reply uses up the peer's airtime budget, which a relay needs for the sweeps.
+constexpr int recent_peer_penalty_db = 8;
+constexpr int relay_penalty_db = 20;
 constexpr int random_range_db = 4;
 constexpr int random_range_per_failure_db = 3;
 /// A peer has at least this margin at the second highest power.
@@ -26,77 +36,81 @@ constexpr int min_link_margin_db = 6;
 constexpr int peer_link_margin_db = 27;
 
 constexpr std::size_t max_request_body_bytes = 200;
+/// About as many anchors as a reply holds within a cycle, with and without distant slots.
+constexpr std::size_t max_need_count = 900;
+constexpr std::size_t max_general_start_need_count = 330;
 constexpr std::size_t min_bulk_need_count = 150;
-/// A longer list states all needs for a track alike, which is cheaper to code.
-constexpr std::size_t max_detailed_need_count = 48;
 /// A request draws its turn from these, after the first turn, in which replies start. Bulk requests
 /// contend for each slot, and others with a probability.
 constexpr int bulk_turn_count = 4;
 constexpr float usual_request_probability = 0.6F;
-/// Outside a cold start, a request ignores the carrier after this many cycles without an idle slot.
-/// Its peer is so near
-/// that the two usually capture each other's frames.
-constexpr int max_starved_cycles = 1;
+/// A radio is *starved* if its request has found no idle slot in a cycle, and it has overheard
+/// fewer new reports than this. Its next request ignores the carrier: its peer is so near that the
+/// two usually capture each other's frames.
+constexpr int min_overheard_count = 60;
+/// In a mass start, about this many of the radios that would jam each other ignore the carrier in
+/// a cycle. Those are at most this much weaker than the peer.
+constexpr float mean_forced_count = 1.5F;
+constexpr int capture_margin_db = 12;
 /// A request leaves this many slots for its reply.
 constexpr int min_reply_slot_count = 3;
 
 /// A request has failed unless it closes about a quarter of the gaps, or this many.
 constexpr int sufficient_progress_count = 16;
-/// In a cold start, neighbors lose the same reports at once, and their levels are out of date. Each
-/// failure then adds this many cycles to the backoff window.
-constexpr int cold_backoff_cycles = 2;
-/// From this many failures, requests back off, and the radio asks all
-/// neighbors too.
+constexpr int mass_start_progress_count = 100;
+/// In a general start, neighbors lack the same reports. Each failure then adds this many cycles to
+/// the backoff window.
+constexpr int general_start_backoff_cycles = 2;
+/// From this many failures, requests back off, and the radio asks all neighbors too.
 constexpr int backoff_failure_count = 3;
 constexpr int max_failure_count = 6;
 
-constexpr std::array reply_queue = {Queue::near_reply};
-
 }  // namespace
 
-std::uint8_t measure_gap_level(const NodeState& state, Cycle cycle) {
-  const IncidentTimeS time_s = state.context.schedule.get_report_time_s(cycle);
-  const auto is_recent = [&](IncidentTimeS report_s) {
-    return report_s != no_time && std::int64_t{time_s - report_s} * 1000 < stale_age_ms;
-  };
-  // After four rounds, a subject without any step is probably absent, and no peer can supply it.
-  const bool counts_silent =
-      std::popcount(state.table[state.context.get_own_id()].logged) < log_depth;
-  unsigned gap_count = 0;
-  for (RadioId radio = 0; radio < state.table.get_size(); ++radio) {
-    const Subject& subject = state.table[radio];
-    gap_count += !is_recent(subject.track.confirmed_time_s) &&
-                         (counts_silent || subject.log_time_s != no_time)
-                     ? 1
-                     : 0;
+std::optional<NeedEntry> PeerExchange::find_need(RadioId subject, Cycle cycle,
+                                                 bool asks_last_known) const {
+  const Subject& held = state_.table[subject];
+  const bool is_missing = state_.progress.is_missing(subject);
+  if ((!is_missing && !held.has_gap()) || !requester_.find_overdue_need(subject, cycle)) {
+    return std::nullopt;
   }
-  return static_cast<std::uint8_t>(std::min<unsigned>(std::bit_width(gap_count), max_gap_level));
+  const std::optional<NeedEntry> need =
+      state_.table.find_need(subject, state_.get_due_time_s(subject, cycle));
+  // The steps that mend a broken chain are short, so they accompany the missing subjects.
+  if (!need || need->kind == NeedKind::steps) {
+    return need;
+  }
+  if (!is_missing) {
+    return std::nullopt;
+  }
+  // A list of equal needs is much shorter to code.
+  const IncidentTimeS held_s = held.track.confirmed_time_s;
+  if (asks_last_known && held_s == no_time) {
+    return NeedEntry{subject, NeedKind::last_known};
+  }
+  return asks_last_known && !held.has_gap() && catch_up_.needs_last_known(subject)
+             ? NeedEntry{subject, NeedKind::last_known, 0, catch_up_.get_query_time_s(subject)}
+             : NeedEntry{subject, NeedKind::anchor};
 }
 
 /// Lists the needs by shard, because a truncated list is cheapest to code as whole shards.
-void PeerExchange::list_needs(Cycle cycle) {
+void PeerExchange::list_needs(Cycle cycle, RadioId peer) {
+  // A peer that has restarted too may have missed the last report of a silent subject.
+  const bool asks_last_known = !state_.neighborhood.get_neighbor(peer).is_catching_up;
   const int shard_count = state_.context.schedule.get_shard_count();
   BoundedList<NeedEntry>& needs = state_.digest.needs;
   state_.digest.clear();
+  const std::size_t max_count =
+      state_.neighborhood.is_general_start() ? max_general_start_need_count : max_need_count;
   const int first_shard = state_.context.draw_index(shard_count);
   for (int offset = 0; offset < shard_count; ++offset) {
     for (int radio = (first_shard + offset) % shard_count; radio < state_.table.get_size();
          radio += shard_count) {
-      if (const auto need = requester_.find_overdue_need(static_cast<RadioId>(radio), cycle)) {
+      if (const std::optional<NeedEntry> need =
+              find_need(static_cast<RadioId>(radio), cycle, asks_last_known);
+          need && needs.size() < max_count) {
         needs.append(*need);
       }
-    }
-  }
-  if (needs.size() <= max_detailed_need_count) {
-    return;
-  }
-  for (NeedEntry& need : needs) {
-    // A query for a subject that is reporting asks for the same as a need for its anchor.
-    const bool is_query = need.kind == NeedKind::last_known &&
-                          !state_.table[need.subject].has_gap() &&
-                          !state_.neighborhood.has_backlog();
-    if (need.kind != NeedKind::steps && !is_query) {
-      need = {need.subject, NeedKind::anchor};
     }
   }
 }
@@ -116,9 +130,12 @@ std::optional<RadioId> PeerExchange::select_peer(int gap_level_limit) const {
         !state_.neighborhood.is_neighbor(other)) {
       continue;
     }
-    const int score = std::min<int>(neighbor.margin_db, max_scored_margin_db) -
-                      gap_level_penalty_db * neighbor.gap_level +
-                      state_.context.draw_index(range_db);
+    const int score =
+        std::min<int>(neighbor.margin_db, max_scored_margin_db) -
+        (neighbor.is_relay ? relay_penalty_db : 0) -
+        (neighbor.is_catching_up ? restarted_penalty_db : 0) -
+        recent_peer_penalty_db * static_cast<int>(std::ranges::count(recent_peers_, other)) -
+        gap_level_penalty_db * neighbor.gap_level + state_.context.draw_index(range_db);
     if (!best || score > best_score) {
       best = other;
       best_score = score;
@@ -127,44 +144,84 @@ std::optional<RadioId> PeerExchange::select_peer(int gap_level_limit) const {
   return best;
 }
 
-void PeerExchange::update_backoff(Cycle cycle, bool is_cold_start) {
-  failure_count_ = progress_count_ >= expected_progress_count_
+int PeerExchange::get_gap_level_limit(int gap_level) const {
+  if (!state_.neighborhood.is_mass_start()) {
+    return std::max(0, gap_level - min_gap_level_difference);
+  }
+  return !state_.neighborhood.has_backlog() && gap_level <= max_tolerant_gap_level
+             ? gap_level + min_gap_level_difference
+             : std::min(gap_level, max_waiting_peer_gap_level);
+}
+
+int PeerExchange::draw_forced_slot_index(RadioId peer, bool is_starved) const {
+  const Context& context = state_.context;
+  const Neighborhood& neighborhood = state_.neighborhood;
+  const int slot_count = context.schedule.get_slot_count(SlotKind::long_contention);
+  if (!is_starved) {
+    return slot_count;
+  }
+  if (!neighborhood.is_mass_start()) {
+    return context.draw_index(slot_count / 2);
+  }
+  const int min_margin_db = neighborhood.get_neighbor(peer).margin_db - capture_margin_db;
+  int rival_count = 2;
+  for (RadioId radio = 0; radio < state_.table.get_size(); ++radio) {
+    const Neighbor& neighbor = neighborhood.get_neighbor(radio);
+    rival_count += neighbor.margin_db >= min_margin_db && neighbor.is_catching_up &&
+                           neighborhood.is_neighbor(radio)
+                       ? 1
+                       : 0;
+  }
+  return context.draw_event(mean_forced_count / static_cast<float>(rival_count))
+             ? context.draw_index(std::max(1, slot_count - min_reply_slot_count - 1))
+             : slot_count;
+}
+
+void PeerExchange::update_backoff(Cycle cycle, int progress_count) {
+  failure_count_ = progress_count >= expected_progress_count_
                        ? 0
                        : std::min(failure_count_ + 1, max_failure_count);
-  const int window_cycles =
-      is_cold_start ? cold_backoff_cycles * failure_count_ : failure_count_ - backoff_failure_count;
+  const int window_cycles = state_.neighborhood.is_mass_start()
+                                ? general_start_backoff_cycles * failure_count_
+                                : failure_count_ - backoff_failure_count;
   next_cycle_ = cycle + state_.context.draw_index(std::max(0, window_cycles) + 1);
 }
 
 void PeerExchange::plan_request(Cycle cycle) {
   finish_reply();
-  starved_count_ = std::exchange(request_, std::nullopt) ? starved_count_ + 1 : 0;
+  const int progress_count = std::exchange(progress_count_, 0);
+  const bool is_starved =
+      std::exchange(request_, std::nullopt) && progress_count < min_overheard_count;
   is_promising_ = false;
-  if (!state_.is_catching_up || !state_.context.is_large()) {
+  state_.progress.update(cycle);
+  const int gap_level = state_.progress.get_gap_level();
+  if (gap_level == 0) {
     return;
   }
-  const bool is_cold_start = state_.neighborhood.count_neighbors().has_many_catching_up();
   if (std::exchange(has_requested_, false)) {
-    update_backoff(cycle, is_cold_start);
+    update_backoff(cycle, progress_count);
   }
-  progress_count_ = 0;
-  const int gap_level = measure_gap_level(state_, cycle);
-  const int level_limit = std::clamp(gap_level - min_gap_level_difference, 0,
-                                     is_cold_start ? max_cold_peer_gap_level : int{max_gap_level});
-  const std::optional<RadioId> peer = gap_level > 0 ? select_peer(level_limit) : std::nullopt;
+  // The relays need the contention slots too, and are about to bring what the peers lack.
+  const bool is_waiting = state_.neighborhood.is_general_start() ||
+                          (state_.neighborhood.is_mass_start() && failure_count_ > 0);
+  if (is_waiting && state_.neighborhood.has_backlog() && !state_.election.is_relay() &&
+      !state_.context.draw_event(backlog_request_probability)) {
+    return;
+  }
+  const std::optional<RadioId> peer = select_peer(get_gap_level_limit(gap_level));
   is_promising_ = peer && failure_count_ < backoff_failure_count;
   if (!peer || cycle < next_cycle_) {
     return;
   }
-  list_needs(cycle);
+  list_needs(cycle, *peer);
   if (state_.digest.needs.empty()) {
     return;
   }
-  const int slot_count = state_.context.schedule.get_slot_count(SlotKind::long_contention);
-  const bool is_forced = starved_count_ >= max_starved_cycles && !is_cold_start;
   request_ = {*peer, state_.digest.needs.size() >= min_bulk_need_count,
-              is_forced ? state_.context.draw_index(slot_count / 2) : slot_count};
-  expected_progress_count_ = std::clamp((1 << gap_level) / 8, 1, sufficient_progress_count);
+              draw_forced_slot_index(*peer, is_starved)};
+  expected_progress_count_ = std::clamp(
+      (1 << gap_level) / 8, 1,
+      state_.neighborhood.is_mass_start() ? mass_start_progress_count : sufficient_progress_count);
   const int spare_db = state_.neighborhood.get_neighbor(*peer).margin_db - peer_link_margin_db;
   request_power_index_ = std::max<std::uint8_t>(
       1, find_least_power_index(state_.context.provisioning.radio, spare_db));
@@ -187,7 +244,7 @@ bool PeerExchange::build_request(Cycle cycle, std::size_t capacity, Body& body) 
   if (!request_) {
     return false;
   }
-  list_needs(cycle);
+  list_needs(cycle, request_->peer);
   Digest& digest = state_.digest;
   digest.header.peer = request_->peer;
   digest.header.power_index = request_power_index_;
@@ -200,7 +257,10 @@ bool PeerExchange::build_request(Cycle cycle, std::size_t capacity, Body& body) 
 
 void PeerExchange::record_sent_request() {
   has_requested_ = true;
-  request_.reset();
+  if (const std::optional<Request> request = std::exchange(request_, std::nullopt)) {
+    std::shift_right(recent_peers_.begin(), recent_peers_.end(), 1);
+    recent_peers_.front() = request->peer;
+  }
 }
 
 void PeerExchange::record_request(Cycle cycle) {
@@ -230,17 +290,31 @@ bool PeerExchange::send_uncontended_frame(LocalTimeUs now_us, const Slot& slot) 
   return true;
 }
 
+void PeerExchange::start_cycle(Cycle cycle) {
+  if (reply_power_index_ && !state_.team.is_member() && !state_.neighborhood.is_general_start()) {
+    distant_slots_.plan_cycle(cycle, *reply_power_index_);
+  }
+}
+
+bool PeerExchange::continue_reply(LocalTimeUs now_us, const Slot& slot) {
+  if (state_.team.is_member() || slot.kind != SlotKind::relay ||
+      !find_relay_slot(slot.cycle, slot.start_us - 1)) {
+    return false;
+  }
+  if (const std::optional<std::size_t> capacity = state_.link.get_capacity(now_us, slot, false)) {
+    send_reply(slot, *capacity);
+  }
+  return true;
+}
+
 void PeerExchange::send_reply(const Slot& slot, std::size_t capacity) {
-  Digest& digest = state_.digest;
-  digest.clear();
-  digest.header.power_index = reply_power_index_.value_or(0);
+  const std::uint8_t power_index = reply_power_index_.value_or(0);
   Body body;
-  if (!state_.builder.build(slot.cycle, reply_queue, capacity, body) ||
-      (digest.steps.empty() && digest.anchors.empty())) {
+  if (!build_queued_reply(state_, slot.cycle, Queue::near_reply, power_index, capacity, body)) {
     finish_reply();
     return;
   }
-  state_.link.send(slot, body, digest.header.power_index);
+  state_.link.send(slot, body, power_index);
   state_.builder.mark_sent(slot.cycle, false);
 }
 

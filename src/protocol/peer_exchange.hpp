@@ -1,26 +1,37 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
 
 #include "protocol/catch_up.hpp"
+#include "protocol/distant_slots.hpp"
 #include "protocol/node_state.hpp"
 #include "protocol/requester.hpp"
 
 namespace ridgeline::core {
 
-/// Returns this radio's `NeighborStatus::gap_level`.
-std::uint8_t measure_gap_level(const NodeState& state, Cycle cycle);
-
-/// While a radio of a large roster catches up, it copies the reports that it lacks from one near
-/// neighbor with a much lower gap level, its *peer*. The request names the peer, which replies at
-/// once and without contention, until it is done or the long contention slots end. Both use low
-/// power, so all crews exchange at the same time. See journal/large-rosters.md.
+/// A radio of a large roster copies its missing subjects (see `MapProgress`) from one near neighbor
+/// with a lower gap level, its *peer*. The request names the peer, which replies at once and
+/// without contention: in the long contention slots, and then in the next cycle's `DistantSlots`.
+/// Both use low power, so all crews exchange at the same time. See journal/large-rosters.md.
 class PeerExchange {
  public:
   PeerExchange(NodeState& state, const Requester& requester, const CatchUp& catch_up)
-      : state_(state), requester_(requester), catch_up_(catch_up) {}
+      : state_(state),
+        requester_(requester),
+        catch_up_(catch_up),
+        distant_slots_(state.context, state.backbone, state.neighborhood) {}
+
+  /// Call at the start of the relay phase, after the backbone has been updated.
+  void start_cycle(Cycle cycle);
+  /// Returns the next slot of the relay phase in which an unfinished reply continues.
+  [[nodiscard]] std::optional<Slot> find_relay_slot(Cycle cycle, IncidentTimeUs after_us) const {
+    return reply_power_index_ ? distant_slots_.find_next_slot(cycle, after_us) : std::nullopt;
+  }
+  /// Returns false unless `slot` is from `find_relay_slot`.
+  bool continue_reply(LocalTimeUs now_us, const Slot& slot);
 
   /// Drops the last cycle's frames, and decides whether to send a request in `cycle`. Call once per
   /// cycle, before its long contention slots.
@@ -55,28 +66,35 @@ class PeerExchange {
     int forced_slot_index = 0;
   };
 
+  [[nodiscard]] std::optional<NeedEntry> find_need(RadioId subject, Cycle cycle,
+                                                   bool asks_last_known) const;
   /// Replaces `NodeState::digest` with a list of the needs.
-  void list_needs(Cycle cycle);
+  void list_needs(Cycle cycle, RadioId peer);
   [[nodiscard]] std::optional<RadioId> select_peer(int gap_level_limit) const;
-  void update_backoff(Cycle cycle, bool is_cold_start);
+  /// Returns the highest gap level of a peer for a radio at `gap_level`.
+  [[nodiscard]] int get_gap_level_limit(int gap_level) const;
+  /// Returns `Request::forced_slot_index`.
+  [[nodiscard]] int draw_forced_slot_index(RadioId peer, bool is_starved) const;
+  void update_backoff(Cycle cycle, int progress_count);
   void send_reply(const Slot& slot, std::size_t capacity);
   void finish_reply();
 
   NodeState& state_;
   const Requester& requester_;
   const CatchUp& catch_up_;
+  DistantSlots distant_slots_;
   std::optional<Request> request_;
   std::uint8_t request_power_index_ = 0;
   /// Present while `Queue::near_reply` may hold items for a radio that has named this one.
   std::optional<std::uint8_t> reply_power_index_;
   bool is_promising_ = false;
+  /// The peers of the last requests, the newest first.
+  std::array<std::optional<RadioId>, 4> recent_peers_{};
   /// These refer to the time since `plan_request`.
   bool has_requested_ = false;
   int progress_count_ = 0;
   int expected_progress_count_ = 0;
   int failure_count_ = 0;
-  /// The number of consecutive cycles in which the request found no idle slot.
-  int starved_count_ = 0;
   Cycle next_cycle_ = never;
 };
 

@@ -31,11 +31,13 @@ constexpr float duplicate_resign_probability = 0.1F;
 constexpr std::size_t short_tenure_relay_count = 13;
 constexpr Cycle short_tenure_cycles = 3;
 
+/// In a mass start, a relay that hears another with this margin adds no coverage.
+constexpr int mass_start_duplicate_margin_db = 18;
 constexpr float link_optimization_probability = 0.7F;
+/// In a large roster all relays need another width at once, and one claim suffices.
+constexpr float large_width_claim_probability = 0.1F;
 /// Sweep slots are widened after overflows in this many consecutive cycles.
 constexpr int min_overflow_cycles = 3;
-/// Most silent relays are alive behind a fading link, and deputies replace a failed one sooner.
-constexpr int silent_relay_cycles = 14;
 
 /// Returns the vertices that may not resign in `cycle`. The others rely only on these.
 VertexSet select_remaining_relays(const RelayGraph& graph, Cycle cycle) {
@@ -46,6 +48,29 @@ VertexSet select_remaining_relays(const RelayGraph& graph, Cycle cycle) {
     remaining |= hash % resignation_interval_cycles != 0 ? make_vertex_set(vertex) : 0;
   }
   return remaining;
+}
+
+/// True if near `remaining` relays replace the links of `own`, and strong links join the relays
+/// that it hears. A bypass the long way around would open a ring, and double the tree's depth.
+bool is_bypassed_locally(const RelayGraph& graph, VertexSet own, VertexSet remaining,
+                         const Neighborhood& neighborhood) {
+  constexpr std::size_t local_hops = 2;
+  constexpr std::size_t max_joining_hops = 5;
+  const VertexSet local =
+      remaining & graph.get_component(own, Links::all, all_vertices, local_hops);
+  if (!graph.is_bypassed(own, Links::all, local) || !graph.is_bypassed(own, Links::strong, local)) {
+    return false;
+  }
+  VertexSet heard = 0;
+  for (const HeardRelay& relay : neighborhood.get_relays()) {
+    heard |= relay.margin_db > weak_margin_db ? graph.find_vertex(relay.radio) : 0;
+  }
+  heard &= ~graph.get_moving();
+  const VertexSet starts = heard & remaining;
+  const VertexSet joined =
+      graph.get_component(starts & -starts, Links::strong, remaining, max_joining_hops);
+  return (graph.get_moving() & own) != 0 ||
+         (heard & ~joined & ~graph.get_neighbors(joined, Links::strong)) == 0;
 }
 
 }  // namespace
@@ -75,6 +100,9 @@ bool RelayElection::is_redundant(Cycle cycle) const {
       (!backbone_.is_crowded() && !graph.is_bypassed(own, Links::strong, remaining))) {
     return false;
   }
+  if (context_.is_large() && !is_bypassed_locally(graph, own, remaining, neighborhood_)) {
+    return false;
+  }
   const VertexSet component = graph.get_component(own, Links::all);
   const std::vector<HeardRelay>& relays = neighborhood_.get_relays();
   return neighborhood_.count_relays(coverage_margin_db) > 0 &&
@@ -100,10 +128,13 @@ bool RelayElection::should_resign(Cycle cycle) const {
       heard_count > excess_relay_count) {
     return context_.draw_event(excess_resign_probability);
   }
-  // A resignation disturbs the sweeps for a few cycles, which delays a large roster's cold start.
-  if (context_.is_large() && fitness_.is_catching_up && neighborhood_.has_backlog() &&
-      !backbone_.is_crowded()) {
-    return false;
+  // Each relay must forward every anchor of a mass start, so only those that cover a radio stay.
+  if (neighborhood_.is_mass_start() && neighborhood_.has_backlog()) {
+    const Cycle settled_cycles = cycle - neighborhood_.get_leave_cycle();
+    const bool is_duplicate = neighborhood_.count_relays(mass_start_duplicate_margin_db) > 0;
+    return is_redundant(cycle) &&
+           ((settled_cycles > claim_delay_cycles && is_duplicate) ||
+            (settled_cycles > shard_count && std::isfinite(get_relative_gain())));
   }
   const bool is_saturated = backbone_.is_crowded() && !context_.schedule.has_spare_capacity();
   const bool has_short_tenure = context_.is_large() &&
@@ -159,13 +190,14 @@ void RelayElection::update_claim(Cycle cycle) {
       held == nullptr && fitness_.is_catching_up ? SweepWidth::widest : get_needed_width(cycle);
   // A large roster answers with more shared stages, which only pay off during the cold start.
   if (context_.is_large()) {
-    width = fitness_.is_catching_up && (held == nullptr || neighborhood_.has_backlog())
+    width = neighborhood_.is_general_start() && (held == nullptr || neighborhood_.has_backlog())
                 ? SweepWidth::wide
                 : SweepWidth::usual;
   }
   const bool is_moving = fitness_.is_aboard;
   if (is_outdated || links != list_relevant_links() || is_moving != claim_.is_moving ||
-      (width > backbone_.get_width(cycle, false) && !backbone_.is_suspended())) {
+      (width > backbone_.get_width(cycle, false) && !backbone_.is_suspended() &&
+       (!context_.is_large() || context_.draw_event(large_width_claim_probability)))) {
     claim_ = {claim_.subject, cycle, true, width, is_moving, links};
   } else if (context_.settings.relay_selection != 0 && should_resign(cycle)) {
     claim_ = {claim_.subject, cycle, false};
@@ -178,6 +210,7 @@ void RelayElection::update_claim(Cycle cycle) {
 /// A relay that has failed cannot withdraw its links. One that has not renews its claim.
 void RelayElection::resign_silent_relays(Cycle cycle) {
   const RelayGraph& graph = backbone_.get_graph();
+  const int silent_relay_cycles = context_.settings.roster.silent_relay_cycles;
   InlineList<RadioId, 8> silent_relays;
   const VertexSet own = graph.find_vertex(claim_.subject);
   // A weak link is harmless while strong ones join its ends.

@@ -16,8 +16,11 @@ constexpr double volunteer_slack = 0.006;
 constexpr float join_gain = 1.25F;
 /// At a cold start, a radio that hears this many relays is covered, whatever their margins.
 constexpr std::size_t cold_start_relay_count = 4;
-/// The same after the cold start of a large roster.
-constexpr std::size_t large_covering_relay_count = 2;
+/// In a large roster's cold start, the backbone grows from a few seeds for this many cycles. A
+/// radio extends it if its strongest relay exceeds `start_margin_db` by at most the window.
+constexpr int growth_cycles = 5;
+constexpr float seed_probability = 0.1F;
+constexpr int growth_window_db = 4;
 
 /// The minimum tenure of a new relay, by its reason to volunteer.
 constexpr int cold_start_tenure_rounds = 3;
@@ -27,7 +30,12 @@ constexpr int default_tenure_rounds = 6;
 /// The gap score at which the best candidate volunteers, with and without spare capacity.
 constexpr int base_gap_score = 3;
 constexpr int saturated_base_gap_score = 24;
-constexpr int large_base_gap_score = 9;
+/// The same in a large roster. A candidate waits longer if its margin across the gap is below the
+/// first limit, or if it hears a relay with the second.
+constexpr int base_bridge_score = 6;
+constexpr int full_bridge_margin_db = 11;
+constexpr int duplicate_bridge_margin_db = 25;
+constexpr int max_bridge_backoff_score = 6;
 /// Each recent join after the first raises the required gap score by this much.
 constexpr int join_backoff_score = 5;
 /// Each heard relay beyond this number delays a candidate by one cycle.
@@ -53,9 +61,14 @@ bool RelayElection::is_retiring() const {
            low_energy_count_ <= retirement_rounds * context_.schedule.get_shard_count()));
 }
 
+bool RelayElection::is_barred_by_restart() const {
+  return context_.is_large() && fitness_.is_catching_up && !neighborhood_.is_general_start() &&
+         running_count_ < log_depth * context_.schedule.get_shard_count();
+}
+
 bool RelayElection::is_fit() const {
   return fitness_.energy_slack >= volunteer_slack && !fitness_.is_aboard &&
-         !neighborhood_.is_lossy();
+         !neighborhood_.is_lossy() && !is_barred_by_restart();
 }
 
 int RelayElection::get_tenure_rounds() const {
@@ -97,6 +110,20 @@ bool RelayElection::is_cold_start(const NeighborCounts& counts) const {
          running_count_ <= context_.schedule.get_shard_count();
 }
 
+/// Relays that only keep a least distance have mostly weak links, and each needs another relay.
+bool RelayElection::should_extend_backbone(const NeighborCounts& counts) const {
+  if (neighborhood_.get_relays().empty()) {
+    return counts.covered == 0 && context_.draw_event(seed_probability);
+  }
+  // One hop per cycle, because a radio may have missed the uplink of the last volunteer.
+  const Cycle cycle = neighborhood_.get_cycle() + 1;
+  const auto min_margin_db = static_cast<int>(context_.settings.start_margin_db);
+  return running_count_ > 0 && neighborhood_.get_join_cycle() < cycle &&
+         !neighborhood_.has_heard_volunteer(cycle) &&
+         neighborhood_.count_relays(min_margin_db) > 0 &&
+         neighborhood_.count_relays(min_margin_db + growth_window_db + 1) == 0;
+}
+
 bool RelayElection::is_uncovered() const {
   const NeighborCounts counts = neighborhood_.count_neighbors();
   // Before the first relay frames, a near neighbor may have heard a volunteer that this one missed.
@@ -106,7 +133,10 @@ bool RelayElection::is_uncovered() const {
   if (!is_cold_start(counts)) {
     return running_count_ > claim_delay_cycles &&
            neighborhood_.count_relays(coverage_margin_db) == 0 &&
-           (!context_.is_large() || neighborhood_.get_relays().size() < large_covering_relay_count);
+           neighborhood_.get_relays().size() < context_.settings.roster.covering_relay_count;
+  }
+  if (context_.is_large() && running_count_ < growth_cycles) {
+    return should_extend_backbone(counts);
   }
   // The first relays are placed so densely that most of them hear each other.
   return neighborhood_.count_relays(context_.settings.start_margin_db) == 0 &&
@@ -124,14 +154,29 @@ float RelayElection::get_relative_gain() const {
   float gain = 0;
   for (RadioId radio = 0; radio < table_.get_size(); ++radio) {
     const Neighbor& neighbor = neighborhood_.get_neighbor(radio);
-    if (neighborhood_.is_neighbor(radio) && !neighbor.is_relay) {
+    // A neighbor with less margin does not count this radio among its relays.
+    if (neighborhood_.is_neighbor(radio) && !neighbor.is_relay &&
+        (!context_.is_large() || neighbor.margin_db >= coverage_margin_db)) {
       gain += gains[std::max(0, neighbor.relay_count - (is_elected_ ? 1 : 0))];
     }
   }
   return gain / static_cast<float>(context_.settings.relay_gain);
 }
 
+int RelayElection::get_required_bridge_score(const NeighborCounts& counts) const {
+  const int deficit_db = std::max(0, full_bridge_margin_db - gap_evidence_.get_bridge_margin_db());
+  const int delay_cycles = deficit_db * 2 / 3 + (is_fit() ? 0 : 2) +
+                           (counts.has_deputy_candidates() ? 0 : 1) +
+                           (neighborhood_.count_relays(duplicate_bridge_margin_db) > 0 ? 2 : 0);
+  const int backoff_score = join_backoff_score * std::max(0, backbone_.count_recent_joins() - 1);
+  return base_bridge_score + delay_cycles * split_weight +
+         std::min(backoff_score, max_bridge_backoff_score);
+}
+
 int RelayElection::get_required_gap_score(const NeighborCounts& counts) const {
+  if (context_.is_large()) {
+    return get_required_bridge_score(counts);
+  }
   // The more relays there are in range, the less likely it is that they need another.
   const int delay_cycles =
       (is_fit() ? 0 : 2) + (counts.has_deputy_candidates() ? 0 : 1) +
@@ -141,13 +186,11 @@ int RelayElection::get_required_gap_score(const NeighborCounts& counts) const {
                           full_delay_neighbor_count;
   // Each join changes the plan, which looks like a gap elsewhere. So joins slow down each other.
   const int backoff_score =
-      context_.is_small() ||
-              (!context_.is_large() && fitness_.is_catching_up && counts.are_catching_up())
+      context_.is_small() || (fitness_.is_catching_up && counts.are_catching_up())
           ? 0
           : join_backoff_score * std::max(0, backbone_.count_recent_joins() - 1);
-  const int saturated_score = context_.is_large() ? large_base_gap_score : saturated_base_gap_score;
-  return (context_.schedule.has_spare_capacity() ? base_gap_score : saturated_score) + delay_score +
-         backoff_score;
+  return (context_.schedule.has_spare_capacity() ? base_gap_score : saturated_base_gap_score) +
+         delay_score + backoff_score;
 }
 
 bool RelayElection::should_volunteer_for_gain(const NeighborCounts& counts) const {
@@ -173,6 +216,9 @@ bool RelayElection::should_volunteer(Cycle cycle) const {
   if (is_uncovered()) {
     // A radio that is low on energy leaves the role to its neighbors, if there are any.
     return !is_low_on_energy_ || context_.draw_event(0.5F);
+  }
+  if (is_barred_by_restart()) {
+    return false;
   }
   const Cycle quiet_cycles = cycle - neighborhood_.get_join_cycle();
   if (heard_count == 0 || quiet_cycles < claim_delay_cycles ||

@@ -63,8 +63,13 @@ class RelayElection {
   [[nodiscard]] bool is_barred_by_vehicle() const {
     return context_.is_large() && fitness_.is_aboard;
   }
+  /// True in a large roster soon after a boot, if running neighbors can take the role. They know
+  /// the backbone and hold the anchors.
+  [[nodiscard]] bool is_barred_by_restart() const;
   /// True if this radio has neighbors, but hears no relay with enough margin.
   [[nodiscard]] bool is_uncovered() const;
+  /// True if this radio should be a seed of a large roster's backbone, or its next relay.
+  [[nodiscard]] bool should_extend_backbone(const NeighborCounts& counts) const;
   /// True in this radio's first round, if it and all its neighbors are catching up.
   [[nodiscard]] bool is_cold_start(const NeighborCounts& counts) const;
   /// Returns the expected number of neighbors that miss a sweep without this radio but not with
@@ -73,6 +78,9 @@ class RelayElection {
   [[nodiscard]] float get_relative_gain() const;
   /// Returns the gap score at which this radio volunteers. Better candidates need less.
   [[nodiscard]] int get_required_gap_score(const NeighborCounts& counts) const;
+  /// The same in a large roster, where many radios could close a gap, and the strongest bridge
+  /// wins.
+  [[nodiscard]] int get_required_bridge_score(const NeighborCounts& counts) const;
   [[nodiscard]] int get_tenure_rounds() const;
   [[nodiscard]] bool should_volunteer_for_gain(const NeighborCounts& counts) const;
   [[nodiscard]] bool should_volunteer(Cycle cycle) const;

@@ -20,15 +20,28 @@ std::size_t find_greatest(VertexSet members, GetValue get_value) {
 }
 
 /// Returns the vertex that reaches all of `component` in the fewest hops.
-std::size_t find_center(const RelayGraph& graph, VertexSet component) {
+std::size_t find_center(const RelayGraph& graph, VertexSet component, Links links) {
   for (std::size_t hop_limit = 0;; ++hop_limit) {
     const VertexSet fixed = component & ~graph.get_moving();
     for (VertexSet rest = fixed != 0 ? fixed : component; rest != 0; rest &= rest - 1) {
-      if (graph.get_component(rest & -rest, Links::all, all_vertices, hop_limit) == component) {
+      if (graph.get_component(rest & -rest, links, all_vertices, hop_limit) == component) {
         return get_first_vertex(rest);
       }
     }
   }
+}
+
+/// Returns the part of `component` that strong links join, if it has three quarters of the
+/// vertices, and otherwise the empty set.
+VertexSet find_strong_core(const RelayGraph& graph, VertexSet component) {
+  for (VertexSet rest = component; rest != 0;) {
+    const VertexSet part = graph.get_component(rest & -rest, Links::strong);
+    if (4 * std::popcount(part) >= 3 * std::popcount(component)) {
+      return part;
+    }
+    rest &= ~part;
+  }
+  return 0;
 }
 
 }  // namespace
@@ -99,7 +112,10 @@ SweepPlan::SweepPlan(const RelayGraph& graph, RadioId member, StageSharing shari
   const auto find_unplanned = [&](std::size_t rank, Links links) {
     return graph.get_neighbors(graph.find_vertex(radios_[rank]), links) & ~planned;
   };
-  append(find_center(graph, component), 0);
+  const VertexSet core = sharing.has_strong_center ? find_strong_core(graph, component) : 0;
+  append(core != 0 ? find_center(graph, core, Links::strong)
+                   : find_center(graph, component, Links::all),
+         0);
   // A breadth-first search over strong links, which takes one weak link whenever it ends early.
   for (std::size_t rank = 0; rank < static_cast<std::size_t>(std::popcount(component)); ++rank) {
     for (const VertexSet usable : {~graph.get_moving(), all_vertices}) {

@@ -149,17 +149,10 @@ void RelaySender::add_silent_needs(Cycle cycle) {
 }
 
 /// While a neighbor catches up, spare room goes to all anchors in turn. That serves any number of
-/// listeners without a request.
+/// listeners without a request. In a large roster it would take minutes, and displace the needs.
 void RelaySender::queue_all_anchors(Cycle cycle) {
   constexpr std::array repeat_queue = {Queue::repeat};
-  // The rotation of a large roster takes minutes, so it ends when no neighbor needs it.
-  if (state_.context.is_large() && !state_.neighborhood.has_newcomer() &&
-      std::exchange(rotation_cycle_, never) != never) {
-    for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
-      state_.table[subject].dequeue(Queue::repeat, anchor_bit);
-    }
-  }
-  if (!state_.neighborhood.has_newcomer() ||
+  if (state_.context.is_large() || !state_.neighborhood.has_newcomer() ||
       cycle - rotation_cycle_ < state_.context.schedule.get_shard_count() ||
       state_.builder.measure_queues(repeat_queue, cycle).anchors > 0) {
     return;
@@ -187,12 +180,14 @@ std::span<const Queue> RelaySender::select_queues(DigestKind kind) const {
              : queues;
 }
 
+bool RelaySender::has_anchor_backlog(Cycle cycle) const {
+  return state_.context.is_large() &&
+         state_.builder.measure_queues(std::span(spread_queues).first(2), cycle).anchors >
+             max_forwarded_anchor_count;
+}
+
 void RelaySender::add_relay_content(Cycle cycle, DigestKind kind, bool is_main_frame) {
-  const bool is_busy =
-      state_.context.is_large() &&
-      state_.builder.measure_queues(std::span(spread_queues).first(2), cycle).anchors >
-          max_forwarded_anchor_count;
-  if (!is_busy && kind != DigestKind::gather &&
+  if (!has_anchor_backlog(cycle) && kind != DigestKind::gather &&
       need_send_count_ < (state_.context.is_small() && !state_.backbone.is_overloaded() ? 3 : 1)) {
     need_count_ = add_needs(cycle, kind);
   }
@@ -266,6 +261,9 @@ void RelaySender::send(LocalTimeUs now_us, const Slot& slot) {
   Team& team = state_.team;
   const DigestKind kind = team.get_kind(slot);
   if (kind == DigestKind::open ? !state_.is_repairer() : team.is_finished(kind)) {
+    return;
+  }
+  if (slot.is_extra() && !has_anchor_backlog(slot.cycle)) {
     return;
   }
   if (slot.turn > 0 && state_.link.is_channel_busy()) {

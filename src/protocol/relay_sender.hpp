@@ -28,6 +28,8 @@ class RelaySender {
   int add_needs(Cycle cycle, DigestKind kind);
   void add_shard_needs(Cycle due_cycle, bool has_gap);
   void add_silent_needs(Cycle cycle);
+  /// True in a large roster if more anchors wait to be forwarded than one frame holds.
+  [[nodiscard]] bool has_anchor_backlog(Cycle cycle) const;
   /// Adds what a relay sends and a deputy does not: needs, status and the rotation of anchors.
   void add_relay_content(Cycle cycle, DigestKind kind, bool is_main_frame);
   /// Starts the digest. Returns false if a frame is not worth its overhead.

@@ -35,6 +35,7 @@ constexpr int min_bulk_need_count = 16;
 constexpr int max_backlog_need_count = 12;
 /// In a large roster, each failure adds this many cycles to the backoff window of a listener.
 constexpr int large_backoff_cycles = 8;
+constexpr int large_catch_up_backoff_cycles = 2;
 /// In a large roster, a request for more subjects may use full power only in one of so many cycles.
 constexpr int max_full_power_need_count = 64;
 constexpr Cycle bulk_full_power_interval_cycles = 8;
@@ -63,7 +64,8 @@ IncidentTimeS Requester::get_overdue_time_s(Cycle cycle, bool is_pulled) const {
       state_.is_catching_up || state_.context.is_small() || is_pulled ? early_overdue_age_s
                                                                       : overdue_age_s,
       schedule.get_round_s() + schedule.get_cycle_s());
-  const bool is_delayed = state_.context.is_large() && !state_.is_catching_up;
+  const bool is_delayed =
+      state_.context.is_large() && !state_.is_catching_up && state_.progress.get_gap_level() == 0;
   return schedule.get_report_time_s(cycle) -
          (is_delayed ? std::max(age_s, large_overdue_age_s) : age_s);
 }
@@ -153,7 +155,10 @@ void Requester::update_backoff(Cycle cycle) {
   } else if (power_index_ == 0) {
     failure_count_ = std::min(failure_count_, full_power_failure_count);
   }
-  const int window_cycles = has_long_backoff() ? failure_count_ * large_backoff_cycles
+  const int backoff_cycles = state_.is_catching_up || state_.progress.get_gap_level() > 0
+                                 ? large_catch_up_backoff_cycles
+                                 : large_backoff_cycles;
+  const int window_cycles = has_long_backoff() ? failure_count_ * backoff_cycles
                                                : failure_count_ - full_power_failure_count;
   next_cycle_ = cycle + state_.context.draw_index(std::max(1, window_cycles));
 }

@@ -16,6 +16,14 @@ constexpr float min_priority = 0.01F;
 
 }  // namespace
 
+bool build_queued_reply(NodeState& state, Cycle cycle, Queue queue, std::uint8_t power_index,
+                        std::size_t capacity, Body& body) {
+  state.start_digest(cycle);
+  state.digest.header.power_index = power_index;
+  return state.builder.build(cycle, std::span(&queue, 1), capacity, body) &&
+         !(state.digest.steps.empty() && state.digest.anchors.empty());
+}
+
 Responder::Responder(NodeState& state)
     : state_(state), subscription_cycles_(state.table.get_size()) {}
 
@@ -66,12 +74,9 @@ float Responder::measure_priority(Cycle cycle) {
 }
 
 bool Responder::build_reply(Cycle cycle, std::size_t capacity, Body& body) {
-  Digest& digest = state_.digest;
-  state_.start_digest(cycle);
   const std::size_t index = get_first_index();
-  digest.header.power_index = states_[index].power_index;
-  return state_.builder.build(cycle, std::span(queues).subspan(index, 1), capacity, body) &&
-         !(digest.steps.empty() && digest.anchors.empty());
+  return build_queued_reply(state_, cycle, queues[index], states_[index].power_index, capacity,
+                            body);
 }
 
 void Responder::record_sent_reply(Cycle cycle) {

@@ -9,6 +9,10 @@
 
 namespace ridgeline::core {
 
+/// Encodes the items of `queue` as a reply at `power_index`. Returns false if there are none.
+bool build_queued_reply(NodeState& state, Cycle cycle, Queue queue, std::uint8_t power_index,
+                        std::size_t capacity, Body& body);
+
 /// Answers the neighbors' needs. Every holder of an item queues it, the first to win a slot sends
 /// it, and the others cancel it. A request at full power also *subscribes* to its subjects, so that
 /// their next reports cross any number of radios without a relay or a further request.

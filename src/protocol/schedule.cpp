@@ -22,8 +22,6 @@ constexpr std::size_t full_fix_uplink_payload_bytes = 12;
 constexpr std::size_t short_payload_bytes = 18;
 /// A frame can extend over the following long slots, so this only sets how often contention starts.
 constexpr std::size_t long_payload_bytes = 48;
-/// The short slots get this fraction of the contention time.
-constexpr std::int64_t short_phase_divisor = 8;
 /// Holds a header, a tag and the largest anchor.
 constexpr std::size_t min_relay_payload_bytes = 24;
 constexpr std::int64_t max_contention_slot_count = 64;
@@ -33,13 +31,8 @@ constexpr int min_team_count = 8;
 constexpr int spare_team_capacity = 20;
 /// The sweeps leave room for this many open slots.
 constexpr int reserved_open_slot_count = 2;
-/// The preferred stage count in percent of the team capacity, and the least distance in a stage.
-/// Dense sharing loses about twice as many sweep frames, but leaves open slots for the anchors of a
-/// cold start.
-constexpr int usual_stage_percent = 70;
-constexpr std::size_t usual_interference_hops = 4;
-constexpr int dense_stage_percent = 62;
-constexpr std::size_t dense_interference_hops = 3;
+/// Relays within this many hops never share a stage.
+constexpr std::size_t min_interference_hops = 2;
 /// The length of wide sweep slots, in percent of the usual length.
 constexpr int wide_gather_percent = 120;
 constexpr int wide_spread_percent = 140;
@@ -93,9 +86,10 @@ Schedule::Schedule(const Provisioning& provisioning, const Settings& settings)
   ticks = {uplinks.get_end_us() + uplink_overhang_us_ + turnaround_us_, uplinks.length_us,
            static_cast<int>((shared_us - contention_us) / uplinks.length_us)};
   const std::int64_t short_us = get_length_us(short_payload_bytes);
-  short_slots = {ticks.get_end_us(), short_us,
-                 static_cast<int>(std::min(contention_us / short_phase_divisor / short_us + 1,
-                                           max_contention_slot_count))};
+  short_slots = {
+      ticks.get_end_us(), short_us,
+      static_cast<int>(std::min(contention_us / settings.roster.short_phase_divisor / short_us + 1,
+                                max_contention_slot_count))};
   const std::int64_t full_us = get_length_us(radio_.max_payload_bytes);
   const std::int64_t long_us = cycle_us - uplink_overhang_us_ - short_slots.get_end_us();
   const std::int64_t max_long_us =
@@ -103,11 +97,16 @@ Schedule::Schedule(const Provisioning& provisioning, const Settings& settings)
   const std::int64_t long_count =
       std::clamp<std::int64_t>(long_us / max_long_us + 1, 2, max_contention_slot_count);
   long_slots = {short_slots.get_end_us(), long_us / long_count, static_cast<int>(long_count)};
+  extra_slot_span_ =
+      static_cast<int>((full_us - 1) / std::max<std::int64_t>(1, long_slots.length_us) + 1);
+  extra_slot_count_ =
+      long_slots.count * settings.roster.extra_slot_percent / 100 / extra_slot_span_;
 
   sweep_ticks_ = {count_sweep_ticks(settings.gather_bits), count_sweep_ticks(settings.spread_bits)};
   open_ticks_ = std::max(1, std::min(static_cast<int>(full_us / ticks.length_us), ticks.count / 8));
-  root_gap_ticks_ =
-      settings.build_lead_ms > 0 ? count_ticks(std::llround(settings.build_lead_ms * 1000)) : 0;
+  root_gap_ticks_ = settings.build_lead_ms > 0 && !is_large_
+                        ? count_ticks(std::llround(settings.build_lead_ms * 1000))
+                        : 0;
   last_contention_turn_ = static_cast<int>(std::clamp<std::int64_t>(
       (long_slots.length_us - short_us) / turn_us_, 1, max_deputy_count + 1));
   is_feasible_ = short_slots.count > 0 && long_slots.length_us >= short_us + turn_us_ &&
@@ -259,10 +258,9 @@ StageSharing Schedule::get_stage_sharing(SweepWidth width) const {
   if (!is_large_) {
     return {};
   }
-  const bool is_dense = width != SweepWidth::usual;
-  return {static_cast<std::size_t>(get_team_capacity() *
-                                   (is_dense ? dense_stage_percent : usual_stage_percent) / 100),
-          is_dense ? dense_interference_hops : usual_interference_hops};
+  // One stage beyond the capacity shortens the slots by less than more sharing loses.
+  return {static_cast<std::size_t>(get_team_capacity() + (width == SweepWidth::usual ? 1 : 0)),
+          min_interference_hops, true};
 }
 
 bool Schedule::has_spare_capacity() const {
@@ -282,6 +280,13 @@ int Schedule::count_open_slots(SweepSize size) const {
 Slot Schedule::get_open_slot(Cycle cycle, int index) const {
   return get_relay_slot(cycle, get_slot_count(SlotKind::relay) - (index + 1) * open_ticks_,
                         open_ticks_, 0);
+}
+
+Slot Schedule::get_extra_slot(Cycle cycle, int index) const {
+  Slot slot = get_slot(cycle, SlotKind::long_contention,
+                       get_slot_count(SlotKind::long_contention) - (index + 1) * extra_slot_span_);
+  slot.length_us *= extra_slot_span_;
+  return slot;
 }
 
 std::optional<Slot> Schedule::find_slot(IncidentTimeUs time_us, int turn) const {

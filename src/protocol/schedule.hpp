@@ -18,6 +18,9 @@ inline constexpr Cycle never = -1'000'000;
 enum class SlotKind : std::uint8_t { uplink, relay, short_contention, long_contention };
 
 struct Slot {
+  /// True for a slot in which only a relay sends; see `Schedule::get_extra_slot`.
+  [[nodiscard]] bool is_extra() const { return kind == SlotKind::long_contention && turn == 0; }
+
   Cycle cycle = 0;
   SlotKind kind = SlotKind::uplink;
   /// Delays the start: the sender's position in its team, or its backoff in a long slot.
@@ -38,6 +41,9 @@ struct StageSharing {
   std::size_t preferred_stage_count = SIZE_MAX;
   /// Relays within this many hops never share a stage. At least 1.
   std::size_t min_interference_hops = 1;
+  /// The root is the center by strong links, if those join most relays. The tree prefers these
+  /// links, so that root needs fewer stages.
+  bool has_strong_center = false;
 };
 
 /// What the sweep slots depend on.
@@ -112,6 +118,11 @@ class Schedule {
   [[nodiscard]] int count_open_slots(SweepSize size) const;
   /// Open slots are numbered backward from the end of the relay phase.
   [[nodiscard]] Slot get_open_slot(Cycle cycle, int index) const;
+  /// Returns the number of *extra slots*: open slots in place of the last long contention
+  /// slots, which the relays of a large roster use while they have a backlog of anchors.
+  [[nodiscard]] int count_extra_slots() const { return extra_slot_count_; }
+  /// Extra slots are numbered backward from the end of the cycle, and have turn 0.
+  [[nodiscard]] Slot get_extra_slot(Cycle cycle, int index) const;
   [[nodiscard]] Slot get_slot(Cycle cycle, SlotKind kind, int index) const;
   /// Returns the slot whose start is nearest to `time_us`, if the first cycle has begun. `turn`
   /// is what the frame states, and counts only in relay and long contention slots.
@@ -173,8 +184,12 @@ class Schedule {
   std::array<Phase, 4> phases_;
   SweepTicks sweep_ticks_;
   int open_ticks_ = 0;
+  int extra_slot_count_ = 0;
+  /// The number of long contention slots that an extra slot spans.
+  int extra_slot_span_ = 1;
   /// The idle ticks before and after the root's slot. Its frame depends on the previous one, and
   /// the next one on it, so each must arrive `build_lead_ms` before the following slot.
+  /// In a large roster the frames end early instead; see `Team::get_end_gap_us`.
   int root_gap_ticks_ = 0;
   int last_contention_turn_ = 0;
   bool is_feasible_ = true;

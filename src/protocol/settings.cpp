@@ -95,12 +95,13 @@ void divide_round(double round_s, double min_cycle_s, double frame_s, Settings& 
 /// Leaves the relays a fixed time per round.
 void apply_large_roster_defaults(double frame_s, double uplink_s, Settings& settings) {
   constexpr double min_round_s = 28;
-  constexpr double shared_s = 22;
   constexpr double max_tight_uplink_s = 13.1;
+  // Beyond 2,000 radios, neither the shortest round nor the tighter bound fits into the channel.
+  const bool is_tight = uplink_s <= max_tight_uplink_s;
+  const double shared_s = is_tight ? 15 : 22;
   const double round_s = std::max({min_round_s, uplink_s + shared_s, uplink_s * 1.5});
   divide_round(round_s, round_s < 30 ? 4 : 5, frame_s, settings);
-  // Beyond 2,000 radios, the steps of the tighter bound do not fit into the sweeps.
-  settings.error_bound_m = uplink_s <= max_tight_uplink_s ? 26 : 40;
+  settings.error_bound_m = is_tight ? 28 : 40;
   // A slot holds a delta, and the largest uplink an anchor with its drift and attributes.
   settings.uplink_bytes = 12;
   settings.uplink_overhang_bytes = 6;
@@ -109,6 +110,14 @@ void apply_large_roster_defaults(double frame_s, double uplink_s, Settings& sett
   settings.contention_share = 0.24;
   settings.start_margin_db = 8;
   settings.velocity_gain = 0.6;
+  settings.roster = {.short_phase_divisor = 16,
+                     .extra_slot_percent = 66,
+                     .contention_hops = 3,
+                     .max_strong_path_hops = 6,
+                     .covering_relay_count = 2,
+                     .silent_relay_cycles = 3,
+                     .max_planned_relay_count = 40,
+                     .best_deputy_margin_db = 36};
 }
 
 /// Scales with the channel time that one uplink from every radio takes: 2.6 s for 400 radios and

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <span>
 #include <string_view>
@@ -12,6 +13,28 @@ namespace ridgeline::core {
 inline constexpr int max_deputy_count = 6;
 inline constexpr int max_shard_count = 32;
 inline constexpr int max_cycle_s = 600;
+
+/// Constants of the schedule and the backbone that differ in a large roster. They follow from
+/// `is_large_roster`, and cannot be overridden.
+struct RosterConstants {
+  /// The short contention slots get this fraction of the contention time.
+  int short_phase_divisor = 8;
+  /// The largest share of the long contention slots that extra slots may take.
+  int extra_slot_percent = 0;
+  /// Only the relays within this many hops contend for the same open slot.
+  std::size_t contention_hops = SIZE_MAX;
+  /// Two heard relays without a strong path of at most this many hops leave a weak gap.
+  std::size_t max_strong_path_hops = SIZE_MAX;
+  /// A radio that hears this many relays is covered, whatever their margins.
+  std::size_t covering_relay_count = SIZE_MAX;
+  /// A relay withdraws the claim of a linked relay that it has not heard for this many cycles. Most
+  /// are alive behind a fading link, but a dead one cuts the tree of a large roster's sweeps.
+  int silent_relay_cycles = 14;
+  /// With more relays, the backbone is overloaded, and claims are throttled.
+  float max_planned_relay_count = 26;
+  /// Deputies with a higher margin rank lower: they share the relay's shadowing and vehicle.
+  int best_deputy_margin_db = UINT8_MAX;
+};
 
 /// Protocol settings. `list_setting_specs` describes each one.
 struct Settings {
@@ -45,6 +68,7 @@ struct Settings {
   double deltas = 1;
   double aggregation = 1;
   double relay_selection = 1;
+  RosterConstants roster;
 };
 
 /// True if the roster's reports nearly fill the channel: from 616 radios at 20 kbps, and never for

@@ -1,6 +1,7 @@
 #include "protocol/team.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/hash.hpp"
 
@@ -16,11 +17,6 @@ constexpr Cycle failed_relay_cycles = 3;
 /// A relay takes at most one in so many open slots, which leaves room for relays that it does not
 /// know yet.
 constexpr std::uint64_t min_contender_count = 4;
-/// In a large roster, only the relays within this many hops contend for the same open slot.
-constexpr std::size_t large_contention_hops = 3;
-/// A large roster prefers deputies at this margin. Nearer ones share the relay's shadowing and
-/// vehicle.
-constexpr int large_deputy_margin_db = 36;
 /// A deputy whose link to its relay falls below this margin leaves the team.
 constexpr int min_team_margin_db = 12;
 /// A recipient counts as reachable for this many cycles after its team's last frame.
@@ -193,7 +189,7 @@ bool Team::wins_open_slot(const Slot& slot) const {
   const auto is_ahead = [&](RadioId radio) { return mix_bits(key + radio) > own_priority; };
   const RelayGraph& graph = backbone_.get_graph();
   const VertexSet own = graph.find_vertex(context_.get_own_id());
-  const std::size_t planned_hops = context_.is_large() ? large_contention_hops : max_backbone_size;
+  const std::size_t planned_hops = context_.settings.roster.contention_hops;
   const VertexSet near = graph.get_component(own, Links::all, all_vertices, planned_hops) |
                          ~graph.get_component(own, Links::all);
   for (std::size_t vertex = 0; vertex < graph.get_size(); ++vertex) {
@@ -207,6 +203,21 @@ bool Team::wins_open_slot(const Slot& slot) const {
                       [&](const HeardRelay& relay) { return is_ahead(relay.radio); });
 }
 
+/// In a large roster most stages forward the frame of the stage before, and most frames are full.
+std::int64_t Team::get_end_gap_us(DigestKind kind) const {
+  if (!context_.is_large()) {
+    return 0;
+  }
+  const std::size_t stage = plan_.get_stage(*rank_);
+  bool is_next_input =
+      kind == DigestKind::gather && plan_.get_stage(plan_.get_parent(*rank_)) + 1 == stage;
+  for (VertexSet rest = kind == DigestKind::spread ? plan_.get_children(*rank_) : 0; rest != 0;
+       rest &= rest - 1) {
+    is_next_input = is_next_input || plan_.get_stage(get_first_vertex(rest)) == stage + 1;
+  }
+  return is_next_input ? std::llround(context_.settings.build_lead_ms * 1000) : 0;
+}
+
 std::optional<Slot> Team::find_next_slot(Cycle cycle, IncidentTimeUs after_us) const {
   const Schedule& schedule = context_.schedule;
   for (const DigestKind kind : {DigestKind::gather, DigestKind::spread}) {
@@ -214,16 +225,24 @@ std::optional<Slot> Team::find_next_slot(Cycle cycle, IncidentTimeUs after_us) c
       continue;
     }
     for (const int turn : {principal_ ? turn_ : 0, principal_ ? turn_ : schedule.get_last_turn()}) {
-      const Slot slot = schedule.get_sweep_slot(cycle, kind == DigestKind::spread,
-                                                plan_.get_stage(*rank_), size_, turn);
+      Slot slot = schedule.get_sweep_slot(cycle, kind == DigestKind::spread,
+                                          plan_.get_stage(*rank_), size_, turn);
       if (slot.start_us > after_us) {
+        slot.length_us -= get_end_gap_us(kind);
         return slot;
       }
     }
   }
 
-  for (int index = schedule.count_open_slots(size_); election_.is_relay() && index-- > 0;) {
-    const Slot slot = schedule.get_open_slot(cycle, index);
+  return election_.is_relay() ? find_open_slot(cycle, after_us) : std::nullopt;
+}
+
+std::optional<Slot> Team::find_open_slot(Cycle cycle, IncidentTimeUs after_us) const {
+  const Schedule& schedule = context_.schedule;
+  const int extra_count = schedule.count_extra_slots();
+  for (int index = schedule.count_open_slots(size_) + extra_count; index-- > 0;) {
+    const Slot slot = index < extra_count ? schedule.get_extra_slot(cycle, index)
+                                          : schedule.get_open_slot(cycle, index - extra_count);
     if (slot.start_us > after_us && wins_open_slot(slot)) {
       return slot;
     }
@@ -232,6 +251,9 @@ std::optional<Slot> Team::find_next_slot(Cycle cycle, IncidentTimeUs after_us) c
 }
 
 DigestKind Team::get_kind(const Slot& slot) const {
+  if (slot.is_extra()) {
+    return DigestKind::open;
+  }
   const auto get_tick = [&](bool is_spread) {
     return context_.schedule
         .get_sweep_slot(slot.cycle, is_spread, plan_.get_stage(*rank_), size_, 0)
@@ -279,7 +301,7 @@ DeputyList Team::select_deputies() const {
     for (RadioId radio = 0; radio < table_.get_size(); ++radio) {
       const Neighbor& neighbor = neighborhood_.get_neighbor(radio);
       const int excess_db =
-          context_.is_large() ? std::max(0, neighbor.margin_db - large_deputy_margin_db) : 0;
+          std::max(0, neighbor.margin_db - context_.settings.roster.best_deputy_margin_db);
       const int margin_db = neighbor.margin_db - 2 * excess_db +
                             (is_listed(status_.deputies, radio) ? incumbent_bonus_db : 0);
       if (margin_db > best_margin_db && neighbor.margin_db >= min_team_margin_db &&

@@ -70,6 +70,11 @@ class Team {
   void plan_sweeps(Cycle cycle);
   [[nodiscard]] DeputyList select_deputies() const;
   [[nodiscard]] bool reaches_all(VertexSet ranks, Cycle cycle) const;
+  /// Returns how early the team's frame of `kind` must end, so that a recipient with the next slot
+  /// has it when it builds its own.
+  [[nodiscard]] std::int64_t get_end_gap_us(DigestKind kind) const;
+  /// Returns the next open or extra slot that this relay wins.
+  [[nodiscard]] std::optional<Slot> find_open_slot(Cycle cycle, IncidentTimeUs after_us) const;
   [[nodiscard]] bool wins_open_slot(const Slot& slot) const;
 
   const Context& context_;

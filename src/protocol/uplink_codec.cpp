@@ -51,7 +51,9 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, Uplink& up
   }
   // An anchor usually follows a boot, when the status is far from its usual value.
   coder.code_flag(uplink.anchor ? 4 : 32, uplink.status.is_relay);
-  coder.code_flag(uplink.anchor ? 2 : 64, uplink.status.is_catching_up);
+  // In a large roster's cold start, a rarer flag would make most deltas overhang their slots.
+  const std::uint32_t catch_up_period = schedule.is_large() ? 8 : 64;
+  coder.code_flag(uplink.anchor ? 2 : catch_up_period, uplink.status.is_catching_up);
   if (schedule.is_large() && uplink.status.is_catching_up) {
     if (uplink.anchor) {
       uplink.status.gap_level = max_gap_level;

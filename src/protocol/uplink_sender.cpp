@@ -180,8 +180,7 @@ NeighborStatus UplinkSender::get_status(Cycle cycle) const {
   const std::size_t relay_count = std::min<std::size_t>(
       state_.neighborhood.count_relays(coverage_margin_db), max_reported_relay_count);
   const bool is_catching_up = state_.is_catching_up || has_lasting_gap(cycle);
-  const std::uint8_t gap_level =
-      is_catching_up && state_.context.is_large() ? measure_gap_level(state_, cycle) : 0;
+  const std::uint8_t gap_level = is_catching_up ? state_.progress.get_gap_level() : 0;
   return {static_cast<std::uint8_t>(relay_count),
           state_.election.is_elected(),
           is_catching_up,
@@ -262,6 +261,14 @@ void UplinkSender::record_need(const NeedEntry& need, Cycle cycle) {
 }
 
 ItemMask UplinkSender::take_retry(Cycle cycle) {
+  // A large roster's anchors overhang their slots and often collide, and its spread frames are
+  // often too full to show an absence. Outside a mass start, the relays echo an anchor within a
+  // cycle.
+  if (state_.context.is_large() && report_item_ == anchor_bit && !is_anchor_acknowledged_ &&
+      !state_.neighborhood.is_mass_start() &&
+      state_.context.schedule.get_report_time_s(cycle) > report_time_s_) {
+    lacked_items_ |= anchor_bit;
+  }
   if (lacked_items_ == 0 || retry_count_ >= max_retry_count || cycle == retry_cycle_ ||
       is_forwarding_own_reports() || state_.context.settings.uplink_retry == 0) {
     return 0;
