@@ -205,3 +205,81 @@ Reports were byte-identical in all of these runs, and at 1, 3 and 8 threads for 
 Polling is 19% of the samples, `get_view` 10%, checking entries 7% and the link model 6%. The event loop
 keeps the threads 80% busy, and the serial part of each second is about 5% of the wall time. Loading
 14 hours of tracks takes 1.4 to 2.3 s.
+
+## Memory latency
+
+After gossip mode the 14-hour workload took 122 s or more on the shared machine (CPU family 26). The
+suspects were `GossipControl`, `GossipQueue`, `measure_gap_level` and `send_orphaned_notice`. None reached
+0.3% of the samples at 400 radios, except `count_neighbors` (1.4%), which other callers use too. The profile at
+5324aed was flat below `get_view` (13%).
+
+A pointer chase explained more than the profile. Beyond the 1 MiB second-level cache, a load took 235 to
+370 ns on that machine, and 225 to 250 ns with huge pages. Reading 8 KiB in sequence took 1.0 to 1.7 us. A
+radio's state is about 200 KiB, so it is cold at every visit, and the number of dependent cache misses
+sets the speed. The 35 us per radio and second equal about 120 of them.
+
+### What each change gains
+
+CPU time on one thread, with all builds of a series sharing one core as described above, for 400 to 900 s
+of the reference workload. Each series ran once, at a load average of 10 to 30. Reports were byte-identical.
+
+| change | CPU s before | after | gain alone |
+|---|---|---|---|
+| `ViewCache`, and `ShownTrack` of 20 bytes instead of 44 | 11.01 | 10.52 | 4.5% |
+| Its slots in one cache line, and the map prefetched at once | 10.52 | 10.39 | 1% |
+| No scan in `reset_weights` while no track can be overdue; cached `count_neighbors`; a list of the subjects with queued replies | 10.39 | 9.29 | 11% together |
+| `start_commit` without a copy of the track, and without reading absent notices | 9.29 | 9.05 | 2.6% |
+| Heap in huge pages | 9.78 | 9.26 | 5%; 10% in a later series |
+| `Node::prefetch_state`: the node, and the subjects of the frames in its inbox | 9.26 | 8.64 | 7% |
+| Map and pair histories prefetched at a fixed distance | 8.64 | 8.29 | 4% |
+| Steps prefetched at a fixed distance, in the order of their use; neighbors prefetched | 12.85 | 12.35 | 4% |
+| AVX2 clones of the link model | 12.35 | 12.19 | 1.3% |
+| Anchors and renewals prefetched; `update_view` skips recovered subjects | 10.27 | 10.04 | 2% |
+| All, 5324aed to 407bf93 | 9.58 | 5.44 | 43%; 32% in a series shortly before the last two commits |
+
+The three scans were not timed apart. Their shares of the samples had been 2.5%, 1.4% and 1.3% at 400 radios,
+and `measure_queues` had 7% at 2,000. Filling the scored links by column blocks with a vectorized test was not
+timed apart either. Eight seeds of `ridgeline fuzz` on one thread took 11.0 CPU s instead of 14.4.
+
+| 8 threads, wall s | machine | 5324aed | new |
+|---|---|---|---|
+| 400 radios, 14 hours | idle, family 25, alternating | 86.7, 83.9, 84.9 | a33db12: 80.2, 71.9, 70.7 |
+| 2,000 radios, 300 s | the same | 11.5, 10.6, 10.4 | a33db12: 9.3, 9.0, 9.0 |
+| 400 radios, 14 hours | load average 25 to 31, family 26 | 138.6 | 407bf93: 112.8 |
+
+So the regression was at least partly the machine: the old build met the target where nothing else ran. The
+wall time gains 15 to 19%, less than half of the gain on one thread.
+
+I expected the view cache to remove most of `get_view`. It hits 99% of the time or so, judging by 0.14% of the
+samples in `fill_entry`, but the loop kept 7%: it waits for the map's cache lines.
+
+`MADV_COLLAPSE` copies the heap on one thread. At first it ran after 5 million scored entries, and took up to
+10 s of system time in a 100 s run of 2,000 radios. It now waits for 60 simulated seconds per thread. The
+glibc tunables for huge pages gain about 3% more, because they need no copy, but a program cannot set them for itself.
+
+### Tried and not adopted
+
+| change | result |
+|---|---|
+| Link-time optimization | 13.29 CPU s against 13.32 |
+| The same with profile-guided optimization | 12.79 CPU s; 4% does not justify a training run in the build |
+| Flushing all runs of `SteadyEntries` at the first view of a second | 10.57 CPU s against 10.51; the same share of the samples on 8 threads |
+| Prefetching the view cache's slots at the first view of a second | 10.52 against 10.57 |
+| Prefetching each slot 40 entries ahead | 10.14 against 10.04; at 2,000 radios, 1.5% fewer samples |
+| Commits with a fixed prefetch distance | 10.53 against 10.52 |
+| Loading a sender's subject table before its window | 2,002 us per second against 1,968; an earlier series gave 2,113 against 2,191 |
+| 1 or 2 shards per thread | 2,135 and 2,002 us against 1,968; an earlier series had both ahead of 3 |
+| Stealing after 16 polls; a priority horizon of 30 ms | 2,221 and 2,082 us against 2,113 |
+
+The last three rows are wall time on 8 threads. To filter the host's noise, each 5 s cycle counts with its minimum
+over six or eight runs. That still does not resolve 5%.
+
+### What remains
+
+Polling is 22 to 27% of the samples on 8 threads. A cycle has about 430 windows, and nearly all have one sender.
+Work in windows with at most three due shards equals 43% of the wall time, and deferred events overlap only a part of it.
+A third of that work is a relay's frame and a quarter an uplink, mostly scans of the subject table and encoding.
+Running senders that cannot hear each other in one window would shorten it, and was not built.
+
+`Subject` has 72 bytes, so each step touches two cache lines. At 2,000 radios, views and their checks take
+29% of the samples once the start is over.
