@@ -17,6 +17,9 @@ constexpr float max_lapse_share = 0.55F;
 constexpr std::size_t dense_relay_count = 8;
 /// In gossip mode, a split counts in one of this many cycles.
 constexpr Cycle gossip_split_interval_cycles = 2;
+/// In a large roster, a radio trusts its backbone for this long after its hash has matched.
+constexpr Cycle trusted_backbone_cycles = 60;
+constexpr std::size_t max_bridged_relay_count = 26;
 constexpr int isolated_relay_margin_db = 5;
 /// Links that replace a weak one must be strong with a reserve.
 constexpr int replacement_margin_db = strong_margin_db + 1;
@@ -28,6 +31,11 @@ GapEvidence::GapEvidence(const Context& context, const Backbone& backbone,
     : context_(context), backbone_(backbone), table_(table), neighborhood_(neighborhood) {}
 
 void GapEvidence::update_score(Cycle cycle, bool is_catching_up) {
+  const std::vector<HeardRelay>& relays = neighborhood_.get_relays();
+  if (context_.is_large() && !relays.empty() &&
+      relays.front().backbone_hash == backbone_.get_hash(relays.front().radio)) {
+    matched_cycle_ = cycle;
+  }
   const int weight = weigh_gap(cycle, is_catching_up);
   deficit_cycles_ = std::max(0, deficit_cycles_ - 1);
   lapse_share_ +=
@@ -82,13 +90,18 @@ int GapEvidence::weigh_gap(Cycle cycle, bool is_catching_up) const {
   // While claims are arriving, the relays may yet link themselves.
   const bool is_quiet = backbone_.is_quiet(cycle);
   // A radio that has restarted among running ones lacks most claims, and sees splits everywhere.
+  // Only different hashes are evidence for it.
   if (is_split && context_.is_large() && !neighborhood_.is_general_start() &&
-      relays.front().backbone_hash != backbone_.get_hash(relays.front().radio)) {
-    return 0;
+      cycle - matched_cycle_ > trusted_backbone_cycles) {
+    const bool has_other_hash = std::ranges::any_of(relays, [&](const HeardRelay& relay) {
+      return relay.backbone_hash && relay.margin_db >= coverage_margin_db &&
+             relay.backbone_hash != relays.front().backbone_hash;
+    });
+    return has_other_hash && relays.front().backbone_hash ? 1 : 0;
   }
   if (is_split) {
-    // The claims of a large roster's cold start are never quiet, and a split adds to its backlog.
-    return weigh_split(cycle, is_quiet || (is_catching_up && context_.is_large()));
+    // The claims of a large roster's mass start are never quiet, and a split adds to its backlog.
+    return weigh_split(cycle, is_quiet || neighborhood_.is_mass_start());
   }
   // In gossip mode the relays rarely send their hashes, so a missing one is no evidence.
   return has_weak_gap() || (is_quiet && context_.is_small() && !backbone_.is_suspended()) ? 1 : 0;
@@ -100,10 +113,13 @@ VertexSet GapEvidence::find_strongly_linked(VertexSet vertex) const {
 }
 
 bool GapEvidence::has_weak_gap() const {
-  if (backbone_.is_suspended() || backbone_.is_crowded()) {
+  const RelayGraph& graph = backbone_.get_graph();
+  // A large roster's shared stages jam a weak link, so it replaces one even if it is crowded.
+  const bool is_crowded = backbone_.is_crowded();
+  if (backbone_.is_suspended() ||
+      (is_crowded && (!context_.is_large() || graph.get_size() >= max_bridged_relay_count))) {
     return false;
   }
-  const RelayGraph& graph = backbone_.get_graph();
   VertexSet heard = 0;
   for (const HeardRelay& relay : neighborhood_.get_relays()) {
     if (relay.get_lasting_margin_db() >= replacement_margin_db) {
@@ -111,7 +127,9 @@ bool GapEvidence::has_weak_gap() const {
     }
   }
   heard &= ~graph.get_moving();
-  if ((heard & ~find_strongly_linked(heard & -heard)) == 0) {
+  const VertexSet linked = is_crowded ? graph.get_component(heard & -heard, Links::strong)
+                                      : find_strongly_linked(heard & -heard);
+  if ((heard & ~linked) == 0) {
     return false;
   }
   const HeardRelay& strongest = neighborhood_.get_relays().front();

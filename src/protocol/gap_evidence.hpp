@@ -54,6 +54,8 @@ class GapEvidence {
   const SubjectTable& table_;
   const Neighborhood& neighborhood_;
   int score_ = 0;
+  /// The last cycle in which the hash of the strongest relay was that of the held backbone.
+  Cycle matched_cycle_ = never;
   /// The number of cycles for which the last deficit still counts.
   int deficit_cycles_ = 0;
   bool has_lapse_ = false;

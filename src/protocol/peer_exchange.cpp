@@ -16,6 +16,8 @@ constexpr int max_waiting_peer_gap_level = 6;
 /// Once the relays have no backlog, each neighbor lacks other subjects, and the stated levels are
 /// too high. A radio up to this level then accepts a peer with a higher one.
 constexpr int max_tolerant_gap_level = 8;
+/// In a mass start, a higher level suggests that the neighbors lack the same subjects.
+constexpr int max_own_gap_level = 7;
 /// During the relays' backlog in a general start, a listener plans a request with this probability.
 constexpr float backlog_request_probability = 0.25F;
 
@@ -34,11 +36,16 @@ constexpr int min_link_margin_db = 6;
 /// A request and its reply use the least power that leaves this margin, because other pairs
 /// interfere.
 constexpr int peer_link_margin_db = 27;
+/// For a radio aboard, a neighbor's margin is soon out of date. It adds a reserve, and a penalty
+/// for each cycle since the neighbor's uplink.
+constexpr int moving_margin_db = 10;
+constexpr int moving_age_penalty_db = 3;
 
 constexpr std::size_t max_request_body_bytes = 200;
 /// About as many anchors as a reply holds within a cycle, with and without distant slots.
 constexpr std::size_t max_need_count = 900;
 constexpr std::size_t max_general_start_need_count = 330;
+constexpr std::size_t max_absent_need_count = 100;
 constexpr std::size_t min_bulk_need_count = 150;
 /// A request draws its turn from these, after the first turn, in which replies start. Bulk requests
 /// contend for each slot, and others with a probability.
@@ -103,15 +110,24 @@ void PeerExchange::list_needs(Cycle cycle, RadioId peer) {
   const std::size_t max_count =
       state_.neighborhood.is_general_start() ? max_general_start_need_count : max_need_count;
   const int first_shard = state_.context.draw_index(shard_count);
-  for (int offset = 0; offset < shard_count; ++offset) {
-    for (int radio = (first_shard + offset) % shard_count; radio < state_.table.get_size();
-         radio += shard_count) {
-      if (const std::optional<NeedEntry> need =
-              find_need(static_cast<RadioId>(radio), cycle, asks_last_known);
-          need && needs.size() < max_count) {
-        needs.append(*need);
+  const auto append_needs = [&](bool is_absent, std::size_t count_limit) {
+    for (int offset = 0; offset < shard_count; ++offset) {
+      for (int radio = (first_shard + offset) % shard_count;
+           radio < state_.table.get_size() && needs.size() < count_limit; radio += shard_count) {
+        const auto subject = static_cast<RadioId>(radio);
+        const std::optional<NeedEntry> need = state_.progress.is_absent(subject) == is_absent
+                                                  ? find_need(subject, cycle, asks_last_known)
+                                                  : std::nullopt;
+        if (need) {
+          needs.append(*need);
+        }
       }
     }
+  };
+  append_needs(false, max_count);
+  // A full request loses needs at random, so absent subjects only get the room that is left.
+  if (asks_last_known) {
+    append_needs(true, max_absent_need_count);
   }
 }
 
@@ -122,6 +138,7 @@ std::optional<RadioId> PeerExchange::select_peer(int gap_level_limit) const {
   }
   const double min_margin_db = min_link_margin_db + radio.tx_power_dbm[0] - radio.tx_power_dbm[1];
   const int range_db = random_range_db + random_range_per_failure_db * failure_count_;
+  const int age_penalty_db = state_.get_fitness().is_aboard ? moving_age_penalty_db : 0;
   std::optional<RadioId> best;
   int best_score = 0;
   for (RadioId other = 0; other < state_.table.get_size(); ++other) {
@@ -131,7 +148,9 @@ std::optional<RadioId> PeerExchange::select_peer(int gap_level_limit) const {
       continue;
     }
     const int score =
-        std::min<int>(neighbor.margin_db, max_scored_margin_db) -
+        std::min<int>(neighbor.margin_db -
+                          age_penalty_db * (state_.neighborhood.get_cycle() - neighbor.heard_cycle),
+                      max_scored_margin_db) -
         (neighbor.is_relay ? relay_penalty_db : 0) -
         (neighbor.is_catching_up ? restarted_penalty_db : 0) -
         recent_peer_penalty_db * static_cast<int>(std::ranges::count(recent_peers_, other)) -
@@ -177,13 +196,18 @@ int PeerExchange::draw_forced_slot_index(RadioId peer, bool is_starved) const {
              : slot_count;
 }
 
+bool PeerExchange::is_shared_gap_likely() const {
+  return state_.neighborhood.is_general_start() ||
+         (state_.neighborhood.is_mass_start() &&
+          state_.progress.get_gap_level() > max_own_gap_level);
+}
+
 void PeerExchange::update_backoff(Cycle cycle, int progress_count) {
   failure_count_ = progress_count >= expected_progress_count_
                        ? 0
                        : std::min(failure_count_ + 1, max_failure_count);
-  const int window_cycles = state_.neighborhood.is_mass_start()
-                                ? general_start_backoff_cycles * failure_count_
-                                : failure_count_ - backoff_failure_count;
+  const int window_cycles = is_shared_gap_likely() ? general_start_backoff_cycles * failure_count_
+                                                   : failure_count_ - backoff_failure_count;
   next_cycle_ = cycle + state_.context.draw_index(std::max(0, window_cycles) + 1);
 }
 
@@ -193,7 +217,7 @@ void PeerExchange::plan_request(Cycle cycle) {
   const bool is_starved =
       std::exchange(request_, std::nullopt) && progress_count < min_overheard_count;
   is_promising_ = false;
-  state_.progress.update(cycle);
+  state_.progress.update(cycle, state_.neighborhood.is_general_start());
   const int gap_level = state_.progress.get_gap_level();
   if (gap_level == 0) {
     return;
@@ -202,8 +226,8 @@ void PeerExchange::plan_request(Cycle cycle) {
     update_backoff(cycle, progress_count);
   }
   // The relays need the contention slots too, and are about to bring what the peers lack.
-  const bool is_waiting = state_.neighborhood.is_general_start() ||
-                          (state_.neighborhood.is_mass_start() && failure_count_ > 0);
+  const bool is_waiting =
+      state_.neighborhood.is_general_start() || (is_shared_gap_likely() && failure_count_ > 0);
   if (is_waiting && state_.neighborhood.has_backlog() && !state_.election.is_relay() &&
       !state_.context.draw_event(backlog_request_probability)) {
     return;
@@ -222,7 +246,8 @@ void PeerExchange::plan_request(Cycle cycle) {
   expected_progress_count_ = std::clamp(
       (1 << gap_level) / 8, 1,
       state_.neighborhood.is_mass_start() ? mass_start_progress_count : sufficient_progress_count);
-  const int spare_db = state_.neighborhood.get_neighbor(*peer).margin_db - peer_link_margin_db;
+  const int spare_db = state_.neighborhood.get_neighbor(*peer).margin_db - peer_link_margin_db -
+                       (state_.get_fitness().is_aboard ? moving_margin_db : 0);
   request_power_index_ = std::max<std::uint8_t>(
       1, find_least_power_index(state_.context.provisioning.radio, spare_db));
 }

@@ -75,6 +75,8 @@ class PeerExchange {
   [[nodiscard]] int get_gap_level_limit(int gap_level) const;
   /// Returns `Request::forced_slot_index`.
   [[nodiscard]] int draw_forced_slot_index(RadioId peer, bool is_starved) const;
+  /// True if a failed request suggests that the relays have yet to bring the missing subjects.
+  [[nodiscard]] bool is_shared_gap_likely() const;
   void update_backoff(Cycle cycle, int progress_count);
   void send_reply(const Slot& slot, std::size_t capacity);
   void finish_reply();

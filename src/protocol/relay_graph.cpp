@@ -7,6 +7,7 @@ namespace {
 
 /// The first distance that a plan tries for shared stages.
 constexpr std::size_t max_interference_hops = 9;
+constexpr std::size_t weak_link_extra_hops = 4;
 
 /// Returns the first member of `members` with the greatest value. The set must not be empty.
 template <typename GetValue>
@@ -150,7 +151,7 @@ bool SweepPlan::has_weak_link(const RelayGraph& graph, std::size_t rank) const {
 }
 
 /// List scheduling: each stage takes the ranks with the largest subtrees first. A weak link
-/// tolerates less interference, so its ends keep one more hop of distance.
+/// tolerates less interference, so its ends keep a greater distance.
 void SweepPlan::share_stages(const RelayGraph& graph, std::size_t interference_hops) {
   std::array<std::uint8_t, max_backbone_size> descendant_counts{};
   for (std::size_t rank = size_; rank-- > 1;) {
@@ -165,9 +166,9 @@ void SweepPlan::share_stages(const RelayGraph& graph, std::size_t interference_h
           find_greatest(candidates, [&](std::size_t other) { return descendant_counts[other]; });
       candidates &= ~make_vertex_set(rank);
       const VertexSet vertex = graph.find_vertex(radios_[rank]);
-      const VertexSet near =
-          graph.get_component(vertex, Links::all, all_vertices,
-                              interference_hops + (has_weak_link(graph, rank) ? 1 : 0));
+      const VertexSet near = graph.get_component(
+          vertex, Links::all, all_vertices,
+          interference_hops + (has_weak_link(graph, rank) ? weak_link_extra_hops : 0));
       if ((vertex & near_senders) == 0 && (near & senders) == 0) {
         senders |= vertex;
         near_senders |= near;

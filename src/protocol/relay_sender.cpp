@@ -18,6 +18,10 @@ constexpr std::array spread_queues = {Queue::spread, Queue::repair, Queue::repea
 /// In a large roster, a relay that has more anchors to forward lists no needs, because most of the
 /// anchors that it lacks are still queued at other relays.
 constexpr int max_forwarded_anchor_count = 64;
+/// An extra slot takes time from the listeners, so its frame must be full. A need counts as this
+/// many steps.
+constexpr int min_extra_frame_weight = 300;
+constexpr int need_weight = 3;
 constexpr int last_known_interval_rounds = 8;
 /// In gossip mode, a missing step becomes a need at this age.
 constexpr int gossip_need_age_cycles = 4;
@@ -230,6 +234,11 @@ bool RelaySender::prepare_digest(const Slot& slot, DigestKind kind) {
   if (kind == DigestKind::spread) {
     queue_cycle(cycle, Queue::spread, false);
   }
+  if (slot.is_extra()) {
+    return state_.builder.measure_queues(select_queues(kind), cycle).get_weight() +
+               need_weight * need_count_ >=
+           min_extra_frame_weight;
+  }
   if (kind != DigestKind::open || is_main_frame || has_new_notice ||
       state_.backbone.has_unsent_claims()) {
     return true;
@@ -261,9 +270,6 @@ void RelaySender::send(LocalTimeUs now_us, const Slot& slot) {
   Team& team = state_.team;
   const DigestKind kind = team.get_kind(slot);
   if (kind == DigestKind::open ? !state_.is_repairer() : team.is_finished(kind)) {
-    return;
-  }
-  if (slot.is_extra() && !has_anchor_backlog(slot.cycle)) {
     return;
   }
   if (slot.turn > 0 && state_.link.is_channel_busy()) {

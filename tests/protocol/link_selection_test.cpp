@@ -41,6 +41,17 @@ class LinkSelectionTest : public testing::Test, protected BackboneFixture {
   Neighborhood neighborhood{context};
 };
 
+TEST_F(LinkSelectionTest, LargeRosterDropsAMarginalLinkWhoseEndsStayConnected) {
+  add_claim(1);
+  add_claim(2, {{1}});
+  add_claim(own_id, {{1}, {2, true}});
+  hear_relay(1, strong_db);
+  hear_relay(2, weak_db);
+  EXPECT_EQ(select_links(backbone, neighborhood, own_id, make_links({{1}, {2, true}}), now,
+                         /*is_optimizing=*/true, /*is_large=*/true),
+            make_links({{1}}));
+}
+
 TEST_F(LinkSelectionTest, NewRelayLinksOnlyToTheStrongestOfTwoLinkedRelays) {
   add_claim(1);
   add_claim(2, {{1}});
