@@ -54,15 +54,36 @@ bool NeedReceiver::should_answer(const NeedEntry& need, Cycle cycle) {
       (need.kind == NeedKind::last_known && power_index == 0 && age_s * 1000 > stale_age_ms)) {
     return true;
   }
+  // Only the subject's neighbors hold a report that no relay has carried.
+  const Subject& subject = state_.table[need.subject];
+  if (state_.digest.header.kind != DigestKind::contention &&
+      (subject.absence_count > 0 || (!subject.is_relayed && !subject.is_pulled))) {
+    return true;
+  }
+  return is_responder();
+}
+
+bool NeedReceiver::is_responder() {
   if (!is_responder_) {
-    const RadioParameters& radio = context.provisioning.radio;
+    const RadioParameters& radio = state_.context.provisioning.radio;
+    const std::uint8_t power_index = state_.digest.header.power_index;
     const int margin_db =
         static_cast<int>(radio.tx_power_dbm[0] - radio.tx_power_dbm[power_index]) +
         (power_index > 1 ? min_request_margin_db : 0);
     const int candidate_count = 1 + state_.neighborhood.count_near_neighbors(margin_db);
-    is_responder_ = context.draw_event(mean_responder_count / static_cast<float>(candidate_count));
+    is_responder_ =
+        state_.context.draw_event(mean_responder_count / static_cast<float>(candidate_count));
   }
   return *is_responder_;
+}
+
+/// The relays of a large roster are sparse, and ask for a subject that they do not hear only after
+/// three rounds.
+void NeedReceiver::record_unrelayed_step(RadioId subject, ItemMask step) {
+  state_.table[subject].count_absence();
+  if (state_.context.is_large() && !state_.election.is_relay() && is_responder()) {
+    responder_.queue_items(subject, step, 0);
+  }
 }
 
 void NeedReceiver::receive_absences(Cycle cycle) {
@@ -86,7 +107,7 @@ void NeedReceiver::receive_absences(Cycle cycle) {
     } else if (held == 0) {
       subject.is_lacked_by_relay = subject.is_lacked_by_relay || !subject.has_gap();
     } else if (!std::exchange(subject.is_relayed, true)) {
-      subject.count_absence();
+      record_unrelayed_step(static_cast<RadioId>(radio), held);
     }
   }
   if (!state_.election.is_relay() &&
@@ -140,14 +161,14 @@ void NeedReceiver::offer_answer(const NeedEntry& need, Cycle cycle) {
 void NeedReceiver::receive_contention_needs(Cycle cycle) {
   const std::uint8_t power_index = state_.digest.header.power_index;
   for (const NeedEntry& need : state_.digest.needs) {
-    const bool is_responder = should_answer(need, cycle);
-    responder_.queue_items(need.subject, is_responder ? catch_up_.find_answer(need, cycle) : 0,
+    const bool is_answered = should_answer(need, cycle);
+    responder_.queue_items(need.subject, is_answered ? catch_up_.find_answer(need, cycle) : 0,
                            power_index);
     if (power_index == 0 && state_.is_repairer()) {
       queue_repair(need, cycle);
     }
     // Busy gossip has no time for a second path.
-    if (power_index == 0 && is_responder &&
+    if (power_index == 0 && is_answered &&
         !(state_.is_gossiping() && state_.neighborhood.has_backlog())) {
       responder_.subscribe(need.subject);
     }

@@ -28,6 +28,10 @@ class NeedReceiver {
   void queue_repair(const NeedEntry& need, Cycle cycle);
   /// True if this radio is to answer `need` in a contention slot.
   [[nodiscard]] bool should_answer(const NeedEntry& need, Cycle cycle);
+  /// True for the few radios that answer this digest in a large roster.
+  [[nodiscard]] bool is_responder();
+  /// Counts the absence of a step that only listeners hold.
+  void record_unrelayed_step(RadioId subject, ItemMask step);
   void receive_absences(Cycle cycle);
   void receive_relay_needs(Cycle cycle);
   void offer_answer(const NeedEntry& need, Cycle cycle);
@@ -37,7 +41,7 @@ class NeedReceiver {
   UplinkSender& uplinks_;
   Responder& responder_;
   const CatchUp& catch_up_;
-  /// The draw of `should_answer` for the digest.
+  /// The draw of `is_responder` for the digest.
   std::optional<bool> is_responder_;
 };
 
