@@ -24,27 +24,41 @@ constexpr std::uint8_t answering_score = 9;
 constexpr std::uint8_t showing_score = 18;
 /// A cycle with this many replied anchors limits all scores to `answering_score`.
 constexpr int busy_answer_count = 8;
+/// A steady neighbor has had this margin in each uplink, and has been heard within these rounds.
+constexpr int min_steady_margin_db = 3;
+constexpr int steady_timeout_rounds = 3;
+/// See `Evidence::delay_cycles`.
+constexpr std::uint8_t late_track_delay_cycles = 6;
+constexpr std::uint8_t offer_query_cycles = 3;
 
 }  // namespace
 
-void CatchUp::record_first_fix(LocalTimeUs now_us) {
-  if (state_.is_catching_up) {
-    first_fix_us_ = now_us;
-    state_.view.check_storage_age();
+void CatchUp::restart_timers(LocalTimeUs now_us) {
+  if (!state_.is_catching_up) {
+    return;
   }
+  start_us_ = now_us;
+  cycle_count_ = 0;
+  for (Evidence& evidence : evidence_) {
+    evidence.score = evidence.uplink_count = 0;
+    evidence.has_weak_link = false;
+  }
+  state_.view.check_storage_age();
 }
 
 bool CatchUp::needs_last_known(RadioId subject) const {
-  return state_.is_querying &&
-
-         !state_.view.is_recovered(subject) &&
+  return ((state_.is_querying && !state_.view.is_recovered(subject)) ||
+          evidence_[subject].query_cycles > 0) &&
          !state_.view.is_confirmed_since_boot(state_.table[subject].track);
 }
 
 /// Each step without a base resets the score. A neighbor with the same track then has to say so.
 IncidentTimeS CatchUp::get_query_time_s(RadioId subject) const {
   const IncidentTimeS held_s = state_.table[subject].track.confirmed_time_s;
-  const bool is_superseded = state_.table[subject].has_gap() && !evidence_[subject].is_updated;
+  const Evidence& evidence = evidence_[subject];
+  const bool is_superseded =
+      !evidence.is_updated && (state_.table[subject].has_gap() ||
+                               (has_seen_overload_ && evidence.score >= answering_score));
   return held_s != no_time && state_.view.may_have_lost_storage() && is_superseded ? held_s - 1
                                                                                    : held_s;
 }
@@ -76,18 +90,60 @@ void CatchUp::record_query(bool is_near) {
 }
 
 void CatchUp::record_news(RadioId subject, bool is_replied_anchor) {
-  if (!is_complete_) {
-    const Subject& state = state_.table[subject];
-    Evidence& evidence = evidence_[subject];
-    evidence.is_updated = evidence.is_updated || is_replied_anchor || !state.has_gap();
-    // A step without a base suggests that a neighbor has a newer track, unless all have denied it.
-    evidence.score = evidence.score < showing_score ? 0 : evidence.score;
-    answer_count_ += is_replied_anchor && !state_.view.is_confirmed_since_boot(state.track) ? 1 : 0;
+  const Subject& state = state_.table[subject];
+  Evidence& evidence = evidence_[subject];
+  if (is_complete_) {
+    // The first holder to come into range may not have the newest track.
+    if (!state_.view.is_recovered(subject) && evidence.delay_cycles == 0 &&
+        state.track.confirmed_time_s != no_time &&
+        !state_.view.is_confirmed_since_boot(state.track)) {
+      evidence.query_cycles = evidence.delay_cycles = late_track_delay_cycles;
+      has_countdowns_ = true;
+    }
+    return;
   }
+  evidence.is_updated = evidence.is_updated || is_replied_anchor || !state.has_gap();
+  // A step without a base suggests that a neighbor has a newer track, unless all have denied it.
+  evidence.score = evidence.score < showing_score ? 0 : evidence.score;
+  answer_count_ += is_replied_anchor && !state_.view.is_confirmed_since_boot(state.track) ? 1 : 0;
+}
+
+/// The radio may have caught up while it was cut off from all holders.
+void CatchUp::record_offer(RadioId subject, IncidentTimeS time_s) {
+  const Track& track = state_.table[subject].track;
+  if (is_complete_ && time_s > track.confirmed_time_s &&
+      !state_.view.is_confirmed_since_boot(track)) {
+    evidence_[subject].query_cycles = offer_query_cycles;
+    has_countdowns_ = true;
+  }
+}
+
+void CatchUp::record_uplink(RadioId sender, int margin_db) {
+  if (!is_complete_) {
+    Evidence& evidence = evidence_[sender];
+    evidence.uplink_count = static_cast<std::uint8_t>(std::min(evidence.uplink_count + 1, 255));
+    evidence.has_weak_link = evidence.has_weak_link || margin_db < min_steady_margin_db;
+  }
+}
+
+bool CatchUp::has_steady_neighbor() const {
+  const Neighborhood& neighborhood = state_.neighborhood;
+  const int shard_count = state_.context.schedule.get_shard_count();
+  for (RadioId radio = 0; !neighborhood.is_lossy() && radio < state_.table.get_size(); ++radio) {
+    const Evidence& evidence = evidence_[radio];
+    if (!evidence.has_weak_link && 2 * evidence.uplink_count >= cycle_count_ / shard_count &&
+        neighborhood.get_cycle() - neighborhood.get_neighbor(radio).heard_cycle <=
+            steady_timeout_rounds * shard_count) {
+      return true;
+    }
+  }
+  return false;
 }
 
 /// While replies keep arriving, the answer to a query may still be queued behind them.
 void CatchUp::update_evidence() {
+  has_seen_overload_ |=
+      state_.is_gossiping() && state_.gossip.get_level(state_.neighborhood.get_cycle()) > 0;
   const int max_score =
       std::exchange(answer_count_, 0) >= busy_answer_count ? answering_score : showing_score;
   const int silence_score = state_.neighborhood.count_neighbors().total == 0 ? near_query_score : 0;
@@ -97,12 +153,28 @@ void CatchUp::update_evidence() {
   }
 }
 
+void CatchUp::update_countdowns() {
+  has_countdowns_ = false;
+  for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
+    Evidence& evidence = evidence_[subject];
+    evidence.query_cycles -= evidence.query_cycles > 0 ? 1 : 0;
+    if (evidence.delay_cycles > 0 && --evidence.delay_cycles == 0) {
+      state_.view.show_recovered(subject);
+    }
+    has_countdowns_ |= evidence.query_cycles > 0 || evidence.delay_cycles > 0;
+  }
+}
+
 void CatchUp::start_cycle(LocalTimeUs now_us) {
+  if (has_countdowns_) {
+    update_countdowns();
+  }
   if (is_complete_) {
     return;
   }
+  ++cycle_count_;
   update_evidence();
-  if (state_.is_catching_up && now_us != first_fix_us_) {
+  if (state_.is_catching_up && now_us != start_us_) {
     state_.is_catching_up = false;
     for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
       state_.is_catching_up |= !state_.view.is_confirmed_since_boot(state_.table[subject].track);
@@ -112,12 +184,16 @@ void CatchUp::start_cycle(LocalTimeUs now_us) {
   const std::int64_t query_delay_us =
       std::min(max_query_delay_us,
                (schedule.get_round_s() + schedule.get_cycle_s()) * microseconds_per_second);
-  state_.is_querying = now_us - first_fix_us_ >= query_delay_us;
+  state_.is_querying = now_us - start_us_ >= query_delay_us;
 }
 
 bool CatchUp::may_show(RadioId subject) const {
   const Subject& state = state_.table[subject];
   const Schedule& schedule = state_.context.schedule;
+  // Under overload, a query or its answer may have been lost each time.
+  if (has_seen_overload_ && state.track.confirmed_time_s != no_time) {
+    return evidence_[subject].is_updated;
+  }
   // In a large roster one peer answers, and its track may be stale while others hold a newer one.
   if (evidence_[subject].is_updated && !(state_.context.is_large() && state.has_gap())) {
     return true;
@@ -132,22 +208,24 @@ bool CatchUp::may_show(RadioId subject) const {
 }
 
 void CatchUp::update_view(LocalTimeUs now_us) {
-  const bool is_fix_late = first_fix_us_ + min_catch_up_us > catch_up_end_us;
-  if (is_complete_ || now_us < (is_fix_late ? first_fix_us_ + late_catch_up_us : catch_up_end_us)) {
+  const bool is_fix_late = start_us_ + min_catch_up_us > catch_up_end_us;
+  if (is_complete_ || now_us < (is_fix_late ? start_us_ + late_catch_up_us : catch_up_end_us)) {
     return;
   }
 
+  const bool has_lost_storage = state_.view.may_have_lost_storage();
   const bool is_final =
-      !state_.view.may_have_lost_storage() || now_us - first_fix_us_ > max_catch_up_us;
+      !has_lost_storage || now_us - start_us_ > max_catch_up_us || !has_steady_neighbor();
   is_complete_ = true;
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
     if (state_.view.is_recovered(subject)) {
       continue;
     }
-    if (is_final || subject == state_.context.get_own_id() || may_show(subject)) {
+    const Track& track = state_.table[subject].track;
+    if (!is_final && subject != state_.context.get_own_id() && !may_show(subject)) {
+      is_complete_ = is_complete_ && state_.view.is_confirmed_since_boot(track);
+    } else if (!has_lost_storage || track.confirmed_time_s != no_time) {
       state_.view.show_recovered(subject);
-    } else if (!state_.view.is_confirmed_since_boot(state_.table[subject].track)) {
-      is_complete_ = false;
     }
   }
   if (is_complete_) {

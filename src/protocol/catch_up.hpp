@@ -14,8 +14,8 @@ class CatchUp {
  public:
   explicit CatchUp(NodeState& state) : state_(state), evidence_(state.table.get_size()) {}
 
-  /// The clock has been set or has stepped.
-  void record_first_fix(LocalTimeUs now_us);
+  /// The clock has been set or has stepped, or a pause has ended.
+  void restart_timers(LocalTimeUs now_us);
   void start_cycle(LocalTimeUs now_us);
   /// Call once per second while the clock has a time.
   void update_view(LocalTimeUs now_us);
@@ -32,6 +32,10 @@ class CatchUp {
   void record_query(bool is_near);
   /// A new step or anchor of the subject has been merged.
   void record_news(RadioId subject, bool is_replied_anchor);
+  /// A relay's need shows that it holds the subject's track of `time_s`.
+  void record_offer(RadioId subject, IncidentTimeS time_s);
+  /// Call for each received uplink.
+  void record_uplink(RadioId sender, int margin_db);
   /// A reply has had the same track as this radio holds.
   void record_match(RadioId subject) { evidence_[subject].is_updated = true; }
 
@@ -42,19 +46,34 @@ class CatchUp {
     std::uint8_t score = 0;
     /// The score of this cycle's queries, whose answers may be on their way.
     std::uint8_t pending_score = 0;
+    /// After the catch-up, the cycles in which the radio asks for a newer last known position.
+    std::uint8_t query_cycles = 0;
+    /// For a first track that arrived after the catch-up, the cycles until it is shown.
+    std::uint8_t delay_cycles = 0;
+    /// The uplinks that this radio has heard from the subject, and whether one of them was weak.
+    std::uint8_t uplink_count = 0;
+    bool has_weak_link : 1 = false;
     /// Another radio has replaced or matched the stored track.
-    bool is_updated = false;
+    bool is_updated : 1 = false;
   };
 
   void update_evidence();
+  void update_countdowns();
+  /// True if a radio has been in range all the time, so that it can be expected to answer.
+  [[nodiscard]] bool has_steady_neighbor() const;
   /// True if the evidence suffices to show a track after a possible storage loss.
   [[nodiscard]] bool may_show(RadioId subject) const;
 
   NodeState& state_;
-  LocalTimeUs first_fix_us_ = 0;
+  LocalTimeUs start_us_ = 0;
+  /// The number of cycles since `start_us_`.
+  int cycle_count_ = 0;
   std::vector<Evidence> evidence_;
   /// The number of anchors that replies have brought in this cycle.
   int answer_count_ = 0;
+  /// Gossip has had a congestion level during the catch-up.
+  bool has_seen_overload_ = false;
+  bool has_countdowns_ = false;
   bool is_complete_ = false;
 };
 

@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "protocol/field_codec.hpp"
 #include "protocol/lattice.hpp"
@@ -55,14 +56,16 @@ void code_cell(Coder& coder, RingModel& model, Cell& cell) {
 
 /// Codes cells of one message, each whole or relative to the mean of a cluster of earlier ones.
 /// Members of a crew are close to each other, and in one vehicle they have almost the same
-/// residual.
+/// residual. With `spread`, a later cluster starts relative to the mean of the earlier starts, so
+/// only the first cell pays for the distance from the origin.
 class ClusteredCellModel {
  public:
   static constexpr std::size_t max_cluster_count = 48;
 
   constexpr ClusteredCellModel(const NumberModel& whole, const NumberModel& offset,
-                               std::uint32_t max_offset_ring)
-      : whole_(whole), offset_(offset), max_offset_ring_(max_offset_ring) {}
+                               std::uint32_t max_offset_ring,
+                               const std::optional<NumberModel>& spread = std::nullopt)
+      : whole_(whole), offset_(offset), spread_(spread), max_offset_ring_(max_offset_ring) {}
 
   /// Returns the index of the cell's cluster, which is `max_cluster_count` if it has none.
   template <typename Coder>
@@ -74,7 +77,12 @@ class ClusteredCellModel {
       coder.code_bit(has_cluster_[std::min(exponent, has_cluster_.size() - 1)], has_cluster);
     }
     if (!has_cluster) {
-      code_cell(coder, whole_, cell);
+      Cell offset = cell - center_;
+      code_cell(coder, spread_ && cluster_count_ > 0 ? *spread_ : whole_, offset);
+      cell = center_ + offset;
+      if (spread_) {
+        center_ = center_ + scale_cell(offset, 1, static_cast<std::uint32_t>(cluster_count_) + 1);
+      }
       return add_cluster(cell);
     }
     code_cluster_index(coder, index);
@@ -133,6 +141,8 @@ class ClusteredCellModel {
 
   NumberModel whole_;
   NumberModel offset_;
+  std::optional<NumberModel> spread_;
+  Cell center_{};
   /// Indexed by the exponent of `member_count_`: later cells are likelier to find a cluster.
   std::array<BitModel, 7> has_cluster_{{{10, 2}, {10, 4}, {8, 6}, {6, 6}, {5, 8}, {3, 8}, {2, 8}}};
   std::uint32_t max_offset_ring_;

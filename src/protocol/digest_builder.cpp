@@ -12,8 +12,6 @@ constexpr std::size_t max_chosen_notice_count = 64;
 /// This many needs have priority over the reports: usually, and in the sweeps of a large roster.
 constexpr std::size_t reserved_need_count = 24;
 constexpr std::size_t reserved_sweep_need_count = 16;
-/// From this many needs on, a gossip frame lists them all: its sender lacks more than it can offer.
-constexpr std::size_t dominant_need_count = 60;
 /// A relay frame sets `DigestHeader::has_backlog` only if it omits at least this weight.
 constexpr int min_backlog_weight = 120;
 constexpr int min_gossip_backlog_weight = 15;
@@ -229,7 +227,7 @@ void DigestBuilder::encode_items(Cycle cycle, std::span<const Queue> queues, std
 }
 
 std::size_t DigestBuilder::count_reserved_needs() const {
-  if (digest_.header.is_gossip && digest_.needs.size() >= dominant_need_count) {
+  if (digest_.header.is_gossip && digest_.needs.size() >= get_dominant_need_count()) {
     return digest_.needs.size();
   }
   return context_.is_large() && digest_.header.is_sweep() ? reserved_sweep_need_count
@@ -315,8 +313,9 @@ void DigestBuilder::mark_sent(Cycle cycle, bool is_busy) {
     dequeue(subject, subject.has_gap() ? anchor_bit : anchor_bit | step_bits, false);
   }
   for (const NoticeEntry& entry : digest_.notices) {
-    std::uint8_t& count = table_.get_notice(entry.subject).queued_count;
-    count -= count > 0 ? 1 : 0;
+    NoticeState& state = table_.get_notice(entry.subject);
+    state.queued_count -= state.queued_count > 0 ? 1 : 0;
+    state.frame_cycle = cycle;
   }
 }
 

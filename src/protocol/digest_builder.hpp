@@ -42,6 +42,9 @@ class DigestBuilder {
   void mark_sent(Cycle cycle, bool is_busy);
   /// Returns the weight of the urgent items that the last digest had no room for.
   [[nodiscard]] int get_omitted_weight() const { return omitted_weight_; }
+  /// From this many needs on, a gossip frame lists them all: its sender lacks more than it can
+  /// offer.
+  [[nodiscard]] std::size_t get_dominant_need_count() const { return table_.get_size() / 10U + 1; }
   [[nodiscard]] QueueLength measure_queues(std::span<const Queue> queues, Cycle cycle) const;
   /// The same for `Queue::near_reply` or `Queue::far_reply`, without a scan of the roster.
   [[nodiscard]] QueueLength measure_reply_queue(Queue queue, Cycle cycle);

@@ -1,11 +1,11 @@
 #include "protocol/digest_codec.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <span>
 #include <tuple>
 
 #include "protocol/field_codec.hpp"
+#include "protocol/gossip_mode.hpp"
 #include "protocol/report_model.hpp"
 
 namespace ridgeline::core {
@@ -15,8 +15,6 @@ namespace {
 constexpr std::uint32_t max_listed_count = 2;
 /// A section states its range of members if a lower bound on the saving reaches this.
 constexpr std::size_t min_range_saving_bits = 10;
-
-constexpr std::size_t renewal_exponent_count = std::bit_width(unsigned{max_renewal_rounds});
 
 /// Codes one digest. Each list is divided into sections by *cycle age*, which selects a shard and
 /// a round. A section names a subset of the shard, followed by one value per member of the subset.
@@ -28,6 +26,11 @@ class DigestCodec {
 
   void code_digest(Digest& digest) {
     code_header(digest.header);
+    if (digest.header.is_gossip) {
+      const int level = GossipMode::convert_to_level(digest.header.gossip_epochs);
+      reports_ = ReportModel::for_gossip(schedule_.get_error_bound_m(), level);
+      fix_age_ = NumberModel::centered_on(level > 0 ? 2 : 0);
+    }
     code_sections(digest.notices, 1, 32, Purpose::control,
                   [&](NoticeEntry& entry, int /*cycle_age*/) { code_notice(entry.notice); });
     code_sections(digest.claims, 1, 16, Purpose::control,
@@ -306,18 +309,9 @@ class DigestCodec {
   }
 
   void code_renewal(Renewal& renewal, int cycle_age) {
-    const int round_s = schedule_.get_round_s();
     code_time(renewal_age_, schedule_.get_report_time_s(cycle_ - cycle_age),
               renewal.confirmed_time_s);
-    const auto round_count =
-        static_cast<std::uint32_t>((renewal.confirmed_time_s - renewal.base_time_s) / round_s);
-    auto exponent = static_cast<std::uint32_t>(std::countr_zero(round_count));
-    code_number(coder_, renewal_exponent_, exponent);
-    if (require(coder_, exponent < renewal_exponent_count)) {
-      renewal.base_time_s = renewal.confirmed_time_s - round_s * static_cast<int>(1U << exponent);
-      require(coder_, renewal.base_time_s >= 0);
-    }
-    reports_.code_renewal(coder_, renewal);
+    reports_.code_renewal(coder_, schedule_.get_round_s(), renewal);
   }
 
   void code_anchor(Track& track, int cycle_age) {
@@ -338,8 +332,7 @@ class DigestCodec {
   NumberModel skipped_sections_ = NumberModel::centered_on(0);
   NumberModel confirmation_age_ = NumberModel::centered_on(0);
   NumberModel fix_age_ = NumberModel::centered_on(0);
-  NumberModel renewal_age_ = NumberModel::centered_on(0);
-  UnaryModel<renewal_exponent_count> renewal_exponent_{};
+  NumberModel renewal_age_ = NumberModel::centered_on(1);
   NumberModel claim_age_ = NumberModel::centered_on(1);
   NumberModel notice_age_ = NumberModel::centered_on(3);
   NumberModel need_symbol_model_ = NumberModel::centered_on(2);

@@ -4,6 +4,7 @@
 
 #include "protocol/digest_cache.hpp"
 #include "protocol/digest_codec.hpp"
+#include "protocol/fringe_needs.hpp"
 #include "protocol/need_receiver.hpp"
 #include "protocol/prefetch.hpp"
 #include "protocol/uplink_codec.hpp"
@@ -35,6 +36,7 @@ void FrameReceiver::receive(const OpenedFrame& frame, float rssi_dbm) {
 void FrameReceiver::receive_uplink(const OpenedFrame& frame, float rssi_dbm) {
   const Schedule& schedule = state_.context.schedule;
   const Cycle cycle = frame.slot.cycle;
+  catch_up_.record_uplink(frame.sender, state_.neighborhood.get_margin_db(rssi_dbm));
   if (frame.is_beacon) {
     state_.neighborhood.record_uplink(
         frame.sender, cycle, rssi_dbm,
@@ -60,6 +62,8 @@ void FrameReceiver::receive_uplink(const OpenedFrame& frame, float rssi_dbm) {
   }
   if (uplink->anchor) {
     receive_anchor(frame.sender, *uplink->anchor, routing);
+  } else if (uplink->renewal) {
+    receive_uplink_renewal({frame.sender, *uplink->renewal}, routing);
   } else if (uplink->has_report) {
     receive_step(frame.sender, time_s, uplink->step, routing);
   }
@@ -141,11 +145,16 @@ FrameReceiver::Routing FrameReceiver::receive_gossip_header(RadioId sender, Cycl
   if (!header.is_gossip || header.is_from_relay) {
     record_relay(sender, cycle, rssi_dbm);
   }
+  if (header.is_gossip && is_fringe_frame(state_, sender)) {
+    state_.gossip_access.record_fringe_frame(sender);
+  }
   const Overlap overlap = estimate_overlap(state_.neighborhood.get_margin_db(rssi_dbm));
   if (overlap != Overlap::low) {
     state_.backbone.mark_sent(state_.digest);
   }
-  return {.is_relayed = true, .overlap = overlap};
+  // A relay may be the only one of its crew that reaches the next, as across a ridge.
+  const bool is_replaced = header.is_from_relay || !state_.election.is_elected();
+  return {.is_relayed = true, .overlap = is_replaced ? overlap : Overlap::low};
 }
 
 FrameReceiver::Routing FrameReceiver::receive_relay_header(RadioId sender, Cycle cycle,
@@ -318,6 +327,21 @@ void FrameReceiver::receive_renewal(const RenewalEntry& entry, const Routing& ro
   }
 }
 
+/// A logged step lets the sweeps continue the chain.
+void FrameReceiver::receive_uplink_renewal(const RenewalEntry& entry, const Routing& routing) {
+  const Renewal& renewal = entry.renewal;
+  const Track& base = state_.table[entry.subject].track;
+  if (base.confirmed_time_s + state_.context.schedule.get_round_s() != renewal.confirmed_time_s) {
+    receive_renewal(entry, routing);
+    return;
+  }
+  Step step;
+  step.motion = renewal.motion == base.motion ? foot_motion : renewal.motion;
+  step.has_attributes = renewal.attributes != base.attributes;
+  step.attributes = step.has_attributes ? renewal.attributes : Attributes{};
+  receive_step(entry.subject, renewal.confirmed_time_s, step, routing);
+}
+
 void FrameReceiver::receive_anchor(RadioId subject, const Track& track, const Routing& routing) {
   const bool is_own = subject == state_.context.get_own_id();
   if (is_own && routing.is_relayed) {
@@ -341,7 +365,8 @@ void FrameReceiver::receive_anchor(RadioId subject, const Track& track, const Ro
   }
   if (state.track.confirmed_time_s > held_s) {
     record_news(subject, anchor_bit, routing);
-  } else if (routing.is_reply && track.confirmed_time_s == held_s) {
+  } else if ((routing.is_reply || (routing.is_relayed && state_.digest.header.is_gossip)) &&
+             track.confirmed_time_s == held_s) {
     catch_up_.record_match(subject);
   }
 

@@ -55,6 +55,7 @@ class FrameReceiver {
   Routing receive_gossip_header(RadioId sender, Cycle cycle, float rssi_dbm);
   void receive_items(Cycle cycle, const Routing& routing);
   void receive_renewal(const RenewalEntry& entry, const Routing& routing);
+  void receive_uplink_renewal(const RenewalEntry& entry, const Routing& routing);
   void receive_step(RadioId subject, IncidentTimeS time_s, const Step& step,
                     const Routing& routing);
   void receive_anchor(RadioId subject, const Track& track, const Routing& routing);

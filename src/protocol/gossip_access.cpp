@@ -13,7 +13,8 @@ namespace {
 constexpr std::size_t base_payload_bytes = 60;
 constexpr double payload_bytes_per_radio = 0.35;
 /// A radio may use the slots of the owners that it hears with this margin.
-constexpr int near_margin_db = 16;
+constexpr int near_margin_db = 10;
+constexpr Cycle lending_cycles = 2;
 
 /// A radio's sparseness is the number of these shares that exceed the share of the roster that it
 /// hears with `sparseness_margin_db`.
@@ -55,7 +56,8 @@ GossipAccess::GossipAccess(const Context& context, const SubjectTable& table,
       slot_ticks_(count_slot_ticks(context)),
       slot_count_(
           std::min(context.schedule.get_slot_count(SlotKind::relay) / slot_ticks_, max_slot_count)),
-      stride_(find_stride(context.schedule.get_radio_count())) {}
+      stride_(find_stride(context.schedule.get_radio_count())),
+      fringe_cycles_(table.get_size(), never) {}
 
 /// Each slot has a sequence of candidates, and the first that is sparse enough for its position
 /// owns it. Radios that disagree on a candidate's sparseness so disagree on few slots.
@@ -84,6 +86,10 @@ bool GossipAccess::can_sense(RadioId radio, int margin_db) const {
          !is_driving(table_[context_.get_own_id()].track.motion);
 }
 
+bool GossipAccess::is_lending(RadioId radio) const {
+  return cycle_ > fringe_cycles_[radio] && cycle_ - fringe_cycles_[radio] <= lending_cycles;
+}
+
 void GossipAccess::start_cycle(Cycle cycle, bool borrows_slots) {
   cycle_ = cycle;
   borrows_slots_ = borrows_slots;
@@ -94,7 +100,8 @@ void GossipAccess::start_cycle(Cycle cycle, bool borrows_slots) {
   for (int index = 0; index < slot_count_; ++index) {
     const RadioId owner = find_owner(cycle, index);
     int turn = owner == context_.get_own_id() ? 0 : no_turn;
-    if (can_sense(owner, borrows_slots ? coverage_margin_db : near_margin_db)) {
+    if (turn != 0 && (is_lending(owner) ||
+                      can_sense(owner, borrows_slots ? coverage_margin_db : near_margin_db))) {
       turn = select_contention_turn(context_.draw_share(), near_count,
                                     std::max(1, context_.schedule.get_last_contention_turn() - 1));
     }

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "protocol/context.hpp"
 #include "protocol/neighborhood.hpp"
@@ -18,13 +19,19 @@ class GossipAccess {
   GossipAccess(const Context& context, const SubjectTable& table, const Neighborhood& neighborhood);
 
   /// With `borrows_slots`, the radio has a turn in the slots of all its neighbors. That is safe
-  /// only
-  /// if it can sense most other senders.
+  /// only if it can sense most other senders.
   void start_cycle(Cycle cycle, bool borrows_slots);
   [[nodiscard]] bool borrows_slots() const { return borrows_slots_; }
 
   [[nodiscard]] bool is_owner(const Slot& slot) const {
     return turns_.at(slot.index / slot_ticks_) == 0;
+  }
+  /// After a frame with its needs, a radio at the fringe lends its slots to all its neighbors for
+  /// some cycles, and takes only the last turn itself; see `list_fringe_needs`.
+  void record_fringe_frame(RadioId sender) { fringe_cycles_[sender] = cycle_; }
+  [[nodiscard]] bool is_lending(RadioId radio) const;
+  [[nodiscard]] bool is_lent(const Slot& slot) const {
+    return is_lending(find_owner(slot.cycle, slot.index / slot_ticks_));
   }
   /// Returns this radio's first turn in `cycle` after `after_us`.
   [[nodiscard]] std::optional<Slot> find_next_slot(Cycle cycle, IncidentTimeUs after_us) const;
@@ -49,6 +56,8 @@ class GossipAccess {
   /// The step between the first candidates of consecutive slots. It is coprime to the roster size.
   int stride_;
 
+  /// Per radio, the cycle of its last frame from the fringe.
+  std::vector<Cycle> fringe_cycles_;
   Cycle cycle_ = never;
   bool borrows_slots_ = false;
   std::array<std::int16_t, max_slot_count> turns_{};

@@ -16,7 +16,7 @@ constexpr int failing_min_age_s = 40;
 constexpr int failing_max_age_s = 60;
 
 /// Gossip is overloaded in a cycle with a backlog, if this share of the roster is in the given
-/// range of ages, or is still missing after `first_anchor_cycles`.
+/// range of ages, or still lacks a base after `first_anchor_cycles`.
 constexpr float overload_late_share = 0.1F;
 constexpr int overload_min_age_s = 45;
 constexpr int overload_max_age_s = 90;
@@ -42,10 +42,12 @@ int GossipControl::count_late_subjects(Cycle cycle, int min_age_s, int max_age_s
   const IncidentTimeS now_s = state_.context.schedule.get_report_time_s(cycle);
   int count = 0;
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
-    const Track& track = state_.table[subject].track;
-    const IncidentTimeS age_s = now_s - track.confirmed_time_s;
-    if (age_s >= min_age_s &&
-        (state_.view.is_confirmed_since_boot(track) ? age_s < max_age_s : counts_unconfirmed)) {
+    const Subject& state = state_.table[subject];
+    const IncidentTimeS age_s = now_s - state.track.confirmed_time_s;
+    // A radio that is switched off is not late.
+    if (age_s >= min_age_s && (state_.view.is_confirmed_since_boot(state.track)
+                                   ? age_s < max_age_s
+                                   : counts_unconfirmed && state.has_gap())) {
       ++count;
     }
   }

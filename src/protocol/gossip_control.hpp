@@ -17,7 +17,8 @@ class GossipControl {
 
  private:
   /// Returns the number of subjects that were confirmed since the boot, from `min_age_s` to
-  /// `max_age_s` ago. With `counts_unconfirmed`, the subjects that were not count too.
+  /// `max_age_s` ago. With `counts_unconfirmed`, so do those that were not, if reports of theirs
+  /// lack a base.
   [[nodiscard]] int count_late_subjects(Cycle cycle, int min_age_s, int max_age_s,
                                         bool counts_unconfirmed) const;
   /// True shortly after this radio and most of its neighbors have booted.

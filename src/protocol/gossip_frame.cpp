@@ -1,14 +1,19 @@
 #include "protocol/gossip_frame.hpp"
 
+#include "protocol/fringe_needs.hpp"
+
 namespace ridgeline::core {
 namespace {
 
 /// During a backlog above level 0, a gossip frame carries claims with this probability.
 constexpr float backlog_claim_probability = 0.05F;
-/// The shares of the roster that must have urgent updates for a radio to use the first turn of its
-/// own gossip slot, or another's slot.
-constexpr float first_turn_update_share = 0.05F;
-constexpr float shared_slot_update_share = 0.15F;
+/// The weight of the urgent updates, per radio of the roster, from which a radio uses the first
+/// turn of its own slot. In a crew that takes more, since another member may have more to send.
+constexpr float first_turn_weight = 0.05F;
+constexpr float crew_first_turn_weight = 0.25F;
+constexpr int min_crew_neighbor_count = 6;
+/// The same for a turn in another's slot, unless that is lent.
+constexpr float shared_slot_weight = 0.35F;
 
 }  // namespace
 
@@ -19,15 +24,29 @@ bool has_room_for_claims(const NodeState& state, Cycle cycle) {
 
 bool prepare_gossip_frame(NodeState& state, const Slot& slot, bool has_needs) {
   GossipQueue& queue = state.gossip_queue;
+  GossipAccess& access = state.gossip_access;
+  const RadioId own_id = state.context.get_own_id();
   queue.list_updates(slot.cycle);
+  if (access.is_owner(slot)) {
+    if (slot.turn == 0 && access.is_lending(own_id)) {
+      return false;
+    }
+    if (list_fringe_needs(state, slot.cycle)) {
+      access.record_fringe_frame(own_id);
+      return true;
+    }
+  }
   // In a small roster every radio owns enough slots, so no owner waits for its neighbors.
-  if ((slot.turn > 0 || state.context.is_small()) && state.gossip_access.is_owner(slot)) {
+  if ((slot.turn > 0 || state.context.is_small()) && access.is_owner(slot)) {
     return !queue.is_empty() || has_needs || state.backbone.has_unsent_claims();
   }
-  const float min_share = slot.turn == 0 ? first_turn_update_share : shared_slot_update_share;
-  return static_cast<float>(queue.count_urgent_updates()) >
-             min_share * static_cast<float>(state.table.get_size()) ||
-         (state.gossip_access.borrows_slots() && queue.has_overdue_update(slot.cycle));
+  const bool is_in_crew = state.neighborhood.count_neighbors().near >= min_crew_neighbor_count;
+  const float own_weight = is_in_crew ? crew_first_turn_weight : first_turn_weight;
+  const float other_weight = access.is_lent(slot) ? first_turn_weight : shared_slot_weight;
+  return static_cast<float>(queue.get_urgent_weight()) >
+             (slot.turn == 0 ? own_weight : other_weight) *
+                 static_cast<float>(state.table.get_size()) ||
+         (access.borrows_slots() && queue.has_overdue_update(slot.cycle));
 }
 
 }  // namespace ridgeline::core

@@ -26,8 +26,9 @@ class GossipMode {
         std::clamp<int>(end_cycle_ / epoch_cycles - cycle / epoch_cycles, 0, max_gossip_epochs));
   }
   /// Returns the congestion level; see `ReportInput::congestion_level`.
-  [[nodiscard]] int get_level(Cycle cycle) const {
-    return std::max(0, count_epochs(cycle) - 1) / epochs_per_level;
+  [[nodiscard]] int get_level(Cycle cycle) const { return convert_to_level(count_epochs(cycle)); }
+  static constexpr int convert_to_level(int epoch_count) {
+    return std::max(0, epoch_count - 1) / epochs_per_level;
   }
 
   /// Extends the interval to `epoch_count` epochs from that of `cycle`. A new interval begins with

@@ -14,10 +14,14 @@ constexpr int high_overlap_margin_db = 30;
 /// An update's priority is the age of the report that the surroundings have, up to this. Updates
 /// that they probably have already rank below all others, and the rotation of anchors last.
 constexpr int max_priority = 60;
-
 constexpr int repeat_penalty = max_priority + 1;
 constexpr int rotation_priority = -repeat_penalty;
 constexpr int overdue_priority = 30;
+/// A track of this age is only a last known position, and must not displace live reports.
+constexpr IncidentTimeS min_last_known_age_s = 90;
+constexpr int last_known_priority = 25;
+/// For this many cycles, only reports that a neighbor can apply cancel its need.
+constexpr Cycle need_cycles = 6;
 /// Anchors of equal priority are grouped in squares of this many cells, since near cells are cheap.
 constexpr int group_width = 64;
 
@@ -46,56 +50,48 @@ GossipQueue::GossipQueue(const Context& context, const SubjectTable& table)
   updates_.reserve(table.get_size());
 }
 
-void GossipQueue::record_need(RadioId subject, IncidentTimeS held_s) {
+void GossipQueue::record_need(RadioId subject, IncidentTimeS held_s, Cycle cycle) {
   Times& times = times_[subject];
-  times = {std::min(times.certain_s, held_s), std::min(times.probable_s, held_s)};
+  times = {std::min(times.certain_s, held_s), std::min(times.probable_s, held_s), cycle};
 }
 
 /// Two frames of medium overlap count as one of high overlap.
-void GossipQueue::record_report(RadioId subject, IncidentTimeS time_s, Overlap overlap) {
-  if (overlap == Overlap::low || table_[subject].track.confirmed_time_s < time_s) {
+void GossipQueue::record_report(RadioId subject, Interval report, Cycle cycle, Overlap overlap) {
+  Times& times = times_[subject];
+  if (overlap == Overlap::low || table_[subject].track.confirmed_time_s < report.time_s ||
+      (report.base_s > times.probable_s && cycle - times.need_cycle <= need_cycles)) {
     return;
   }
-  Times& times = times_[subject];
-  if (overlap == Overlap::high || times.probable_s >= time_s) {
-    times.certain_s = std::max(times.certain_s, time_s);
+  if (overlap == Overlap::high || times.probable_s >= report.time_s) {
+    times.certain_s = std::max(times.certain_s, report.time_s);
   }
-  times.probable_s = std::max(times.probable_s, time_s);
+  times.probable_s = std::max(times.probable_s, report.time_s);
+  times.need_cycle = never;
 }
 
 void GossipQueue::record_digest(const Digest& digest, Cycle cycle, Overlap overlap) {
   for (const AnchorEntry& entry : digest.anchors) {
-    record_report(entry.subject, entry.track.confirmed_time_s, overlap);
+    record_report(entry.subject, {no_time, entry.track.confirmed_time_s}, cycle, overlap);
   }
-  for (const RenewalEntry& entry : digest.renewals) {
-    record_report(entry.subject, entry.renewal.confirmed_time_s, overlap);
+  for (const auto& [subject, renewal] : digest.renewals) {
+    record_report(subject, {renewal.base_time_s, renewal.confirmed_time_s}, cycle, overlap);
   }
   // The oldest steps come last.
   for (std::size_t index = digest.steps.size(); index-- > 0;) {
     const StepEntry& entry = digest.steps[index];
-    record_report(entry.subject, context_.schedule.get_report_time_s(cycle - entry.cycle_age),
+    const IncidentTimeS time_s = context_.schedule.get_report_time_s(cycle - entry.cycle_age);
+    record_report(entry.subject, {time_s - context_.schedule.get_round_s(), time_s}, cycle,
                   overlap);
   }
 }
 
-std::optional<Renewal> GossipQueue::make_renewal(const Track& track) const {
-  const int round_s = context_.schedule.get_round_s();
-  const auto round_count = static_cast<int>(
-      std::bit_floor(static_cast<unsigned>((track.confirmed_time_s - track.fix_time_s) / round_s)));
-  if (round_count == 0) {
-    return std::nullopt;
-  }
-  return Renewal{track.confirmed_time_s - std::min(round_count, max_renewal_rounds) * round_s,
-                 track.confirmed_time_s, track.motion, track.attributes};
-}
-
 ItemMask GossipQueue::select_items(const Subject& subject, IncidentTimeS base_s,
                                    IncidentTimeS now_s) const {
-  if (const std::optional<Renewal> renewal = make_renewal(subject.track);
+  const int round_s = context_.schedule.get_round_s();
+  if (const std::optional<Renewal> renewal = make_renewal(subject.track, round_s);
       renewal && renewal->base_time_s <= base_s) {
     return 0;
   }
-  const int round_s = context_.schedule.get_round_s();
   if (base_s == no_time || now_s - base_s >= (log_depth + 1) * round_s ||
       (subject.track.confirmed_time_s - base_s) % round_s != 0) {
     return anchor_bit;
@@ -142,12 +138,16 @@ void GossipQueue::list_updates(Cycle cycle) {
       priority = max_priority;
     } else if (held_s > times.probable_s) {
       items = select_items(subject, times.probable_s, now_s);
-      priority = get_priority(times.probable_s, now_s);
+      // A missing anchor makes all later reports of its subject useless, so it precedes them.
+      priority = get_priority(times.probable_s, now_s) * (items == anchor_bit ? 3 : 2) / 3;
     } else if (held_s > times.certain_s) {
       items = select_items(subject, times.certain_s, now_s);
       priority = get_priority(times.certain_s, now_s) - repeat_penalty;
     } else if ((subject.get_queued(Queue::repeat) & anchor_bit) == 0) {
       continue;
+    }
+    if (now_s - held_s > min_last_known_age_s) {
+      priority = std::min(priority, last_known_priority);
     }
     if (priority >= 0) {
       ++urgent_count_;
@@ -167,7 +167,8 @@ bool GossipQueue::append_update(const Update& update, Cycle cycle, Digest& diges
     return digest.anchors.append({update.subject, subject.track});
   }
   if (update.items == 0) {
-    return digest.renewals.append({update.subject, *make_renewal(subject.track)});
+    return digest.renewals.append(
+        {update.subject, *make_renewal(subject.track, context_.schedule.get_round_s())});
   }
   for (unsigned items = update.items; items != 0; items &= items - 1) {
     if (!digest.steps.append(

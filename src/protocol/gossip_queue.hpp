@@ -25,8 +25,9 @@ class GossipQueue {
 
   /// Assumes that the surroundings have the subject's reports up to `time_s`.
   void reset_subject(RadioId subject, IncidentTimeS time_s) { times_[subject] = {time_s, time_s}; }
-  /// A neighbor lacks the subject's reports after `held_s`, which may be `no_time`.
-  void record_need(RadioId subject, IncidentTimeS held_s);
+  /// A neighbor lacks the subject's reports after `held_s`, which may be `no_time`. `cycle` is that
+  /// in which it said so, or `never` for a guess.
+  void record_need(RadioId subject, IncidentTimeS held_s, Cycle cycle = never);
   /// Call for each sent gossip frame, and for each received one after merging it.
   void record_digest(const Digest& digest, Cycle cycle, Overlap overlap);
 
@@ -48,6 +49,13 @@ class GossipQueue {
   struct Times {
     IncidentTimeS certain_s = no_time;
     IncidentTimeS probable_s = no_time;
+    /// The cycle of a need that nothing has satisfied yet.
+    Cycle need_cycle = never;
+  };
+  /// An item leads from the report at `base_s` to that at `time_s`.
+  struct Interval {
+    IncidentTimeS base_s = no_time;
+    IncidentTimeS time_s = no_time;
   };
   struct Update {
     /// Lower values go first.
@@ -57,9 +65,7 @@ class GossipQueue {
     ItemMask items = 0;
   };
 
-  void record_report(RadioId subject, IncidentTimeS time_s, Overlap overlap);
-  /// Returns the renewal of `track` with the longest span, if its fix is at least a round old.
-  [[nodiscard]] std::optional<Renewal> make_renewal(const Track& track) const;
+  void record_report(RadioId subject, Interval report, Cycle cycle, Overlap overlap);
   /// Returns the cheapest `Update::items` that lead from `base_s` to the subject's track.
   [[nodiscard]] ItemMask select_items(const Subject& subject, IncidentTimeS base_s,
                                       IncidentTimeS now_s) const;

@@ -13,6 +13,8 @@ namespace {
 constexpr std::int64_t commit_lead_us = 7000;
 /// A sample from before the boot may already have been reported.
 constexpr LocalTimeUs earliest_sample_us = -1000;
+/// A tick that is later than this ends a pause.
+constexpr std::int64_t min_pause_us = 5 * microseconds_per_second;
 
 }  // namespace
 
@@ -54,7 +56,7 @@ void MeshNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, 
   }
   last_sample_us_ = now_us;
   if (update == GnssClock::Update::stepped) {
-    catch_up_.record_first_fix(now_us);
+    catch_up_.restart_timers(now_us);
     filter_.reset();
     cycle_observation_ = {};
     state_.view.reset_own_entry();
@@ -193,6 +195,7 @@ void MeshNode::plan_tick(LocalTimeUs now_us) {
 }
 
 void MeshNode::run_tick(LocalTimeUs now_us) {
+  const bool was_paused = now_us - tick_us_ > min_pause_us;
   plan_tick(now_us);
   stamp_own_notice(now_us);
   if (state_.table.has_changes() && !state_.view.is_committing()) {
@@ -205,6 +208,9 @@ void MeshNode::run_tick(LocalTimeUs now_us) {
   if (is_listening_ != state_.budget.may_listen()) {
     is_listening_ = !is_listening_;
     state_.context.platform.set_listening(is_listening_);
+  }
+  if (was_paused) {
+    catch_up_.restart_timers(now_us);
   }
   catch_up_.update_view(now_us);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
@@ -57,6 +58,9 @@ struct Uplink {
   bool has_report = true;
   /// If present, this is the report, and `step` is unused.
   std::optional<Track> anchor;
+  /// The same for a confirmation in gossip mode, whose receivers may have missed earlier reports.
+  /// It excludes `previous_step`.
+  std::optional<Renewal> renewal;
   Step step;
   std::optional<Step> previous_step;
   NeighborStatus status;
@@ -87,8 +91,20 @@ struct RenewalEntry {
   friend bool operator==(const RenewalEntry&, const RenewalEntry&) = default;
 };
 
-/// A renewal spans a power of two of rounds, up to this.
-inline constexpr int max_renewal_rounds = 16;
+/// The numbers of rounds that a renewal can span, in the order of their codes.
+inline constexpr std::array renewal_spans = {16, 8, 6, 5, 4, 3, 2, 1};
+
+/// Returns the renewal of `track` with the longest span, if its fix is at least a round old.
+constexpr std::optional<Renewal> make_renewal(const Track& track, int round_s) {
+  for (const int round_count : renewal_spans) {
+    if (const IncidentTimeS base_time_s = track.confirmed_time_s - round_count * round_s;
+        base_time_s >= track.fix_time_s) {
+      return Renewal{base_time_s, track.confirmed_time_s, track.motion, track.attributes};
+    }
+  }
+  return std::nullopt;
+}
+
 /// The approximate size of an anchor, in steps.
 inline constexpr int anchor_weight = 7;
 

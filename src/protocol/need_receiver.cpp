@@ -38,7 +38,8 @@ void NeedReceiver::queue_repair(const NeedEntry& need, Cycle cycle) {
     const IncidentTimeS held_s = state_.get_due_time_s(need.subject, cycle) -
                                  round_count * state_.context.schedule.get_round_s();
     const bool has_base = need.kind == NeedKind::steps || need.kind == NeedKind::silent;
-    state_.gossip_queue.record_need(need.subject, has_base ? std::max(no_time, held_s) : no_time);
+    state_.gossip_queue.record_need(need.subject, has_base ? std::max(no_time, held_s) : no_time,
+                                    cycle);
   }
 }
 
@@ -122,6 +123,9 @@ void NeedReceiver::receive_relay_needs(Cycle cycle) {
     const IncidentTimeS due_s = state_.get_due_time_s(need.subject, cycle);
     if (need.subject == state_.context.get_own_id()) {
       uplinks_.record_need(need, cycle);
+    }
+    if (need.kind == NeedKind::last_known) {
+      catch_up_.record_offer(need.subject, need.held_time_s);
     }
     if (state_.is_repairer()) {
       queue_repair(need, cycle);

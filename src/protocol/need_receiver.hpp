@@ -16,8 +16,7 @@ inline constexpr int min_request_margin_db = 13;
 /// Queues the items that the sender of a digest lacks. Use one instance per digest.
 class NeedReceiver {
  public:
-  NeedReceiver(NodeState& state, UplinkSender& uplinks, Responder& responder,
-               const CatchUp& catch_up)
+  NeedReceiver(NodeState& state, UplinkSender& uplinks, Responder& responder, CatchUp& catch_up)
       : state_(state), uplinks_(uplinks), responder_(responder), catch_up_(catch_up) {}
 
   /// Handles the absences and needs of `NodeState::digest`. Call after its items are merged.
@@ -40,7 +39,7 @@ class NeedReceiver {
   NodeState& state_;
   UplinkSender& uplinks_;
   Responder& responder_;
-  const CatchUp& catch_up_;
+  CatchUp& catch_up_;
   /// The draw of `is_responder` for the digest.
   std::optional<bool> is_responder_;
 };

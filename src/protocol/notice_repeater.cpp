@@ -5,8 +5,18 @@ namespace {
 
 /// A frame repeats no more notices than this, so that many flags cannot displace the reports.
 constexpr int max_repeated_notice_count = 12;
+/// The same for all notices that are not urgent, while gossip has a backlog.
+constexpr std::size_t max_congested_notice_count = 6;
+/// In gossip mode every radio repeats notices, but none that a frame has carried this recently.
+constexpr Cycle gossip_repeat_cycles = 4;
 
 }  // namespace
+
+bool NoticeRepeater::needs_repetition(RadioId subject, IncidentTimeS age_s, Cycle cycle) const {
+  return (!state_.table.is_notice_in_track(subject) || age_s <= recent_notice_s) &&
+         (!state_.is_gossiping() ||
+          cycle - state_.table.get_notice(subject).frame_cycle >= gossip_repeat_cycles);
+}
 
 bool NoticeRepeater::add_notices(Cycle cycle, bool is_main_frame) {
   if (!state_.table.has_notices()) {
@@ -15,6 +25,7 @@ bool NoticeRepeater::add_notices(Cycle cycle, bool is_main_frame) {
   const IncidentTimeS now_s = state_.context.schedule.get_report_time_s(cycle + 1);
   const int radio_count = state_.table.get_size();
   const int first = next_notice_subject_;
+  const bool is_congested = state_.is_gossiping() && state_.neighborhood.has_backlog();
   bool has_new_notice = false;
   int repeated_count = 0;
   for (int offset = 0; offset < radio_count; ++offset) {
@@ -25,10 +36,13 @@ bool NoticeRepeater::add_notices(Cycle cycle, bool is_main_frame) {
       continue;
     }
     const bool is_urgent = age_s <= urgent_notice_s;
+    if (is_congested && !is_urgent && state_.digest.notices.size() >= max_congested_notice_count) {
+      next_notice_subject_ = subject;
+      break;
+    }
     const bool is_repeated =
         repeated_count < max_repeated_notice_count &&
-        (is_urgent || (is_main_frame &&
-                       (!state_.table.is_notice_in_track(subject) || age_s <= recent_notice_s)));
+        (is_urgent || (is_main_frame && needs_repetition(subject, age_s, cycle)));
     if (state.queued_count > 0 || is_repeated) {
       state_.digest.notices.append({subject, state.notice});
       has_new_notice = has_new_notice || state.queued_count > 0 || is_urgent;

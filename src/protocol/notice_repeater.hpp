@@ -13,6 +13,8 @@ class NoticeRepeater {
   bool add_notices(Cycle cycle, bool is_main_frame);
 
  private:
+  [[nodiscard]] bool needs_repetition(RadioId subject, IncidentTimeS age_s, Cycle cycle) const;
+
   NodeState& state_;
   int next_notice_subject_ = 0;
 };

@@ -22,8 +22,7 @@ std::pair<MotionClass, std::uint8_t> apply_load(std::uint8_t load_level, MotionC
   if (load_level == 0 || motion == foot_motion) {
     return {motion, 0};
   }
-  return {std::max(motion, speed_limit_motion),
-          std::min(3 + 2 * load_level, slack_level_count - 1)};
+  return {std::max(motion, speed_limit_motion), get_aboard_slack_level(load_level)};
 }
 
 /// Returns the turn that aligns `movement` best with `velocity`.
@@ -90,7 +89,7 @@ std::optional<Uplink> make_report(const Context& context, const Track& own_track
   const auto [motion, load_slack_level] =
       apply_load(std::max<int>(input.load_level, 2 * input.congestion_level), sample.motion);
   Attributes attributes = input.attributes;
-  attributes.slack_level = std::max<std::uint8_t>(load_slack_level, 3 * input.congestion_level);
+  attributes.slack_level = std::max(load_slack_level, get_foot_slack_level(input.congestion_level));
   while (model.get_fix_slack_cm(attributes.slack_level) <
          std::uint64_t{sample.accuracy_cm} + max_rounding_cm) {
     if (attributes.slack_level == slack_level_count - 1) {

@@ -12,6 +12,8 @@ constexpr std::uint32_t speed_step_count = speed_limit_motion - 1;
 /// With a wider error bound, confirmations gain more from an exact prediction than the radius does
 /// from a delayed one.
 constexpr std::uint32_t max_delayed_bound_cm = 2000;
+/// From this level on, a fix lasts for minutes, and so longer than its velocity.
+constexpr std::uint8_t min_driftless_slack_level = 12;
 
 /// The levels multiply the slack by 1, 1.5, 2, 3, 4, 6 and so on.
 std::uint32_t scale_slack_cm(std::uint32_t slack_cm, std::uint8_t slack_level) {
@@ -75,7 +77,8 @@ Cell TrackModel::derive_drift(const Track& base, const Track& track) const {
   const std::int64_t length_cm = estimate_length(offset.east_cm, offset.north_cm);
   const std::int64_t elapsed_s = std::int64_t{track.fix_time_s} - base.fix_time_s;
   const bool has_stopped = is_driving(base.motion) && !is_driving(track.motion);
-  if (length_cm == 0 || elapsed_s <= 0 || has_stopped) {
+  if (track.attributes.slack_level >= min_driftless_slack_level || length_cm == 0 ||
+      elapsed_s <= 0 || has_stopped) {
     return {};
   }
   const std::int64_t ceiling_cm = std::int64_t{get_ceiling_cmps(track.motion)} * round_s_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "protocol/lattice.hpp"
@@ -29,6 +30,16 @@ constexpr bool is_driving(MotionClass motion) { return motion > foot_motion + 1;
 /// `speed_limit_motion`.
 constexpr bool has_known_speed(MotionClass motion) {
   return is_driving(motion) && motion < speed_limit_motion;
+}
+
+/// Returns the least slack level on foot: 1, 3, 8, 24 or 64 times the slack.
+constexpr std::uint8_t get_foot_slack_level(int congestion_level) {
+  return static_cast<std::uint8_t>(3 * congestion_level);
+}
+/// Returns the least slack level aboard: 1, 6, 12, 24 and so on times the slack.
+constexpr std::uint8_t get_aboard_slack_level(int load_level) {
+  return static_cast<std::uint8_t>(
+      load_level == 0 ? 0 : std::min(3 + 2 * load_level, slack_level_count - 1));
 }
 
 /// The part of a radio's state that rarely changes.

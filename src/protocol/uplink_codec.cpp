@@ -28,8 +28,13 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, Uplink& up
   coder.code_flag(1024, is_omitted);
   uplink.has_report = !is_omitted;
   if (uplink.has_report && code_presence(coder, 16, uplink.anchor)) {
-    model.code_anchor(coder, *uplink.anchor);
+    ReportModel::for_uplink_anchor(schedule.get_error_bound_m()).code_anchor(coder, *uplink.anchor);
     coder.account(Purpose::anchor);
+  } else if (uplink.has_report && code_presence(coder, 128, uplink.renewal)) {
+    uplink.renewal->confirmed_time_s = schedule.get_report_time_s(cycle);
+    ReportModel::for_uplink_renewal(schedule.get_error_bound_m())
+        .code_renewal(coder, schedule.get_round_s(), *uplink.renewal);
+    coder.account(Purpose::confirmation);
   } else if (uplink.has_report) {
     model.code_step(coder, uplink.step);
     coder.account(uplink.step.is_delta ? Purpose::delta : Purpose::confirmation);

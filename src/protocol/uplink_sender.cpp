@@ -31,16 +31,21 @@ void UplinkSender::send(LocalTimeUs now_us, const Slot& slot, const Observation&
   // A first anchor leaves all attributes to its first step, so that it fits into the slot.
   const bool is_first =
       own.track.confirmed_time_s == no_time || should_restart_chain(observation.time_s);
+  const Track base = is_first ? Track{} : own.track;
+  const ReportInput input =
+      is_first ? ReportInput{observation} : make_report_input(slot.cycle, observation);
+  const NeighborStatus status = get_status(slot.cycle);
   std::optional<Uplink> uplink =
-      is_first ? make_report(context, {}, {observation})
-               : make_report(context, own.track, make_report_input(slot.cycle, observation));
+      state_.is_gossiping()
+          ? gossip_reporter_.make_report(slot.cycle, base, input, status, unechoed_count_ == 0)
+          : make_report(context, base, input);
   if (!uplink) {
     return;
   }
   if (uplink->anchor) {
     state_.table.merge_anchor(own_id, *uplink->anchor);
   } else {
-    if (!is_acknowledged_ && report_item_ != anchor_bit) {
+    if (!is_acknowledged_ && report_item_ != anchor_bit && !uplink->renewal) {
       uplink->previous_step = own.log[0];
     }
     state_.table.merge_step(own_id, observation.time_s, uplink->step);
@@ -50,7 +55,7 @@ void UplinkSender::send(LocalTimeUs now_us, const Slot& slot, const Observation&
 
   const std::optional<std::size_t> capacity = state_.link.get_capacity(now_us, slot, false);
   if (capacity && state_.clock.is_verified()) {
-    uplink->status = get_status(slot.cycle);
+    uplink->status = status;
     uplink->request = find_cycle_request(slot.cycle);
     uplink->notice = state_.find_unechoed_notice(slot.cycle);
     if (transmit(slot, *uplink, *capacity)) {
@@ -70,18 +75,12 @@ bool UplinkSender::should_restart_chain(IncidentTimeS time_s) const {
           track.confirmed_time_s + state_.context.schedule.get_round_s() != time_s);
 }
 
-ReportInput UplinkSender::make_report_input(Cycle cycle, const Observation& observation) const {
+ReportInput UplinkSender::make_report_input(Cycle cycle, const Observation& observation) {
   const RadioId own_id = state_.context.get_own_id();
   ReportInput input{observation, measure_load_level(observation),
                     !is_anchor_acknowledged_ && (lacked_items_ & anchor_bit) != 0};
   if (state_.is_gossiping()) {
-    input.congestion_level = static_cast<std::uint8_t>(state_.gossip.get_level(cycle));
-    // The relays stand where reports must pass, and their claims must spread before the sweeps
-    // resume.
-    input.attributes.sparseness = state_.election.is_elected()
-                                      ? sparseness_level_count - 1
-                                      : state_.gossip_access.select_sparseness(
-                                            state_.table[own_id].track.attributes.sparseness);
+    gossip_reporter_.adapt_input(cycle, input);
   } else if (!state_.context.is_large()) {
     // In a large roster, changes of the level cost the relays more bits than the wider bounds save.
     input.congestion_level = state_.congestion.get_level();
@@ -123,6 +122,7 @@ bool UplinkSender::transmit(const Slot& slot, Uplink& uplink, std::size_t capaci
   if (!fits() && !drop(uplink.previous_step) && !drop(uplink.request) && !drop(uplink.notice)) {
     uplink.has_report = false;
     uplink.anchor.reset();
+    uplink.renewal.reset();
   }
   const bool is_sent = uplink.has_report || fits();
   if (is_sent) {

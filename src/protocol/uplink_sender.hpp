@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "protocol/gossip_reporter.hpp"
 #include "protocol/node_state.hpp"
 #include "protocol/reporter.hpp"
 #include "protocol/sample_filter.hpp"
@@ -11,7 +12,7 @@ namespace ridgeline::core {
 /// Makes this radio's reports, sends them in its uplink slot, and tracks whether they arrived.
 class UplinkSender {
  public:
-  explicit UplinkSender(NodeState& state) : state_(state) {}
+  explicit UplinkSender(NodeState& state) : state_(state), gossip_reporter_(state) {}
 
   /// Reports `observation`, if it is the sample of the slot's cycle.
   void send(LocalTimeUs now_us, const Slot& slot, const Observation& observation);
@@ -31,7 +32,7 @@ class UplinkSender {
   }
   /// True if, in gossip mode, the neighbors seem to lack the base of the next step.
   [[nodiscard]] bool should_restart_chain(IncidentTimeS time_s) const;
-  [[nodiscard]] ReportInput make_report_input(Cycle cycle, const Observation& observation) const;
+  [[nodiscard]] ReportInput make_report_input(Cycle cycle, const Observation& observation);
   [[nodiscard]] std::uint8_t measure_load_level(const Observation& observation) const;
   [[nodiscard]] bool has_lasting_gap(Cycle cycle) const;
   [[nodiscard]] NeighborStatus get_status(Cycle cycle) const;
@@ -41,6 +42,7 @@ class UplinkSender {
   bool transmit(const Slot& slot, Uplink& uplink, std::size_t capacity);
 
   NodeState& state_;
+  GossipReporter gossip_reporter_;
   IncidentTimeS report_time_s_ = no_time;
   ItemMask report_item_ = 0;
   bool is_acknowledged_ = false;

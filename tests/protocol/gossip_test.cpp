@@ -110,6 +110,32 @@ TEST_F(GossipTest, OnlyABorrowerHasTurnsInTheSlotsOfADistantNeighbor) {
   EXPECT_GT(count_borrowed_turns(true), 0);
 }
 
+TEST_F(GossipTest, RadioAtTheFringeLendsItsSlotsForTwoCycles) {
+  const Neighborhood neighborhood(context);
+  GossipAccess access(context, table, neighborhood);
+  access.start_cycle(cycle, false);
+  access.record_fringe_frame(subject);
+  for (const auto& [offset, is_expected] :
+       {std::pair{0, false}, {1, true}, {2, true}, {3, false}}) {
+    access.start_cycle(cycle + offset, false);
+    EXPECT_EQ(access.is_lending(subject), is_expected) << "offset=" << offset;
+    EXPECT_FALSE(access.is_lending(other_subject));
+  }
+}
+
+TEST_F(GossipTest, OverheardRenewalDoesNotCancelTheNeedForAnAnchor) {
+  hold_track(subject, 0, now_s);
+  queue.reset_subject(subject, now_s - round_s);
+  const Digest renewal_digest = fill_digest();
+  ASSERT_EQ(renewal_digest.renewals.size(), 1U);
+  queue.record_need(subject, no_time, cycle);
+  queue.record_digest(renewal_digest, cycle, Overlap::high);
+  const Digest anchor_digest = fill_digest();
+  ASSERT_EQ(anchor_digest.anchors.size(), 1U);
+  queue.record_digest(anchor_digest, cycle, Overlap::high);
+  EXPECT_EQ(fill_digest().count_items(), 0U);
+}
+
 TEST_F(GossipTest, SendsARenewalOnlyIfTheSurroundingsHaveTheFix) {
   hold_track(subject, now_s - 10 * round_s, now_s);
   queue.reset_subject(subject, now_s - 8 * round_s);

@@ -148,6 +148,10 @@ Uplink draw_uplink(const Schedule& schedule, Cycle cycle) {
     uplink.anchor =
         draw_track(schedule.get_report_time_s(cycle), schedule.get_report_time_s(cycle));
     uplink.anchor->is_chain_start = true;
+  } else if (const IncidentTimeS time_s = schedule.get_report_time_s(cycle),
+             span_s = schedule.get_round_s() * *rc::gen::elementOf(renewal_spans);
+             draw_flag(3) && time_s >= span_s) {
+    uplink.renewal = {time_s - span_s, time_s, draw_motion(), draw_attributes()};
   } else {
     uplink.step = draw_step();
     uplink.previous_step = draw_flag() ? std::optional(draw_step()) : std::nullopt;
@@ -186,7 +190,7 @@ Digest draw_digest(const Schedule& schedule, Cycle cycle) {
     digest.anchors.append({subject, draw_track(draw_integer(0, confirmed_s), confirmed_s)});
   }
   for (const RadioId subject : draw_subjects(schedule, 60)) {
-    const int span_s = schedule.get_round_s() * *rc::gen::element(1, 2, 4, 8, max_renewal_rounds);
+    const int span_s = schedule.get_round_s() * *rc::gen::elementOf(renewal_spans);
     const int confirmed_s = draw_integer(0, schedule.get_report_time_s(get_last_cycle(subject)));
     if (digest.header.is_gossip && confirmed_s >= span_s) {
       digest.renewals.append(

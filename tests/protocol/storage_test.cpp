@@ -155,6 +155,57 @@ TEST_F(StorageTest, UncheckedPositionFromOldStorageIsWithheldAcrossASecondRestar
   EXPECT_EQ(mesh.count_entries_not_live(), 0);
 }
 
+TEST_F(StorageTest, FirstTrackAfterTheCatchUpWaitsForNewerOnes) {
+  warm_up_mesh();
+  // Radio 1 keeps an old track of the subject, and is the first to reach the observer again.
+  mesh.get_radio(1).is_isolated = true;
+  mesh.run_until(300);
+  const IncidentTimeS newest_fix_s = get_subject_entry().fix_time_s;
+  mesh.crash_radio(subject);
+  observer_radio.is_isolated = true;
+  restart_radio(observer, 1, Bytes{});
+  mesh.run_until(500);
+  ASSERT_EQ(get_subject_entry().status, EntryStatus::unknown);
+
+  const MapEntry old_entry = mesh.get_entry(1, subject);
+  ASSERT_LT(old_entry.fix_time_s, newest_fix_s);
+  observer_radio.is_isolated = mesh.get_radio(1).is_isolated = false;
+  observer_radio.is_view_checked = mesh.get_radio(1).is_view_checked = false;
+  bool has_old_track = false;
+  FrameCodec codec(observer_radio.provisioning);
+  mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
+    const std::optional<core::Slot> slot = codec.get_schedule().find_slot(frame.start_us, 0);
+    if (receiver == observer && frame.sender == 1 &&
+        !(slot && slot->kind == core::SlotKind::uplink)) {
+      has_old_track |= std::ranges::count(codec.open_digest(frame).anchors, subject,
+                                          &core::AnchorEntry::subject) > 0;
+    }
+    return has_old_track || (frame.sender <= 1) == (receiver <= 1);
+  };
+  mesh.run_until(1000, [&] {
+    const MapEntry entry = get_subject_entry();
+    ASSERT_TRUE(entry.status == EntryStatus::unknown || entry.fix_time_s >= newest_fix_s)
+        << "time_s=" << mesh.get_time_s();
+  });
+  EXPECT_TRUE(has_old_track);
+  EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
+}
+
+TEST_F(StorageTest, RadioWithoutASteadyNeighborShowsItsStoredPositionsOnTime) {
+  warm_up_mesh();
+  mesh.crash_radio(observer);
+  mesh.run_until(400);
+  // Just before the deadline, one frame shows that newer tracks exist, and no answer follows.
+  mesh.boot_radio(observer);
+  mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
+    return frame.sender != observer &&
+           (receiver != observer || (frame.is_relayed && mesh.get_time_s() > 500));
+  };
+  observer_radio.is_view_checked = false;
+  mesh.run_until(520);
+  EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
+}
+
 TEST_F(StorageTest, ErasedFlashIsTreatedAsEmpty) {
   warm_up_mesh();
   EXPECT_EQ(count_recovered_entries(Bytes(storage_capacity_bytes, 0xff)), 0);
