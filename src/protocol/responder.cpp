@@ -13,6 +13,9 @@ constexpr int max_idle_cycles = 2;
 /// The priority is the queue's weight relative to this. Small replies so wait and grow.
 constexpr float full_priority_weight = 400;
 constexpr float min_priority = 0.01F;
+/// In a large roster few radios queue a reply at low power, so it has this priority from the cycle
+/// after the request on.
+constexpr float late_priority = 0.2F;
 
 }  // namespace
 
@@ -67,7 +70,9 @@ float Responder::measure_priority(Cycle cycle) {
                            : 0;
     states_[index].has_items = weight > 0;
     if (weight > 0) {
-      return std::clamp(static_cast<float>(weight) / full_priority_weight, min_priority, 1.0F);
+      const bool is_late = state_.context.is_large() && index == 0 && states_[index].idle_count > 0;
+      return std::clamp(static_cast<float>(weight) / full_priority_weight,
+                        is_late ? late_priority : min_priority, 1.0F);
     }
   }
   return 0;
