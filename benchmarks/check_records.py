@@ -134,6 +134,11 @@ def compare_report(report: dict[str, Any], figures: dict[str, float],
     findings.add_count("report.battery",
                        int(battery_share > figures["lowest_battery_share_never_listening"] + 1e-6),
                        f"lowest_battery_share={battery_share} exceeds the bound")
+    # A map that is never served cannot violate a promise, so each missing one must be reported.
+    reported_missing_count = report.get("cluster", {}).get("missing_view_count", 0)
+    findings.add_count(
+        "report.missing_views", int(figures["missing_view_count"] > reported_missing_count),
+        f"missing_view_count={reported_missing_count}, not {figures['missing_view_count']} or more")
     for promise, reported_count in report["violations"].items():
         count = sum(value for check, value in findings.counts.items()
                     if check.startswith(f"{promise}."))
@@ -143,9 +148,10 @@ def compare_report(report: dict[str, Any], figures: dict[str, float],
 
 def add_host_cut_offs(scenario: Scenario, report: dict[str, Any]) -> Scenario:
     """Return `scenario` with the intervals in which a cluster's hosts had no link."""
-    faults = [Fault("cut_off", outage["begin_s"], outage["end_s"] or math.inf, None)
-              for outage in report.get("cluster", {}).get("host_outages", [])
-              if outage["kind"] == "cut_off"]
+    cluster = report.get("cluster", {})
+    faults = [Fault("cut_off", outage["begin_s"], outage["end_s"] or math.inf,
+                    np.arange(scenario.radio_count) % cluster["host_count"] == outage["host"])
+              for outage in cluster.get("host_outages", []) if outage["kind"] == "cut_off"]
     return dataclasses.replace(scenario, faults=scenario.faults + faults)
 
 

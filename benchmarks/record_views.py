@@ -20,6 +20,8 @@ SHADOWING_SIGMA_COUNT = 6
 # views.csv has two decimals: half a unit for each coordinate and the radius, and for time_s.
 DISTANCE_ROUNDING_M = 0.013
 TIME_ROUNDING_S = 0.005
+# A report states the subject's newest sample, which precedes it by up to one sample interval.
+SAMPLE_INTERVAL_S = 1
 EXAMPLE_LIMIT = 3
 
 
@@ -145,6 +147,7 @@ class ViewChecker:
         history = self.histories[view.observer]
         history.apply_events(view, self.events)
         error_m = np.abs(view.estimate - self.scenario.get_positions(view.time_s))
+        self.check_view_time(view, history)
         self.check_radius(view, error_m)
         self.check_fixes(view)
         self.check_estimates(view, history)
@@ -157,6 +160,16 @@ class ViewChecker:
 
     def get_second_indices(self, times_s: Numbers) -> NDArray[np.int64]:
         return np.clip(np.rint(np.nan_to_num(times_s)), 0, self.scenario.duration_s).astype(int)
+
+    def check_view_time(self, view: View, history: ObserverHistory) -> None:
+        """A radio has at most one view per second, and none while it is paused or crashed."""
+        example = f"time_s={view.time_s} observer={view.observer}"
+        is_stopped = any(begin_s <= view.time_s < end_s - TIME_ROUNDING_S
+                         for begin_s, end_s in self.events.stopped_intervals_s[view.observer])
+        self.findings.add_count("views.while_stopped", int(is_stopped), example)
+        previous = history.previous_view
+        is_repeated = previous is not None and int(previous.time_s) >= int(view.time_s)
+        self.findings.add_count("views.repeated", int(is_repeated), example)
 
     def check_radius(self, view: View, error_m: Numbers) -> None:
         limits = self.scenario.limits
@@ -217,6 +230,9 @@ class ViewChecker:
                                   newest_fix_s=history.newest_fix_s)
         self.findings.add_entries("ordering.last_known", view, is_recovered & is_stored,
                                   newest_fix_s=history.newest_stored_fix_s)
+        earliest_sample_s = history.boot_time_s - SAMPLE_INTERVAL_S - 2 * TIME_ROUNDING_S
+        self.findings.add_entries("catch_up.report_before_boot", view,
+                                  (view.time_s - view.age_s < earliest_sample_s) & ~is_recovered)
         # The records have no links, so they cannot show whether a neighbor held the newer one.
         self.figures["recovered_regressions"] += int(np.count_nonzero(
             is_recovered & is_older & ~history.was_shown))
@@ -262,6 +278,8 @@ class ViewChecker:
                 continue
             if fault.radios is None:
                 is_certain[:] = False
+            elif fault.kind == "cut_off":
+                is_certain &= fault.radios == fault.radios[view.observer]
             elif fault.kind in ("partition", "loss"):
                 is_selected = fault.radios[view.observer]
                 is_separated = (fault.radios != is_selected if fault.kind == "partition"
@@ -285,6 +303,11 @@ class ViewChecker:
         if view.time_s < history.boot_time_s + limit_s:
             return
         self.findings.add_entries("rebuild.not_live", view, view.is_scored & ~history.was_live)
+        # Without these, `rebuild` holds whatever the `scored` column says about settled radios.
+        is_settled = self.timeline.settled_since_s[int(view.time_s)] <= view.time_s
+        is_excused = is_settled & is_settled[view.observer] & ~view.is_scored & ~history.was_live
+        is_excused[view.observer] = False
+        self.figures["unscored_not_rebuilt_count"] += int(np.count_nonzero(is_excused))
         if not history.is_vanishing_checked and view.is_scored.any():
             history.is_vanishing_checked = True
             self.findings.add_entries("vanished.stored_position", view,

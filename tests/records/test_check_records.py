@@ -66,7 +66,16 @@ def make_entry(second, observer, subject):
     if second >= 20:
         entry.update(status="live", east_m=100 * subject + 3, north_m=4, radius_m=100, age_s=5,
                      fix_time_s=10, fix_east_m=100 * subject, fix_north_m=0)
+    if observer == 0 and REBOOT_S <= second < REBOOT_S + 5:
+        entry.update(age_s=1)
     return entry
+
+
+def make_report(**changes):
+    return {
+        "frame_count": 780, "bytes_per_radio_minute": 1200, "busiest_radio_bytes_per_minute": 1200,
+        "peak_airtime_share": 0.008, "lowest_battery_share": 0.99, "violations": {"ordering": 1},
+        "radios": [{"observer_live_share": 1}] * 3, **changes}
 
 
 @pytest.fixture(name="record")
@@ -140,6 +149,46 @@ def test_age_below_fault_duration_fires(record, tmp_path, kind):
     assert counts["scored.impossible"] > 0
 
 
+@pytest.mark.parametrize("age_s, status, expected_counts", [
+    (1, "live", {}), (2, "recovered", {}), (2, "live", {"catch_up.report_before_boot": 1})])
+def test_fix_needs_report_since_boot(record, tmp_path, age_s, status, expected_counts):
+    record.set_entries([REBOOT_S], age_s=age_s, status=status)
+    assert record.run_checker(tmp_path)[0] == expected_counts
+
+
+def test_view_of_paused_radio_fires(record, tmp_path):
+    record.events += ["40,1,pause", "40.25,1,resume"]
+    counts = record.run_checker(tmp_path)[0]
+    assert counts["views.while_stopped"] == 1
+
+
+def test_repeated_view_fires(record, tmp_path):
+    record.entries = {(second - (second == 51) / 2, observer, subject): entry
+                      for (second, observer, subject), entry in record.entries.items()}
+    assert record.run_checker(tmp_path)[0] == {"views.repeated": 2}
+
+
+def test_unscored_entry_without_rebuild_is_counted(record, tmp_path):
+    record.set_entries(range(REBOOT_S, DURATION_S), status="recovered", scored=0)
+    assert record.run_checker(tmp_path)[1]["unscored_not_rebuilt_count"] == 10
+
+
+@pytest.mark.parametrize("host, expected_counts", [(1, {"scored.omitted": 1}), (2, {})])
+def test_cut_off_excuses_only_pairs_of_that_host(record, tmp_path, host, expected_counts):
+    record.set_entries([255], scored=0)
+    outage = {"kind": "cut_off", "host": host, "begin_s": 250, "end_s": None}
+    record.report = make_report(cluster={"host_count": 3, "host_outages": [outage]})
+    assert record.run_checker(tmp_path)[0] == expected_counts
+
+
+@pytest.mark.parametrize("reported_count, expected_counts", [
+    (0, {"report.missing_views": 1}), (1, {})])
+def test_unreported_missing_view_fires(record, tmp_path, reported_count, expected_counts):
+    del record.entries[50, 0, 1], record.entries[50, 0, 2]
+    record.report = make_report(cluster={"missing_view_count": reported_count})
+    assert record.run_checker(tmp_path)[0] == expected_counts
+
+
 def test_late_rebuild_fires(record, tmp_path):
     record.set_entries(range(REBOOT_S, REBOOT_S + 121), status="recovered")
     assert record.run_checker(tmp_path)[0] == {"rebuild.not_live": 1}
@@ -179,10 +228,7 @@ def test_frame_of_paused_radio_fires(record, tmp_path):
 ])
 def test_wrong_report_fires(record, tmp_path, changes, expected_counts):
     record.set_entries([50], fix_time_s=9)
-    record.report = {
-        "frame_count": 780, "bytes_per_radio_minute": 1200, "busiest_radio_bytes_per_minute": 1200,
-        "peak_airtime_share": 0.008, "lowest_battery_share": 0.99, "violations": {"ordering": 1},
-        "radios": [{"observer_live_share": 1}] * 3, **changes}
+    record.report = make_report(**changes)
     assert record.run_checker(tmp_path)[0] == {"ordering.fix": 1, **expected_counts}
 
 
