@@ -23,7 +23,8 @@ constexpr float backlog_request_probability = 0.25F;
 
 /// The neighbor with the highest score is the peer. The score is its margin up to the first limit,
 /// minus a penalty per gap level, plus a random value whose range grows with each failure.
-constexpr int max_scored_margin_db = 70;
+/// In a camp, only the very nearest neighbor captures a request among many simultaneous ones.
+constexpr int max_scored_margin_db = 120;
 constexpr int gap_level_penalty_db = 2;
 constexpr int restarted_penalty_db = 6;
 /// A long reply uses up the peer's airtime budget, which a relay needs for the sweeps.
