@@ -128,6 +128,9 @@ bool RelayElection::should_resign(Cycle cycle) const {
       heard_count > excess_relay_count) {
     return context_.draw_event(excess_resign_probability);
   }
+  if (is_in_unserved_crowd() && is_fit()) {
+    return false;
+  }
   // Each relay must forward every anchor of a mass start, so only those that cover a radio stay.
   if (neighborhood_.is_mass_start() && neighborhood_.has_backlog()) {
     const Cycle settled_cycles = cycle - neighborhood_.get_leave_cycle();

@@ -22,6 +22,10 @@ constexpr int growth_cycles = 5;
 constexpr float seed_probability = 0.1F;
 constexpr int growth_window_db = 4;
 
+/// A crowd has this many radios with this margin. About one of them volunteers per two cycles.
+constexpr int min_crowd_size = 300;
+constexpr int crowd_margin_db = 36;
+constexpr float crowd_volunteer_probability = 0.005F;
 /// The minimum tenure of a new relay, by its reason to volunteer.
 constexpr int cold_start_tenure_rounds = 3;
 constexpr int weak_gap_tenure_rounds = 4;
@@ -64,6 +68,11 @@ bool RelayElection::is_retiring() const {
 bool RelayElection::is_barred_by_restart() const {
   return context_.is_large() && fitness_.is_catching_up && !neighborhood_.is_general_start() &&
          running_count_ < log_depth * context_.schedule.get_shard_count();
+}
+
+bool RelayElection::is_in_unserved_crowd() const {
+  return context_.is_large() && neighborhood_.count_relays(crowd_margin_db) == 0 &&
+         neighborhood_.count_near_neighbors(crowd_margin_db) >= min_crowd_size;
 }
 
 bool RelayElection::is_fit() const {
@@ -219,6 +228,9 @@ bool RelayElection::should_volunteer(Cycle cycle) const {
   }
   if (is_barred_by_restart()) {
     return false;
+  }
+  if (is_in_unserved_crowd() && is_fit() && context_.draw_event(crowd_volunteer_probability)) {
+    return true;
   }
   const Cycle quiet_cycles = cycle - neighborhood_.get_join_cycle();
   if (heard_count == 0 || quiet_cycles < claim_delay_cycles ||

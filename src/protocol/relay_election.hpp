@@ -66,6 +66,9 @@ class RelayElection {
   /// True in a large roster soon after a boot, if running neighbors can take the role. They know
   /// the backbone and hold the anchors.
   [[nodiscard]] bool is_barred_by_restart() const;
+  /// True in a large roster, inside a crowd without another relay. Its overhanging uplinks arrive
+  /// equally strong at a relay outside, which then loses both frames of each overlap.
+  [[nodiscard]] bool is_in_unserved_crowd() const;
   /// True if this radio has neighbors, but hears no relay with enough margin.
   [[nodiscard]] bool is_uncovered() const;
   /// True if this radio should be a seed of a large roster's backbone, or its next relay.
