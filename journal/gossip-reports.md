@@ -71,14 +71,14 @@ Negative is better. The standard error is 0.10 to 0.18 for fields, and 0.2 to 0.
 
 ## Last known positions
 
-Twelve of the 37 seeds failed only because a radio withheld a stored position. It had overheard a report
+Eleven of the 37 seeds failed only because a radio withheld a stored position. It had overheard a report
 without its base, so it knew of a newer track, but no neighbor was steady enough to answer.
 
 | rule | result |
 |---|---|
-| Show on time if no neighbor is steady | Cures 9 of the 12. |
+| Show on time if no neighbor is steady | Cures 9 of the 11. |
 | Under a congestion level, require an answer instead of unanswered queries | `ordering` on the worst seed falls from 419 to 20, and `vanished` rises from 64 to 438. A withheld position is late, and an older one is wrong, so this stays. |
-| Withhold while first reports keep arriving | Three more seeds with `vanished`, and none fewer with `ordering`. Not kept. |
+| Withhold while first reports keep arriving | Up to 193 `vanished` on three seeds, and no seed fewer with `ordering`. Not kept. |
 | Delay a first track that arrives after the catch-up, and restart the timers after a pause | Cures the one small seed with `ordering`. |
 
 The test of the last rule showed another gap: a listener that had caught up in isolation never got the

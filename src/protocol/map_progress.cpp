@@ -19,7 +19,7 @@ void MapProgress::update(Cycle cycle, bool is_general_start) {
   const Schedule& schedule = context_.schedule;
   // A track that arrives in this cycle is shown by the second after the cycle's end.
   const IncidentTimeS shown_s = schedule.get_report_time_s(cycle + 1) + 1;
-  oldest_report_s_ = std::max(0, shown_s - log_depth * schedule.get_round_s());
+  oldest_report_s_ = std::max<IncidentTimeS>(0, shown_s - log_depth * schedule.get_round_s());
   unsigned reporting_count = 0;
   unsigned silent_count = 0;
   for (RadioId radio = 0; radio < table_.get_size(); ++radio) {
