@@ -57,15 +57,15 @@ IncidentTimeS CatchUp::get_query_time_s(RadioId subject) const {
   const IncidentTimeS held_s = state_.table[subject].track.confirmed_time_s;
   const Evidence& evidence = evidence_[subject];
   const bool is_superseded =
-      !evidence.is_updated && (state_.table[subject].has_gap() ||
-                               (has_seen_overload_ && evidence.score >= answering_score));
+      !evidence.is_answered() && (state_.table[subject].has_gap() ||
+                                  (has_seen_overload_ && evidence.score >= answering_score));
   return held_s != no_time && state_.view.may_have_lost_storage() && is_superseded ? held_s - 1
                                                                                    : held_s;
 }
 
 bool CatchUp::may_answer(RadioId subject) const {
   return is_complete_ || subject == state_.context.get_own_id() ||
-         !state_.view.may_have_lost_storage() || evidence_[subject].is_updated ||
+         !state_.view.may_have_lost_storage() || evidence_[subject].is_answered() ||
          evidence_[subject].score >= answering_score;
 }
 
@@ -190,12 +190,15 @@ void CatchUp::start_cycle(LocalTimeUs now_us) {
 bool CatchUp::may_show(RadioId subject) const {
   const Subject& state = state_.table[subject];
   const Schedule& schedule = state_.context.schedule;
-  // Under overload, a query or its answer may have been lost each time.
+  // Under overload, a query or its answer may have been lost each time, and a match may come from
+  // equally old storage.
   if (has_seen_overload_ && state.track.confirmed_time_s != no_time) {
-    return evidence_[subject].is_updated;
+    const Evidence& evidence = evidence_[subject];
+    return !state.has_gap() &&
+           (evidence.is_updated || (evidence.is_matched && evidence.score >= showing_score));
   }
   // In a large roster one peer answers, and its track may be stale while others hold a newer one.
-  if (evidence_[subject].is_updated && !(state_.context.is_large() && state.has_gap())) {
+  if (evidence_[subject].is_answered() && !(state_.context.is_large() && state.has_gap())) {
     return true;
   }
   // Reports that the relays keep forwarding outweigh unanswered queries, unless they lack the base

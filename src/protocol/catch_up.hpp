@@ -37,11 +37,13 @@ class CatchUp {
   /// Call for each received uplink.
   void record_uplink(RadioId sender, int margin_db);
   /// A reply has had the same track as this radio holds.
-  void record_match(RadioId subject) { evidence_[subject].is_updated = true; }
+  void record_match(RadioId subject) { evidence_[subject].is_matched = true; }
 
  private:
   /// The evidence that no neighbor holds a newer track of a subject.
   struct Evidence {
+    [[nodiscard]] bool is_answered() const { return is_updated || is_matched; }
+
     /// Grows with each query that has brought nothing newer.
     std::uint8_t score = 0;
     /// The score of this cycle's queries, whose answers may be on their way.
@@ -53,8 +55,9 @@ class CatchUp {
     /// The uplinks that this radio has heard from the subject, and whether one of them was weak.
     std::uint8_t uplink_count = 0;
     bool has_weak_link : 1 = false;
-    /// Another radio has replaced or matched the stored track.
+    /// Another radio has replaced the stored track, or has sent the same one.
     bool is_updated : 1 = false;
+    bool is_matched : 1 = false;
   };
 
   void update_evidence();

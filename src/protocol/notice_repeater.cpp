@@ -1,5 +1,7 @@
 #include "protocol/notice_repeater.hpp"
 
+#include <utility>
+
 namespace ridgeline::core {
 namespace {
 
@@ -26,6 +28,7 @@ bool NoticeRepeater::add_notices(Cycle cycle, bool is_main_frame) {
   const int radio_count = state_.table.get_size();
   const int first = next_notice_subject_;
   const bool is_congested = state_.is_gossiping() && state_.neighborhood.has_backlog();
+  bool is_full = false;
   bool has_new_notice = false;
   int repeated_count = 0;
   for (int offset = 0; offset < radio_count; ++offset) {
@@ -37,8 +40,8 @@ bool NoticeRepeater::add_notices(Cycle cycle, bool is_main_frame) {
     }
     const bool is_urgent = age_s <= urgent_notice_s;
     if (is_congested && !is_urgent && state_.digest.notices.size() >= max_congested_notice_count) {
-      next_notice_subject_ = subject;
-      break;
+      next_notice_subject_ = std::exchange(is_full, true) ? next_notice_subject_ : subject;
+      continue;
     }
     const bool is_repeated =
         repeated_count < max_repeated_notice_count &&

@@ -22,8 +22,7 @@ void code_request(Coder& coder, const Schedule& schedule, CycleRequest& request)
 }
 
 template <typename Coder>
-void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, Uplink& uplink) {
-  ReportModel model = ReportModel::for_uplink(schedule.get_error_bound_m());
+void code_report(Coder& coder, const Schedule& schedule, Cycle cycle, Uplink& uplink) {
   bool is_omitted = !uplink.has_report;
   coder.code_flag(1024, is_omitted);
   uplink.has_report = !is_omitted;
@@ -36,12 +35,18 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, Uplink& up
         .code_renewal(coder, schedule.get_round_s(), *uplink.renewal);
     coder.account(Purpose::confirmation);
   } else if (uplink.has_report) {
+    ReportModel model = ReportModel::for_uplink(schedule.get_error_bound_m());
     model.code_step(coder, uplink.step);
     coder.account(uplink.step.is_delta ? Purpose::delta : Purpose::confirmation);
     if (code_presence(coder, 32, uplink.previous_step)) {
       model.code_step(coder, *uplink.previous_step);
     }
   }
+}
+
+template <typename Coder>
+void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, Uplink& uplink) {
+  code_report(coder, schedule, cycle, uplink);
   if (code_presence(coder, 32, uplink.request)) {
     code_request(coder, schedule, *uplink.request);
   }
