@@ -1,7 +1,8 @@
 # Large rosters
 
 The first design made 2,000 radios work at all. [The second](#second-design) gave them the error limit,
-and most of `rebuild`. Its [results](#results-of-the-second-design) replace those of the first.
+and most of `rebuild`. [The third](#third-design) gave them the radius limit, with a 28 s round. Its
+[results](#results-of-the-third-design) replace the earlier ones.
 
 ## Problem
 
@@ -251,3 +252,112 @@ None of this code was kept.
 One lost gather frame delays a whole subtree, and its repair costs every team a second subset code.
 Reliable gathering is the next step toward a 28 s round: a tree that prefers short links, or a second
 path for each subtree. Neither was tried.
+
+## Third design
+
+### Method
+
+A probe with access to the nodes' state logged, per cycle, each relay's plan, each tree edge's margin and
+outcome, and each frame's content. At the `rebuild` deadline it listed every late pair, and how many near
+and distant radios held that subject. Seeds 1 to 8 were used for tuning. A *first full view* below is the
+time at which a radio has shown every subject as live once, as the median / maximum over the radios.
+
+The first measurement contradicted the second design's conclusion. In a calm stretch a 28 s round already
+had a radius p95 of 346 m at 58 bytes, and only 1% to 2% of the strong tree edges lost a gather frame.
+Gathering was reliable enough. The cost came from backbone changes and from the repairs after them.
+
+### Root causes
+
+| observation | cause | change |
+|---|---|---|
+| The tree used a 4.5 km link at 0 dB for over five cycles. | A relay resigned because the ring bypassed it the long way around. The next lost link left only chance links. | A resignation needs a bypass within two hops. Relays claim such bypasses, and drop marginal links. A strong path of over six hops counts as a gap. |
+| A cold start had 21 to 24 relays, and plans disagreed for 80 s. | Relays only kept a least distance, so most links were weak and needed a bridge. | The backbone grows from a few seeds, by one relay at 8 to 12 dB per cycle and direction. |
+| Bridges joined 100 m from a relay, over a 1 dB link. | The first of hundreds of candidates won. | The delay grows as the margin across the gap falls. |
+| A relay forwarded 18 anchors per cycle. | Steps fill the sweeps, and two open slots remained. | Relays with a backlog use *extra slots* in the last contention slots. Duplicates resign. |
+| One request drew 8 to 40 replies. | A hundred neighbors hold the answer, and each misses some replies. | About four neighbors, drawn at random, answer. |
+| Radios lacked one subject at 300 s that all neighbors held. | An anchor that arrived stale ended the catch-up, and then the 85 s rule applied. | A subject is *missing* until it has been live. Gap levels count those, so they only fall. |
+| After 100 restarts the backbone fell apart. | Restarted radios lack the claims, saw splits, and volunteered as roots of their own. | They volunteer only for coverage, and trust their graph only after its hash has matched. |
+| A step was missing in half of the mesh for 70 s. | The rotation of anchors filled every frame, and needs only got spare room. | No rotation in a large roster, and room for 16 needs. |
+| Restarted radios in a crowd lacked hundreds of anchors. | Twelve radios within 500 m need 38 s of airtime, and the contention slots give 11 s. One peer's airtime budget also ends after 1.5 s. | A peer continues in the sweep slots of distant teams, and peers change. |
+| A dead team stayed in the tree for over 20 cycles. | Its claim was withdrawn after 14 + 14 cycles. | 3 + 3 cycles. |
+| After 600 restarts, relays retired and their number rose to 29. | The silence before a restart counted as lost uplinks, so relays were lossy. | It does not count. |
+| With a transmit lead, only 85% to 91% of the steps reached the root. | A full frame ended after the next stage had built its own. | Such frames end early. |
+| In a camp of 1,350 radios, up to 30% of the uplinks reached no relay. | Overlapping uplinks are equally strong at a relay outside. | A crowd keeps a relay inside. This is only a partial fix: 15% were still lost at times. |
+
+Stages are now shared from three hops, and from seven next to a weak link, until the sweeps fit. The error
+bound is 28 m: at 29 m, 3.7% to 4.6% of the entries had an error above 40 m, and the limit is 5%.
+
+### Results of the third design
+
+`generate.py DIR --radios 2000 --duration-s 3600 --seed SEED`, then `ridgeline simulate`, at commit
+40d973a. None of these seeds was used for tuning. The last two columns are further runs of 1,040 s, in which
+100 radios crash at 900 s and boot with empty storage at 910 s.
+
+| seed | bytes | bytes after 5 minutes | violations | `live_share` | worst subject / observer | foot error p95, m | foot radius p50 / p95, m | `rebuild` with restarts | the same, lead 5 ms |
+|---|---|---|---|---|---|---|---|---|---|
+| 41 | **72.8** | 62.7 | 0 | 0.9939 | 0.968 / **0.931** | 37.6 | 113 / 320 | 0 | **42** |
+| 42 | **71.0** | 64.2 | 0 | 0.9974 | 0.966 / 0.980 | 36.9 | 113 / 313 | 0 | 0 |
+| 43 | 66.4 | 60.0 | 0 | 0.9991 | 0.983 / 0.986 | 35.9 | 113 / 313 | 0 | 0 |
+| 44 | 65.2 | 58.1 | 0 | 0.9991 | 0.985 / 0.994 | 36.3 | 113 / 313 | 0 | **574** |
+| 45 | 68.5 | 61.3 | 0 | 0.9977 | 0.979 / 0.973 | 36.0 | 113 / 313 | **1,068** | **176** |
+
+No 14-hour run was made. One run each of other cases:
+
+| case | bytes | violations | `live_share` | foot radius p95, m |
+|---|---|---|---|---|
+| 1,000 radios, one hour, seeds 46 and 47 | 65.0, 66.2 | 0 | 0.9998, 0.9997 | 281 |
+| The same with the 100 restarts; seed 47 at a lead of 5 ms | 92.1, 87.2 | 0 | 0.9998, 0.9997 | 281 |
+| 600, 1,200 and all of 2,000 radios restart; tuning seeds, 600 s | 256, 268, 210 | 0 | 0.967, 0.950, 0.980 | 769, infinite, 348 |
+| `camp.toml`, `convoys.toml`, `ring.toml` with 2,000 radios, seed 48, 900 s | 82.0, 72.7, 100.2 | 0 | 0.994, 0.996, **0.989** | 301, 299, 348 |
+| Overlapping faults among 1,000 radios, seed 7304, departure at 450 s | 269 | **320 `rebuild`, 23 `ordering`** | 0.9995 | 281 |
+
+The second design had 104 and 3.7 million `rebuild` violations with 600 and 1,200 restarts. With the
+overlapping faults it had 3,049 of `rebuild`, none of `ordering` and 14,348 vanished entries, against 9,345.
+Commit 40d973a also has new general rules for last known positions, so that row does not isolate this design.
+
+### Each part alone
+
+Cold starts of seeds 1, 2 and 3 for 330 s, on the state before the changes for mass restarts.
+
+| variant | first full view, s | bytes after 200 s |
+|---|---|---|
+| **All parts** | 162 / 200, 168 / 220, 170 / 216 | 69, 62, 65 |
+| Without extra slots | 188 / 228, 232 / 276, 196 / 244 | 73, 147, 86 |
+| Without growth | 196 / 250, 204 / **312**, 176 / 216 | 98, 136, 72 |
+| Without local bypasses | 176 / 234, 196 / 272, 178 / 224 | 89, 131, 68 |
+| All neighbors answer | 164 / 196, 186 / 240, 184 / 232 | 66, 102, 83 |
+| Duplicates stay | 170 / 212, 190 / 240, 176 / 224 | 63, 81, 62 |
+| Any bridge | 164 / 212, 172 / 224, 172 / 220 | 66, 67, 62 |
+
+The last two rows are within the noise. The following were measured on the way.
+
+| option | before | after |
+|---|---|---|
+| Distant slots and changing peers; 100 restarts, four seeds, the slowest first full view | Over 120 s in all | 99, 127, 107, 83 s |
+| Frames that end early, together with extra slots; the slowest first full view of four cold starts at a lead of 5 ms | 312 to over 330 s | 244 to 252 s |
+| Four more hops next to a weak link instead of one; the same | 260 to 284 s | 232 to 280 s |
+
+### What failed
+
+None of this code was kept.
+
+- **Open slots instead of sweeps in a cold start.** Wrong guess: that their better spatial reuse wins. Steps
+  arrive in fragments and cost 6.3 bits each, so the backlog sustained itself, with 74% to 97% of the
+  entries live after 200 s. Using them only while many relays join gained 20 s early on, and lost more each
+  time it started again.
+- **More power or up to three requests per cycle for slow peer exchanges.** No gain: the crowd's
+  contention slots were full.
+- **The rotation of anchors during a mass start only.** One of two camps finished 68 s sooner, and the other
+  not at all.
+- **Up to three peers per cycle for the last missing subjects.** On the four failing restart runs, `rebuild`
+  went from 1,068, 42, 574 and 176 to 403, 0, 8,429 and 962.
+
+### Remaining gaps
+
+| gap | cause |
+|---|---|
+| 100 restarts break `rebuild` in one of five runs, and in three of five at a lead of 5 ms. | Mostly the restarted radios' own new anchors. The last is sent 58 s after the boot. A relay that misses one notices it a round later, so after a backbone change only half of a crew holds it at the deadline. Sending the second report as an anchor too is the next step, and was not measured. |
+| Overlapping faults among 1,000 radios break `rebuild` and `ordering`, and delay last known positions. | Half of the radios restart within a minute, at 40% loss, and the peer exchanges fill the contention slots. One peer's stale track counts as evidence for a last known position. |
+| Three of five cold starts of a camp with 2,000 radios left a few radios incomplete at 300 s. | The lost uplinks above, and 1,350 radios share one set of contention slots. The second design passed the one seed that it ran. |
+| After 600 restarts, one of three backbones stayed in two parts for 100 s. | The two plans jam the weak link between them, so claims rarely cross it. |
+| `dispersed.toml` with 2,000 radios has 69% of the entries live, as in the second design. | Not examined. |
