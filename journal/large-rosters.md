@@ -301,6 +301,10 @@ bound is 28 m: at 29 m, 3.7% to 4.6% of the entries had an error above 40 m, and
 | 44 | 65.2 | 58.1 | 0 | 0.9991 | 0.985 / 0.994 | 36.3 | 113 / 313 | 0 | **574** |
 | 45 | 68.5 | 61.3 | 0 | 0.9977 | 0.979 / 0.973 | 36.0 | 113 / 313 | **1,068** | **176** |
 
+Ten more runs at a lead of 5 ms used the same tracks, seeds 411, 412, 421 and so on to 452, and 100 crashes
+at 330 s. Nine had no violation. Seed 442 had **23,826** of `rebuild`, from the cold start's deadline on. It
+was not traced.
+
 No 14-hour run was made. One run each of other cases:
 
 | case | bytes | violations | `live_share` | foot radius p95, m |
@@ -357,6 +361,7 @@ None of this code was kept.
 | gap | cause |
 |---|---|
 | 100 restarts break `rebuild` in one of five runs, and in three of five at a lead of 5 ms. | Mostly the restarted radios' own new anchors. The last is sent 58 s after the boot. A relay that misses one notices it a round later, so after a backbone change only half of a crew holds it at the deadline. Sending the second report as an anchor too is the next step, and was not measured. |
+| One of 15 cold starts at a lead of 5 ms breaks `rebuild`. | Not traced. |
 | Overlapping faults among 1,000 radios break `rebuild` and `ordering`, and delay last known positions. | Half of the radios restart within a minute, at 40% loss, and the peer exchanges fill the contention slots. One peer's stale track counts as evidence for a last known position. |
 | Three of five cold starts of a camp with 2,000 radios left a few radios incomplete at 300 s. | The lost uplinks above, and 1,350 radios share one set of contention slots. The second design passed the one seed that it ran. |
 | After 600 restarts, one of three backbones stayed in two parts for 100 s. | The two plans jam the weak link between them, so claims rarely cross it. |
