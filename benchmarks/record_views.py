@@ -140,8 +140,7 @@ class ViewChecker:
         self.subjects = np.arange(scenario.radio_count)
         self.first_fixes = np.full(scenario.positions.shape, complex(math.nan))
         self.boot_times_s = np.sort(np.concatenate(events.boot_times_s))
-        self.current_second = -1
-        self.current_views: list[View] = []
+        self.views_by_nearest_second: dict[int, list[View]] = {}
 
     def check_view(self, view: View) -> None:
         history = self.histories[view.observer]
@@ -205,14 +204,16 @@ class ViewChecker:
         self.first_fixes[index] = np.where(np.isnan(first), view.fix, first)
 
     def check_estimates(self, view: View, history: ObserverHistory) -> None:
-        """One fix has one prediction per second, and a stale estimate does not move."""
-        if int(view.time_s) != self.current_second:
-            self.current_second, self.current_views = int(view.time_s), []
+        """One fix has one prediction per nearest second, and a stale estimate does not move."""
+        self.views_by_nearest_second.pop(int(view.time_s) - 1, None)
         is_different = np.zeros_like(view.is_scored)
-        for other in self.current_views:
-            is_different |= ((other.status == LIVE) & (other.fix_time_s == view.fix_time_s)
-                             & (other.estimate != view.estimate))
-        self.current_views.append(view)
+        # With two decimals, a time_s that ends in .50 may be nearest to either second.
+        if view.time_s % 1 != 0.5:
+            others = self.views_by_nearest_second.setdefault(round(view.time_s), [])
+            for other in others:
+                is_different |= ((other.status == LIVE) & (other.fix_time_s == view.fix_time_s)
+                                 & (other.estimate != view.estimate))
+            others.append(view)
         self.findings.add_entries("authenticity.estimate_differs", view,
                                   is_different & (view.status == LIVE))
         if (previous := history.previous_view) is not None:

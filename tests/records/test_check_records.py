@@ -119,6 +119,18 @@ def test_modified_entry_fires(record, tmp_path, second, columns, expected_checks
     assert record.run_checker(tmp_path)[0] == dict.fromkeys(expected_checks, 1)
 
 
+@pytest.mark.parametrize("time_s, north_m, expected_count", [
+    (50.49, 4, 0), (50.49, 5, 1), (50.5, 4, 0), (50.5, 5, 0), (50.51, 5, 0), (50.51, 4, 2)])
+def test_estimate_is_for_nearest_second(record, tmp_path, time_s, north_m, expected_count):
+    for observer in range(2):
+        record.set_entries([51], observer, north_m=5)
+    record.set_entries([50], observer=1, north_m=north_m)
+    record.entries = {(time_s if (second, observer) == (50, 1) else second, observer, subject):
+                      entry for (second, observer, subject), entry in record.entries.items()}
+    counts = record.run_checker(tmp_path)[0]
+    assert counts.get("authenticity.estimate_differs", 0) == expected_count
+
+
 def test_moving_stale_estimate_fires(record, tmp_path):
     record.set_entries([100], status="stale", age_s=60, radius_m=2000)
     record.set_entries([101], status="stale", age_s=61, radius_m=2000, north_m=5)
