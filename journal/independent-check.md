@@ -4,9 +4,9 @@ The scorer and the protocol come from one code base, so a shared mistake could p
 model that wrote neither of them listed the promises, and wrote `benchmarks/check_records.py` before
 it read either's source. This is not a human review.
 
-**Result of the fourth round:** with 400 real processes, no report has a violation and none of the 28
-checks fired, also through host failures. **2,000 processes violate `rebuild`**, and nothing else. The
-third round's two open findings were faults of the records, and are fixed.
+**Result of the fifth round:** with 400 real processes, no report has a violation, also through host
+failures. **2,000 processes violate `rebuild`**, and nothing else. The checker read every radio's views
+and agrees, after the correction of one wrong check.
 
 ## Promises and checks
 
@@ -23,11 +23,13 @@ third round's two open findings were faults of the records, and are fixed.
 | A shown entry stays; `recovered` means silent since the boot | `staleness.became_unknown`, `.recovered_after_live` | |
 | Every scored subject is live within 120 s of a boot | `rebuild.not_live` | 300 s for more than 100 restarts among more than 400 radios. |
 | A last known position survives a restart | `vanished.stored_position` | What the observer showed since its last storage loss is back at its first scored view after the rebuild limit. |
+| After a boot, only a new report becomes a fix | `catch_up.report_before_boot` | A live or stale entry's confirmation is at most one sample before the observer's boot. |
+| A running radio has a view each second, and a stopped one has none | `views.*`, `report.missing_views` | The report counts each view that the records lack. |
 | Airtime and energy stay in budget | `airtime.window`, `energy.least_use` | Every 60 s window; use without any listening. |
 | Scoring does not depend on the protocol | `scored.impossible`, `scored.omitted` | A pair that is not settled, or is partitioned, is not scored. A settled pair within 423 m for 120 s is. |
 | Every byte counts, and the report is true | `frames.*`, `report.*` | Frames have room for a tag and come from running radios. Bytes, airtime, the observers' live share and the verdict match; so do five percentiles if all radios are observers. |
 
-`tests/records` makes each of the 28 checks fire on a modified record.
+`tests/records` makes each of the 32 checks fire on a modified record.
 
 ## Faults
 
@@ -101,7 +103,7 @@ storage syncs aside.
 ## Third round, at commits 1b6edd0 and 145e302
 
 The core now has requests and replies, new catch-up rules and a retuned election. The promises of the
-contract and the 28 checks are as listed above. The 400-radio runs used 1b6edd0. Three of them were
+contract and the first 28 checks are as listed above. The 400-radio runs used 1b6edd0. Three of them were
 repeated at 145e302, which the 2,000-radio runs used, and gave byte-identical reports. No failed run
 was replaced by another.
 
@@ -228,6 +230,46 @@ In the simulator at a lead of 5 ms, the core before gossip showed an older last 
 storage loss in at least 4 of 64 runs with overlapping faults, over eight variants of listen-before-talk. With
 gossip, none of 24 did.
 
+## Fifth round, at commit d331667
+
+A model that wrote none of the product ran this round. It reviewed the checker against the contract
+and the documents, and closed these gaps before the runs:
+
+| gap | change |
+|---|---|
+| Only 4 to 12 observers were checked. | All radios are, in groups. Estimates and fixes are compared within a group. |
+| A view that is never served violates nothing. | `report.missing_views`, `views.while_stopped`, `views.repeated` |
+| Nothing checked that a fix follows a report since the boot. | `catch_up.report_before_boot` |
+| One host's cut-off disabled `scored.omitted` for all pairs. | It does so only for pairs that it separates. |
+| `rebuild` trusts the `scored` column. | `unscored_not_rebuilt_count` counts the settled pairs that the column excuses. It was 0 in every real run. |
+| Host outages are inferred by the product. | They match the applied faults. A second pass with the applied partition in the scenario file also bounded the ages across it. |
+
+These are all runs at this commit; none was replaced by another.
+[docs/cluster.md](../docs/cluster.md#measurements) has the commands.
+
+| run | views checked | report | checker | live share | bytes |
+|---|---|---|---|---|---|
+| 400 radios, one host, 1,800 s, seed 141 | 720,400 | No violation | All 0 | 100.00% | 145 |
+| Four hosts with failures, seed 142 | 213,595 | No violation | `estimate_differs` 28,866; all 0 after the correction | 99.98% | 339 |
+| Seed 143 | 213,644 | No violation | All 0 | 99.93% | 365 |
+| Seed 144 | 213,728 | No violation | All 0 | 99.98% | 364 |
+| Clock disagreement, seed 145 | 167,665 | No violation | All 0 | 100.00% | 342 |
+| 2,000 radios, seed 146 | 842,000 | **`rebuild` 28,664** | `rebuild` 28,664; `estimate_differs` 70,714, and 0 after the correction | 92.8% | 186 |
+
+**`authenticity.estimate_differs` was wrong,** and `report.verdict` fired with it. A radio predicts for
+the nearest second, as `docs/report-format.md` allows, but the checker grouped views by the second in
+which they were served. Observer 168's view at 145.55 s showed exactly the estimate that all
+observers of its group showed at 146 s. The check now groups by the nearest second, and skips only a `time_s` that ends
+in .50, which may belong to either. It ran again on the same records: in full for the failure runs, and
+for 2,000 radios on seconds 385 and 386 of the one group, where the old check counts all 70,714. No
+second model has reviewed this correction.
+
+**Accuracy under host failures is worse than in the fourth round.** The p50 foot radius was 85 to 165 m,
+and is 135 to 389 m. Part of that is the workloads. But on the fourth round's tracks and 16 seeds, with
+outages 2 s earlier, the simulator's mean also rose from 103 to 122 m. The real runs of seeds 143 and
+144 lie above the simulator's range for their tracks: 177 m against 106 to 128 m, and 389 m against 111
+to 243 m. I did not find the cause of either.
+
 ## What the records cannot show
 
 - **GNSS samples and the subjects' logs.** An invented fix within 9 m of the truth passes if all
@@ -237,4 +279,4 @@ gossip, none of 24 did.
 - **Links.** The `scored` column is trusted for pairs that are settled but far apart. A regression
   after a storage loss cannot be classified, since that depends on what the neighbors held.
 - **Listening and storage syncs.** Energy is bounded, not measured, and no record covers a whole shift.
-- **Other radios' maps, and emergency flags.**
+- **Emergency flags,** and the maps of radios that are not observers.
