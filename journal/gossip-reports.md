@@ -84,6 +84,21 @@ without its base, so it knew of a newer track, but no neighbor was steady enough
 The test of the last rule showed another gap: a listener that had caught up in isolation never got the
 last known positions afterwards, because only relays compared them. It now asks when it overhears that comparison.
 
+## Results and costs
+
+| measure | before | after |
+|---|---|---|
+| Failing seeds of 10,000, each on a new range | 37 | 10 |
+| `rebuild` violations over real ridges in 20 minutes | 45,856 | 0 on three seeds |
+| Full view after all 400 restart, p99 | 80 s | 35 s |
+| Seeds of `overlapping.toml` with `ordering` | 1 of 23 | **4 of 20** |
+| Healed partition fully live, p99 | 41 s | **65 s** |
+| Bytes in ten minutes with 50% and 75% driving, one run each | 298, 312 | **438, 460** |
+| Mean foot radius p50 with the cluster's host failures, simulated | 103 m | **122 m** |
+
+The first five rows compare different seeds. I did not trace the four regressions. My experiments scored `rebuild`
+and `recovery`, and had too few `ordering` failures to show a change in them.
+
 ## What remains
 
 - Hundreds of drivers form a halo around a crowd, with three or four neighbors each on links of 3 to 5 dB. With a path

@@ -270,6 +270,25 @@ outages 2 s earlier, the simulator's mean also rose from 103 to 122 m. The real 
 144 lie above the simulator's range for their tracks: 177 m against 106 to 128 m, and 389 m against 111
 to 243 m. I did not find the cause of either.
 
+### Simulator
+
+Another model, which wrote none of the code, reviewed the core's changes and recorded 14 runs with
+overlapping faults (`write_fault_scenario.py`, seeds 8301 to 8314), each with 19 to 22 observers.
+
+| runs | violations | vanished entries |
+|---|---|---|
+| 13 with 400 radios, some with a quarter switched off or a lead of 5 ms | None | 0 to 240; some in 11 runs, 1 to 25 s late on the recorded observers |
+| One with 1,000 radios | **`ordering` 10, `rebuild` 11,712** | 15,935 |
+| Six with 400 radios, 80% driving, a range of 1,200 m, 30% loss and restarts | **`rebuild` 15,345 to 221,774** | 749 to 4,335 |
+
+Its review found two defects before that commit. One equal anchor released an old last known position under
+overload, and a congested gossip frame skipped urgent notices. Both are fixed, but neither has a regression test.
+The first fix raised the vanished entries of three overload seeds from at most 35 to at least 749. With 1,000 radios,
+a radio that resumed from a 600 s pause lacked two raised flags for about 150 s; that is open.
+
+A model that had not written the correction of `authenticity.estimate_differs` reviewed it. Grouping by the nearest second
+is what the report format states. Views served at exactly x.50 s are now not compared.
+
 ## What the records cannot show
 
 - **GNSS samples and the subjects' logs.** An invented fix within 9 m of the truth passes if all
