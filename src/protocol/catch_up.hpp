@@ -36,7 +36,7 @@ class CatchUp {
   void record_offer(RadioId subject, IncidentTimeS time_s);
   /// Call for each received uplink.
   void record_uplink(RadioId sender, int margin_db);
-  /// A reply has had the same track as this radio holds.
+  /// A reply or a gossip frame has had the same track as this radio holds.
   void record_match(RadioId subject) { evidence_[subject].is_matched = true; }
 
  private:

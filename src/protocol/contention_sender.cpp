@@ -78,7 +78,7 @@ void ContentionSender::send_own_state(LocalTimeUs now_us, const Slot& slot, Item
 /// The subject and the relays may all have lost their storage.
 void ContentionSender::send_orphaned_notice(LocalTimeUs now_us, const Slot& slot) {
   SubjectTable& table = state_.table;
-  if (!table.has_notices() || (state_.election.is_relay() && !state_.is_gossiping())) {
+  if (!table.has_notices() || state_.has_sweep_slot()) {
     return;
   }
 

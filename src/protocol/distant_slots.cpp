@@ -15,10 +15,10 @@ constexpr int reply_turn = 1;
 }  // namespace
 
 void DistantSlots::plan_cycle(Cycle cycle, std::uint8_t power_index) {
-  const std::vector<HeardRelay>& relays = neighborhood_.get_relays();
-  if (relays.empty() || relays.front().backbone_hash != backbone_.get_hash(relays.front().radio)) {
+  if (!neighborhood_.matches_strongest_relay(backbone_)) {
     return;
   }
+  const std::vector<HeardRelay>& relays = neighborhood_.get_relays();
   const SweepWidth width = backbone_.get_width(cycle, true);
   const SweepPlan plan = backbone_.make_plan(relays.front().radio, width);
   const RadioParameters& radio = context_.provisioning.radio;

@@ -31,9 +31,7 @@ GapEvidence::GapEvidence(const Context& context, const Backbone& backbone,
     : context_(context), backbone_(backbone), table_(table), neighborhood_(neighborhood) {}
 
 void GapEvidence::update_score(Cycle cycle, bool is_catching_up) {
-  const std::vector<HeardRelay>& relays = neighborhood_.get_relays();
-  if (context_.is_large() && !relays.empty() &&
-      relays.front().backbone_hash == backbone_.get_hash(relays.front().radio)) {
+  if (context_.is_large() && neighborhood_.matches_strongest_relay(backbone_)) {
     matched_cycle_ = cycle;
   }
   const int weight = weigh_gap(cycle, is_catching_up);
@@ -129,11 +127,7 @@ bool GapEvidence::has_weak_gap() const {
   heard &= ~graph.get_moving();
   const VertexSet linked = is_crowded ? graph.get_component(heard & -heard, Links::strong)
                                       : find_strongly_linked(heard & -heard);
-  if ((heard & ~linked) == 0) {
-    return false;
-  }
-  const HeardRelay& strongest = neighborhood_.get_relays().front();
-  return strongest.backbone_hash == backbone_.get_hash(strongest.radio);
+  return (heard & ~linked) != 0 && neighborhood_.matches_strongest_relay(backbone_);
 }
 
 int GapEvidence::get_bridge_margin_db() const {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/backbone.hpp"
 #include "protocol/context.hpp"
 #include "protocol/message.hpp"
 
@@ -89,6 +90,11 @@ class Neighborhood {
   [[nodiscard]] const std::vector<HeardRelay>& get_relays() const { return relays_; }
   [[nodiscard]] std::size_t count_relays(int margin_db) const;
   [[nodiscard]] const HeardRelay* find_relay(RadioId radio) const;
+  /// True if the strongest heard relay has sent the hash that `backbone` has for its component.
+  [[nodiscard]] bool matches_strongest_relay(const Backbone& backbone) const {
+    return !relays_.empty() &&
+           relays_.front().backbone_hash == backbone.get_hash(relays_.front().radio);
+  }
   /// True if a heard relay has had more to send than its frame held, in this cycle or the last.
   [[nodiscard]] bool has_backlog() const { return backlog_cycle_ >= cycle_ - 1; }
 

@@ -67,6 +67,8 @@ struct NodeState {
 
   /// True from the first relay phase of gossip mode until the first relay phase after it.
   [[nodiscard]] bool is_gossiping() const { return backbone.is_suspended(); }
+  /// True for a relay outside gossip mode, whose sweep frames carry its own reports and notices.
+  [[nodiscard]] bool has_sweep_slot() const { return election.is_relay() && !is_gossiping(); }
   /// True if this radio lists needs and answers them in the relay phase.
   [[nodiscard]] bool is_repairer() const { return election.is_relay() || is_gossiping(); }
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "protocol/peer_exchange.hpp"
 #include "protocol/uplink_codec.hpp"
 
 namespace ridgeline::core {
@@ -99,7 +98,7 @@ void UplinkSender::track_report(const Observation& observation, bool is_anchor) 
     state_.gossip_queue.record_need(state_.context.get_own_id(), no_time);
   }
   unechoed_count_ = 1 + (state_.is_gossiping() && !is_anchor ? unechoed_count_ : 0);
-  is_acknowledged_ = is_forwarding_own_reports();
+  is_acknowledged_ = state_.has_sweep_slot();
   is_anchor_acknowledged_ = is_acknowledged_ || (is_anchor_acknowledged_ && !is_anchor);
   state_.table[state_.context.get_own_id()].queue_news(state_.team.is_member() ? report_item_ : 0);
   lacked_items_ = 0;
@@ -270,7 +269,7 @@ ItemMask UplinkSender::take_retry(Cycle cycle) {
     lacked_items_ |= anchor_bit;
   }
   if (lacked_items_ == 0 || retry_count_ >= max_retry_count || cycle == retry_cycle_ ||
-      is_forwarding_own_reports() || state_.context.settings.uplink_retry == 0) {
+      state_.has_sweep_slot() || state_.context.settings.uplink_retry == 0) {
     return 0;
   }
   ++retry_count_;

@@ -26,10 +26,6 @@ class UplinkSender {
   [[nodiscard]] ItemMask take_retry(Cycle cycle);
 
  private:
-  /// True for a relay, which has its own slot in each sweep.
-  [[nodiscard]] bool is_forwarding_own_reports() const {
-    return state_.election.is_relay() && !state_.is_gossiping();
-  }
   /// True if, in gossip mode, the neighbors seem to lack the base of the next step.
   [[nodiscard]] bool should_restart_chain(IncidentTimeS time_s) const;
   [[nodiscard]] ReportInput make_report_input(Cycle cycle, const Observation& observation);
