@@ -88,6 +88,8 @@ the first 70 to 230 s are gossip.
 
 ## What remains
 
+This is the state before the work in [gossip-reports.md](gossip-reports.md).
+
 Most failing seeds have over 250 radios, and one of two causes:
 
 - An observer at the edge of a crowd, on links of 3 to 5 dB, needs 2 KB of anchors. Only its few
