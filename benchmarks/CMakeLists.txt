@@ -11,5 +11,10 @@ find_package(CLI11 REQUIRED)
 add_executable(meshtastic_calibration meshtastic_calibration.cpp)
 target_link_libraries(meshtastic_calibration PRIVATE ridgeline_simulator CLI11::CLI11)
 
-add_executable(report_coding report_coding.cpp)
-target_link_libraries(report_coding PRIVATE ridgeline_harness ridgeline_medium CLI11::CLI11)
+add_library(report_source STATIC report_source.cpp)
+target_link_libraries(report_source PUBLIC ridgeline_harness ridgeline_medium)
+
+foreach(program report_coding oracle)
+  add_executable(${program} ${program}.cpp)
+  target_link_libraries(${program} PRIVATE report_source CLI11::CLI11)
+endforeach()

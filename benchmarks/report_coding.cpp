@@ -7,10 +7,9 @@
 #include <array>
 #include <vector>
 
-#include "medium/gnss_receiver.hpp"
 #include "protocol/harness/memory_platform.hpp"
 #include "protocol/report_model.hpp"
-#include "protocol/reporter.hpp"
+#include "report_source.hpp"
 #include "scoring/histogram.hpp"
 
 namespace ridgeline {
@@ -28,13 +27,8 @@ constexpr std::size_t anchors_per_frame = 60;
 using core::Context;
 using core::ReportModel;
 
-struct Report {
-  core::Track track;
-  /// Empty for an anchor.
-  std::optional<core::Step> step;
-};
 /// The reports of one shard for one second.
-using ShardReports = std::vector<Report>;
+using ShardReports = std::vector<SubjectReport>;
 
 /// Error and radius in centimeters, for subjects on foot or aboard.
 struct Accuracy {
@@ -46,18 +40,15 @@ class Study {
  public:
   Study(const Scenario& scenario, const Context& context, int latency_s)
       : scenario_(scenario), context_(context), latency_s_(latency_s) {
-    for (std::size_t radio = 0; radio < scenario.get_radio_count(); ++radio) {
-      radios_.push_back(
-          {GnssReceiver(scenario, static_cast<RadioId>(radio)), core::SampleFilter(context), {}});
-    }
-    const int cycle_s = context.schedule.get_cycle_s();
+    ReportSource source(scenario, context);
     const int end_s = scenario.duration_s - latency_s - 2 * context.schedule.get_round_s();
-    for (IncidentTimeS time_s = 0; time_s < end_s; ++time_s) {
-      for (std::size_t radio = 0; radio < scenario.get_radio_count(); ++radio) {
-        add_sample(radio, time_s);
-      }
-      if (time_s % cycle_s == 0) {
-        run_cycle(time_s);
+    for (core::Cycle cycle = 0; context.schedule.get_report_time_s(cycle) < end_s; ++cycle) {
+      const std::uint8_t load_level = core::get_load_level(
+          context, source.count_aboard(), static_cast<int>(scenario.get_radio_count()));
+      max_load_level = std::max(max_load_level, load_level);
+      for (const SubjectReport& report :
+           cycles.emplace_back(source.make_reports(cycle, load_level))) {
+        score_track(report.subject, report.track);
       }
     }
   }
@@ -69,46 +60,6 @@ class Study {
   std::uint8_t max_load_level = 0;
 
  private:
-  struct Radio {
-    GnssReceiver receiver;
-    core::SampleFilter filter;
-    core::Track track;
-  };
-
-  void add_sample(std::size_t radio, IncidentTimeS time_s) {
-    const TrackState truth = scenario_.get_track_state(radio, time_s);
-    if (const auto sample = radios_[radio].receiver.measure(time_s, truth, {}, 0)) {
-      radios_[radio].filter.add_sample(
-          time_s, {0, 0, sample->position, sample->velocity, sample->accuracy_cm},
-          sample->is_aboard);
-    }
-  }
-
-  void run_cycle(IncidentTimeS time_s) {
-    const auto aboard_count = std::count_if(radios_.begin(), radios_.end(), [](const Radio& radio) {
-      return radio.track.motion != core::foot_motion;
-    });
-    core::ReportInput input;
-    input.load_level = core::get_load_level(context_, static_cast<int>(aboard_count),
-                                            static_cast<int>(radios_.size()));
-    max_load_level = std::max(max_load_level, input.load_level);
-    const auto shard_count = static_cast<std::size_t>(context_.schedule.get_shard_count());
-    ShardReports& reports = cycles.emplace_back();
-    for (std::size_t radio = (cycles.size() - 1) % shard_count; radio < radios_.size();
-         radio += shard_count) {
-      core::Track& track = radios_[radio].track;
-      input.observation = radios_[radio].filter.get_observation();
-      const auto uplink = input.observation.time_s == time_s
-                              ? core::make_report(context_, track, input)
-                              : std::nullopt;
-      if (uplink) {
-        track = uplink->anchor ? *uplink->anchor : context_.model.apply_step(track, uplink->step);
-        reports.push_back({track, uplink->anchor ? std::nullopt : std::optional(uplink->step)});
-        score_track(radio, track);
-      }
-    }
-  }
-
   /// Returns how many of 100 observers show a report or a later one at `age_s`.
   [[nodiscard]] std::uint64_t get_shown_percent(int age_s) const {
     if (age_s <= latency_s_) {
@@ -144,7 +95,6 @@ class Study {
   const Scenario& scenario_;
   const Context& context_;
   int latency_s_;
-  std::vector<Radio> radios_;
 };
 
 /// Returns the bytes of a message that `code_reports(encoder, model)` writes.
@@ -156,9 +106,10 @@ double measure_bytes(ReportModel model, CodeReports code_reports) {
   return static_cast<double>(encoder.finish());
 }
 
-double measure_step_bytes(const ReportModel& initial_model, std::span<const Report> reports) {
+double measure_step_bytes(const ReportModel& initial_model,
+                          std::span<const SubjectReport> reports) {
   return measure_bytes(initial_model, [&](core::RangeEncoder& encoder, ReportModel& model) {
-    for (Report report : reports) {
+    for (SubjectReport report : reports) {
       if (report.step) {
         model.code_step(encoder, *report.step);
       }
@@ -166,9 +117,10 @@ double measure_step_bytes(const ReportModel& initial_model, std::span<const Repo
   });
 }
 
-double measure_anchor_bytes(const ReportModel& initial_model, std::span<const Report> reports) {
+double measure_anchor_bytes(const ReportModel& initial_model,
+                            std::span<const SubjectReport> reports) {
   return measure_bytes(initial_model, [&](core::RangeEncoder& encoder, ReportModel& model) {
-    for (Report report : reports) {
+    for (SubjectReport report : reports) {
       model.code_anchor(encoder, report.track);
     }
   });
@@ -191,7 +143,7 @@ void print_sizes(const std::vector<ShardReports>& cycles, const Context& context
     const double bytes = measure_step_bytes(digest_model, reports);
     digest_bytes += bytes;
     digest_centibits.add_value(static_cast<std::uint32_t>(800 * bytes) / reports.size());
-    for (const Report& report : reports) {
+    for (const SubjectReport& report : reports) {
       ++step_count;
       delta_count += report.step && report.step->is_delta ? 1 : 0;
       uplink_bytes += measure_step_bytes(uplink_model, {&report, 1});
@@ -223,17 +175,8 @@ void print_accuracy(const char* class_name, const Accuracy& accuracy, std::uint3
 }
 
 int run_study(const Scenario& scenario, int latency_s) {
-  std::vector<SettingValue> settings;
-  settings.reserve(scenario.protocol_settings.size());
-  for (const ProtocolSetting& setting : scenario.protocol_settings) {
-    settings.push_back({setting.name, setting.value});
-  }
-  if (const std::string_view error = core::find_setting_error(settings); !error.empty()) {
-    throw std::invalid_argument(std::string(error));
-  }
-  const Provisioning provisioning = make_provisioning(scenario, 0, {}, 0);
   harness::MemoryPlatform platform(scenario.seed);
-  const Context context(provisioning, core::resolve_settings(provisioning, settings), platform);
+  const Context context = make_context(scenario, platform);
   const Study study(scenario, context, latency_s);
   print_sizes(study.cycles, context);
   print_accuracy("foot", study.accuracy[0], 60);
