@@ -173,6 +173,13 @@ void MeshNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
   state_.view.get_view(now_us, entries);
 }
 
+NodeStatus MeshNode::get_status(LocalTimeUs /*now_us*/) const {
+  NodeStatus status;
+  status.is_emergency_requested = unstamped_emergency_.value_or(
+      state_.table.get_notice(state_.context.get_own_id()).notice.is_raised);
+  return status;
+}
+
 void MeshNode::prefetch_state(std::span<const RadioId> senders) const {
   prefetch_values(std::span(this, 1));
   for (const RadioId sender : senders) {
