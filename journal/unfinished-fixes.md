@@ -8,7 +8,7 @@ nothing. None has passed `.ci/run` or an independent check.
 | `cffa22a` | `NodeStatus` and the transceiver parameters | `FieldsAre` in `scenario_test.cpp` needs the four new fields |
 | `7bfc566`, `1a440cd`, `b7a0181`, `115b3e0` | A 32 KiB limit on HTTP requests, Cursor on Target timing, a verdict over everyone | Their own tests and lint pass. Sanitizers, cluster tests and the scorer's timing were not run |
 | `0889745` | Receiver error bounds, device selection, pulse filter, clock corrections | It understates ages after a backward step until `MapView` calls `get_age_margin_us` and `MeshNode` calls `may_relay`. `/health`, docs and clock tests |
-| `daa756c` | Carrier-sense delay, RSSI error, preamble lock | The condition suite |
+| `daa756c` | Carrier-sense delay, RSSI error, preamble lock | It fails 9 of 619 tests, among them both `LargeRosterTest` cases and `overlapping`. `compute_digest` omits defaults, so new physics defaults would rescore old cluster records |
 | `d7f4e45` | Views under slow or full storage, the definition of a connected neighbor | The condition suite, real processes |
 | `a358bdd` | `own_status` in the view JSON | Only one field is filled, so the others are wrong |
 
