@@ -9,8 +9,6 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr IncidentTimeS max_storage_age_s = 120;
-
 /// An age that is displayed to 0.01 s and rounded up stays below `stale_age_ms`.
 constexpr std::uint32_t max_live_age_ms = stale_age_ms - 10;
 /// Copying this many cached entries takes longer than a cache miss.
@@ -19,7 +17,7 @@ constexpr std::size_t prefetch_distance = 160;
 }  // namespace
 
 MapView::MapView(const Context& context, const GnssClock& clock, SubjectTable& table)
-    : context_(context), clock_(clock), table_(table), store_(context), shown_(table.get_size()) {
+    : context_(context), clock_(clock), table_(table), store_(context), shown_(table.get_size()), has_durable_track_(table.get_size()) {
   written_.reserve(table.get_size());
 }
 
@@ -29,13 +27,11 @@ void MapView::load_storage() {
     table_.merge_notice(subject, record.notice);
     table_.get_notice(subject).is_provisional = record.is_provisional;
     table_.get_notice(subject).queued_count = 0;
-    is_incomplete_ = is_incomplete_ || record.is_incomplete;
     own_version_s_ =
         subject == context_.get_own_id() ? record.track.confirmed_time_s : own_version_s_;
     if (subject != context_.get_own_id() && table_.merge_anchor(subject, record.track)) {
-      show_track(subject, false);
-
-      stored_time_s_ = std::max(stored_time_s_, record.track.confirmed_time_s);
+      show_track(subject, record.track, false);
+      has_durable_track_[subject] = true;
     }
     table_[subject].is_changed = false;
   }
@@ -56,7 +52,7 @@ void MapView::start_commit() {
     const NoticeState& notice =
         is_own || table_.has_notices() ? table_.get_notice(subject) : no_notice;
     store_.write(subject, {is_own ? own_track : table_[subject].track, notice.notice,
-                           notice.is_provisional, is_incomplete_ && is_own});
+                           notice.is_provisional});
   }
   is_committing_ = true;
   context_.platform.start_sync();
@@ -68,14 +64,23 @@ void MapView::finish_commit(bool is_durable) {
     __builtin_prefetch(&shown_[subject]);
   }
   for (const RadioId subject : written_) {
+    const Subject& state = table_[subject];
     if (!is_durable) {
       table_.mark_changed(subject);
+      // Without a stored track, a restart has no older position to fall back to.
+      if (!has_durable_track_[subject] && is_confirmed_since_boot(state.track)) {
+        show_track(subject, state.track, true);
+      }
       continue;
     }
     store_.mark_durable(subject);
-    const Subject& state = table_[subject];
-    if (!state.is_changed && state.track.confirmed_time_s != no_time) {
-      show_track(subject, shown_[subject].is_fix || is_confirmed_since_boot(state.track));
+    // If the track has changed during the sync, only storage holds the durable version.
+    const Track track = state.is_changed && subject != context_.get_own_id()
+                            ? store_.load(subject).track
+                            : state.track;
+    if (track.confirmed_time_s != no_time) {
+      has_durable_track_[subject] = true;
+      show_track(subject, track, shown_[subject].is_fix || is_confirmed_since_boot(track));
     }
   }
   written_.clear();
@@ -88,21 +93,6 @@ bool MapView::is_confirmed_since_boot(const Track& track) const {
              clock_.get_time_us(0) + clock_.get_error_us(0);
 }
 
-void MapView::check_storage_age() {
-  if (stored_time_s_ == no_time ||
-      clock_.get_time_us(0) / microseconds_per_second - stored_time_s_ > max_storage_age_s) {
-    set_incomplete(true);
-  }
-}
-
-void MapView::set_incomplete(bool is_incomplete) {
-  if (std::exchange(is_incomplete_, is_incomplete) != is_incomplete) {
-    own_version_s_ = std::min(std::max(own_version_s_, stored_time_s_) + 1,
-                              context_.provisioning.incident_duration_s);
-    table_.mark_changed(context_.get_own_id());
-  }
-}
-
 void MapView::reset_own_entry() {
   Subject& own = table_[context_.get_own_id()];
   const bool is_changed = own.is_changed;
@@ -111,8 +101,7 @@ void MapView::reset_own_entry() {
   shown_[context_.get_own_id()] = {};
 }
 
-void MapView::show_track(RadioId subject, bool is_fix) {
-  const Track& track = table_[subject].track;
+void MapView::show_track(RadioId subject, const Track& track, bool is_fix) {
   // Assigning a whole `ShownTrack` would build it on the stack, and stall on store forwarding.
   ShownTrack& shown = shown_[subject];
   shown.fix_time_s = track.fix_time_s;

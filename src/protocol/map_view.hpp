@@ -13,6 +13,7 @@
 namespace ridgeline::core {
 
 /// The map that a radio shows: the part of the subject table that has been synced to storage.
+/// While syncs fail, it also has the new reports of the subjects that have no stored track.
 class MapView {
  public:
   MapView(const Context& context, const GnssClock& clock, SubjectTable& table);
@@ -26,13 +27,6 @@ class MapView {
 
   /// True if the subject has confirmed its held track since this radio booted.
   [[nodiscard]] bool is_confirmed_since_boot(const Track& track) const;
-  /// True if the radio may have shown newer positions than it holds, because its storage ended
-  /// long before this boot or an earlier one. It is stored, and lasts until `mark_complete`.
-
-  [[nodiscard]] bool may_have_lost_storage() const { return is_incomplete_; }
-  /// Call when the clock has been set.
-  void check_storage_age();
-  void mark_complete() { set_incomplete(false); }
   /// Shows the subject's last known position from now on, once there is one.
   void show_recovered(RadioId subject) { shown_[subject].is_recovered = true; }
   [[nodiscard]] bool is_recovered(RadioId subject) const { return shown_[subject].is_recovered; }
@@ -41,8 +35,7 @@ class MapView {
   void get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const;
 
  private:
-  void set_incomplete(bool is_incomplete);
-  void show_track(RadioId subject, bool is_fix);
+  void show_track(RadioId subject, const Track& track, bool is_fix);
   void fill_entry(const ShownTrack& shown, ViewTime time, MapEntry& entry) const;
   void fill_entries(ViewTime time, std::span<MapEntry> entries) const;
 
@@ -51,12 +44,11 @@ class MapView {
   SubjectTable& table_;
   TrackStore store_;
   std::vector<ShownTrack> shown_;
+  /// Indexed by subject: storage holds a synced track.
+  std::vector<bool> has_durable_track_;
   std::vector<RadioId> written_;
   bool is_committing_ = false;
-
-  bool is_incomplete_ = false;
   IncidentTimeS own_version_s_ = no_time;
-  IncidentTimeS stored_time_s_ = no_time;
 };
 
 }  // namespace ridgeline::core

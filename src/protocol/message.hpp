@@ -52,6 +52,21 @@ struct CycleRequest {
   friend bool operator==(const CycleRequest&, const CycleRequest&) = default;
 };
 
+/// A radio's answer to the recent queries for last known positions. Subjects share buckets.
+struct QueryAnswer {
+  static constexpr std::size_t bucket_count = 16;
+  static constexpr std::uint16_t all_buckets = UINT16_MAX;
+
+  static constexpr std::size_t get_bucket(RadioId subject) { return subject % bucket_count; }
+  [[nodiscard]] bool may_have_newer_fix(RadioId subject) const {
+    return (newer_mask & (1U << get_bucket(subject))) != 0;
+  }
+
+  /// A clear bit states that the sender holds no newer fix of any queried subject in that bucket.
+  std::uint16_t newer_mask = 0;
+  friend bool operator==(const QueryAnswer&, const QueryAnswer&) = default;
+};
+
 /// A radio's own report. The slot gives its sender and time.
 struct Uplink {
   /// False if the report is too long for the slot, and follows in a contention slot.
@@ -67,6 +82,7 @@ struct Uplink {
   std::optional<CycleRequest> request;
   /// The sender's own notice, until a relay has repeated it.
   std::optional<Notice> notice;
+  std::optional<QueryAnswer> answer;
 
   friend bool operator==(const Uplink&, const Uplink&) = default;
 };

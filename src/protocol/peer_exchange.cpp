@@ -97,7 +97,7 @@ std::optional<NeedEntry> PeerExchange::find_need(RadioId subject, Cycle cycle,
     return NeedEntry{subject, NeedKind::last_known};
   }
   return asks_last_known && !held.has_gap() && catch_up_.needs_last_known(subject)
-             ? NeedEntry{subject, NeedKind::last_known, 0, catch_up_.get_query_time_s(subject)}
+             ? NeedEntry{subject, NeedKind::last_known, 0, held_s}
              : NeedEntry{subject, NeedKind::anchor};
 }
 

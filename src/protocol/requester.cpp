@@ -83,7 +83,7 @@ std::optional<NeedEntry> Requester::find_overdue_need(RadioId subject, Cycle cyc
   const IncidentTimeS held_s = state_.table[subject].track.confirmed_time_s;
   const IncidentTimeS due_s = state_.get_due_time_s(subject, cycle);
   return held_s < due_s && catch_up_.needs_last_known(subject)
-             ? NeedEntry{subject, NeedKind::last_known, 0, catch_up_.get_query_time_s(subject)}
+             ? NeedEntry{subject, NeedKind::last_known, 0, held_s}
              : state_.table.find_need(subject, due_s);
 }
 
@@ -274,7 +274,7 @@ bool Requester::build_request(Cycle cycle, std::size_t capacity, Body& body) {
 
 void Requester::record_sent_request() {
   finish_request();
-  catch_up_.record_query(true);
+  catch_up_.record_query();
 }
 
 }  // namespace ridgeline::core

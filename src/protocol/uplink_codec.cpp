@@ -22,6 +22,22 @@ void code_request(Coder& coder, const Schedule& schedule, CycleRequest& request)
 }
 
 template <typename Coder>
+void code_answer(Coder& coder, QueryAnswer& answer) {
+  bool has_any_bucket = answer.newer_mask != 0;
+  coder.code_flag(2, has_any_bucket);
+  if (!has_any_bucket) {
+    return;
+  }
+  bool has_all_buckets = answer.newer_mask == QueryAnswer::all_buckets;
+  coder.code_flag(2, has_all_buckets);
+  std::uint32_t mask = has_all_buckets ? QueryAnswer::all_buckets : answer.newer_mask;
+  if (!has_all_buckets) {
+    code_bits(coder, QueryAnswer::bucket_count, mask);
+  }
+  answer.newer_mask = static_cast<std::uint16_t>(mask);
+}
+
+template <typename Coder>
 void code_report(Coder& coder, const Schedule& schedule, Cycle cycle, Uplink& uplink) {
   bool is_omitted = !uplink.has_report;
   coder.code_flag(1024, is_omitted);
@@ -49,6 +65,10 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, Uplink& up
   code_report(coder, schedule, cycle, uplink);
   if (code_presence(coder, 32, uplink.request)) {
     code_request(coder, schedule, *uplink.request);
+  }
+  // An anchor leaves no room for an answer.
+  if (!uplink.anchor && code_presence(coder, 64, uplink.answer)) {
+    code_answer(coder, *uplink.answer);
   }
   coder.account(Purpose::repair);
   if (code_presence(coder, 256, uplink.notice)) {

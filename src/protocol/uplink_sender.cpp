@@ -55,6 +55,7 @@ void UplinkSender::send(LocalTimeUs now_us, const Slot& slot, const Observation&
   const std::optional<std::size_t> capacity = state_.link.get_capacity(now_us, slot, false);
   if (capacity && state_.clock.is_verified()) {
     uplink->status = status;
+    uplink->answer = answers_.find_answer(slot.cycle);
     uplink->request = find_cycle_request(slot.cycle);
     uplink->notice = state_.find_unechoed_notice(slot.cycle);
     if (transmit(slot, *uplink, *capacity)) {
@@ -118,7 +119,14 @@ bool UplinkSender::transmit(const Slot& slot, Uplink& uplink, std::size_t capaci
     part.reset();
     return fits();
   };
-  if (!fits() && !drop(uplink.previous_step) && !drop(uplink.request) && !drop(uplink.notice)) {
+  // The mask of all buckets has a short code, and can only delay a position.
+  const auto widen_answer = [&] {
+    if (uplink.answer && uplink.answer->newer_mask != 0) {
+      uplink.answer->newer_mask = QueryAnswer::all_buckets;
+    }
+    return fits();
+  };
+  if (!fits() && !drop(uplink.previous_step) && !drop(uplink.request) && !widen_answer() && !drop(uplink.answer) && !drop(uplink.notice)) {
     uplink.has_report = false;
     uplink.anchor.reset();
     uplink.renewal.reset();

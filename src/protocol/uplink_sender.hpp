@@ -4,6 +4,7 @@
 
 #include "protocol/gossip_reporter.hpp"
 #include "protocol/node_state.hpp"
+#include "protocol/query_answers.hpp"
 #include "protocol/reporter.hpp"
 #include "protocol/sample_filter.hpp"
 
@@ -12,7 +13,7 @@ namespace ridgeline::core {
 /// Makes this radio's reports, sends them in its uplink slot, and tracks whether they arrived.
 class UplinkSender {
  public:
-  explicit UplinkSender(NodeState& state) : state_(state), gossip_reporter_(state) {}
+  explicit UplinkSender(NodeState& state) : state_(state), gossip_reporter_(state), answers_(state) {}
 
   /// Reports `observation`, if it is the sample of the slot's cycle.
   void send(LocalTimeUs now_us, const Slot& slot, const Observation& observation);
@@ -22,6 +23,8 @@ class UplinkSender {
   void record_absence();
   /// A relay has listed this radio among its needs.
   void record_need(const NeedEntry& need, Cycle cycle);
+  /// Call for a neighbor's request in `NodeState::digest`.
+  void record_request(Cycle cycle) { answers_.record_request(cycle); }
   /// Returns the own items that should be repeated in a contention slot of `cycle`.
   [[nodiscard]] ItemMask take_retry(Cycle cycle);
 
@@ -39,6 +42,7 @@ class UplinkSender {
 
   NodeState& state_;
   GossipReporter gossip_reporter_;
+  QueryAnswers answers_;
   IncidentTimeS report_time_s_ = no_time;
   ItemMask report_item_ = 0;
   bool is_acknowledged_ = false;
