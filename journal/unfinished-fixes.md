@@ -9,7 +9,8 @@ nothing. None has passed `.ci/run` or an independent check.
 | `7bfc566`, `1a440cd`, `b7a0181`, `115b3e0` | A 32 KiB limit on HTTP requests, Cursor on Target timing, a verdict over everyone | Their own tests and lint pass. Sanitizers, cluster tests and the scorer's timing were not run |
 | `0889745` | Receiver error bounds, device selection, pulse filter, clock corrections | It understates ages after a backward step until `MapView` calls `get_age_margin_us` and `MeshNode` calls `may_relay`. `/health`, docs and clock tests |
 | `daa756c` | Carrier-sense delay, RSSI error, preamble lock | It fails 9 of 619 tests, among them both `LargeRosterTest` cases and `overlapping`. `compute_digest` omits defaults, so new physics defaults would rescore old cluster records |
-| `d7f4e45` | Views under slow or full storage, the definition of a connected neighbor | The condition suite, real processes |
+| `8537873` | Views under slow or full storage, the definition of a connected neighbor, real-process assertions on `recovered` | It calls `get_age_margin_us` of `0889745`. A fix shown without a sync can be followed by an older last known position. The 20 IOPS case, sanitizers |
+| `d6b4c68` | A failed experiment: neighbors answer queries in their uplinks | Do not apply. No `ordering` violation on 120 seeds of `overlapping.toml`, but about 1,900 vanished entries per seed |
 | `a358bdd` | `own_status` in the view JSON | Only one field is filled, so the others are wrong |
 
 ## Causes found by reading, not yet tested
