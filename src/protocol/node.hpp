@@ -99,6 +99,38 @@ class Platform {
   virtual core::ViewCache* get_view_cache() { return nullptr; }
 };
 
+/// Progress of the radio's last emergency request, a raise or a clear.
+enum class EmergencyDelivery : std::uint8_t { none, pending, sent, echoed };
+inline constexpr std::array<std::string_view, 4> emergency_delivery_names = {"none", "pending",
+                                                                             "sent", "echoed"};
+
+/// Why other radios cannot show this radio as live. `none` means that they can.
+enum class VisibilityFault : std::uint8_t {
+  none,
+  no_gnss,
+  gnss_time_refused,
+  gnss_position_refused,
+  clock_uncertain,
+  no_neighbors
+};
+inline constexpr std::array<std::string_view, 6> visibility_fault_names = {
+    "none",        "no_gnss", "gnss_time_refused", "gnss_position_refused", "clock_uncertain",
+    "no_neighbors"};
+
+/// What a radio tells its own user about itself.
+struct NodeStatus {
+  VisibilityFault visibility_fault = VisibilityFault::none;
+  /// The flag of the last request. The radio's own map entry has the acknowledged flag.
+  bool is_emergency_requested = false;
+  /// True once the last request is synced or echoed.
+  bool is_emergency_acknowledged = true;
+  EmergencyDelivery emergency_delivery = EmergencyDelivery::none;
+  /// True while the radio sheds relaying to save energy.
+  bool is_battery_low = false;
+  /// Estimated time until the battery is empty.
+  std::optional<std::uint32_t> battery_runtime_s;
+};
+
 inline constexpr LocalTimeUs no_timeout = std::numeric_limits<LocalTimeUs>::max();
 
 /// One radio's protocol between a boot and a crash. It reads no clock and performs no I/O of its
@@ -132,6 +164,7 @@ class Node {
   }
   /// Fills `entries[subject]` for all `radio_count` subjects, this radio included.
   virtual void get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const = 0;
+  [[nodiscard]] virtual NodeStatus get_status(LocalTimeUs /*now_us*/) const { return {}; }
   /// True while the node forwards other radios' state as an elected relay.
   [[nodiscard]] virtual bool is_relay() const = 0;
   /// A simulator's hint that calls follow, among them frames of `senders`. It changes no result.

@@ -21,6 +21,14 @@ struct RadioParameters {
   std::array<double, max_power_level_count> tx_power_dbm = {30, 20, 10, 0};
   std::uint32_t power_level_count = 4;
   double sensitivity_dbm = -105;
+  /// A carrier is detected only after it has been on air this long.
+  double carrier_sense_us = 400;
+  /// Bound on each receiver's constant signal strength error.
+  double rssi_bias_db = 3;
+  /// Standard deviation of the signal strength error of each frame.
+  double rssi_noise_db = 1.5;
+  /// If false, a receiver past one frame's `overhead_bytes` misses frames that start during it.
+  bool late_capture = false;
 };
 
 /// The bounds in the scenario's `[gnss]` table.

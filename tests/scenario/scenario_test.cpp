@@ -82,8 +82,8 @@ void expect_full_parameters(const Scenario& scenario) {
   using testing::FieldsAre;
   EXPECT_EQ(scenario.seed, 9223372036854775807U);
   EXPECT_THAT(scenario.origin, FieldsAre(-33.5, 151));
-  EXPECT_THAT(scenario.radio,
-              FieldsAre(9600, 8, 200, 2, ElementsAre(27.5, 10, 0, 0, 0, 0, 0, 0), 2, -110));
+  EXPECT_THAT(scenario.radio, FieldsAre(9600, 8, 200, 2, ElementsAre(27.5, 10, 0, 0, 0, 0, 0, 0), 2,
+                                        -110, 400, 3, 1.5, false));
   EXPECT_THAT(scenario.channel, FieldsAre(1000, 3, 8, 50, 6, 0.3, 2, 0.5, 0.6));
   EXPECT_THAT(scenario.gnss, FieldsAre(9, 1, 10, 40, 250));
   EXPECT_THAT(scenario.gnss_error, FieldsAre(2, 30, 5));
