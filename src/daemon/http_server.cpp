@@ -9,6 +9,7 @@
 #include <chrono>
 #include <nlohmann/json.hpp>
 
+#include "daemon/bounded_http_server.hpp"
 #include "daemon/file_descriptor.hpp"
 #include "daemon/monitoring.hpp"
 #include "daemon/view_formats.hpp"
@@ -77,11 +78,10 @@ HttpServer::HttpServer(HttpOptions options, const IncidentInfo& incident, RadioS
     : options_(std::move(options)),
       incident_(incident),
       radio_(radio),
-      server_(std::make_unique<httplib::Server>()) {
+      server_(std::make_unique<BoundedHttpServer>()) {
   options_.host_names.push_back(options_.address.host);
   server_->new_task_queue = [] { return new httplib::ThreadPool(thread_count); };
-  // The library polls an idle connection every 11 ms; see journal/radio-daemon.md.
-  server_->set_keep_alive_max_count(1).set_keep_alive_timeout(1).set_tcp_nodelay(true);
+  server_->set_keep_alive_timeout(1).set_tcp_nodelay(true);
   server_->set_default_headers(
       {{"Cache-Control", "no-store"},
        {"Content-Security-Policy",

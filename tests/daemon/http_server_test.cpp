@@ -134,6 +134,23 @@ TEST_F(HttpServerTest, EventStreamsAreLimitedAndLeaveOtherRequestsWorking) {
   }));
 }
 
+TEST_F(HttpServerTest, StopsReadingAnOversizedRequest) {
+  for (const auto& [prefix, repeated_text] : std::map<std::string, std::string>{
+           {"GET /", std::string(1024, 'a')},
+           {"GET / HTTP/1.1\r\nCookie: ", std::string(1024, 'a')},
+           {"GET / HTTP/1.1\r\n", "Cookie: " + std::string(1024, 'a') + "\r\n"}}) {
+    std::string request = prefix;
+    while (request.size() < (32U << 20U)) {
+      request += repeated_text;
+    }
+    asio::ip::tcp::socket stream(io_context);
+    stream.connect({asio::ip::address_v4::loopback(), port});
+    asio::error_code error;
+    EXPECT_LT(asio::write(stream, asio::buffer(request), error), request.size()) << prefix;
+  }
+  EXPECT_EQ(send_request("GET", "/api/view", {{"Cookie", std::string(8000, 'a')}}).status, 200);
+}
+
 TEST_F(HttpServerTest, ASecondRadioCannotShareThePort) {
   EXPECT_THAT([&] { return HttpServer(make_options(port), incident, radio); },
               throws_input_error("Address already in use"));
