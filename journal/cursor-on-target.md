@@ -21,3 +21,18 @@ The output is off by default because it is cleartext, while everything on the ai
 `@tak-ps/node-cot` 12.23 accepted the events at the first attempt. Its type table names `m-p`
 "passed" and "propagated", where we use it in the base schema's sense of a prediction; no client has
 been checked for how it displays either.
+
+## Client behavior differs from the schema
+
+ATAK's `MarkerImporter` ignores absolute times: a marker is fresh for 1.5 x (`stale` - `start`) from
+receipt. With `start` at the last confirmation, each resend of a stale entry gave it 90 s more. Now
+`start` is `time`. Keeping `stale` at 11 s would have needed a `ce` for 16.5 s, so `stale` is 7.3 s.
+The cost: a client that follows the schema greys a marker for 2.7 s after one lost datagram.
+
+Withholding an alert without a position would lose an emergency, so it is sent, labelled, at the
+origin. The TAK Server source that was read (`DistributedRepeaterManager.addMessage`) replaces a
+repeated alert by uid. For a server that keeps the first one, the alert is cancelled and raised once,
+at its first position. Doing so at each move would show a cancellation toast in ATAK each time.
+
+A normal `close` leaves the send queue to the kernel, which delivered old positions after the next
+connection's. `SO_LINGER` 0 discards it, and `SIOCOUTQ` limits it to one view.

@@ -14,8 +14,8 @@ namespace {
 /// CoT's value for an unknown height or error.
 constexpr std::string_view unknown_value = "9999999.0";
 constexpr std::string_view person_type = "a-f-G-U-C";
-/// UDP may lose a cancellation.
-constexpr std::uint8_t cancellation_repeat_count = 3;
+/// An alert from before this process started is cancelled within this many views.
+constexpr std::size_t cancellation_cycle_view_count = 60;
 
 /// One map entry at the time of the view.
 struct Subject {
@@ -32,7 +32,7 @@ struct Subject {
 /// `ce` is the radius at the end of the event's validity, so it holds for all of it.
 void append_point(pugi::xml_node event, const Subject& subject, std::uint32_t validity_ms) {
   const MapEntry& entry = subject.entry;
-  GeodeticPosition position;
+  GeodeticPosition position = subject.incident.origin;
   std::string circular_error_m(unknown_value);
   if (entry.status != EntryStatus::unknown) {
     const ReachModel reach(subject.incident.motion);
@@ -56,11 +56,12 @@ std::string_view get_how(const MapEntry& entry) {
   return entry.estimate == entry.fix_position ? "m-g" : "m-p";
 }
 
-/// Appends an event that is valid from `start_offset_ms` to `stale_offset_ms` relative to the
-/// view's time, and returns its `detail` element.
+/// Appends an event that no client shows as fresh for more than `validity_ms`, and returns its
+/// `detail` element. ATAK keeps a marker fresh for 1.5 * (`stale` - `start`) from its receipt.
 pugi::xml_node append_event(pugi::xml_document& document, const Subject& subject,
                             std::string_view uid, std::string_view type,
-                            std::int64_t start_offset_ms, std::int64_t stale_offset_ms) {
+                            std::uint32_t validity_ms) {
+  const std::int64_t stale_offset_ms = std::int64_t{validity_ms} * 2 / 3;
   const pugi::xml_node event =
       append_element(document.root(), "event",
                      {{"version", "2.0"},
@@ -68,21 +69,20 @@ pugi::xml_node append_event(pugi::xml_document& document, const Subject& subject
                       {"type", type},
                       {"how", get_how(subject.entry)},
                       {"time", format_utc_time(subject.now_unix_ms)},
-                      {"start", format_utc_time(subject.now_unix_ms + start_offset_ms)},
+                      {"start", format_utc_time(subject.now_unix_ms)},
                       {"stale", format_utc_time(subject.now_unix_ms + stale_offset_ms)}});
-  append_point(event, subject,
-               static_cast<std::uint32_t>(std::max<std::int64_t>(0, stale_offset_ms)));
+  append_point(event, subject, validity_ms);
   return append_element(event, "detail");
 }
 
 std::string encode_position(const Subject& subject, std::uint32_t validity_ms) {
   const std::int64_t age_ms = subject.entry.age_ms;
-  const std::int64_t max_stale_offset_ms =
-      subject.entry.status == EntryStatus::live ? validity_ms : 0;
+  const auto live_duration_ms =
+      static_cast<std::uint32_t>(std::clamp<std::int64_t>(stale_age_ms - age_ms, 0, validity_ms));
   pugi::xml_document document;
   const pugi::xml_node detail =
-      append_event(document, subject, subject.get_uid(), person_type, -age_ms,
-                   std::min(stale_age_ms - age_ms, max_stale_offset_ms));
+      append_event(document, subject, subject.get_uid(), person_type,
+                   subject.entry.status == EntryStatus::live ? live_duration_ms : 0);
   const RosterEntry& person = subject.incident.roster.at(subject.radio_id);
   std::string remarks = describe_entry(subject.entry);
   remarks += person.crew.empty() ? "" : "; crew: " + person.crew;
@@ -92,18 +92,19 @@ std::string encode_position(const Subject& subject, std::uint32_t validity_ms) {
   return serialize_xml(document, pugi::format_raw);
 }
 
-/// Returns the alert while the emergency flag is raised, and otherwise its cancellation.
-std::string encode_alert(const Subject& subject, std::uint32_t validity_ms) {
-  const bool is_raised = subject.entry.has_emergency;
+/// Returns the alert if `is_raised`, and otherwise its cancellation.
+std::string encode_alert(const Subject& subject, bool is_raised, std::uint32_t validity_ms) {
   const std::string name = subject.incident.get_name(subject.radio_id);
   pugi::xml_document document;
   const pugi::xml_node detail = append_event(document, subject, subject.get_uid() + "-9-1-1",
-                                             is_raised ? "b-a-o-tbl" : "b-a-o-can", 0, validity_ms);
+                                             is_raised ? "b-a-o-tbl" : "b-a-o-can", validity_ms);
   if (is_raised) {
     append_element(detail, "emergency", {{"type", "911 Alert"}}, name);
     append_element(detail, "link",
                    {{"uid", subject.get_uid()}, {"type", person_type}, {"relation", "p-p"}});
-    append_element(detail, "contact", {{"callsign", name + "-Alert"}});
+    const char* suffix =
+        subject.entry.status == EntryStatus::unknown ? " (POSITION UNKNOWN)-Alert" : "-Alert";
+    append_element(detail, "contact", {{"callsign", name + suffix}});
     append_element(detail, "remarks", {}, describe_entry(subject.entry));
   } else {
     append_element(detail, "emergency", {{"cancel", "true"}}, name);
@@ -113,10 +114,18 @@ std::string encode_alert(const Subject& subject, std::uint32_t validity_ms) {
 
 }  // namespace
 
+std::string encode_cot_ping(const IncidentInfo& incident, const ViewSnapshot& view) {
+  const MapEntry unknown_entry{};
+  const Subject subject{incident, view.observer, unknown_entry, view.host_unix_time_us / 1000};
+  pugi::xml_document document;
+  const pugi::xml_node detail =
+      append_event(document, subject, subject.get_uid() + "-ping", "t-x-c-t", stale_age_ms);
+  append_element(detail, "contact", {{"callsign", "Ridgeline"}});
+  return serialize_xml(document, pugi::format_raw);
+}
+
 CotEncoder::CotEncoder(const IncidentInfo& incident, std::uint32_t validity_ms)
-    : incident_(incident),
-      validity_ms_(validity_ms),
-      pending_cancellation_counts_(incident.roster.size()) {}
+    : incident_(incident), validity_ms_(validity_ms), alert_states_(incident.roster.size()) {}
 
 std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
   const auto get_subject = [&](std::size_t radio_id) {
@@ -124,16 +133,31 @@ std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
   };
   std::vector<std::string> events;
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
-    std::uint8_t& pending_count = pending_cancellation_counts_.at(radio_id);
-    const bool is_raised = view.entries[radio_id].has_emergency;
-    if (is_raised || pending_count > 0) {
-      events.push_back(encode_alert(get_subject(radio_id), validity_ms_));
-      pending_count = is_raised ? cancellation_repeat_count : pending_count - 1;
+    AlertState& state = alert_states_.at(radio_id);
+    const MapEntry& entry = view.entries[radio_id];
+    const bool has_position = entry.status != EntryStatus::unknown;
+    if (entry.has_emergency) {
+      if (has_position && state == AlertState::raised_without_position) {
+        // Removes the placeholder from a server that repeats the first alert of a uid.
+        events.push_back(encode_alert(get_subject(radio_id), false, validity_ms_));
+      }
+      state = has_position ? AlertState::raised_with_position : AlertState::raised_without_position;
+    }
+    if (state != AlertState::never_raised) {
+      events.push_back(encode_alert(get_subject(radio_id), entry.has_emergency, validity_ms_));
     }
   }
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     if (view.entries[radio_id].status != EntryStatus::unknown) {
       events.push_back(encode_position(get_subject(radio_id), validity_ms_));
+    }
+  }
+  for (std::size_t radio_id = ++view_count_ % cancellation_cycle_view_count;
+       radio_id < view.entries.size(); radio_id += cancellation_cycle_view_count) {
+    // Only a live entry is evidence that the flag is clear.
+    if (alert_states_[radio_id] == AlertState::never_raised &&
+        view.entries[radio_id].status == EntryStatus::live) {
+      events.push_back(encode_alert(get_subject(radio_id), false, validity_ms_));
     }
   }
   return events;

@@ -9,6 +9,10 @@
 
 namespace ridgeline {
 
+/// Returns the first event of a TCP connection. It holds no roster text, so it fits in the 1 KiB
+/// that FreeTAKServer reads to identify a client.
+std::string encode_cot_ping(const IncidentInfo& incident, const ViewSnapshot& view);
+
 /// Converts successive views to Cursor on Target events, as specified in docs/tak.md.
 class CotEncoder {
  public:
@@ -19,10 +23,17 @@ class CotEncoder {
   std::vector<std::string> encode_view(const ViewSnapshot& view);
 
  private:
+  enum class AlertState : std::uint8_t {
+    never_raised,
+    raised_without_position,
+    raised_with_position
+  };
+
   const IncidentInfo& incident_;
   std::uint32_t validity_ms_;
-  /// For each radio, how many more times a cleared alert is to be cancelled.
-  std::vector<std::uint8_t> pending_cancellation_counts_;
+  /// For each radio, the last alert that was encoded. A cancellation does not change it.
+  std::vector<AlertState> alert_states_;
+  std::size_t view_count_ = 0;
 };
 
 }  // namespace ridgeline

@@ -1,7 +1,9 @@
 #include "daemon/cot_sender.hpp"
 
 #include <fmt/format.h>
+#include <linux/sockios.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <asio/post.hpp>
@@ -39,6 +41,7 @@ CotSender::CotSender(const CotDestination& destination, std::chrono::millisecond
     : destination_(destination),
       address_(resolve_host(destination.address)),
       period_(period),
+      incident_(incident),
       radio_(radio),
       encoder_(incident, get_validity_ms(period)) {
   if (!destination_.is_tcp) {
@@ -60,8 +63,8 @@ void CotSender::handle_period() {
     send_burst(0);
   } else if (stream_state_ == StreamState::closed) {
     connect_stream();
-  } else if (stream_state_ == StreamState::idle) {
-    write_stream();
+  } else if (stream_state_ == StreamState::idle && !has_unacknowledged_output()) {
+    write_stream(fmt::to_string(fmt::join(encoder_.encode_view(radio_.get_view()), "")));
   } else if (++busy_period_count_ >= max_busy_period_count) {
     close_stream(asio::error::timed_out);
   }
@@ -101,14 +104,24 @@ void CotSender::connect_stream() {
                             return;
                           }
                           discard_stream_input();
-                          write_stream();
+                          // Closing must discard queued events, or they would arrive after those of
+                          // the next connection.
+                          asio::error_code ignored_error;
+                          stream_.set_option(asio::socket_base::linger(true, 0), ignored_error);
+                          write_stream(encode_cot_ping(incident_, radio_.get_view()));
                         });
 }
 
-void CotSender::write_stream() {
+// A completed write is only in the kernel's send queue, where views must not accumulate.
+bool CotSender::has_unacknowledged_output() {
+  int byte_count = 0;
+  return ioctl(stream_.native_handle(), SIOCOUTQ, &byte_count) != 0 || byte_count > 0;
+}
+
+void CotSender::write_stream(std::string output) {
   stream_state_ = StreamState::busy;
   busy_period_count_ = 0;
-  stream_output_ = fmt::to_string(fmt::join(encoder_.encode_view(radio_.get_view()), ""));
+  stream_output_ = std::move(output);
   asio::async_write(stream_, asio::buffer(stream_output_),
                     [this](const asio::error_code& error, std::size_t /*byte_count*/) {
                       if (error) {

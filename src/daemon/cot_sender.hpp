@@ -38,7 +38,8 @@ class CotSender {
   void handle_period();
   void send_burst(std::size_t event_index);
   void connect_stream();
-  void write_stream();
+  [[nodiscard]] bool has_unacknowledged_output();
+  void write_stream(std::string output);
   void discard_stream_input();
   void close_stream(const asio::error_code& error);
   void report_result(const asio::error_code& error);
@@ -46,6 +47,7 @@ class CotSender {
   const CotDestination destination_;
   const asio::ip::address address_;
   const std::chrono::milliseconds period_;
+  const IncidentInfo& incident_;
   RadioService& radio_;
   CotEncoder encoder_;
   asio::io_context io_context_{1};

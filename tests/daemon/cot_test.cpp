@@ -1,3 +1,4 @@
+#include <asio/read.hpp>
 #include <asio/read_until.hpp>
 #include <pugixml.hpp>
 
@@ -27,10 +28,10 @@ TEST_F(CotEncoderTest, CircularErrorOfALiveEntryHoldsUntilItsStaleTime) {
   const std::vector<std::string> events = encoder.encode_view(view);
   ASSERT_EQ(events.size(), 3U);
   EXPECT_EQ(select_value(events[0], "event/@uid"), "ridgeline-1818223200-0");
-  EXPECT_EQ(select_value(events[0], "event/@start"), "2027-08-14T06:16:32.500Z");
+  EXPECT_EQ(select_value(events[0], "event/@start"), "2027-08-14T06:16:40.000Z");
   EXPECT_EQ(select_value(events[0], "event/@time"), "2027-08-14T06:16:40.000Z");
-  EXPECT_EQ(select_value(events[0], "event/@stale"), "2027-08-14T06:16:51.000Z");
-  // 54.25 m now, and 11 s at 5 m/s.
+  EXPECT_EQ(select_value(events[0], "event/@stale"), "2027-08-14T06:16:47.333Z");
+  // 54.25 m now, and 1.5 * 7.333 s at 5 m/s.
   EXPECT_EQ(select_value(events[0], "event/point/@ce"), "109.25");
   EXPECT_EQ(select_value(events[0], "event/point/@hae"), "9999999.0");
 }
@@ -38,14 +39,17 @@ TEST_F(CotEncoderTest, CircularErrorOfALiveEntryHoldsUntilItsStaleTime) {
 TEST_F(CotEncoderTest, NoEventIsValidBeyondAnAgeOfSixtySeconds) {
   view.entries[0].age_ms = 58'000;
   const std::string event = encoder.encode_view(view)[0];
-  EXPECT_EQ(select_value(event, "event/@stale"), "2027-08-14T06:16:42.000Z");
+  EXPECT_EQ(select_value(event, "event/@stale"), "2027-08-14T06:16:41.333Z");
   // The subject may have boarded and be driving at 35 m/s.
   EXPECT_EQ(select_value(event, "event/point/@ce"), "124.25");
 }
 
 TEST_F(CotEncoderTest, StaleAndRecoveredEntriesAreStaleOnArrival) {
   const std::vector<std::string> events = encoder.encode_view(view);
-  EXPECT_EQ(select_value(events[1], "event/@stale"), "2027-08-14T06:16:10.000Z");
+  EXPECT_EQ(select_value(events[1], "event/@stale"), "2027-08-14T06:16:40.000Z");
+  for (const std::string& event : {events[1], events[2]}) {
+    EXPECT_EQ(select_value(event, "event/@stale"), select_value(event, "event/@start"));
+  }
   EXPECT_EQ(select_value(events[1], "event/point/@ce"), "3000.00");
   EXPECT_EQ(select_value(events[2], "event/@stale"), select_value(events[2], "event/@time"));
   EXPECT_THAT(select_value(events[2], "event/detail/remarks"), HasSubstr("recovered"));
@@ -66,19 +70,42 @@ TEST_F(CotEncoderTest, RosterMarkupStaysText) {
               HasSubstr("crew: Crew <7>; role: saw & swamp"));
 }
 
-TEST_F(CotEncoderTest, AnAlertOutlivesTheEntryAndIsCancelledThreeTimes) {
+TEST_F(CotEncoderTest, AnAlertOutlivesTheEntryAndIsCancelledInEveryLaterView) {
   view.entries[2].has_emergency = true;
   const std::string alert = encoder.encode_view(view)[0];
   EXPECT_EQ(select_value(alert, "event/@type"), "b-a-o-tbl");
-  EXPECT_EQ(select_value(alert, "event/@stale"), "2027-08-14T06:16:51.000Z");
+  EXPECT_EQ(select_value(alert, "event/@stale"), "2027-08-14T06:16:47.333Z");
   EXPECT_EQ(select_value(alert, "event/detail/link/@uid"), "ridgeline-1818223200-2");
   view.entries[2].has_emergency = false;
-  for (int count = 0; count < 3; ++count) {
+  for (int count = 0; count < 200; ++count) {
     const std::string cancellation = encoder.encode_view(view)[0];
     EXPECT_EQ(select_value(cancellation, "event/@type"), "b-a-o-can");
     EXPECT_EQ(select_value(cancellation, "event/@uid"), select_value(alert, "event/@uid"));
   }
-  EXPECT_EQ(encoder.encode_view(view).size(), 3U);
+}
+
+TEST_F(CotEncoderTest, CancelsAlertsFromBeforeARestartOnlyForLiveEntries) {
+  std::vector<std::string> uids;
+  for (int count = 0; count < 60; ++count) {
+    for (const std::string& event : encoder.encode_view(view)) {
+      if (select_value(event, "event/@type") == "b-a-o-can") {
+        uids.push_back(select_value(event, "event/@uid"));
+      }
+    }
+  }
+  EXPECT_THAT(uids, testing::ElementsAre("ridgeline-1818223200-0-9-1-1"));
+}
+
+TEST_F(CotEncoderTest, APlaceholderAlertIsLabelledAndReplacedByTheFirstPosition) {
+  view.entries[1].has_emergency = true;
+  const std::string alert = encoder.encode_view(view)[0];
+  EXPECT_EQ(select_value(alert, "event/point/@lat"), "39.5000000");
+  EXPECT_THAT(select_value(alert, "event/detail/contact/@callsign"), HasSubstr("POSITION UNKNOWN"));
+  view.entries[1].status = EntryStatus::live;
+  const std::vector<std::string> events = encoder.encode_view(view);
+  EXPECT_EQ(select_value(events[0], "event/@type"), "b-a-o-can");
+  EXPECT_EQ(select_value(events[1], "event/detail/contact/@callsign"), "Radio 1-Alert");
+  EXPECT_EQ(select_value(encoder.encode_view(view)[0], "event/@type"), "b-a-o-tbl");
 }
 
 TEST_F(CotEncoderTest, AnAlertWithoutAPositionClaimsNone) {
@@ -122,8 +149,26 @@ TEST_F(CotSenderTest, ReconnectsAndStartsEachConnectionWithAWholeEvent) {
     }));
     std::string text;
     text.resize(asio::read_until(stream, asio::dynamic_buffer(text), "</event>"));
-    EXPECT_EQ(select_value(text, "event/@uid"), "ridgeline-1818223200-0");
+    EXPECT_EQ(select_value(text, "event/@uid"), "ridgeline-1818223200-0-ping");
+    EXPECT_LT(text.size(), 1024U);
   }
+}
+
+TEST_F(CotSenderTest, ATimedOutConnectionDiscardsItsQueuedEvents) {
+  incident.roster.resize(400);
+  radio.view.entries.assign(400, radio.view.entries[0]);
+  asio::ip::tcp::acceptor acceptor(io_context, {loopback, 0});
+  acceptor.set_option(asio::socket_base::receive_buffer_size(4096));
+  const CotSender sender({true, {"127.0.0.1", acceptor.local_endpoint().port()}},
+                         std::chrono::milliseconds(100), incident, radio);
+  asio::ip::tcp::socket stalled_stream = acceptor.accept();
+  const asio::ip::tcp::socket next_stream = acceptor.accept();
+  std::string text;
+  asio::error_code error;
+  asio::read(stalled_stream, asio::dynamic_buffer(text), error);
+  EXPECT_EQ(error, asio::error::connection_reset);
+  ASSERT_LT(text.size(), 16'384U);
+  EXPECT_THAT(text, HasSubstr("a-f-G-U-C"));
 }
 
 }  // namespace
