@@ -29,6 +29,8 @@ struct ScoringSetup {
   /// Receives views.csv, frames.csv and events.csv. Empty means no records.
   std::filesystem::path record_directory;
   std::vector<RadioId> recorded_observers;
+  /// Roster names, indexed by radio. Names may be empty or missing.
+  std::vector<std::string> radio_names;
 };
 
 struct TruePosition {

@@ -181,12 +181,36 @@ void fill_traffic(Report& report, const ScoringSetup& setup, const Tally& tally,
   report.refusals = tally.refusals;
 }
 
+Visibility build_visibility(const Tally& tally) {
+  constexpr double min_live_share = 0.9;
+  Visibility visibility;
+  LiveCount total;
+  for (std::size_t radio = 0; radio < tally.radios.size(); ++radio) {
+    const LiveCount& count = tally.radios[radio].on_all_maps;
+    total.add_entries(count.scored_count, count.live_count);
+    if (get_live_share(count) < min_live_share) {
+      visibility.cut_off_people.push_back({static_cast<RadioId>(radio), get_live_share(count)});
+    }
+  }
+  std::ranges::stable_sort(visibility.cut_off_people, {}, &CutOffPerson::live_share);
+  visibility.live_share = get_live_share(total);
+  visibility.undelivered_flags = tally.undelivered_flags;
+  return visibility;
+}
+
 }  // namespace
+
+std::string Report::get_name(RadioId radio) const {
+  const bool has_name = radio < radio_names.size() && !radio_names[radio].empty();
+  return has_name ? radio_names[radio] : "Radio " + std::to_string(radio);
+}
 
 Report build_report(const ScoringSetup& setup, const Tally& tally) {
   const RunTotals totals = sum_minutes(tally.minutes);
   Report report;
   report.protocol_name = setup.protocol_name;
+  report.radio_names = setup.radio_names;
+  report.everyone = build_visibility(tally);
   report.seed = setup.seed;
   report.radio_count = setup.radio_count;
   report.duration_s = setup.duration_s;

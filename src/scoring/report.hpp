@@ -94,7 +94,25 @@ struct RadioReport {
   double bytes_per_minute = 0;
 };
 
+struct CutOffPerson {
+  RadioId radio = 0;
+  double live_share = 0;
+};
+
+/// Covers everyone on the roster, connected or not.
+struct Visibility {
+  double live_share = 0;
+  /// In ascending order of `live_share`.
+  std::vector<CutOffPerson> cut_off_people;
+  std::vector<UndeliveredFlag> undelivered_flags;
+};
+
 struct Report {
+  /// Returns the roster name, or `Radio N` if there is none.
+  [[nodiscard]] std::string get_name(RadioId radio) const;
+
+  std::vector<std::string> radio_names;
+  Visibility everyone;
   std::string protocol_name;
   std::uint64_t seed = 0;
   std::uint32_t radio_count = 0;

@@ -93,6 +93,26 @@ Json convert_minutes(const std::vector<MinuteReport>& minutes) {
   return series;
 }
 
+Json convert_visibility(const Report& report) {
+  Json people = Json::array();
+  for (const CutOffPerson& person : report.everyone.cut_off_people) {
+    people.push_back({{"radio", person.radio},
+                      {"name", report.get_name(person.radio)},
+                      {"live_share", person.live_share}});
+  }
+  Json flags = Json::array();
+  for (const UndeliveredFlag& flag : report.everyone.undelivered_flags) {
+    flags.push_back({{"radio", flag.radio},
+                     {"name", report.get_name(flag.radio)},
+                     {"raised_s", flag.raised_s},
+                     {"reached_map_count", flag.reached_map_count},
+                     {"map_count", flag.map_count}});
+  }
+  return {{"live_share", report.everyone.live_share},
+          {"cut_off_people", people},
+          {"undelivered_flags", flags}};
+}
+
 }  // namespace
 
 Json convert_report_to_json(const Report& report) {
@@ -101,6 +121,7 @@ Json convert_report_to_json(const Report& report) {
           {"seed", report.seed},
           {"radio_count", report.radio_count},
           {"duration_s", report.duration_s},
+          {"everyone", convert_visibility(report)},
           {"bytes_per_radio_minute", report.bytes_per_radio_minute},
           {"busiest_radio_bytes_per_minute", report.busiest_radio_bytes_per_minute},
           {"relayed_bytes_per_radio_minute", report.relayed_bytes_per_radio_minute},

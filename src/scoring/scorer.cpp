@@ -16,6 +16,7 @@
 #include "scoring/observer_history.hpp"
 #include "scoring/recorder.hpp"
 #include "scoring/view_checker.hpp"
+#include "scoring/visibility_tracker.hpp"
 #include "scoring/world.hpp"
 
 namespace ridgeline {
@@ -65,6 +66,7 @@ struct Scorer::State {
         airtime_windows(setup.radio_count),
         pending_frames(setup.radio_count),
         emergencies(setup.radio_count),
+        visibility(setup.radio_count),
         thread_tallies(std::size_t{setup.radio_count}) {
     for (ObserverHistory& history : histories) {
       history.pairs.resize(setup.radio_count);
@@ -135,6 +137,7 @@ struct Scorer::State {
   std::vector<AirtimeWindow> airtime_windows;
   std::vector<std::vector<SentFrame>> pending_frames;
   EmergencyTracker emergencies;
+  VisibilityTracker visibility;
   std::optional<Recorder> recorder;
   tbb::enumerable_thread_specific<ThreadTally> thread_tallies;
   Tally total;
@@ -162,6 +165,7 @@ void Scorer::record_event(std::int64_t time_us, RadioId radio, RadioEvent event)
     state.recorder->write_event(time_us, radio, event);
   }
   state.emergencies.apply_event(time_us, radio, event, state.total);
+  state.visibility.apply_event(time_us, radio, event);
   state.world.apply_event(time_us, radio, event);
 }
 
@@ -217,6 +221,7 @@ void Scorer::check_view(const ObserverView& view) {
   thread.relay_view_count += view.is_relay ? 1 : 0;
   check_entries(state.world, view, scored_subjects, history, thread.caches, thread.tally);
   history.update_recovery_timers(state.world, view.observer, scored_subjects, thread.tally);
+  state.visibility.add_view(view, thread.tally);
   state.emergencies.check_view(view, scored_subjects, thread.tally);
   if (state.recorder) {
     state.recorder->buffer_view(view, scored_subjects);
@@ -254,6 +259,7 @@ Tally Scorer::get_tally() {
     history.tally_open_intervals(state.world.time_s + 1, tally);
   }
   state.emergencies.tally_pending_deliveries(tally);
+  tally.undelivered_flags = state.visibility.list_undelivered_flags();
   return tally;
 }
 

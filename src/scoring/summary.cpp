@@ -28,6 +28,34 @@ std::string format_breakdown(const std::map<std::string, Value>& values, int dec
   return parts.empty() ? "none" : fmt::to_string(fmt::join(parts, ", "));
 }
 
+/// Rounds down, so that a share below 1 never reads 100%.
+std::string format_share(double share) {
+  return fmt::format("{:.2f}%", std::floor(share * 1e4 + 1e-9) / 100);
+}
+
+std::string format_visibility(const Report& report) {
+  constexpr std::size_t max_listed_person_count = 20;
+  const auto& [live_share, people, flags] = report.everyone;
+  std::string text = std::isnan(live_share)
+                         ? "Everyone: live share not measured\n"
+                         : fmt::format("Everyone, connected or not: live {} of the time\n",
+                                       format_share(live_share));
+  for (const UndeliveredFlag& flag : flags) {
+    text += fmt::format(
+        "  UNDELIVERED EMERGENCY: {}, raised at {} s, reached {} of {} other maps\n",
+        report.get_name(flag.radio), flag.raised_s, flag.reached_map_count, flag.map_count);
+  }
+  for (std::size_t index = 0; index < std::min(people.size(), max_listed_person_count); ++index) {
+    text += fmt::format("  CUT OFF: {}, live {}\n", report.get_name(people[index].radio),
+                        format_share(people[index].live_share));
+  }
+  if (people.size() > max_listed_person_count) {
+    text +=
+        fmt::format("  and {} more; --report lists all\n", people.size() - max_listed_person_count);
+  }
+  return text;
+}
+
 std::string format_promises(const Report& report) {
   const ViolationLog& violations = report.violations;
   std::vector<std::string> counts;
@@ -108,10 +136,11 @@ std::string format_recovery(const Report& report) {
 }  // namespace
 
 std::string format_summary(const Report& report) {
-  return fmt::format("Protocol {}, {} {}, {} s, seed {}\n\n{}\n{}\n{}{}", report.protocol_name,
+  return fmt::format("Protocol {}, {} {}, {} s, seed {}\n\n{}\n{}\n{}\n{}{}", report.protocol_name,
                      report.radio_count, report.radio_count == 1 ? "radio" : "radios",
-                     report.duration_s, report.seed, format_promises(report),
-                     format_accuracy(report), format_traffic(report), format_recovery(report));
+                     report.duration_s, report.seed, format_visibility(report),
+                     format_promises(report), format_accuracy(report), format_traffic(report),
+                     format_recovery(report));
 }
 
 }  // namespace ridgeline

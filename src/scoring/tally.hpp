@@ -48,9 +48,19 @@ struct UnrecoveredEntries {
 using PurposeTally = std::array<std::uint64_t, purpose_names.size() + 1>;
 inline constexpr double purpose_units_per_byte = 1024;
 
+struct UndeliveredFlag {
+  RadioId radio = 0;
+  double raised_s = 0;
+  std::int64_t reached_map_count = 0;
+  /// Other radios that ran while the flag was raised.
+  std::int64_t map_count = 0;
+};
+
 struct RadioTally {
   LiveCount as_observer;
   LiveCount as_subject;
+  /// Entries of this subject on all other running maps after the settling time, scored or not.
+  LiveCount on_all_maps;
   std::uint64_t sent_bytes = 0;
   /// The largest time on air in any 60 s window.
   std::int64_t peak_airtime_ns = 0;
@@ -97,6 +107,9 @@ struct Tally {
   std::uint64_t limit_fault_entry_count = 0;
   std::uint64_t limit_fault_worst_excess_cm = 0;
   std::map<RadioId, std::set<IncidentTimeS>> limit_fault_wrong_seconds;
+
+  /// Set by `Scorer::get_tally`, and not merged.
+  std::vector<UndeliveredFlag> undelivered_flags;
 
   // Filled by the host, by reason. Merging adds the counts.
   std::map<std::string, std::uint64_t> dropped_frames;

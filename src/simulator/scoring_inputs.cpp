@@ -7,6 +7,8 @@
 
 #include "medium/vector_clones.hpp"
 
+#include "scenario/text_file.hpp"
+
 namespace ridgeline {
 namespace {
 
@@ -59,6 +61,9 @@ ScoringSetup make_scoring_setup(const Scenario& scenario, std::string protocol_n
   setup.gnss = scenario.gnss;
   setup.budget = scenario.budget;
   setup.predictor = predictor;
+  for (const RosterEntry& person : scenario.roster) {
+    setup.radio_names.push_back(to_single_line(person.name));
+  }
   return setup;
 }
 

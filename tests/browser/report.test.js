@@ -204,6 +204,11 @@ test("a protocol that breaks a promise gets a failing verdict and examples", asy
   assert.ok((await page.locator("#violations tbody tr").count()) > 0);
 });
 
+test("the verdict leads with everyone and names who is cut off", async (context) => {
+  const page = await openReport(context);
+  assert.match(await page.innerText("#findings"), /^Counting everyone.*Cut off: Radio 2 /s);
+});
+
 test("the verdict names the least connected people first", () => {
   const roster = ["Lookout", "Medic", "Scout"].map((name) => ({ name }));
   const describe = (shares) =>
@@ -217,9 +222,15 @@ test("the verdict names the least connected people first", () => {
 
 test("the verdict passes only a measured, connected run that meets every target", () => {
   const contract = { live_share: { minimum: 0.995, is_met: true } };
-  const passing = { ...report, contract, scored_share: 0.79 };
+  const everyone = { live_share: 1, cut_off_people: [], undelivered_flags: [] };
+  const passing = { ...report, everyone, contract, scored_share: 0.79 };
   const getHeadline = (changes) => selectVerdict({ ...passing, ...changes }).headline;
   assert.equal(getHeadline({}), "The mesh holds.");
+  assert.match(getHeadline({ everyone: { ...everyone, cut_off_people: [{}] } }), /has gaps/);
+  assert.match(
+    getHeadline({ everyone: { ...everyone, undelivered_flags: [{}] } }),
+    /does not hold: 1 emergency flag/,
+  );
   assert.match(getHeadline({ scored_share: 0.4 }), /has gaps/);
   assert.match(getHeadline({ contract: { live_share: { is_met: false } } }), /misses targets/);
   assert.match(getHeadline({ accuracy: { live_share: null } }), /cannot show/);

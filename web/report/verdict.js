@@ -1,6 +1,12 @@
 import { createElement, getElement, setText } from "../common/dom.js";
 import { formatCount, formatDistance } from "../common/format.js";
-import { CONTRACT_LABELS, PROMISE_TEXTS, formatContractFigure, formatShare } from "./figures.js";
+import {
+  CONTRACT_LABELS,
+  PROMISE_TEXTS,
+  formatClockTime,
+  formatContractFigure,
+  formatShare,
+} from "./figures.js";
 
 /** @typedef {import("./report_data.js").Report} Report */
 
@@ -10,6 +16,7 @@ const SETTLING_TIME_S = 120;
 const MIN_CONNECTED_SHARE = 0.9;
 const MAX_LISTED_TARGET_COUNT = 3;
 const MAX_LISTED_PERSON_COUNT = 5;
+const MAX_LISTED_CUT_OFF_COUNT = 20;
 
 /**
  * Returns the share of pairs and seconds, after the settling time, with a usable radio path.
@@ -19,6 +26,25 @@ const MAX_LISTED_PERSON_COUNT = 5;
 function getConnectedShare(report, scoredShare = report.scored_share) {
   const scorableShare = 1 - SETTLING_TIME_S / report.duration_s;
   return scorableShare > 0 ? Math.min(1, (scoredShare ?? 0) / scorableShare) : 0;
+}
+
+/** @param {Report} report */
+function describeEveryone({ everyone }) {
+  const { live_share: liveShare, cut_off_people: people, undelivered_flags: flags } = everyone;
+  const names = people
+    .slice(0, MAX_LISTED_CUT_OFF_COUNT)
+    .map((person) => `${person.name} (live ${formatShare(person.live_share, 0)})`);
+  if (people.length > names.length) names.push(`and ${people.length - names.length} more`);
+  return [
+    liveShare !== null &&
+      `Counting everyone, connected or not, people were live ${formatShare(liveShare)} of the time.`,
+    ...flags.map(
+      (flag) =>
+        `The emergency of ${flag.name} at ${formatClockTime(flag.raised_s)} reached ` +
+        `${flag.reached_map_count} of ${formatCount(flag.map_count, "other map")}.`,
+    ),
+    names.length > 0 && `Cut off: ${names.join(", ")}.`,
+  ].filter((sentence) => sentence !== false);
 }
 
 /** @param {Report} report */
@@ -99,13 +125,21 @@ export function selectVerdict(report) {
   if (Object.values(report.violations).some((count) => count > 0)) {
     return { level: "fail", headline: "The mesh does not hold: it broke its promises." };
   }
+  const { cut_off_people: people, undelivered_flags: flags } = report.everyone;
+  if (flags.length > 0) {
+    const flagCount = formatCount(flags.length, "emergency flag");
+    return {
+      level: "fail",
+      headline: `The mesh does not hold: ${flagCount} did not reach everyone.`,
+    };
+  }
   if (report.accuracy.live_share === null) {
     return createWarning("This run cannot show whether the mesh holds.");
   }
   if (describeOtherErrors(report).length > 0) {
     return createWarning("The promises held, but some maps were wrong in other ways.");
   }
-  if (getConnectedShare(report) < MIN_CONNECTED_SHARE) {
+  if (people.length > 0 || getConnectedShare(report) < MIN_CONNECTED_SHARE) {
     return createWarning("The maps stay truthful, but the mesh has gaps.");
   }
   if (describeMissedTargets(report).length > 0) {
@@ -118,6 +152,7 @@ export function selectVerdict(report) {
 export function showVerdict({ report, roster }) {
   const { level, headline } = selectVerdict(report);
   const sentences = [
+    ...describeEveryone(report),
     describePromises(report),
     ...describeOtherErrors(report),
     describeCoverage(report),
@@ -128,7 +163,7 @@ export function showVerdict({ report, roster }) {
   setText(getElement("headline"), headline);
   getElement("findings").append(...sentences.map((sentence) => createElement("p", "", sentence)));
   const tiles = [
-    [formatContractFigure(report, "live_share"), "of connected people live"],
+    [formatShare(report.everyone.live_share), "of everyone live"],
     [formatContractFigure(report, "foot_error_p95_m"), "error on foot, 95th percentile"],
     [formatContractFigure(report, "foot_radius_p50_m"), "radius on foot, median"],
     [formatContractFigure(report, "bytes_per_radio_minute"), "per radio per minute"],

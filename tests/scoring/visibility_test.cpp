@@ -1,0 +1,31 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "scoring/scripted_incident.hpp"
+
+namespace ridgeline {
+namespace {
+
+TEST(VisibilityTest, NamesACutOffPairAndOnlyTheFlagThatMissedSomeMaps) {
+  ScriptedIncident incident(30);
+  incident.has_link = [](RadioId first, RadioId second) { return (first < 2) == (second < 2); };
+  incident.apply_event(1, RadioEvent::emergency_raise);
+  incident.apply_event(5, RadioEvent::emergency_raise);
+  incident.run_until(200, [&](RadioId observer, RadioId subject, MapEntry& entry) {
+    const bool has_link = incident.has_link(observer, subject);
+    entry = has_link ? entry : MapEntry{};
+    entry.has_emergency = subject == 5 || (subject == 1 && has_link);
+  });
+  const Report report = incident.get_report();
+  EXPECT_EQ(report.accuracy.live_share, 1);
+  const auto everyone = convert_report_to_json(report).at("everyone");
+  EXPECT_DOUBLE_EQ(everyone.at("live_share").get<double>(), (2.0 + 28 * 27) / (30 * 29));
+  EXPECT_EQ(everyone.at("cut_off_people").size(), 2U);
+  EXPECT_EQ(everyone.at("undelivered_flags").size(), 1U);
+  EXPECT_THAT(format_summary(report),
+              testing::ContainsRegex("live 87.12%.*EMERGENCY: Radio 1, raised at 0 s, reached 1 of "
+                                     "29.*CUT OFF: Radio 0, live 3.44%.*Promises"));
+}
+
+}  // namespace
+}  // namespace ridgeline
