@@ -35,6 +35,8 @@ struct RadioOptions {
   std::optional<std::filesystem::path> roster_path;
   std::optional<std::string> gpsd;
   std::string gpsd_time = "pps";
+  std::string gpsd_device;
+  double gpsd_accuracy_m = default_receiver_accuracy_m;
   bool is_on_foot = false;
   std::optional<std::string> cot_url;
   int cot_period_s = 5;
@@ -74,7 +76,8 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
   configuration.http = {parse_network_address(options.http), options.http_host_names};
   if (options.gpsd) {
     configuration.gpsd = {parse_remote_address(*options.gpsd),
-                          get_time_sources().at(options.gpsd_time), options.is_on_foot};
+                          get_time_sources().at(options.gpsd_time), options.is_on_foot,
+                          options.gpsd_device, options.gpsd_accuracy_m};
   }
   if (options.cot_url) {
     configuration.cot = {parse_cot_url(*options.cot_url),
@@ -121,6 +124,17 @@ void add_input_options(CLI::App& command, RadioOptions& options) {
                   "Source of exact time: the receiver's pulse, a disciplined host clock, or the "
                   "arrival of each report (0.6 s)")
       ->check(CLI::IsMember(get_time_sources()))
+      ->needs(gpsd)
+      ->capture_default_str();
+  command
+      .add_option("--gpsd-device", options.gpsd_device,
+                  "This radio's receiver, if gpsd has several")
+      ->type_name("PATH")
+      ->needs(gpsd);
+  command
+      .add_option("--gpsd-accuracy-m", options.gpsd_accuracy_m,
+                  "Least bound on the position error of this radio's receiver")
+      ->check(make_range_validator(0.0, 1000.0))
       ->needs(gpsd)
       ->capture_default_str();
   command

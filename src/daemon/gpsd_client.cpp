@@ -4,16 +4,22 @@
 #include <gps.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <chrono>
 #include <cmath>
 #include <memory>
 #include <utility>
+#include <vector>
 
 namespace ridgeline {
 namespace {
 
 constexpr int poll_timeout_us = 50'000;
 constexpr std::chrono::milliseconds reconnect_delay{500};
+/// A connection without a report of the receiver for this long is reopened.
+constexpr std::int64_t silence_timeout_us = 15 * microseconds_per_second;
+/// Exceeds libgps's buffer, and so every message.
+constexpr int message_capacity_bytes = 32 * 1024;
 constexpr std::int64_t warning_interval_us = 60 * microseconds_per_second;
 
 std::int64_t convert_to_microseconds(const timespec& time) {
@@ -33,18 +39,22 @@ std::int64_t measure_wall_clock_offset_us() {
   return offset_us;
 }
 
-/// Dead reckoning, surveyed and simulated positions have no GNSS error bound.
+/// Dead reckoning, surveyed and simulated positions have no GNSS error bound. gpsd reports
+/// the dead reckoning of u-blox receivers as an ordinary 2D fix.
 bool has_gnss_fix(const gps_fix_t& fix) {
-  return fix.mode >= MODE_2D && fix.status != STATUS_DR && fix.status != STATUS_TIME &&
+  return fix.mode >= MODE_3D && fix.status != STATUS_DR && fix.status != STATUS_TIME &&
          fix.status != STATUS_SIM && fix.time.tv_sec > 0 &&
          fix.time.tv_sec <= std::numeric_limits<std::uint32_t>::max();
 }
 
 }  // namespace
 
-GpsdClient::GpsdClient(NetworkAddress address, const GpsdConversionSettings& settings,
-                       Handlers handlers)
-    : address_(std::move(address)), settings_(settings), handlers_(std::move(handlers)) {
+GpsdClient::GpsdClient(NetworkAddress address, std::string device_path,
+                       const GpsdConversionSettings& settings, Handlers handlers)
+    : address_(std::move(address)),
+      settings_(settings),
+      handlers_(std::move(handlers)),
+      devices_(std::move(device_path)) {
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
 }
 
@@ -57,7 +67,9 @@ void GpsdClient::run(const std::stop_token& stop_token) {
       gps_close(session.get());
     }
     if (!stop_token.stop_requested()) {
-      report_error("no connection to gpsd at " + format_network_address(address_), false);
+      report_error("no connection to gpsd at " + format_network_address(address_) +
+                       ", or no report from its receiver",
+                   false);
       std::this_thread::sleep_for(reconnect_delay);
     }
   }
@@ -69,22 +81,32 @@ void GpsdClient::read_reports(gps_data_t& session, const std::stop_token& stop_t
   if (gps_stream(&session, WATCH_ENABLE | WATCH_JSON | WATCH_PPS, nullptr) != 0) {
     return;
   }
-  while (!stop_token.stop_requested()) {
+  std::vector<char> message(message_capacity_bytes);
+  HostTimeUs report_time_us = idle_time_us;
+  while (!stop_token.stop_requested() && get_host_time_us() - report_time_us < silence_timeout_us) {
+    const int timeout_us = deliver_due_sample();
     const HostTimeUs poll_time_us = get_host_time_us();
     if (!gps_waiting(&session, 0)) {
       idle_time_us = poll_time_us;
-      if (!gps_waiting(&session, poll_timeout_us)) {
+      if (!gps_waiting(&session, timeout_us)) {
         continue;
       }
     }
     session.set = 0;
-    if (gps_read(&session, nullptr, 0) < 0) {
+    message.front() = '\0';
+    if (gps_read(&session, message.data(), message_capacity_bytes - 1) < 0) {
       return;
     }
+    const std::string_view text(message.data());
+    if (!devices_.add_message(text.substr(0, text.find('\n')))) {
+      continue;
+    }
     if ((session.set & PPS_SET) != 0) {
-      last_pulse_ = {convert_to_microseconds(session.pps.real),
-                     convert_to_microseconds(session.pps.clock) - measure_wall_clock_offset_us()};
+      last_pulse_ = pulse_filter_.add_pulse(
+          {convert_to_microseconds(session.pps.real),
+           convert_to_microseconds(session.pps.clock) - measure_wall_clock_offset_us()});
     } else if ((session.set & MODE_SET) != 0) {
+      report_time_us = get_host_time_us();
       handle_report(session, idle_time_us);
     }
   }
@@ -93,11 +115,15 @@ void GpsdClient::read_reports(gps_data_t& session, const std::stop_token& stop_t
 void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_arrival_us) {
   const gps_fix_t& fix = session.fix;
   if (!has_gnss_fix(fix)) {
-    report_error("the receiver has no GNSS fix", false);
+    report_error("the receiver has no GNSS fix in three dimensions", false);
+    return;
+  }
+  if (const std::string error = devices_.find_error(); !error.empty()) {
+    report_error(error, true);
     return;
   }
   // gpsd may report an epoch several times, and a receiver may be faster than 1 Hz or frozen.
-  if (fix.time.tv_sec == last_sample_unix_s_) {
+  if (fix.time.tv_sec == last_report_unix_s_) {
     return;
   }
   const GpsdReport report{.unix_time_us = convert_to_microseconds(fix.time),
@@ -110,11 +136,28 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
                           .wall_clock_offset_us = measure_wall_clock_offset_us()};
   const auto result = convert_gpsd_report(settings_, report, last_pulse_);
   if (const auto* sample = std::get_if<GnssDelivery>(&result)) {
-    last_sample_unix_s_ = sample->unix_time_s;
-    handlers_.handle_sample(*sample);
+    last_report_unix_s_ = fix.time.tv_sec;
+    deliver_due_sample();
+    pending_sample_ = *sample;
+    deliver_due_sample();
+    // Each change of the rounding skips or repeats a second, so it is never changed back.
+    settings_.rounds_time_up =
+        settings_.rounds_time_up || is_sample_late(settings_.gnss, report, *sample);
   } else {
     report_error(std::get<std::string>(result), true);
   }
+}
+
+int GpsdClient::deliver_due_sample() {
+  if (pending_sample_) {
+    const std::int64_t remaining_us = pending_sample_->sample_time_us - get_host_time_us();
+    if (remaining_us > 0) {
+      return static_cast<int>(std::min<std::int64_t>(remaining_us, poll_timeout_us));
+    }
+    handlers_.handle_sample(*pending_sample_);
+    pending_sample_.reset();
+  }
+  return poll_timeout_us;
 }
 
 void GpsdClient::report_error(const std::string& cause, bool has_dropped_sample) {

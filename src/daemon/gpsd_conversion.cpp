@@ -15,6 +15,8 @@ constexpr double pulse_error_us = 10;
 constexpr double arrival_interval_us = 200'000;
 /// A receiver that sends one sample a second cannot take longer without falling behind.
 constexpr double default_latency_ms = 1000;
+/// gpsd's error estimate is at best a 95th percentile.
+constexpr double error_estimate_factor = 2;
 /// Below this speed, receivers omit the track.
 constexpr double max_speed_without_track_mps = 2;
 /// The largest speed that fits `Velocity`.
@@ -89,6 +91,12 @@ GnssLimits widen_gnss_limits(GnssLimits limits, GnssTimeSource source) {
   return limits;
 }
 
+bool is_sample_late(const GnssLimits& limits, const GpsdReport& report,
+                    const GnssDelivery& sample) {
+  return report.unix_time_us > sample.unix_time_s * microseconds_per_second &&
+         report.latest_arrival_us > sample.sample_time_us + get_latency_us(limits);
+}
+
 std::variant<GnssDelivery, std::string> convert_gpsd_report(const GpsdConversionSettings& settings,
                                                             const GpsdReport& report,
                                                             const std::optional<GpsdPulse>& pulse) {
@@ -109,15 +117,19 @@ std::variant<GnssDelivery, std::string> convert_gpsd_report(const GpsdConversion
     return fmt::format("speed_mps={} with track_deg={} is not a usable velocity", report.speed_mps,
                        report.track_deg);
   }
-  // A receiver may sample between whole seconds. The accuracy covers the movement since then.
+  // A receiver may sample between whole seconds. The accuracy covers the movement in between.
   const std::int64_t fraction_us = report.unix_time_us % microseconds_per_second;
+  const std::int64_t shift_us =
+      (settings.rounds_time_up && fraction_us > 0 ? microseconds_per_second : 0) - fraction_us;
   const double speed_limit_mps =
       settings.is_on_foot ? settings.motion.foot_speed_mps : settings.motion.vehicle_speed_mps;
-  const double accuracy_m = std::fmax(settings.gnss.accuracy_m, report.error_m) +
-                            speed_limit_mps * static_cast<double>(fraction_us) / 1e6;
+  const double accuracy_m =
+      std::fmax(std::max(settings.gnss.accuracy_m, settings.receiver_accuracy_m),
+                error_estimate_factor * report.error_m) +
+      speed_limit_mps * static_cast<double>(std::abs(shift_us)) / 1e6;
   return GnssDelivery{
-      .unix_time_s = report.unix_time_us / microseconds_per_second,
-      .sample_time_us = time->host_time_us - fraction_us,
+      .unix_time_s = (report.unix_time_us + shift_us) / microseconds_per_second,
+      .sample_time_us = time->host_time_us + shift_us,
       .position = {static_cast<std::int32_t>(std::lround(position_cm.east)),
                    static_cast<std::int32_t>(std::lround(position_cm.north))},
       .velocity = convert_velocity(report),

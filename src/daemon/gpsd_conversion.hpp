@@ -45,6 +45,9 @@ struct GpsdPulse {
   HostTimeUs host_time_us = 0;
 };
 
+/// Covers the 42 m by which a parked consumer receiver has wandered; see journal/real-receivers.md.
+inline constexpr double default_receiver_accuracy_m = 45;
+
 struct GpsdConversionSettings {
   GnssTimeSource time_source = GnssTimeSource::pps;
   /// gpsd has no vehicle signal, so the radio counts as aboard unless this is set.
@@ -52,7 +55,14 @@ struct GpsdConversionSettings {
   GeodeticPosition origin;
   GnssLimits gnss;
   MotionLimits motion;
+  /// The least bound on this receiver's position error.
+  double receiver_accuracy_m = default_receiver_accuracy_m;
+  /// A report between whole seconds counts for the next second instead of the previous one.
+  bool rounds_time_up = false;
 };
+
+/// True if `sample` may miss its time slot because its report is from later in that second.
+bool is_sample_late(const GnssLimits& limits, const GpsdReport& report, const GnssDelivery& sample);
 
 /// Returns the sample for the report's whole second, or why the report is outside the limits.
 std::variant<GnssDelivery, std::string> convert_gpsd_report(const GpsdConversionSettings& settings,

@@ -44,9 +44,10 @@ std::optional<GpsdClient> start_gpsd_client(const RadioConfiguration& configurat
     return std::nullopt;
   }
   return std::make_optional<GpsdClient>(
-      configuration.gpsd->address,
+      configuration.gpsd->address, configuration.gpsd->device_path,
       GpsdConversionSettings{configuration.gpsd->time_source, configuration.gpsd->is_on_foot,
-                             configuration.incident.origin, provisioning.gnss, provisioning.motion},
+                             configuration.incident.origin, provisioning.gnss, provisioning.motion,
+                             configuration.gpsd->accuracy_m},
       GpsdClient::Handlers{std::bind_front(&NodeHost::post_gnss_sample, &host),
                            std::bind_front(&NodeHost::set_gnss_error, &host)});
 }

@@ -17,6 +17,9 @@ struct GpsdOptions {
   NetworkAddress address;
   GnssTimeSource time_source = GnssTimeSource::pps;
   bool is_on_foot = false;
+  /// Empty selects the receiver automatically; see `GpsdDevices`.
+  std::string device_path;
+  double accuracy_m = default_receiver_accuracy_m;
 };
 
 struct CotOptions {

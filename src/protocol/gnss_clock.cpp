@@ -11,9 +11,13 @@ constexpr int lasting_shift_sample_count = 5;
 constexpr std::int64_t recent_frame_us = 20 * microseconds_per_second;
 /// Slot time follows received frames once the clock's error bound exceeds its minimum by this.
 constexpr std::int64_t holdover_threshold_us = 1000;
-/// A clock step must end at least this far after every time that the clock has used, so that no
-/// stale entry becomes live again.
-constexpr std::int64_t step_margin_us = std::int64_t{stale_age_ms} * 1000;
+/// A clock step must end at least this far after every time that the clock has used.
+constexpr std::int64_t step_margin_us = microseconds_per_second;
+constexpr std::int64_t stale_age_us = std::int64_t{stale_age_ms} * 1000;
+/// A sample that exceeds the provisioned limits by up to this corrects the mapping: the pulse has
+/// jitter, or the crystal drifts more than provisioned. Frames cannot arbitrate such a difference,
+/// because they are authenticated under either mapping.
+constexpr std::int64_t max_correction_us = 5000;
 
 }  // namespace
 
@@ -24,6 +28,7 @@ GnssClock::GnssClock(const Provisioning& provisioning)
       drift_(provisioning.gnss.drift_ppm / (1e6 - provisioning.gnss.drift_ppm)) {}
 
 GnssClock::Update GnssClock::update(const GnssSample& sample) {
+  last_input_us_ = sample.local_time_us;
   if (sample.unix_time_s < incident_start_unix_s_ ||
       sample.unix_time_s > incident_start_unix_s_ + incident_duration_s_) {
     return Update::refused;
@@ -33,7 +38,7 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
   const Mapping mapping{time_us - sample.local_time_us, sample.local_time_us};
   if (!current_ && time_us < stored_time_us_) {
     // The receiver is behind. The earlier boot may have transmitted after the stored time.
-    record_use(stored_time_us_);
+    earliest_step_us_ = stored_time_us_ + stale_age_us;
   }
   if (!current_ && time_us < earliest_step_us_) {
     return Update::refused;
@@ -44,10 +49,11 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
       return Update::refused;
     }
     result = Update::accepted;
+    jitter_us_ = std::max(jitter_us_ * 15 / 16, get_excess_us(*current_, mapping));
   } else if (current_ && !accept_shift(mapping)) {
     return Update::refused;
   } else {
-    is_verified_ = false;
+    record_step(mapping);
   }
   current_ = mapping;
   candidate_count_ = 0;
@@ -65,6 +71,16 @@ bool GnssClock::accept_shift(const Mapping& sample) {
   candidate_ = sample;
   return is_contradicted() && sample.sampled_us + sample.offset_us >= earliest_step_us_ &&
          !has_recent_frame(sample.sampled_us);
+}
+
+void GnssClock::record_step(const Mapping& sample) {
+  is_verified_ = false;
+  if (last_verified_ && sample.offset_us < last_verified_->offset_us &&
+      !is_consistent(*last_verified_, sample)) {
+    backward_step_us_ = (sample.sampled_us < backward_step_end_us_ ? backward_step_us_ : 0) +
+                        last_verified_->offset_us - sample.offset_us;
+    backward_step_end_us_ = earliest_step_us_ + stale_age_us - sample.offset_us;
+  }
 }
 
 bool GnssClock::is_contradicted() const { return candidate_count_ >= lasting_shift_sample_count; }
@@ -89,7 +105,7 @@ void GnssClock::verify(LocalTimeUs now_us, std::int64_t lateness_us) {
 }
 
 bool GnssClock::has_recent_frame(LocalTimeUs now_us) const {
-  return is_verified_ && now_us - last_frame_us_ < recent_frame_us;
+  return has_frame_since(now_us - recent_frame_us);
 }
 
 std::int64_t GnssClock::get_error_us(const Mapping& mapping, LocalTimeUs local_us) const {
@@ -99,8 +115,12 @@ std::int64_t GnssClock::get_error_us(const Mapping& mapping, LocalTimeUs local_u
 }
 
 bool GnssClock::is_consistent(const Mapping& mapping, const Mapping& sample) const {
-  return std::abs(sample.offset_us - mapping.offset_us) <=
-         get_error_us(mapping, sample.sampled_us) + time_error_us_;
+  return get_excess_us(mapping, sample) <= max_correction_us;
+}
+
+std::int64_t GnssClock::get_excess_us(const Mapping& mapping, const Mapping& sample) const {
+  return std::abs(sample.offset_us - mapping.offset_us) - get_error_us(mapping, sample.sampled_us) -
+         time_error_us_;
 }
 
 }  // namespace ridgeline::core

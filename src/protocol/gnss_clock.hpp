@@ -26,6 +26,22 @@ class GnssClock {
 
   /// True while the receiver persistently states another time than the mapping's.
   [[nodiscard]] bool is_contradicted() const;
+  /// These tell if a sample has arrived, a sample has been accepted, and a frame has been
+  /// authenticated under the current mapping, after `local_us`.
+  [[nodiscard]] bool has_input_since(LocalTimeUs local_us) const {
+    return last_input_us_ && *last_input_us_ > local_us;
+  }
+  [[nodiscard]] bool has_update_since(LocalTimeUs local_us) const {
+    return current_ && current_->sampled_us > local_us;
+  }
+  [[nodiscard]] bool has_frame_since(LocalTimeUs local_us) const {
+    return is_verified_ && last_frame_us_ > local_us;
+  }
+  /// False while the clock is unverified, and after a backward step until the tracks from before it
+  /// are stale. Their times are too late, so other radios would understate their ages.
+  [[nodiscard]] bool may_relay(LocalTimeUs now_us) const {
+    return is_verified_ && now_us >= backward_step_end_us_;
+  }
   [[nodiscard]] bool has_time() const { return current_.has_value(); }
   [[nodiscard]] bool is_verified() const { return is_verified_; }
   /// The methods below require `has_time`.
@@ -34,6 +50,11 @@ class GnssClock {
   }
   [[nodiscard]] std::int64_t get_error_us(LocalTimeUs local_us) const {
     return get_error_us(*current_, local_us);
+  }
+  /// Returns what an age must include: the error bound, excess jitter and a recent backward step.
+  [[nodiscard]] std::int64_t get_age_margin_us(LocalTimeUs local_us) const {
+    return get_error_us(local_us) + jitter_us_ +
+           (local_us < backward_step_end_us_ ? backward_step_us_ : 0);
   }
   /// Slot time follows received frames during a GNSS outage. It is never used for ages.
   [[nodiscard]] IncidentTimeUs get_slot_time_us(LocalTimeUs local_us) const {
@@ -52,7 +73,10 @@ class GnssClock {
 
   [[nodiscard]] std::int64_t get_error_us(const Mapping& mapping, LocalTimeUs local_us) const;
   [[nodiscard]] bool is_consistent(const Mapping& mapping, const Mapping& sample) const;
+  /// Returns by how much the offsets differ more than the provisioned limits allow.
+  [[nodiscard]] std::int64_t get_excess_us(const Mapping& mapping, const Mapping& sample) const;
   bool accept_shift(const Mapping& sample);
+  void record_step(const Mapping& sample);
 
   std::int64_t incident_start_unix_s_;
   IncidentTimeS incident_duration_s_;
@@ -65,6 +89,12 @@ class GnssClock {
   /// A new mapping must start at or after this time.
   IncidentTimeUs earliest_step_us_ = 0;
   IncidentTimeUs stored_time_us_ = 0;
+  /// The size of the last backward step, and when all tracks from before it are stale.
+  std::int64_t backward_step_us_ = 0;
+  LocalTimeUs backward_step_end_us_ = 0;
+  /// A decaying maximum of `get_excess_us` over the accepted samples.
+  std::int64_t jitter_us_ = 0;
+  std::optional<LocalTimeUs> last_input_us_;
   bool is_verified_ = false;
   LocalTimeUs last_frame_us_ = 0;
   std::int64_t slot_correction_us_ = 0;

@@ -89,7 +89,9 @@ std::optional<Uplink> make_report(const Context& context, const Track& own_track
   const auto [motion, load_slack_level] =
       apply_load(std::max<int>(input.load_level, 2 * input.congestion_level), sample.motion);
   Attributes attributes = input.attributes;
-  attributes.slack_level = std::max(load_slack_level, get_foot_slack_level(input.congestion_level));
+  const std::uint8_t min_slack_level =
+      std::max(load_slack_level, get_foot_slack_level(input.congestion_level));
+  attributes.slack_level = min_slack_level;
   while (model.get_fix_slack_cm(attributes.slack_level) <
          std::uint64_t{sample.accuracy_cm} + max_rounding_cm) {
     if (attributes.slack_level == slack_level_count - 1) {
@@ -109,7 +111,9 @@ std::optional<Uplink> make_report(const Context& context, const Track& own_track
   const bool needs_anchor = input.is_anchor_required || is_keyframe_due(context, sample.time_s);
   Step& step = report.step;
   step.motion = motion;
-  step.is_delta = needs_anchor || !can_confirm(context, own_track, sample, attributes.slack_level);
+  // A level also multiplies the prediction bound of a confirmation, which only load justifies.
+  step.is_delta = needs_anchor || attributes.slack_level > min_slack_level ||
+                  !can_confirm(context, own_track, sample, attributes.slack_level);
   if (step.is_delta) {
     step.residual = cell - model.get_expected_cell(own_track);
     step.turn = has_known_speed(motion) ? select_turn(cell - own_track.cell, sample.velocity) : 0;

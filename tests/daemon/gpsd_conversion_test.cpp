@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "daemon/fixtures.hpp"
+#include "daemon/pulse_filter.hpp"
 
 namespace ridgeline {
 namespace {
@@ -53,19 +54,45 @@ TEST_F(GpsdConversionTest, CountsAsAboardWithoutAVehicleSignal) {
   EXPECT_FALSE(get_sample().is_aboard);
 }
 
-TEST_F(GpsdConversionTest, AccuracyIsTheWorseOfTheScenarioAndTheReceiver) {
+TEST_F(GpsdConversionTest, AccuracyIsTheWorstOfTheScenarioTheReceiverAndTwiceItsEstimate) {
+  EXPECT_EQ(get_sample().accuracy_cm, 4'500U);
+  settings.receiver_accuracy_m = 0;
   EXPECT_EQ(get_sample().accuracy_cm, 500U);
   report.error_m = 1;
   EXPECT_EQ(get_sample().accuracy_cm, 500U);
   report.error_m = 40;
-  EXPECT_EQ(get_sample().accuracy_cm, 4'000U);
+  EXPECT_EQ(get_sample().accuracy_cm, 8'000U);
 }
 
 TEST_F(GpsdConversionTest, AccuracyCoversMovementSinceTheWholeSecond) {
+  settings.receiver_accuracy_m = 5;
   report.unix_time_us += 125'000;
   const GnssDelivery sample = get_sample();
   EXPECT_EQ(sample.sample_time_us, sample_host_us);
   EXPECT_EQ(sample.accuracy_cm, 938U);
+}
+
+TEST_F(GpsdConversionTest, ReportThatIsLateForItsSecondIsOnTimeForTheNext) {
+  report.unix_time_us += 800'000;
+  report.earliest_arrival_us = report.latest_arrival_us = sample_host_us + 1'150'000;
+  EXPECT_TRUE(is_sample_late(settings.gnss, report, get_sample()));
+  settings.rounds_time_up = true;
+  const GnssDelivery sample = get_sample();
+  EXPECT_FALSE(is_sample_late(settings.gnss, report, sample));
+  EXPECT_EQ(sample.unix_time_s, test_start_unix_s + 1);
+  EXPECT_EQ(sample.sample_time_us, sample_host_us + 1'000'000);
+  EXPECT_EQ(sample.accuracy_cm, 4'500U + 700);
+}
+
+TEST(PulseFilterTest, RemovesJitterFollowsDriftAndRestartsAtAStep) {
+  PulseFilter filter;
+  for (std::int64_t second = 0; second < 100; ++second) {
+    const HostTimeUs true_us = second * 1'000'030;
+    const GpsdPulse pulse =
+        filter.add_pulse({second * 1'000'000, true_us + (second % 2 == 0 ? 1000 : -1000)});
+    EXPECT_NEAR(pulse.host_time_us, true_us, second < 64 ? 1000 : 50) << "second=" << second;
+  }
+  EXPECT_EQ(filter.add_pulse({97'000'000, 100'003'000}).host_time_us, 100'003'000);
 }
 
 TEST_F(GpsdConversionTest, DropsSamplesWithoutARecentPulse) {

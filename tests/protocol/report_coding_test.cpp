@@ -112,6 +112,15 @@ TEST(ReporterTest, NewFixHasLessSlackThanAConfirmation) {
   EXPECT_EQ(sender.context.model.get_slack_cm(sender.track), 500U + max_rounding_cm);
 }
 
+TEST(ReporterTest, WideGnssBoundDoesNotMultiplyThePredictionBound) {
+  Sender sender;
+  sender.accuracy_cm = 4500;
+  sender.report({0, 0});
+  sender.report({3000, 0});
+  EXPECT_LE(sender.context.model.get_slack_cm(sender.track), 4500U + 995);
+  EXPECT_LE(get_distance_cm(sender.predict(0), {3000, 0}), 995U);
+}
+
 TEST(ReporterTest, SteadyWalkIsConfirmed) {
   Sender sender;
   sender.report({0, 0});

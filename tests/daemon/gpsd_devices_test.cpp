@@ -1,0 +1,62 @@
+#include "daemon/gpsd_devices.hpp"
+
+#include <gmock/gmock.h>
+
+namespace ridgeline {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::string_view first_report = R"({"class":"TPV","device":"/dev/a"})";
+constexpr std::string_view second_report = R"({"class":"TPV","device":"/dev/b"})";
+
+GpsdDevices make_devices_with_one_receiver() {
+  GpsdDevices devices("");
+  for (int index = 0; index < 10; ++index) {
+    EXPECT_TRUE(devices.add_message(first_report));
+  }
+  return devices;
+}
+
+TEST(GpsdDevicesTest, RefusesPositionsWithoutUsedSatellites) {
+  GpsdDevices devices = make_devices_with_one_receiver();
+  devices.add_message(R"({"class":"SKY","device":"/dev/a"})");
+  EXPECT_EQ(devices.find_error(), "");
+  devices.add_message(R"({"class":"SKY","device":"/dev/a","satellites":[{"used":false}]})");
+  devices.add_message(R"({"class":"SKY","device":"/dev/b","uSat":8})");
+  EXPECT_THAT(devices.find_error(), HasSubstr("0 satellites"));
+  devices.add_message(R"({"class":"SKY","device":"/dev/a","uSat":8})");
+  EXPECT_EQ(devices.find_error(), "");
+  devices.add_message(R"({"class":"SKY","device":"/dev/a"})");
+  EXPECT_THAT(devices.find_error(), HasSubstr("0 satellites"));
+}
+
+TEST(GpsdDevicesTest, IgnoresALaterReceiverAndAcceptsAPulseDevice) {
+  GpsdDevices devices = make_devices_with_one_receiver();
+  EXPECT_FALSE(devices.add_message(second_report));
+  EXPECT_TRUE(devices.add_message(R"({"class":"PPS","device":"/dev/pps0"})"));
+  devices.add_message(R"({"class":"DEVICE","path":"/dev/a","activated":0})");
+  EXPECT_FALSE(devices.add_message(second_report));
+}
+
+TEST(GpsdDevicesTest, AcceptsANewPathAfterTheOnlyReceiverIsRemoved) {
+  GpsdDevices devices = make_devices_with_one_receiver();
+  devices.add_message(R"({"class":"DEVICE","path":"/dev/a","activated":0})");
+  EXPECT_TRUE(devices.add_message(second_report));
+  EXPECT_EQ(devices.find_error(), "");
+}
+
+TEST(GpsdDevicesTest, TwoReceiversNeedAPulseOrAConfiguredPath) {
+  GpsdDevices devices("");
+  devices.add_message(first_report);
+  devices.add_message(second_report);
+  EXPECT_THAT(devices.find_error(), HasSubstr("--gpsd-device to one of /dev/a /dev/b"));
+  devices.add_message(R"({"class":"PPS","device":"/dev/b"})");
+  EXPECT_FALSE(devices.add_message(first_report));
+  EXPECT_EQ(devices.find_error(), "");
+  EXPECT_FALSE(GpsdDevices("/dev/b").add_message(first_report));
+  EXPECT_TRUE(GpsdDevices("/dev/b").add_message(second_report));
+}
+
+}  // namespace
+}  // namespace ridgeline
