@@ -2,6 +2,7 @@
 """Replay an NMEA log in real time through gpsd into `ridgeline radio` and check its own entry.
 
 Prints one JSON object. Exits with status 1 if the entry was never live or was ever wrong.
+Only --true-position tests the receiver's error: without it, the log is its own reference.
 """
 
 import argparse
@@ -154,9 +155,17 @@ def get_error_m(entry: dict[str, Any], position: Coordinates) -> float:
 
 
 def replay_epochs(
-    epochs: list[Epoch], shift_s: int, should_retime: bool, receiver: int, url: str
+    epochs: list[Epoch],
+    shift_s: int,
+    should_retime: bool,
+    receiver: int,
+    url: str,
+    true_position: Coordinates | None,
 ) -> dict[str, float]:
-    """Send each epoch `shift_s` after its own time and compare the radio's entry with the log."""
+    """Send each epoch `shift_s` after its own time and check the radio's entry.
+
+    The reference is `true_position`, or without one the epoch's own position.
+    """
     errors_m = []
     radii_m = []
     understated_age_count = 0
@@ -168,8 +177,8 @@ def replay_epochs(
         time.sleep(0.3)
         view = json.loads(fetch_text(url + "/api/view"))
         entry = view["entries"][0]
-        if entry["status"] == "live" and epoch.position:
-            errors_m.append(get_error_m(entry, epoch.position))
+        if entry["status"] == "live" and (reference := true_position or epoch.position):
+            errors_m.append(get_error_m(entry, reference))
             radii_m.append(entry["radius_m"])
             # No confirmation can be newer than the epoch just sent. Times have millisecond steps.
             min_age_s = view["host_unix_ms"] / 1000 - host_time_s - 0.002
@@ -199,6 +208,13 @@ def main() -> int:
         default=0,
         help="number of 1,024-week periods that gpsd adds to an old log's dates",
     )
+    parser.add_argument(
+        "--true-position",
+        type=float,
+        nargs=2,
+        metavar=("LATITUDE_DEG", "LONGITUDE_DEG"),
+        help="where a stationary receiver really was",
+    )
     arguments, options = parser.parse_known_args()
     epochs = read_epochs(arguments.log)
     positions = [epoch.position for epoch in epochs if epoch.position]
@@ -213,7 +229,9 @@ def main() -> int:
         time_source = "host" if arguments.retime else "arrival"
         options += [f"--gpsd=127.0.0.1:{port}", f"--gpsd-time={time_source}"]
         with run_radio(arguments.program, positions[0], start_unix_s, options) as url:
-            result = replay_epochs(epochs, shift_s, arguments.retime, receiver, url)
+            result = replay_epochs(
+                epochs, shift_s, arguments.retime, receiver, url, arguments.true_position
+            )
             lines = fetch_text(url + "/metrics").splitlines()
     metrics = dict(line.rsplit(" ", 1) for line in lines)
     counts = {
@@ -226,7 +244,8 @@ def main() -> int:
             for reason in ("gnss_time", "gnss_motion")
         ),
     }
-    print(json.dumps({"log": arguments.log.name, **counts, **result}))
+    reference = "true_position" if arguments.true_position else "receiver"
+    print(json.dumps({"log": arguments.log.name, "reference": reference, **counts, **result}))
     return 0 if result["live_count"] > 0 and result["violation_count"] == 0 else 1
 
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <iterator>
 
 #include "daemon/view_formats.hpp"
@@ -11,6 +12,14 @@ namespace ridgeline {
 namespace {
 
 constexpr std::int64_t health_timeout_s = 5;
+/// Indexed by `VisibilityFault`.
+constexpr std::array<std::string_view, visibility_fault_names.size()> visibility_fault_causes = {
+    "",
+    "it does not get a GNSS sample every second",
+    "its GNSS time is outside the incident, or contradicts its clock or its stored reports",
+    "its GNSS positions are too inaccurate, or break the motion limits",
+    "its clock is too uncertain for its time slots",
+    "it hears no other radio: it is out of range, or its GNSS time or provisioning differs"};
 
 std::string escape_label_value(std::string_view text) {
   std::string result;
@@ -129,6 +138,11 @@ std::vector<std::string> find_health_problems(const RadioStatistics& statistics)
     problems.push_back(fmt::format("no usable GNSS sample in the last {} s{}{}", health_timeout_s,
                                    statistics.gnss_error.empty() ? "" : ": ",
                                    statistics.gnss_error));
+  }
+  if (statistics.visibility_fault != VisibilityFault::none) {
+    problems.push_back(fmt::format(
+        "other radios cannot see this radio, because {}",
+        visibility_fault_causes.at(static_cast<std::size_t>(statistics.visibility_fault))));
   }
   if (!statistics.storage_error.empty()) {
     problems.push_back("the last sync failed: " + statistics.storage_error);

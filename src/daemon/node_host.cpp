@@ -107,6 +107,7 @@ ViewSnapshot NodeHost::get_view() {
 RadioStatistics NodeHost::get_statistics() {
   const std::scoped_lock lock(mutex_);
   statistics_.uptime_us = get_local_time_us();
+  statistics_.visibility_fault = node_->get_status(statistics_.uptime_us).visibility_fault;
   return statistics_;
 }
 

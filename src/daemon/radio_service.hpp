@@ -39,6 +39,7 @@ struct RadioStatistics {
   std::array<std::uint64_t, timeout_delay_bounds_us.size() + 1> timeout_delay_counts{};
   std::int64_t timeout_delay_sum_us = 0;
   double battery_share = 1;
+  VisibilityFault visibility_fault = VisibilityFault::none;
 
   std::optional<LocalTimeUs> last_gnss_sample_us;
   std::optional<LocalTimeUs> last_medium_reply_us;

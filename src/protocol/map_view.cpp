@@ -188,7 +188,7 @@ void MapView::fill_entries(ViewTime time, std::span<MapEntry> entries) const {
 void MapView::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
   if (clock_.has_time()) {
     const IncidentTimeUs time_us = clock_.get_time_us(now_us);
-    const std::int64_t latest_ms = (time_us + clock_.get_error_us(now_us) + 999) / 1000;
+    const std::int64_t latest_ms = (time_us + clock_.get_age_margin_us(now_us) + 999) / 1000;
     const auto now_s = static_cast<IncidentTimeS>((time_us + microseconds_per_second / 2) /
                                                   microseconds_per_second);
     fill_entries({latest_ms, now_s}, entries);

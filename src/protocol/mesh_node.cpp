@@ -5,6 +5,7 @@
 
 #include "protocol/digest_codec.hpp"
 #include "protocol/prefetch.hpp"
+#include "protocol/visibility.hpp"
 
 namespace ridgeline::core {
 namespace {
@@ -173,6 +174,12 @@ void MeshNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
   state_.view.get_view(now_us, entries);
 }
 
+NodeStatus MeshNode::get_status(LocalTimeUs now_us) const {
+  NodeStatus status;
+  status.visibility_fault = find_visibility_fault(state_, filter_.get_observation(), now_us);
+  return status;
+}
+
 void MeshNode::prefetch_state(std::span<const RadioId> senders) const {
   prefetch_values(std::span(this, 1));
   for (const RadioId sender : senders) {
@@ -281,7 +288,7 @@ void MeshNode::start_cycle(LocalTimeUs now_us, Cycle cycle) {
   const std::int64_t round_us = schedule.get_round_s() * microseconds_per_second;
   if (was_paused || now_us - last_sample_us_ > request_depth * round_us) {
     state_.election.reset();
-  } else if (state_.clock.is_verified()) {
+  } else if (state_.clock.may_relay(now_us)) {
     state_.election.start_cycle(cycle, state_.get_fitness());
   }
   state_.team.start_cycle(cycle);
@@ -296,7 +303,8 @@ void MeshNode::run_action(LocalTimeUs now_us, const Action& action) {
     start_cycle(now_us, slot.cycle);
   } else if (slot.kind == SlotKind::uplink) {
     uplinks_.send(now_us, slot, cycle_observation_);
-  } else if (!state_.clock.is_verified()) {
+  } else if (slot.kind == SlotKind::short_contention ? !state_.clock.is_verified()
+                                                     : !state_.clock.may_relay(now_us)) {
     return;
   } else if (slot.kind == SlotKind::relay || slot.is_extra()) {
     if (!peers_.continue_reply(now_us, slot)) {

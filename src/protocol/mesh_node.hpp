@@ -26,6 +26,7 @@ class MeshNode final : public Node {
   [[nodiscard]] LocalTimeUs get_next_timeout() const override;
   [[nodiscard]] LocalTimeUs get_earliest_channel_access(LocalTimeUs now_us) const override;
   void get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const override;
+  [[nodiscard]] NodeStatus get_status(LocalTimeUs now_us) const override;
   [[nodiscard]] bool is_relay() const override { return state_.election.is_relay(); }
   void prefetch_state(std::span<const RadioId> senders) const override;
 

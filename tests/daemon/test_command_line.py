@@ -87,6 +87,7 @@ def test_signal_ends_the_process_while_an_event_stream_is_open(incident, signal_
 
 def test_key_appears_in_no_output(incident):
     radio = incident.start_radio(1)
+    incident.start_radio(0)
     wait_until(lambda: radio.send_request("/health")[0] == 200)
     assert radio.get_json("/api/incident")["roster"][1]["name"] == MARKUP_NAME
     text = "".join(radio.send_request(path)[1] for path in ("/api/incident", "/metrics"))

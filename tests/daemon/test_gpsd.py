@@ -41,6 +41,22 @@ def test_nmea_through_real_gpsd_gives_a_correct_entry(tmp_path, options):
     assert summary["sample_count"] <= 22
 
 
+@pytest.mark.parametrize("options, is_covered", [([], True), (["--gpsd-accuracy-m=5"], False)])
+def test_default_radius_covers_a_receiver_that_is_42_m_off(tmp_path, options, is_covered):
+    position = "3930.0227,N,12100.0000,W"
+    (tmp_path / "parked.log").write_text("".join(
+        f"$GPGGA,0600{second:02}.00,{position},2,09,0.3,900.0,M,-25.0,M,,\n"
+        f"$GPRMC,0600{second:02}.00,A,{position},0.00,0.0,140824,,,D\n" for second in range(22)))
+    result = subprocess.run(
+        [sys.executable, REPLAY_SCRIPT, tmp_path / "parked.log", "--program", PROGRAM, "--on-foot",
+         "--retime", "--true-position", "39.5", "-121.0", *options],
+        stdout=subprocess.PIPE,
+    )
+    summary = json.loads(result.stdout)
+    assert summary["max_error_m"] > 38
+    assert (summary["violation_count"] == 0) == is_covered
+
+
 class MockGpsd:
     def __init__(self):
         self.listener = socket.create_server(("127.0.0.1", 0))
@@ -99,6 +115,35 @@ def test_default_needs_a_pulse_and_a_gnss_fix_and_reconnects(incident, gpsd):
 
     wait_until(send_sample)
     assert radio.get_entry(0)["motion"]["aboard"]
+
+
+def test_unbounded_fixes_are_refused_and_a_silent_connection_is_reopened(incident, gpsd):
+    radio = incident.start_radio(0, gpsd=gpsd.address, gpsd_time="host")
+    gpsd.accept_client()
+    gpsd.send_fix(wait_for_next_second(), mode=2)
+    wait_until(lambda: has_problem(radio, "three dimensions"))
+    gpsd.send_object({"class": "SKY", "device": "mock", "satellites": [{"PRN": 1, "used": False}]})
+    gpsd.send_fix(wait_for_next_second())
+    wait_until(lambda: has_problem(radio, "0 satellites"))
+    gpsd.send_fix(wait_for_next_second(), device="other")
+    wait_until(lambda: has_problem(radio, "--gpsd-device"))
+    assert radio.get_metric("gnss_samples_total") == 0
+    with gpsd.connection:
+        gpsd.accept_client()
+
+
+def test_samples_late_in_their_second_are_shown(incident, gpsd):
+    radio = incident.start_radio(0, gpsd=gpsd.address, gpsd_time="host")
+    gpsd.accept_client()
+
+    def send_sample():
+        unix_s = wait_for_next_second() - 1
+        time.sleep(0.14)
+        moment = datetime.fromtimestamp(unix_s, timezone.utc)
+        gpsd.send_fix(unix_s, time=moment.strftime("%Y-%m-%dT%H:%M:%S.800Z"))
+        return radio.get_entry(0)["status"] == "live"
+
+    wait_until(send_sample)
 
 
 def test_arrival_time_drops_a_report_that_waited_through_a_pause(incident, gpsd):

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <string>
 
 #include "protocol/harness/test_mesh.hpp"
 #include "protocol/mesh_test.hpp"
@@ -12,8 +13,8 @@ namespace ridgeline::harness {
 namespace {
 
 /// The plaintext of each encryption so far, by nonce.
-std::multimap<Bytes, Bytes>& get_plaintexts_by_nonce() {
-  static std::multimap<Bytes, Bytes> plaintexts;
+std::multimap<std::string, Bytes>& get_plaintexts_by_nonce() {
+  static std::multimap<std::string, Bytes> plaintexts;
   return plaintexts;
 }
 
@@ -32,7 +33,7 @@ int record_encryption(void* context, std::size_t size, const std::uint8_t* nonce
                       std::size_t associated_size, const std::uint8_t* plaintext,
                       std::uint8_t* ciphertext, std::uint8_t* tag, std::size_t tag_size) {
   EXPECT_GE(tag_size, 4U);
-  get_plaintexts_by_nonce().emplace(Bytes(nonce, nonce + nonce_size),
+  get_plaintexts_by_nonce().emplace(std::string(nonce, nonce + nonce_size),
                                     Bytes(plaintext, plaintext + size));
   return encrypt_with_mbedtls(context, size, nonce, nonce_size, associated_data, associated_size,
                               plaintext, ciphertext, tag, tag_size);
@@ -85,6 +86,11 @@ class NonceTest : public MeshTest {
     if (mesh.get_time_s() >= warm_up_s) {
       EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::live);
     }
+  }
+
+  [[nodiscard]] VisibilityFault get_subject_fault() const {
+    return subject_radio.node->get_status(mesh.get_time_us() - subject_radio.boot_us)
+        .visibility_fault;
   }
 
   /// Requires that all maps are live within two minutes, and stay so until `end_s`.
@@ -158,6 +164,77 @@ TEST_P(SharedTimeOffsetTest, BothRadiosAreAcceptedAfterTheyCorrectThemselves) {
 }
 
 INSTANTIATE_TEST_SUITE_P(LeapSeconds, SharedTimeOffsetTest, testing::Values(-18, 18));
+
+TEST_F(NonceTest, NeighborsAreLiveWithinAMinuteAfterAllReceiversCorrectALeapSecondError) {
+  constexpr int correction_s = 120;
+  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+    mesh.get_radio(radio).is_view_checked = false;
+    mesh.get_radio(radio).filter_sample = [&](GnssSample sample) {
+      sample.unix_time_s += mesh.get_time_s() < correction_s ? 3 : 0;
+      return sample;
+    };
+  }
+  mesh.run_until(correction_s + 10);
+  EXPECT_EQ(get_subject_fault(), VisibilityFault::gnss_time_refused);
+  // The age of a silent radio must not decrease at the backward step.
+  mesh.crash_radio(observer);
+  const std::uint32_t first_age_ms = mesh.get_entry(1, observer).age_ms;
+  mesh.run_until(correction_s + 40);
+  EXPECT_GE(mesh.get_entry(1, observer).age_ms, first_age_ms + 29'999);
+  mesh.run_until(correction_s + 60);
+  EXPECT_EQ(mesh.get_entry(neighbor, subject).status, EntryStatus::live);
+  EXPECT_EQ(get_subject_fault(), VisibilityFault::none);
+  expect_recovery(400);
+}
+
+TEST_F(NonceTest, PulseJitterOfOneMillisecondRefusesNoSample) {
+  subject_radio.filter_sample = [](GnssSample sample) {
+    sample.local_time_us -= sample.unix_time_s * 379 % 1000;
+    return sample;
+  };
+  warm_up_mesh();
+  EXPECT_EQ(subject_radio.platform.get_refusal_count(Refusal::gnss_time), 0U);
+}
+
+TEST_F(NonceTest, CrystalOf30PpmIsAcceptedAfterAnOutage) {
+  subject_radio.filter_sample = [](GnssSample sample) {
+    const std::int64_t time_s = sample.unix_time_s - incident_start_unix_s;
+    sample.local_time_us -= 30 * std::clamp<std::int64_t>(time_s - 120, 0, 20);
+    return time_s > 120 && time_s < 140 ? std::nullopt : std::optional(sample);
+  };
+  warm_up_mesh();
+  expect_recovery(400);
+  EXPECT_EQ(subject_radio.platform.get_refusal_count(Refusal::gnss_time), 0U);
+}
+
+TEST_F(NonceTest, StatusNamesWhyTheRadioIsInvisible) {
+  warm_up_mesh();
+  EXPECT_EQ(get_subject_fault(), VisibilityFault::none);
+  const auto expect_fault = [&](VisibilityFault expected, double duration_s) {
+    mesh.record_event(subject, RadioEvent::gnss_outage_begin);
+    mesh.run_until(mesh.get_time_s() + duration_s);
+    EXPECT_EQ(get_subject_fault(), expected);
+    subject_radio.filter_sample = nullptr;
+    subject_radio.is_isolated = false;
+    mesh.record_event(subject, RadioEvent::gnss_outage_end);
+    mesh.run_until(mesh.get_time_s() + 60);
+    EXPECT_EQ(get_subject_fault(), VisibilityFault::none);
+  };
+  subject_radio.filter_sample = [](GnssSample /*sample*/) { return std::nullopt; };
+  expect_fault(VisibilityFault::no_gnss, 7);
+  subject_radio.filter_sample = [](GnssSample sample) {
+    sample.unix_time_s += 3;
+    return sample;
+  };
+  expect_fault(VisibilityFault::gnss_time_refused, 7);
+  subject_radio.filter_sample = [](GnssSample sample) {
+    sample.accuracy_cm = 400'000'000;
+    return sample;
+  };
+  expect_fault(VisibilityFault::gnss_position_refused, 7);
+  subject_radio.is_isolated = true;
+  expect_fault(VisibilityFault::no_neighbors, 61);
+}
 
 TEST_F(NonceTest, FrozenClockBlocksNoLaterReport) {
   warm_up_mesh();
