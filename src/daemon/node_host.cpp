@@ -100,6 +100,7 @@ ViewSnapshot NodeHost::get_view() {
   view.uptime_us = get_local_time_us();
   view.host_boot_time_us = boot_time_us_ + view.uptime_us;
   view.is_relay = node_->is_relay();
+  view.own_status = node_->get_status(view.uptime_us);
   node_->get_view(view.uptime_us, view.entries);
   return view;
 }

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "protocol/types.hpp"
+#include "protocol/node.hpp"
 
 namespace ridgeline {
 
@@ -22,6 +22,8 @@ struct ViewSnapshot {
   /// The host's `CLOCK_REALTIME`, read immediately before `host_boot_time_us`.
   std::int64_t host_unix_time_us = 0;
   bool is_relay = false;
+  /// Not part of the binary encoding.
+  NodeStatus own_status{};
   /// Indexed by subject.
   std::vector<MapEntry> entries;
 };

@@ -177,6 +177,8 @@ void MeshNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
 NodeStatus MeshNode::get_status(LocalTimeUs now_us) const {
   NodeStatus status;
   status.visibility_fault = find_visibility_fault(state_, filter_.get_observation(), now_us);
+  status.is_emergency_requested = unstamped_emergency_.value_or(
+      state_.table.get_notice(state_.context.get_own_id()).notice.is_raised);
   return status;
 }
 
