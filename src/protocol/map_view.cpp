@@ -121,6 +121,7 @@ void MapView::show_track(RadioId subject, bool is_fix) {
   shown.drift = track.drift;
   shown.motion = track.motion;
   shown.slack_level = track.attributes.slack_level;
+  shown.gnss_level = track.attributes.gnss_level;
   shown.is_fix = is_fix;
 }
 
@@ -132,11 +133,12 @@ void MapView::fill_entry(const ShownTrack& shown, ViewTime time, MapEntry& entry
     return;
   }
   const TrackModel& model = context_.model;
-  const Track track{.fix_time_s = shown.fix_time_s,
-                    .confirmed_time_s = shown.confirmed_time_s,
-                    .cell = shown.cell,
-                    .drift = shown.drift,
-                    .attributes = {.slack_level = shown.slack_level}};
+  const Track track{
+      .fix_time_s = shown.fix_time_s,
+      .confirmed_time_s = shown.confirmed_time_s,
+      .cell = shown.cell,
+      .drift = shown.drift,
+      .attributes = {.slack_level = shown.slack_level, .gnss_level = shown.gnss_level}};
   const Fix fix = model.get_fix(track);
   const Position confirmed_position = extrapolate_fix(fix, shown.confirmed_time_s);
   const auto age_ms = static_cast<std::uint32_t>(std::max<std::int64_t>(signed_age_ms, 0));

@@ -215,6 +215,21 @@ class ReportModel {
     bool has_emergency = attributes.has_emergency;
     coder.code_bit(has_emergency_, has_emergency);
     attributes.has_emergency = has_emergency;
+    code_gnss_level(coder, attributes);
+  }
+
+  /// The radios of an incident usually have the same kind of receiver.
+  template <typename Coder>
+  void code_gnss_level(Coder& coder, Attributes& attributes) {
+    bool is_changed = attributes.gnss_level != last_gnss_level_;
+    coder.code_bit(is_gnss_level_changed_, is_changed);
+    if (is_changed) {
+      last_gnss_level_ = attributes.gnss_level;
+      code_number(coder, gnss_level_, last_gnss_level_);
+    }
+    if (require(coder, last_gnss_level_ < gnss_level_count)) {
+      attributes.gnss_level = static_cast<std::uint8_t>(last_gnss_level_);
+    }
   }
 
   // The priors are rounded beta-binomial fits to the digests of five geometries, weakened where
@@ -235,6 +250,11 @@ class ReportModel {
   NumberModel slack_level_;
   UnaryModel<sparseness_level_count - 1> sparseness_{{{{6, 2}}}, {{{{63, 1}}}, {}}};
   BitModel has_emergency_{24, 1};
+  BitModel is_gnss_level_changed_{15, 1};
+  std::uint32_t last_gnss_level_ = 0;
+  /// Level 5 covers the default bound of real receivers, 45 m.
+  UnaryModel<gnss_level_count> gnss_level_{{{{1, 7}, {1, 15}, {1, 15}, {1, 15}, {1, 15}, {6, 2}}},
+                                           {}};
   UnaryModel<renewal_spans.size()> renewal_span_{
       {{{2, 4}, {1, 4}, {1, 5}, {1, 5}, {1, 4}, {2, 4}, {3, 3}, {31, 1}}}, {}};
   UnaryModel<12> foot_residual_;

@@ -55,12 +55,8 @@ bool can_confirm(const Context& context, const Track& track, const Observation& 
   if (context.settings.suppression == 0 || has_alighted || model.get_fix(confirmed) != fix) {
     return false;
   }
-  // A sample that is better than provisioned does not widen the bound.
-  const auto provisioned_cm =
-      static_cast<std::uint32_t>(context.provisioning.gnss.accuracy_m * 100);
   return get_distance_cm(predict_position(fix, sample.time_s), sample.position) <=
-         model.get_confirmation_slack_cm(slack_level) -
-             std::max(sample.accuracy_cm, provisioned_cm);
+         model.get_prediction_bound_cm(slack_level);
 }
 
 bool is_keyframe_due(const Context& context, IncidentTimeS time_s) {
@@ -88,17 +84,13 @@ std::optional<Uplink> make_report(const Context& context, const Track& own_track
   const Observation& sample = input.observation;
   const auto [motion, load_slack_level] =
       apply_load(std::max<int>(input.load_level, 2 * input.congestion_level), sample.motion);
-  Attributes attributes = input.attributes;
-  const std::uint8_t min_slack_level =
-      std::max(load_slack_level, get_foot_slack_level(input.congestion_level));
-  attributes.slack_level = min_slack_level;
-  while (model.get_fix_slack_cm(attributes.slack_level) <
-         std::uint64_t{sample.accuracy_cm} + max_rounding_cm) {
-    if (attributes.slack_level == slack_level_count - 1) {
-      return std::nullopt;
-    }
-    ++attributes.slack_level;
+  const std::optional<std::uint8_t> gnss_level = model.find_gnss_level(sample.accuracy_cm);
+  if (!gnss_level) {
+    return std::nullopt;
   }
+  Attributes attributes = input.attributes;
+  attributes.slack_level = std::max(load_slack_level, get_foot_slack_level(input.congestion_level));
+  attributes.gnss_level = *gnss_level;
   const Cell cell = find_nearest_cell(sample.position);
   Uplink report;
   const Track anchor{sample.time_s, sample.time_s, cell, {}, motion, true, attributes};
@@ -111,9 +103,7 @@ std::optional<Uplink> make_report(const Context& context, const Track& own_track
   const bool needs_anchor = input.is_anchor_required || is_keyframe_due(context, sample.time_s);
   Step& step = report.step;
   step.motion = motion;
-  // A level also multiplies the prediction bound of a confirmation, which only load justifies.
-  step.is_delta = needs_anchor || attributes.slack_level > min_slack_level ||
-                  !can_confirm(context, own_track, sample, attributes.slack_level);
+  step.is_delta = needs_anchor || !can_confirm(context, own_track, sample, attributes.slack_level);
   if (step.is_delta) {
     step.residual = cell - model.get_expected_cell(own_track);
     step.turn = has_known_speed(motion) ? select_turn(cell - own_track.cell, sample.velocity) : 0;

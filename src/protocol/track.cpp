@@ -41,8 +41,7 @@ TrackModel::TrackModel(const Provisioning& provisioning, const Settings& setting
       has_velocity_delay_(settings.velocity_delay != 0) {}
 
 bool TrackModel::is_delayed(std::uint8_t slack_level) const {
-  return has_velocity_delay_ &&
-         get_confirmation_slack_cm(slack_level) <= accuracy_cm_ + max_delayed_bound_cm;
+  return has_velocity_delay_ && get_prediction_bound_cm(slack_level) <= max_delayed_bound_cm;
 }
 
 Fix TrackModel::get_fix(const Track& track) const {
@@ -109,17 +108,28 @@ Track TrackModel::apply_step(const Track& base, const Step& step) const {
 }
 
 std::uint32_t TrackModel::get_slack_cm(const Track& track) const {
-  const std::uint8_t slack_level = track.attributes.slack_level;
-  return track.fix_time_s == track.confirmed_time_s ? get_fix_slack_cm(slack_level)
-                                                    : get_confirmation_slack_cm(slack_level);
+  const std::uint32_t offset_cm =
+      track.fix_time_s == track.confirmed_time_s ? max_rounding_cm : error_bound_cm_;
+  return scale_slack_cm(accuracy_cm_ + offset_cm, track.attributes.slack_level) +
+         get_gnss_excess_cm(track.attributes.gnss_level);
 }
 
-std::uint32_t TrackModel::get_fix_slack_cm(std::uint8_t slack_level) const {
-  return scale_slack_cm(accuracy_cm_ + max_rounding_cm, slack_level);
+std::uint32_t TrackModel::get_prediction_bound_cm(std::uint8_t slack_level) const {
+  return scale_slack_cm(accuracy_cm_ + error_bound_cm_, slack_level) - accuracy_cm_;
 }
 
-std::uint32_t TrackModel::get_confirmation_slack_cm(std::uint8_t slack_level) const {
-  return scale_slack_cm(accuracy_cm_ + error_bound_cm_, slack_level);
+std::uint32_t TrackModel::get_gnss_excess_cm(std::uint8_t gnss_level) const {
+  const std::uint32_t fix_slack_cm = accuracy_cm_ + max_rounding_cm;
+  return scale_slack_cm(fix_slack_cm, gnss_level) - fix_slack_cm;
+}
+
+std::optional<std::uint8_t> TrackModel::find_gnss_level(std::uint32_t accuracy_cm) const {
+  for (std::uint8_t level = 0; level < gnss_level_count; ++level) {
+    if (accuracy_cm_ + get_gnss_excess_cm(level) >= accuracy_cm) {
+      return level;
+    }
+  }
+  return std::nullopt;
 }
 
 std::uint32_t TrackModel::get_ceiling_cmps(MotionClass motion) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 
 #include "protocol/lattice.hpp"
 #include "protocol/provisioning.hpp"
@@ -19,6 +20,7 @@ inline constexpr MotionClass speed_limit_motion = 11;
 inline constexpr MotionClass airborne_motion = speed_limit_motion + 1;
 inline constexpr std::uint32_t airborne_speed_cmps = 10'000;
 inline constexpr std::uint8_t slack_level_count = 16;
+inline constexpr std::uint8_t gnss_level_count = 16;
 
 inline constexpr std::uint8_t sparseness_level_count = 4;
 
@@ -44,12 +46,14 @@ constexpr std::uint8_t get_aboard_slack_level(int load_level) {
 
 /// The part of a radio's state that rarely changes.
 struct Attributes {
-  /// Selects the bound on GNSS error plus prediction error; see `TrackModel::get_slack_cm`.
+  /// Widens the bound on the prediction error under load; see `TrackModel::get_slack_cm`.
   std::uint8_t slack_level : 4 = 0;
   /// Higher levels own more gossip slots; see `GossipAccess`.
   std::uint8_t sparseness : 2 = 0;
   /// The subject's emergency flag. A `Notice` is faster, but only this arrives with every entry.
   bool has_emergency : 1 = false;
+  /// Widens the bound on the GNSS error beyond the provisioned one; see `get_gnss_excess_cm`.
+  std::uint8_t gnss_level : 4 = 0;
 
   friend bool operator==(const Attributes&, const Attributes&) = default;
 };
@@ -115,10 +119,10 @@ class TrackModel {
 
   /// Returns the bound on the distance between the true and predicted positions at the last report.
   [[nodiscard]] std::uint32_t get_slack_cm(const Track& track) const;
-  /// Returns that bound for a new fix: GNSS error plus rounding.
-  [[nodiscard]] std::uint32_t get_fix_slack_cm(std::uint8_t slack_level) const;
-  /// Returns that bound for a confirmation: GNSS error plus the error bound.
-  [[nodiscard]] std::uint32_t get_confirmation_slack_cm(std::uint8_t slack_level) const;
+  /// Returns the largest distance between a sample and the prediction that it confirms.
+  [[nodiscard]] std::uint32_t get_prediction_bound_cm(std::uint8_t slack_level) const;
+  /// Returns the lowest GNSS level that covers `accuracy_cm`, if there is one.
+  [[nodiscard]] std::optional<std::uint8_t> find_gnss_level(std::uint32_t accuracy_cm) const;
   [[nodiscard]] MotionState get_motion_state(MotionClass motion) const {
     return motion == foot_motion ? reach_.get_foot_state()
                                  : ReachModel::get_aboard_state(get_ceiling_cmps(motion));
@@ -128,6 +132,8 @@ class TrackModel {
   [[nodiscard]] const ReachModel& get_reach_model() const { return reach_; }
 
  private:
+  /// Returns what `gnss_level` adds to the provisioned GNSS accuracy.
+  [[nodiscard]] std::uint32_t get_gnss_excess_cm(std::uint8_t gnss_level) const;
   [[nodiscard]] bool is_delayed(std::uint8_t slack_level) const;
   [[nodiscard]] Cell derive_drift(const Track& base, const Track& track) const;
   [[nodiscard]] std::uint32_t get_ceiling_cmps(MotionClass motion) const;

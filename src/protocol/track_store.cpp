@@ -41,7 +41,8 @@ Words pack_record(const StoredRecord& record) {
   return {storage_format_version | std::uint64_t{track.motion} << 8U |
               std::uint64_t{track.attributes.slack_level} << 16U |
               std::uint64_t{track.attributes.sparseness} << 40U |
-              (track.attributes.has_emergency ? 1ULL : 0) << 42U,
+              (track.attributes.has_emergency ? 1ULL : 0) << 42U |
+              std::uint64_t{track.attributes.gnss_level} << 44U,
           pack_time(track.fix_time_s) | pack_time(track.confirmed_time_s) << 32U,
           pack_cell(track.cell) | pack_cell(track.drift) << 32U,
           pack_time(record.notice.time_s) | (record.notice.is_raised ? 1ULL : 0) << 32U |
@@ -50,14 +51,15 @@ Words pack_record(const StoredRecord& record) {
 }
 
 std::optional<StoredRecord> unpack_record(const Words& words, IncidentTimeS duration_s) {
-  const Track track{static_cast<IncidentTimeS>(words[1]),
-                    static_cast<IncidentTimeS>(words[1] >> 32U),
-                    unpack_cell(words[2]),
-                    unpack_cell(words[2] >> 32U),
-                    static_cast<MotionClass>(words[0] >> 8U),
-                    false,
-                    {static_cast<std::uint8_t>(words[0] >> 16U),
-                     static_cast<std::uint8_t>(words[0] >> 40U), (words[0] >> 42U & 1U) != 0}};
+  const Track track{
+      static_cast<IncidentTimeS>(words[1]),
+      static_cast<IncidentTimeS>(words[1] >> 32U),
+      unpack_cell(words[2]),
+      unpack_cell(words[2] >> 32U),
+      static_cast<MotionClass>(words[0] >> 8U),
+      false,
+      {static_cast<std::uint8_t>(words[0] >> 16U), static_cast<std::uint8_t>(words[0] >> 40U),
+       (words[0] >> 42U & 1U) != 0, static_cast<std::uint8_t>(words[0] >> 44U)}};
   const Notice notice{static_cast<IncidentTimeS>(words[3]), (words[3] >> 32U & 1U) != 0};
   const bool has_valid_times = track.fix_time_s >= 0 &&
                                track.fix_time_s <= track.confirmed_time_s &&

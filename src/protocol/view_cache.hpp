@@ -17,7 +17,8 @@ struct ShownTrack {
   Cell cell{};
   Cell drift{};
   MotionClass motion = foot_motion;
-  std::uint8_t slack_level = 0;
+  std::uint8_t slack_level : 4 = 0;
+  std::uint8_t gnss_level : 4 = 0;
   bool is_fix = false;
   bool is_recovered = false;
 };

@@ -30,6 +30,7 @@ core::StoredRecord consume_record(FuzzedDataProvider& input) {
   record.track.attributes.slack_level = input.ConsumeIntegral<std::uint8_t>();
   record.track.attributes.sparseness = input.ConsumeIntegral<std::uint8_t>();
   record.track.attributes.has_emergency = input.ConsumeBool();
+  record.track.attributes.gnss_level = input.ConsumeIntegral<std::uint8_t>();
   record.notice = {consume_time(input), input.ConsumeBool()};
   record.is_provisional = input.ConsumeBool();
   return record;

@@ -116,9 +116,12 @@ TEST(ReporterTest, WideGnssBoundDoesNotMultiplyThePredictionBound) {
   Sender sender;
   sender.accuracy_cm = 4500;
   sender.report({0, 0});
-  sender.report({3000, 0});
-  EXPECT_LE(sender.context.model.get_slack_cm(sender.track), 4500U + 995);
-  EXPECT_LE(get_distance_cm(sender.predict(0), {3000, 0}), 995U);
+  // The level's bound is 6 times the 8.99 m of a fix, minus the rounding.
+  constexpr std::uint32_t gnss_bound_cm = 4995;
+  EXPECT_FALSE(sender.report({995, 0}).is_delta);
+  EXPECT_EQ(sender.context.model.get_slack_cm(sender.track), gnss_bound_cm + 995);
+  EXPECT_TRUE(sender.report({996, 0}).is_delta);
+  EXPECT_EQ(sender.context.model.get_slack_cm(sender.track), gnss_bound_cm + max_rounding_cm);
 }
 
 TEST(ReporterTest, SteadyWalkIsConfirmed) {
