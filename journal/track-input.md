@@ -63,3 +63,42 @@ byte order mark states the encoding.
 40 GPX files of 50,400 points took 11.7, 11.5 and 12.9 s. The profile was flat: about 42% geodesics and
 21% stream parsing of times. Running each file on its own thread, at most 8, gave 2.1, 2.3 and 2.3 s
 with identical output, and raised the peak memory from 175 to 372 MB.
+
+## Joining tracks
+
+The first rule joined a track to the first earlier one that a vehicle could have reached it from. After
+an hour's pause that is 126 km, so two teams 2.6 km apart exchanged their second halves.
+
+| option | result |
+|---|---|
+| The nearest predecessor | Right for that file, and for unnamed tracks; wrong when teams exchange locations |
+| Names only where some tracks overlap in time | Not built: it merges a day team with the night team that relieves it |
+| The same name, then the nearest | Chosen. One device's `Tag 1`, `Tag 2` become two radios, so the output names `--ignore-track-names` |
+
+Nothing in a file tells `Tag 2` from `Team 2`. A surplus radio is visible in the output; a merged person is not.
+
+## Wrong times
+
+Sorting by time moved a point with a wrong time to the end, and stretched the recording by the error,
+up to a year. A tighter bound around the median cannot tell that from a multi-day track. The longest
+increasing subsequence, considered but not built, is ambiguous next to the ends and cannot tell a wrong time from a
+misplaced point. Positions can: the import compares the detour that the point causes in file order with
+the one in time order. Tested with an error at each of 12 indices, and with all 66 exchanges of two points.
+
+At the ends only a single point is replaced. Two points that agree with each other are an old segment, which
+may be the intended data, so the user selects with `--since` or `--until`.
+
+The test in both file orders found an older fault: in a newest-first file, missing times at the ends were
+extrapolated into the recording. Such a file is now reversed before any repair.
+
+## Stray quotes
+
+Refusing text after a closing quote is not enough: two ditto marks in a crew column are valid RFC 4180 that
+merges two rows. Refusing all line breaks in cells would refuse spreadsheets with a notes column. A record is
+refused if two of its lines would each be a data row.
+
+## TOML depth
+
+toml++ limits nested values to 256 but recurses without a limit over dotted keys. A limit of dots per line
+needs no lexer, but arrays span lines, so the depth would still be 128 times that limit. A scanner
+that skips strings and comments limits each key to 16 parts, and the depth to about 4,096.

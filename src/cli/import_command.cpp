@@ -13,6 +13,8 @@ void add_import_command(CLI::App& app) {
     std::vector<std::filesystem::path> paths;
     ImportOptions import;
     OutputOptions output;
+    std::string since;
+    std::string until;
   };
   auto arguments = std::make_shared<Arguments>();
   CLI::App& command = *app.add_subcommand("import", "Turn GPX tracks into a scenario");
@@ -22,7 +24,16 @@ void add_import_command(CLI::App& app) {
                    "Start all tracks together, whenever they were recorded");
   command.add_flag("--align-centers", arguments->import.aligns_centers,
                    "Move all tracks onto the first one's site, wherever they were recorded");
+  command.add_flag("--ignore-track-names", arguments->import.ignores_track_names,
+                   "Join a file's consecutive tracks into one radio even if their names differ");
+  command
+      .add_option("--since", arguments->since, "Drop the points before this ISO 8601 date or time")
+      ->type_name("TIME");
+  command
+      .add_option("--until", arguments->until, "Drop the points after this ISO 8601 date or time")
+      ->type_name("TIME");
   command.callback([arguments] {
+    arguments->import.window = parse_time_window(arguments->since, arguments->until);
     const ImportResult result = import_gpx_files(arguments->paths, arguments->import);
     publish_scenario(result.scenario, arguments->output);
     fmt::print("{}", result.summary);

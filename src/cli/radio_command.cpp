@@ -53,8 +53,12 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
     throw InputError(fmt::format("--id {} must be below --radio-count {}", options.radio_id,
                                  options.radio_count));
   }
-  const Scenario scenario = load_scenario_without_tracks(
+  Scenario scenario = load_scenario_without_tracks(
       options.scenario.path, options.scenario.get_overrides(), options.radio_count);
+  if (options.roster_path) {
+    scenario.roster = read_roster(*options.roster_path, options.radio_count, scenario.warnings);
+  }
+  print_warnings(scenario.warnings);
   RadioConfiguration configuration;
   configuration.provisioning =
       make_provisioning(scenario, options.radio_id, read_key_file(options.key_path),
@@ -67,9 +71,7 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
                             .duration_s = scenario.duration_s,
                             .origin = scenario.origin,
                             .motion = scenario.motion,
-                            .roster = options.roster_path
-                                          ? read_roster(*options.roster_path, options.radio_count)
-                                          : scenario.roster,
+                            .roster = scenario.roster,
                             .terrain = scenario.terrain.grid};
   configuration.state_directory = options.state_directory;
   configuration.medium = parse_remote_address(options.medium);

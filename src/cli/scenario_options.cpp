@@ -1,5 +1,7 @@
 #include "cli/scenario_options.hpp"
 
+#include <fmt/format.h>
+
 namespace ridgeline {
 
 std::vector<std::string> ScenarioOptions::get_overrides() const {
@@ -26,7 +28,15 @@ void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
 }
 
 Scenario load_scenario(const ScenarioOptions& options) {
-  return load_scenario(options.path, options.get_overrides());
+  Scenario scenario = load_scenario(options.path, options.get_overrides());
+  print_warnings(scenario.warnings);
+  return scenario;
+}
+
+void print_warnings(const std::vector<std::string>& warnings) {
+  for (const std::string& warning : warnings) {
+    fmt::print(stderr, "warning: {}\n", warning);
+  }
 }
 
 }  // namespace ridgeline

@@ -24,6 +24,9 @@ struct ScenarioOptions {
 
 /// `options` must outlive `command`.
 void add_scenario_options(CLI::App& command, ScenarioOptions& options);
+/// Also prints the scenario's warnings.
 Scenario load_scenario(const ScenarioOptions& options);
+/// Writes one line for each warning to standard error.
+void print_warnings(const std::vector<std::string>& warnings);
 
 }  // namespace ridgeline

@@ -33,11 +33,13 @@ void add_sweep_options(CLI::App& command, SweepOptions& options) {
 }
 
 Sweep create_sweep(const SweepOptions& options, std::vector<SweepAxis> axes) {
-  return Sweep({.scenario_path = options.scenario.path,
-                .overrides = options.scenario.get_overrides(),
-                .axes = std::move(axes),
-                .protocol_names = options.protocol_names,
-                .thread_count = options.thread_count});
+  Sweep sweep({.scenario_path = options.scenario.path,
+               .overrides = options.scenario.get_overrides(),
+               .axes = std::move(axes),
+               .protocol_names = options.protocol_names,
+               .thread_count = options.thread_count});
+  print_warnings(sweep.get_warnings());
+  return sweep;
 }
 
 int run_sweep(const Sweep& sweep, const std::function<void(const SweepResult&)>& handle_result) {

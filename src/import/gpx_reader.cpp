@@ -1,20 +1,18 @@
 #include "import/gpx_reader.hpp"
 
-#include <date/date.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
 #include <pugixml.hpp>
-#include <sstream>
 
+#include "import/timestamp.hpp"
+#include "import/xml_file.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/text_file.hpp"
 
 namespace ridgeline {
 namespace {
-
-constexpr std::size_t max_file_size_mib = 256;
 
 /// Returns an element's name without its namespace prefix.
 std::string_view get_local_name(pugi::xml_node element) {
@@ -36,48 +34,16 @@ std::string_view get_child_text(pugi::xml_node parent, std::string_view name) {
           .get());
 }
 
-struct Timestamp {
-  double unix_time_s = 0;
-  bool has_zone = false;
-};
-
-/// Parses an ISO 8601 date and time. Without a zone it is UTC, as GPX specifies.
-std::optional<Timestamp> parse_timestamp(std::string_view text) {
-  // The fraction is parsed apart, since it may have any number of digits.
-  const std::size_t fraction_start = std::min(text.find('.'), text.size());
-  const std::size_t fraction_end =
-      std::min(text.find_first_not_of(".0123456789", fraction_start), text.size());
-  const std::optional<double> fraction_s =
-      parse_number(fmt::format("0{}", text.substr(fraction_start, fraction_end - fraction_start)));
-  const std::string rest =
-      to_lowercase(text.substr(0, fraction_start)).append(to_lowercase(text.substr(fraction_end)));
-  if (!fraction_s || rest.find('-') != 4) {
-    return std::nullopt;
-  }
-  for (const std::string_view separator : {"t", " "}) {
-    for (const std::string_view zone : {"z", "%Ez", "%z", ""}) {
-      // The final semicolon makes the parser reject trailing text.
-      std::istringstream stream(rest + ';');
-      date::sys_seconds time;
-      if (stream >> date::parse(fmt::format("%F{}%T{};", separator, zone), time)) {
-        return Timestamp{static_cast<double>(time.time_since_epoch().count()) + *fraction_s,
-                         !zone.empty()};
-      }
-    }
-  }
-  return std::nullopt;
-}
-
 class GpxReader {
  public:
   explicit GpxReader(const std::filesystem::path& path)
-      : path_(path.string()), text_(read_text_file(path, max_file_size_mib)) {}
+      : path_(path.string()), text_(read_xml_text(path)) {}
 
   std::vector<Recording> read_recordings() {
     pugi::xml_document document;
-    const pugi::xml_parse_result result = document.load_buffer(text_.data(), text_.size());
-    const pugi::xml_node root = document.document_element();
-    if (get_local_name(root) != "gpx") {
+    const pugi::xml_parse_result result =
+        document.load_buffer(text_.data(), text_.size(), pugi::parse_default, pugi::encoding_utf8);
+    if (get_local_name(document.document_element()) != "gpx") {
       const bool is_nmea = text_.starts_with("$G") || text_.find("\n$G") != std::string::npos;
       throw_error(
           0, fmt::format(
@@ -87,15 +53,23 @@ class GpxReader {
                          : ""));
     }
     if (!result) {
-      throw_error(result.offset, fmt::format("invalid XML: {}", result.description()));
+      recover_truncated_document(document, result);
     }
+    const pugi::xml_node root = document.document_element();
     std::vector<Recording> recordings = read_paths(document, "trk");
     const bool has_tracks = !recordings.empty();
     if (!has_tracks) {
       recordings = read_paths(document, "rte");
     }
     if (recordings.empty()) {
-      throw_error(root.offset_debug(), "the file has no track points and no route points");
+      throw_error(root.offset_debug(),
+                  result ? "the file has no track points and no route points"
+                         : "the file is truncated before its first complete point");
+    }
+    if (!result) {
+      recordings.back().changes.push_back(
+          fmt::format("the file is truncated at line {}; its complete points are kept",
+                      get_line_number(text_, text_.size() - 1)));
     }
     recordings.front().add_change("waypoints ignored", find_children(root, "wpt").size());
     recordings.front().add_change(has_tracks ? "routes ignored" : "routes read as tracks",
@@ -107,6 +81,21 @@ class GpxReader {
   [[noreturn]] void throw_error(std::ptrdiff_t offset, std::string_view cause) const {
     throw InputError(fmt::format("{}:{}: {}", path_,
                                  get_line_number(text_, static_cast<std::size_t>(offset)), cause));
+  }
+
+  /// Leaves the complete points in `document`. Throws `error` unless the file is merely truncated.
+  void recover_truncated_document(pugi::xml_document& document,
+                                  const pugi::xml_parse_result& error) const {
+    pugi::xml_node element = parse_truncated_xml(text_, document);
+    if (element.empty()) {
+      throw_error(error.offset, fmt::format("invalid XML: {}", error.description()));
+    }
+    for (; !element.empty(); element = element.parent()) {
+      if (get_local_name(element) == "trkpt" || get_local_name(element) == "rtept") {
+        element.parent().remove_child(element);
+        return;
+      }
+    }
   }
 
   /// Reads all `trk` or `rte` elements. Concatenated files have several root elements.

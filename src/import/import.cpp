@@ -1,6 +1,5 @@
 #include "import/import.hpp"
 
-#include <date/date.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,18 +8,16 @@
 #include <span>
 
 #include "import/gpx_reader.hpp"
+#include "import/join.hpp"
 #include "import/parallel_map.hpp"
 #include "import/repair.hpp"
 #include "import/resample.hpp"
+#include "import/timestamp.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/text_file.hpp"
 
 namespace ridgeline {
 namespace {
-
-std::string format_time(double unix_time_s) {
-  return date::format("%FT%TZ", date::sys_seconds(std::chrono::seconds(std::llround(unix_time_s))));
-}
 
 std::string describe_source(const Recording& recording) {
   return recording.name.empty()
@@ -36,21 +33,29 @@ void check_track_count(std::size_t track_count, const std::filesystem::path& pat
 }
 
 std::vector<Recording> read_recordings(const std::vector<std::filesystem::path>& paths,
-                                       const MotionLimits& limits) {
+                                       const ImportOptions& options, const MotionLimits& limits) {
   check_track_count(paths.size(), paths.back());
   auto recordings_by_file = map_in_parallel(paths.size(), [&](std::size_t index) {
     std::vector<Recording> file_recordings = read_gpx_file(paths[index]);
     check_track_count(file_recordings.size(), paths[index]);
     for (Recording& recording : file_recordings) {
+      crop_recording(recording, options.window);
+    }
+    std::erase_if(file_recordings,
+                  [](const Recording& recording) { return recording.points.empty(); });
+    for (Recording& recording : file_recordings) {
       repair_recording(recording, limits);
     }
-    return join_consecutive_recordings(std::move(file_recordings));
+    return join_consecutive_recordings(std::move(file_recordings), options.ignores_track_names);
   });
   std::vector<Recording> recordings;
   for (std::size_t index = 0; index < paths.size(); ++index) {
     std::move(recordings_by_file[index].begin(), recordings_by_file[index].end(),
               std::back_inserter(recordings));
     check_track_count(recordings.size(), paths[index]);
+  }
+  if (recordings.empty()) {
+    throw InputError("no file has a point between --since and --until");
   }
   return recordings;
 }
@@ -91,8 +96,11 @@ Track project_recording(const Recording& recording, GeodeticPosition origin,
                         std::string_view remedy) {
   const double duration_s = recording.get_end_s() - recording.get_start_s();
   if (duration_s > max_duration_s) {
-    throw InputError(fmt::format("{}: the track lasts {:.0f} s, which exceeds the limit of {} s",
-                                 describe_source(recording), duration_s, max_duration_s));
+    const std::string suggestion = suggest_time_window(recording);
+    throw InputError(
+        fmt::format("{}: the track lasts {:.0f} s, which exceeds the limit of {} s; {}",
+                    describe_source(recording), duration_s, max_duration_s,
+                    suggestion.empty() ? "select a part with --since and --until" : suggestion));
   }
   const LocalProjection projection(origin);
   Track track;
@@ -123,9 +131,9 @@ std::vector<double> get_start_offsets_s(const std::vector<Recording>& recordings
     if (offsets_s.back() > 0 && recording.get_end_s() - earliest.get_start_s() > max_duration_s) {
       throw InputError(fmt::format(
           "{} starts at {} and {} ends at {}, which exceeds the limit of {} s; pass --align-starts "
-          "to start all tracks together",
-          describe_source(earliest), format_time(earliest.get_start_s()),
-          describe_source(recording), format_time(recording.get_end_s()), max_duration_s));
+          "to start all tracks together, or select a part with --since and --until",
+          describe_source(earliest), format_timestamp(earliest.get_start_s()),
+          describe_source(recording), format_timestamp(recording.get_end_s()), max_duration_s));
     }
   }
   return offsets_s;
@@ -165,12 +173,16 @@ std::string summarize_radio(std::size_t radio_id, const Recording& recording, do
   std::string text = fmt::format(
       "radio {}: {}\n  {} points over {:.0f} s{}\n", radio_id, describe_source(recording),
       recording.points.size(), recording.get_end_s() - recording.get_start_s(),
-      recording.has_clock ? fmt::format(" from {}", format_time(recording.get_start_s())) : "");
+      recording.has_clock ? fmt::format(" from {}", format_timestamp(recording.get_start_s()))
+                          : "");
   if (delay_s >= 1) {
     text += fmt::format("  stands at its first point until time_s = {:.0f}\n", delay_s);
   }
   for (const std::string& change : recording.changes) {
     text += fmt::format("  {}\n", change);
+  }
+  if (const std::string suggestion = suggest_time_window(recording); !suggestion.empty()) {
+    text += fmt::format("  {}\n", suggestion);
   }
   return text;
 }
@@ -202,7 +214,7 @@ ImportResult import_gpx_files(const std::vector<std::filesystem::path>& paths,
                               const ImportOptions& options) {
   ImportResult result;
   Scenario& scenario = result.scenario;
-  std::vector<Recording> recordings = read_recordings(paths, scenario.motion);
+  std::vector<Recording> recordings = read_recordings(paths, options, scenario.motion);
   scenario.origin =
       find_center(std::span(recordings).first(options.aligns_centers ? 1 : recordings.size()));
   const bool can_align = !options.aligns_centers && recordings.size() > 1;
@@ -222,6 +234,12 @@ ImportResult import_gpx_files(const std::vector<std::filesystem::path>& paths,
     const Recording& recording = recordings[radio_id];
     scenario.roster.push_back(make_roster_entry(recording));
     result.summary += summarize_radio(radio_id, recording, delays_s[radio_id]);
+  }
+  for (const std::filesystem::path& path : paths) {
+    if (std::none_of(recordings.begin(), recordings.end(),
+                     [&](const Recording& recording) { return recording.path == path.native(); })) {
+      result.summary += fmt::format("{}: no point between --since and --until\n", path.string());
+    }
   }
   scenario.tracks = std::make_shared<Tracks>(std::move(tracks));
   fit_duration(result);

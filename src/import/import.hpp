@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "import/time_window.hpp"
 #include "scenario/scenario.hpp"
 
 namespace ridgeline {
@@ -13,6 +14,9 @@ struct ImportOptions {
   bool aligns_starts = false;
   /// Center every track on the origin instead of keeping its recorded location.
   bool aligns_centers = false;
+  /// Join a file's consecutive tracks even if their names differ.
+  bool ignores_track_names = false;
+  TimeWindow window{};
 };
 
 struct ImportResult {

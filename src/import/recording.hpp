@@ -10,6 +10,11 @@
 
 namespace ridgeline {
 
+/// The speed at which points without a time are assumed to follow each other.
+inline constexpr double walking_speed_mps = 1.2;
+/// A longer run of deviating points is not treated as an error of the receiver.
+inline constexpr std::size_t max_outlier_run_length = 5;
+
 struct RecordedPoint {
   GeodeticPosition position;
   /// Unix time. Unset if the file gives none.

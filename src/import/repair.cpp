@@ -1,17 +1,13 @@
 #include "import/repair.hpp"
 
 #include <algorithm>
-#include <cmath>
 
-#include "scenario/text_file.hpp"
+#include "import/time_outliers.hpp"
 
 namespace ridgeline {
 namespace {
 
 using Points = std::vector<RecordedPoint>;
-
-constexpr double walking_speed_mps = 1.2;
-constexpr std::size_t max_outlier_run_length = 5;
 
 double get_distance_m(const RecordedPoint& first, const RecordedPoint& second) {
   return get_geodesic_distance_m(first.position, second.position);
@@ -25,37 +21,33 @@ double get_speed_mps(const RecordedPoint& start, const RecordedPoint& end) {
   return get_distance_m(start, end) / get_interval_s(start, end);
 }
 
-/// Unsets times that repeat the previous one, or that no scenario could hold with the others, as
-/// after a receiver's cold start.
-void clear_invalid_times(Recording& recording) {
-  std::vector<double> times_s;
+/// Reverses the points if most times decrease, so that file order approximates recorded order.
+void reverse_if_descending(Recording& recording) {
+  std::ptrdiff_t backward_majority = 0;
+  std::optional<double> previous_s;
   for (const RecordedPoint& point : recording.points) {
-    if (point.time_s) {
-      times_s.push_back(*point.time_s);
+    if (point.time_s && previous_s && point.time_s != previous_s) {
+      backward_majority += point.time_s < previous_s ? 1 : -1;
     }
+    previous_s = point.time_s ? point.time_s : previous_s;
   }
-  recording.add_change("missing times assigned", recording.points.size() - times_s.size());
-  if (times_s.empty()) {
-    return;
+  if (backward_majority > 1) {
+    std::reverse(recording.points.begin(), recording.points.end());
+    recording.changes.emplace_back("points in descending order of time reversed");
   }
-  std::sort(times_s.begin(), times_s.end());
-  const double median_s = times_s[times_s.size() / 2];
-  constexpr double max_clock_error_s = 365 * 86'400.0;
-  std::size_t implausible_count = 0;
+}
+
+void clear_repeated_times(Recording& recording) {
   std::size_t repeated_count = 0;
   std::optional<double> previous_s;
   for (RecordedPoint& point : recording.points) {
-    if (point.time_s && std::abs(*point.time_s - median_s) > max_clock_error_s) {
-      ++implausible_count;
-      point.time_s.reset();
-    } else if (point.time_s && point.time_s == previous_s) {
+    if (point.time_s && point.time_s == previous_s) {
       ++repeated_count;
       point.time_s.reset();
     } else if (point.time_s) {
       previous_s = point.time_s;
     }
   }
-  recording.add_change("times more than a year from the others replaced", implausible_count);
   recording.add_change("repeated times replaced", repeated_count);
 }
 
@@ -173,39 +165,16 @@ void drop_outliers(Recording& recording, const MotionLimits& limits) {
 }  // namespace
 
 void repair_recording(Recording& recording, const MotionLimits& limits) {
-  clear_invalid_times(recording);
+  const auto missing_count =
+      std::count_if(recording.points.begin(), recording.points.end(),
+                    [](const RecordedPoint& point) { return !point.time_s; });
+  recording.add_change("missing times assigned", static_cast<std::size_t>(missing_count));
+  reverse_if_descending(recording);
+  clear_repeated_times(recording);
+  clear_time_outliers(recording);
   assign_missing_times(recording);
   sort_by_time(recording);
   drop_outliers(recording, limits);
-}
-
-std::vector<Recording> join_consecutive_recordings(std::vector<Recording> recordings) {
-  constexpr double max_pause_s = 86'400;
-  constexpr double max_transfer_speed_mps = 35;
-  constexpr double noise_m = 100;
-  std::stable_sort(recordings.begin(), recordings.end(), [](const auto& first, const auto& second) {
-    return first.get_start_s() < second.get_start_s();
-  });
-  std::vector<Recording> joined;
-  for (Recording& next : recordings) {
-    const auto previous = std::find_if(joined.begin(), joined.end(), [&](const Recording& other) {
-      const double pause_s = next.get_start_s() - other.get_end_s();
-      return other.has_clock && next.has_clock && pause_s >= 0 && pause_s <= max_pause_s &&
-             get_distance_m(other.points.back(), next.points.front()) <=
-                 max_transfer_speed_mps * pause_s + noise_m;
-    });
-    if (previous == joined.end()) {
-      joined.push_back(std::move(next));
-      continue;
-    }
-    const bool shares_point = next.get_start_s() == previous->get_end_s();
-    previous->points.insert(previous->points.end(), next.points.begin() + (shares_point ? 1 : 0),
-                            next.points.end());
-    previous->changes.push_back(
-        std::string("continued with the later track ").append(quote_text(next.name)));
-    previous->changes.insert(previous->changes.end(), next.changes.begin(), next.changes.end());
-  }
-  return joined;
 }
 
 }  // namespace ridgeline

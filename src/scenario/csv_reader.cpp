@@ -68,8 +68,8 @@ std::string CsvReader::read_text() {
     throw InputError(fmt::format("{}:{}: read error", layout_.path, next_line_number_));
   }
   const bool is_first_read = layout_.cell_indices.empty();
-  if (is_first_read && (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF"))) {
-    decoder_.emplace();
+  if (is_first_read && has_utf16_byte_order_mark(text)) {
+    decoder_.emplace("UTF-16");
   }
   const bool is_valid = !decoder_ || decoder_->decode_text(text, !stream_);
   normalize_line_endings(text, follows_carriage_return_);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <deque>
 #include <filesystem>
 #include <fstream>
 #include <optional>
@@ -8,7 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "scenario/utf16_decoder.hpp"
+#include "scenario/text_decoder.hpp"
 
 namespace ridgeline {
 
@@ -57,16 +58,22 @@ class CsvBlock {
   bool read_record();
   std::string_view read_cell();
   std::string_view read_quoted_cell();
+  /// Returns `nullopt` if the cell is not a number. Throws if it is an ambiguous one.
+  [[nodiscard]] std::optional<double> find_number(std::size_t column_index) const;
   /// Returns the cell index of each column if the current record names all required columns.
   [[nodiscard]] std::optional<std::vector<std::optional<std::size_t>>> match_header() const;
 
   const CsvLayout* layout_;
-  /// Ends with a line feed. Quoted cells are unescaped in place.
+  /// Ends with a line feed.
   std::string text_;
   std::size_t offset_ = 0;
   std::size_t line_number_ = 0;
   std::size_t next_line_number_;
+  /// The current record as it is in `text_`.
+  std::string_view record_;
   bool has_unclosed_quote_ = false;
+  /// The unescaped text of the current record's quoted cells.
+  std::deque<std::string> quoted_cells_;
   /// Without trailing empty cells, which `written_cell_count_` includes.
   std::vector<std::string_view> cells_;
   std::size_t written_cell_count_ = 0;
@@ -96,7 +103,7 @@ class CsvReader {
 
   std::ifstream stream_;
   /// Unset for UTF-8.
-  std::optional<Utf16Decoder> decoder_;
+  std::optional<TextDecoder> decoder_;
   CsvLayout layout_;
   std::string first_block_text_;
   std::string incomplete_line_;

@@ -27,12 +27,19 @@ std::string get_display_text(const CsvBlock& block, Column column) {
 
 }  // namespace
 
-Roster read_roster(const std::filesystem::path& path, std::size_t radio_count) {
+Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
+                   std::vector<std::string>& warnings) {
   CsvReader reader(path, {{"radio"}, {"name"}, {"crew", false}, {"role", false}});
   Roster roster(radio_count);
   std::vector<std::size_t> line_numbers(radio_count);
   while (auto block = reader.read_block()) {
     while (block->read_row()) {
+      if (block->get_text(radio_column).empty()) {
+        warnings.push_back(fmt::format("{}:{}: the row with name = {} has no radio and is skipped",
+                                       path.string(), block->get_line_number(),
+                                       quote_text(block->get_text(name_column))));
+        continue;
+      }
       const std::size_t radio_id = block->get_index(radio_column, radio_count);
       const RosterEntry entry{get_display_text(*block, name_column),
                               get_display_text(*block, crew_column),

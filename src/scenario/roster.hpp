@@ -22,8 +22,10 @@ struct RosterEntry {
 using Roster = std::vector<RosterEntry>;
 
 /// Reads a CSV file with the columns `radio` and `name`, and optionally `crew` and `role`.
-/// Returns `radio_count` entries; those of unlisted radios are empty. Throws `InputError`.
-Roster read_roster(const std::filesystem::path& path, std::size_t radio_count);
+/// Returns `radio_count` entries; those of unlisted radios are empty. Skips each row without a
+/// radio, and appends a message about it to `warnings`. Throws `InputError`.
+Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
+                   std::vector<std::string>& warnings);
 void write_roster(const Roster& roster, const std::filesystem::path& path);
 
 }  // namespace ridgeline

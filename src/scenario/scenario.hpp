@@ -64,6 +64,8 @@ struct Scenario {
   std::filesystem::path path;
   /// Every file that was read: `path`, and the tracks, roster and grid that it names.
   std::vector<std::filesystem::path> input_paths;
+  /// One message for each part of those files that was skipped.
+  std::vector<std::string> warnings;
   std::uint64_t seed = 1;
   IncidentTimeS duration_s = 0;
   GeodeticPosition origin{39.5, -121.0};

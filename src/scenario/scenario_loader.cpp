@@ -168,7 +168,7 @@ Scenario read_settings(TableReader& root, const std::filesystem::path& path) {
 void read_roster_file(TableReader& root, Scenario& scenario) {
   scenario.roster.resize(scenario.get_radio_count());
   if (const std::filesystem::path path = find_path(root, "roster", scenario); !path.empty()) {
-    scenario.roster = read_roster(path, scenario.get_radio_count());
+    scenario.roster = read_roster(path, scenario.get_radio_count(), scenario.warnings);
   }
 }
 

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <sstream>
+#include <utility>
 
 #include "scenario/input_error.hpp"
 #include "scenario/text_file.hpp"
+#include "scenario/toml_depth.hpp"
 
 namespace ridgeline {
 namespace {
@@ -40,13 +42,22 @@ std::string format_value(const toml::node& node) {
 
 /// Returns a table whose key `value` holds `text` as a TOML value, or else as a string.
 toml::table parse_override_value(std::string_view text, const std::string& source) {
-  try {
-    return toml::parse(fmt::format("value = {}", text), source);
-  } catch (const toml::parse_error&) {
+  const std::string assignment = fmt::format("value = {}", text);
+  const auto parse_as_string = [&] {
     std::ostringstream document;
     document << toml::table{{"value", text}};
     return toml::parse(document.str(), source);
+  };
+  try {
+    return find_overlong_key(assignment) ? parse_as_string() : toml::parse(assignment, source);
+  } catch (const toml::parse_error&) {
+    return parse_as_string();
   }
+}
+
+[[noreturn]] void throw_overlong_key_error(std::string_view location) {
+  throw InputError(
+      fmt::format("{}: a key exceeds the limit of {} dotted parts", location, max_key_part_count));
 }
 
 /// Returns the table at `key`, which is created if absent, or the array element with that index.
@@ -69,6 +80,9 @@ void apply_override(toml::table& root, std::string_view assignment) {
     throw InputError(fmt::format("{}: expected KEY=VALUE, such as channel.loss=0.3", source));
   }
   std::string_view key = trim_whitespace(assignment.substr(0, equals_index));
+  if (std::cmp_greater_equal(std::count(key.begin(), key.end(), '.'), max_key_part_count)) {
+    throw_overlong_key_error(source);
+  }
   toml::node* parent = &root;
   for (std::size_t dot_index = key.find('.');
        parent != nullptr && dot_index != std::string_view::npos; dot_index = key.find('.')) {
@@ -86,9 +100,13 @@ void apply_override(toml::table& root, std::string_view assignment) {
 }  // namespace
 
 toml::table parse_toml_file(const std::string& path, const std::vector<std::string>& overrides) {
+  const std::string text = read_text_file(path, max_file_size_mib);
+  if (const auto offset = find_overlong_key(text)) {
+    throw_overlong_key_error(fmt::format("{}:{}", path, get_line_number(text, *offset)));
+  }
   toml::table root;
   try {
-    root = toml::parse(read_text_file(path, max_file_size_mib), path);
+    root = toml::parse(text, path);
   } catch (const toml::parse_error& error) {
     throw InputError(fmt::format("{}:{}: invalid TOML: {}", path, error.source().begin.line,
                                  error.description()));
@@ -112,8 +130,8 @@ double TableReader::get_number(std::string_view key, const toml::node& node, Val
     const std::string element =
         table_->get(key) == &node ? "" : fmt::format(", found {}", format_value(node));
     throw_key_error(
-        key, fmt::format("expected {} from {} to {}{}", is_integer ? "an integer" : "a number",
-                         range.min, range.max, element));
+        key, fmt::format("expected {} from {} to {}{}{}", is_integer ? "an integer" : "a number",
+                         range.min, range.max, element, node.is_string() ? ", not a string" : ""));
   }
   return value;
 }

@@ -11,9 +11,12 @@
 #include <system_error>
 
 #include "scenario/input_error.hpp"
+#include "scenario/text_decoder.hpp"
 
 namespace ridgeline {
 namespace {
+
+constexpr std::string_view utf8_byte_order_mark = "\uFEFF";
 
 [[noreturn]] void throw_file_error(const std::filesystem::path& path, std::string_view action,
                                    int error_number) {
@@ -32,7 +35,7 @@ std::ifstream open_input_file(const std::filesystem::path& path) {
   return stream;
 }
 
-std::string read_text_file(const std::filesystem::path& path, std::size_t max_size_mib) {
+std::string read_binary_file(const std::filesystem::path& path, std::size_t max_size_mib) {
   constexpr std::size_t mebibyte = std::size_t{1} << 20U;
   std::ifstream stream = open_input_file(path);
   std::string text;
@@ -46,8 +49,33 @@ std::string read_text_file(const std::filesystem::path& path, std::size_t max_si
           fmt::format("{}: the file exceeds the limit of {} MiB", path.string(), max_size_mib));
     }
   }
-  remove_byte_order_mark(text);
   return text;
+}
+
+std::string decode_file_content(std::string content, std::string encoding,
+                                const std::filesystem::path& path) {
+  if (has_utf16_byte_order_mark(content)) {
+    encoding = "UTF-16";
+  } else if (encoding == "UTF-8" || content.starts_with(utf8_byte_order_mark)) {
+    remove_byte_order_mark(content);
+    return content;
+  }
+  try {
+    // An incomplete last character is dropped; the parser reports the truncation.
+    if (!TextDecoder(encoding).decode_text(content, false)) {
+      throw InputError(fmt::format("{}:{}: the text is not valid {}; save the file as UTF-8",
+                                   path.string(), get_line_number(content, content.size()),
+                                   encoding));
+    }
+  } catch (const std::system_error&) {
+    throw InputError(fmt::format("{}:1: unknown encoding {}; `iconv --list` shows the known ones",
+                                 path.string(), quote_text(encoding)));
+  }
+  return content;
+}
+
+std::string read_text_file(const std::filesystem::path& path, std::size_t max_size_mib) {
+  return decode_file_content(read_binary_file(path, max_size_mib), "UTF-8", path);
 }
 
 void write_text_file(const std::filesystem::path& path,
@@ -69,10 +97,13 @@ void write_text_file(const std::filesystem::path& path,
   }
 }
 
+bool has_utf16_byte_order_mark(std::string_view text) {
+  return text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF");
+}
+
 void remove_byte_order_mark(std::string& text) {
-  constexpr std::string_view byte_order_mark = "\uFEFF";
-  if (text.starts_with(byte_order_mark)) {
-    text.erase(0, byte_order_mark.size());
+  if (text.starts_with(utf8_byte_order_mark)) {
+    text.erase(0, utf8_byte_order_mark.size());
   }
 }
 

@@ -11,14 +11,20 @@ namespace ridgeline {
 
 /// Opens a file for binary reading. Throws `InputError` with the system's reason.
 std::ifstream open_input_file(const std::filesystem::path& path);
-/// Returns a file's content without its UTF-8 byte order mark. Throws `InputError` if the file
-/// cannot be read or is larger than `max_size_mib`.
+/// Throws `InputError` if the file cannot be read or is larger than `max_size_mib`.
+std::string read_binary_file(const std::filesystem::path& path, std::size_t max_size_mib);
+/// Returns the content of the file `path` as UTF-8 without a byte order mark. Such a mark overrides
+/// `encoding`. UTF-8 is not validated. Throws `InputError`.
+std::string decode_file_content(std::string content, std::string encoding,
+                                const std::filesystem::path& path);
+/// Reads a file in UTF-8, or in UTF-16 with a byte order mark. Throws `InputError`.
 std::string read_text_file(const std::filesystem::path& path, std::size_t max_size_mib);
 /// Calls `write` on a temporary file and renames it to `path`, so that a failure leaves an existing
 /// file intact. Throws `InputError` with the system's reason.
 void write_text_file(const std::filesystem::path& path,
                      const std::function<void(std::ostream&)>& write);
 
+bool has_utf16_byte_order_mark(std::string_view text);
 void remove_byte_order_mark(std::string& text);
 /// Returns the longest prefix of `text` that is valid UTF-8.
 std::string_view get_utf8_prefix(std::string_view text);

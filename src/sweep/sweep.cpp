@@ -23,6 +23,15 @@ struct Run {
   Scenario scenario;
 };
 
+template <typename Value>
+void append_distinct(std::vector<Value>& values, const std::vector<Value>& additions) {
+  for (const Value& addition : additions) {
+    if (std::ranges::count(values, addition) == 0) {
+      values.push_back(addition);
+    }
+  }
+}
+
 }  // namespace
 
 Sweep::Sweep(SweepPlan plan) : plan_(std::move(plan)) {
@@ -39,11 +48,8 @@ Sweep::Sweep(SweepPlan plan) : plan_(std::move(plan)) {
   }
   for (std::size_t index = 0; index < combination_count_; ++index) {
     const Scenario scenario = load_combination(index);
-    for (const std::filesystem::path& path : scenario.input_paths) {
-      if (std::ranges::count(input_paths_, path) == 0) {
-        input_paths_.push_back(path);
-      }
-    }
+    append_distinct(input_paths_, scenario.input_paths);
+    append_distinct(warnings_, scenario.warnings);
     for (const std::string& name : plan_.protocol_names) {
       Protocol(name, scenario.protocol_settings)
           .check_provisioning(make_provisioning(scenario, 0, {}, simulated_start_unix_s));

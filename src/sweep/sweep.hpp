@@ -41,6 +41,8 @@ class Sweep {
   [[nodiscard]] const std::vector<std::filesystem::path>& get_input_paths() const {
     return input_paths_;
   }
+  /// Returns the distinct `Scenario::warnings` of all combinations.
+  [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
   /// Simulates in parallel. Calls `handle_result` as results arrive, never concurrently, in a fixed
   /// order: the first axis changes slowest and the protocol fastest.
   void run_simulations(const std::function<void(const SweepResult&)>& handle_result) const;
@@ -51,6 +53,7 @@ class Sweep {
 
   SweepPlan plan_;
   std::vector<std::filesystem::path> input_paths_;
+  std::vector<std::string> warnings_;
   std::size_t combination_count_ = 1;
 };
 

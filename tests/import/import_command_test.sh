@@ -30,3 +30,10 @@ diff -r imported copy
 
 "$ridgeline" import walk.gpx --output imported --force >summary.txt
 grep -F 'radio_count = 1' summary.txt
+
+expect_bad_input '--since "today": expected ISO 8601' import walk.gpx --output other --since today
+echo ',Robin,,' >>imported/roster.csv
+for command in simulate compare; do
+  "$ridgeline" "$command" imported/scenario.toml --protocol flood 2>error.txt
+  test "$(grep -c 'warning: .*roster.csv:3: .*"Robin" has no radio' error.txt)" = 1
+done

@@ -10,7 +10,10 @@ namespace ridgeline {
 namespace {
 
 Roster parse_roster(const std::string& text) {
-  return read_roster(TemporaryDirectory().write_file("roster.csv", text), 3);
+  std::vector<std::string> warnings;
+  Roster roster = read_roster(TemporaryDirectory().write_file("roster.csv", text), 3, warnings);
+  EXPECT_THAT(warnings, testing::IsEmpty());
+  return roster;
 }
 
 TEST(Roster, ReadsQuotedTextAndLeavesUnlistedRadiosEmpty) {
@@ -67,10 +70,44 @@ TEST(Roster, NamesTheLineOfEachError) {
     EXPECT_THAT([&] { parse_roster("radio,name\n" + rows); }, throws_input_error(message));
   };
   expect_error("3,A\n", "roster.csv:2: radio = \"3\": expected an integer from 0 to 2");
+  expect_error("n/a,A\n", "radio = \"n/a\": expected an integer from 0 to 2");
   expect_error("1,A\n1,B\n", "roster.csv:3: radio = \"1\": line 2 lists this radio differently");
   expect_error("0,A\n1,\x81\n", "roster.csv:3: name = \"\\x81\": not UTF-8");
   expect_error("1,Doe, Pat\n", "quote cells that contain ','");
   expect_error("1," + std::string(257, 'x'), "limit of 256 bytes");
+}
+
+TEST(Roster, RefusesAnUnclosedQuoteInsteadOfMergingRows) {
+  for (const std::string rows : {
+           "0,\"Alex,Crew 1\n1,Robin,Crew 1\n2,\"Casey\",Crew 2\n",
+           "0,\"Alex,Crew 1\n1,Robin,Crew 1\n2,Casey\",Crew 2\n",
+           "0,\"Alex,Crew 1\n\"1\",\"Robin\",\"Crew 1\"\n",
+           "0,Alex,\"\n1,Robin,\"\n",
+           "0,\"Alex\n1,Robin\"\n",
+           "0,\"Alex,Crew 1\n1,Robin,Crew 1\n",
+       }) {
+    EXPECT_THAT([&] { parse_roster("radio,name,crew\n" + rows); },
+                throws_input_error("roster.csv:2: a quoted cell has no closing quote"))
+        << rows;
+  }
+}
+
+TEST(Roster, ReadsLineBreaksAndNicknamesInQuotes) {
+  const Roster expected = {{"Doe, Pat", "Crew 1", ""}, {"Bud Smith", "", ""}, {}};
+  EXPECT_EQ(parse_roster("radio,name,crew\n0,\"Doe,\nPat\" ,\"Crew\n1\"\n1,\"Bud\" Smith\n"),
+            expected);
+}
+
+TEST(Roster, SkipsARowWithoutARadioAndWarns) {
+  TemporaryDirectory directory;
+  std::vector<std::string> warnings;
+  const Roster expected = {{"A", "X", ""}, {}, {"C", "X", ""}};
+  EXPECT_EQ(read_roster(directory.write_file("roster.csv", "radio,name,crew\n0,A,X\n,B,X\n2,C,X\n"),
+                        3, warnings),
+            expected);
+  EXPECT_THAT(warnings,
+              testing::ElementsAre(testing::EndsWith(
+                  "roster.csv:3: the row with name = \"B\" has no radio and is skipped")));
 }
 
 TEST(Roster, WritesFormulasAsText) {
@@ -78,7 +115,8 @@ TEST(Roster, WritesFormulasAsText) {
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "roster.csv";
   write_roster(roster, path);
-  EXPECT_EQ(read_roster(path, 1), roster);
+  std::vector<std::string> warnings;
+  EXPECT_EQ(read_roster(path, 1, warnings), roster);
   EXPECT_THAT(read_text_file(path, 1), testing::HasSubstr("0,\" =1+1\","));
 }
 

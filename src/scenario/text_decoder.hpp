@@ -8,11 +8,11 @@
 
 namespace ridgeline {
 
-/// Converts consecutive parts of a UTF-16 file with a byte order mark to UTF-8. A character may
-/// span two parts.
-class Utf16Decoder {
+/// Converts consecutive parts of a file to UTF-8. A character may span two parts.
+class TextDecoder {
  public:
-  Utf16Decoder();
+  /// `encoding` is a name that iconv knows. Throws `std::system_error` otherwise.
+  explicit TextDecoder(const std::string& encoding);
 
   /// Converts `text` in place. Returns false at an invalid or, if `is_last`, incomplete character;
   /// `text` then ends before it.

@@ -1,4 +1,4 @@
-#include "scenario/utf16_decoder.hpp"
+#include "scenario/text_decoder.hpp"
 
 #include <cerrno>
 #include <cstdint>
@@ -7,16 +7,16 @@
 
 namespace ridgeline {
 
-Utf16Decoder::Utf16Decoder() : converter_(nullptr, iconv_close) {
-  iconv_t converter = iconv_open("UTF-8", "UTF-16");
+TextDecoder::TextDecoder(const std::string& encoding) : converter_(nullptr, iconv_close) {
+  iconv_t converter = iconv_open("UTF-8", encoding.c_str());
   if (reinterpret_cast<std::intptr_t>(converter) == -1) {
-    throw std::system_error(errno, std::generic_category(), "iconv_open for UTF-16");
+    throw std::system_error(errno, std::generic_category(), "iconv_open for " + encoding);
   }
   converter_.reset(converter);
 }
 
-bool Utf16Decoder::decode_text(std::string& text, bool is_last) {
-  constexpr std::size_t max_expansion_factor = 2;
+bool TextDecoder::decode_text(std::string& text, bool is_last) {
+  constexpr std::size_t max_expansion_factor = 4;
   std::string input = std::exchange(incomplete_character_, {}) + text;
   text.resize(input.size() * max_expansion_factor);
   char* input_cursor = input.data();

@@ -1,0 +1,44 @@
+#include "import/xml_file.hpp"
+
+#include <regex>
+#include <utility>
+
+#include "scenario/text_file.hpp"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::size_t max_file_size_mib = 256;
+
+std::string get_declared_encoding(const std::string& content) {
+  constexpr std::size_t max_declaration_size = 256;
+  static const std::regex declaration(R"(^\s*<\?xml[^>]*\sencoding\s*=\s*["']([\w.:-]+)["'])");
+  const std::string prefix = content.substr(0, max_declaration_size);
+  std::smatch match;
+  // A declaration that matches as ASCII is not in UTF-16, although .NET's StringWriter says so.
+  const bool is_utf8 = !std::regex_search(prefix, match, declaration) ||
+                       to_lowercase(match.str(1)).starts_with("utf");
+  return is_utf8 ? "UTF-8" : match.str(1);
+}
+
+}  // namespace
+
+std::string read_xml_text(const std::filesystem::path& path) {
+  std::string content = read_binary_file(path, max_file_size_mib);
+  std::string encoding = get_declared_encoding(content);
+  return decode_file_content(std::move(content), std::move(encoding), path);
+}
+
+pugi::xml_node parse_truncated_xml(std::string_view text, pugi::xml_document& document) {
+  // pugixml keeps the tree up to its first error, so the tree has the sentinel only if the error
+  // is the end of the text.
+  const std::string sentinel_name = "ridgeline-end-of-file";
+  const std::string marked_text =
+      std::string(text.substr(0, text.rfind('>') + 1)) + '<' + sentinel_name + "/>";
+  document.load_buffer(marked_text.data(), marked_text.size(), pugi::parse_default,
+                       pugi::encoding_utf8);
+  return document.find_node([&](pugi::xml_node node) { return node.name() == sentinel_name; })
+      .parent();
+}
+
+}  // namespace ridgeline
