@@ -19,7 +19,12 @@ constexpr std::size_t prefetch_distance = 160;
 }  // namespace
 
 MapView::MapView(const Context& context, const GnssClock& clock, SubjectTable& table)
-    : context_(context), clock_(clock), table_(table), store_(context), shown_(table.get_size()) {
+    : context_(context),
+      clock_(clock),
+      table_(table),
+      store_(context),
+      shown_(table.get_size()),
+      has_durable_track_(table.get_size()) {
   written_.reserve(table.get_size());
 }
 
@@ -33,8 +38,8 @@ void MapView::load_storage() {
     own_version_s_ =
         subject == context_.get_own_id() ? record.track.confirmed_time_s : own_version_s_;
     if (subject != context_.get_own_id() && table_.merge_anchor(subject, record.track)) {
-      show_track(subject, false);
-
+      show_track(subject, record.track, false);
+      has_durable_track_[subject] = true;
       stored_time_s_ = std::max(stored_time_s_, record.track.confirmed_time_s);
     }
     table_[subject].is_changed = false;
@@ -68,14 +73,23 @@ void MapView::finish_commit(bool is_durable) {
     __builtin_prefetch(&shown_[subject]);
   }
   for (const RadioId subject : written_) {
+    const Subject& state = table_[subject];
     if (!is_durable) {
       table_.mark_changed(subject);
+      // Without a stored track, a restart has no older position to fall back to.
+      if (!has_durable_track_[subject] && is_confirmed_since_boot(state.track)) {
+        show_track(subject, state.track, true);
+      }
       continue;
     }
     store_.mark_durable(subject);
-    const Subject& state = table_[subject];
-    if (!state.is_changed && state.track.confirmed_time_s != no_time) {
-      show_track(subject, shown_[subject].is_fix || is_confirmed_since_boot(state.track));
+    // If the track has changed during the sync, only storage holds the durable version.
+    const Track track = state.is_changed && subject != context_.get_own_id()
+                            ? store_.load(subject).track
+                            : state.track;
+    if (track.confirmed_time_s != no_time) {
+      has_durable_track_[subject] = true;
+      show_track(subject, track, shown_[subject].is_fix || is_confirmed_since_boot(track));
     }
   }
   written_.clear();
@@ -111,8 +125,7 @@ void MapView::reset_own_entry() {
   shown_[context_.get_own_id()] = {};
 }
 
-void MapView::show_track(RadioId subject, bool is_fix) {
-  const Track& track = table_[subject].track;
+void MapView::show_track(RadioId subject, const Track& track, bool is_fix) {
   // Assigning a whole `ShownTrack` would build it on the stack, and stall on store forwarding.
   ShownTrack& shown = shown_[subject];
   shown.fix_time_s = track.fix_time_s;

@@ -13,6 +13,7 @@
 namespace ridgeline::core {
 
 /// The map that a radio shows: the part of the subject table that has been synced to storage.
+/// While syncs fail, it also has the new reports of the subjects that have no stored track.
 class MapView {
  public:
   MapView(const Context& context, const GnssClock& clock, SubjectTable& table);
@@ -42,7 +43,7 @@ class MapView {
 
  private:
   void set_incomplete(bool is_incomplete);
-  void show_track(RadioId subject, bool is_fix);
+  void show_track(RadioId subject, const Track& track, bool is_fix);
   void fill_entry(const ShownTrack& shown, ViewTime time, MapEntry& entry) const;
   void fill_entries(ViewTime time, std::span<MapEntry> entries) const;
 
@@ -51,6 +52,8 @@ class MapView {
   SubjectTable& table_;
   TrackStore store_;
   std::vector<ShownTrack> shown_;
+  /// Indexed by subject: storage holds a synced track.
+  std::vector<bool> has_durable_track_;
   std::vector<RadioId> written_;
   bool is_committing_ = false;
 

@@ -23,6 +23,30 @@ ExpectedEntry build_expected_entry(const World& world, RadioId subject,
           get_error_cm(estimate, world.positions[subject])};
 }
 
+void update_lasting_neighbors(World& world) {
+  constexpr IncidentTimeS min_link_s = 60;
+  const IncidentTimeS since_s = world.time_s - min_link_s;
+  RadioSet timed(get_word_count(world.setup.radio_count));
+  for (RadioId radio = 0; radio < world.get_radio_count(); ++radio) {
+    const TrueRadioState& status = world.statuses[radio];
+    if (status.is_active_since(since_s * microseconds_per_second) &&
+        status.first_sample_s.value_or(world.time_s) <= since_s) {
+      set_bit(timed, radio);
+    }
+  }
+  visit_set_bits(timed, [&](std::size_t radio) {
+    // Only a restart makes the checks ask for a radio's neighbors.
+    if (world.statuses[radio].boot_us == 0) {
+      return;
+    }
+    const RadioSet linked =
+        world.connectivity.get_constant_neighbors(static_cast<RadioId>(radio), min_link_s + 1);
+    for (std::size_t word = 0; word < linked.size(); ++word) {
+      world.lasting_neighbors[radio][word] |= linked[word] & timed[word];
+    }
+  });
+}
+
 }  // namespace
 
 std::uint32_t get_error_cm(Position estimate, TruePosition truth) {
@@ -37,6 +61,7 @@ World::World(ScoringSetup scoring_setup)
       logs(setup.radio_count),
       newest_reports(setup.radio_count),
       connectivity(setup.radio_count),
+      lasting_neighbors(setup.radio_count, RadioSet(get_word_count(setup.radio_count))),
       expected_entries(setup.radio_count) {}
 
 void World::apply_event(std::int64_t event_time_us, RadioId radio, RadioEvent event) {
@@ -47,6 +72,7 @@ void World::apply_event(std::int64_t event_time_us, RadioId radio, RadioEvent ev
       status.is_paused = false;
       status.boot_us = status.active_since_us = event_time_us;
       status.first_sample_s.reset();
+      std::ranges::fill(lasting_neighbors[radio], 0);
       boot_times_us.insert(
           std::upper_bound(boot_times_us.begin(), boot_times_us.end(), event_time_us),
           event_time_us);
@@ -108,6 +134,7 @@ void World::begin_second(GroundTruth truth) {
                                build_expected_entry(*this, radio, previous)};
   }
   connectivity.add_second(std::move(truth.links), std::move(settled));
+  update_lasting_neighbors(*this);
 }
 
 bool World::is_settled(RadioId radio) const {
@@ -131,12 +158,14 @@ std::vector<RadioId> World::get_connected_neighbors(RadioId observer) const {
   const std::int64_t elapsed_us = std::max<std::int64_t>(0, get_time_us() - since_us);
   const auto second_count = static_cast<std::size_t>(elapsed_us / microseconds_per_second) + 1;
   std::vector<RadioId> neighbors;
-  visit_set_bits(connectivity.get_constant_neighbors(observer, second_count),
-                 [&](std::size_t radio) {
-                   if (radio != observer && statuses[radio].is_active_since(since_us)) {
-                     neighbors.push_back(static_cast<RadioId>(radio));
-                   }
-                 });
+  const RadioSet linked = connectivity.get_constant_neighbors(observer, second_count);
+  for (RadioId radio = 0; radio < get_radio_count(); ++radio) {
+    if (radio != observer &&
+        (test_bit(lasting_neighbors[observer], radio) ||
+         (test_bit(linked, radio) && statuses[radio].is_active_since(since_us)))) {
+      neighbors.push_back(radio);
+    }
+  }
   return neighbors;
 }
 

@@ -67,8 +67,8 @@ struct World {
   [[nodiscard]] bool is_settled(RadioId radio) const;
   /// Returns true once the `rebuild` promise applies to `observer`.
   [[nodiscard]] bool is_rebuild_due(RadioId observer) const;
-  /// Returns the radios that were active and had a scored link to `observer` since its boot, or
-  /// for the last `settling_s` if that is shorter.
+  /// Returns the radios that had a scored link to `observer` since its boot, or since then for any
+  /// 60 s on end while both had GNSS time.
   [[nodiscard]] std::vector<RadioId> get_connected_neighbors(RadioId observer) const;
 
   ScoringSetup setup;
@@ -79,6 +79,8 @@ struct World {
   /// The boots of all radios, in ascending order.
   std::vector<std::int64_t> boot_times_us;
   Connectivity connectivity;
+  /// For each restarted radio, the neighbors that have had a scored link for 60 s since its boot.
+  std::vector<RadioSet> lasting_neighbors;
 
   IncidentTimeS time_s = 0;
   std::vector<TruePosition> positions;

@@ -46,7 +46,19 @@ def test_state_survives_a_kill_and_corrupt_records_count_as_missing(incident):
     assert observer.get_entry(1) == {"radio": 1, "status": "unknown", "emergency": False}
 
 
-def test_full_disk_delays_a_fix_until_it_is_durable(incident):
+def test_killed_radio_recovers_a_silent_subject(incident):
+    observer, subject = incident.start_radio(0), incident.start_radio(1)
+    fix = observer.wait_for_live_entry(1)["fix"]
+    observer.kill_process()
+    subject.kill_process()
+
+    observer = incident.start_radio(0)
+    entry = wait_until(lambda: (entry := observer.get_entry(1))["status"] != "unknown" and entry)
+    assert entry["status"] == "recovered"
+    assert entry["last_known"]["time_s"] >= fix["time_s"]
+
+
+def test_full_disk_without_state_shows_reports_since_the_boot(incident):
     observer = incident.start_radio(0)
     limits = resource.prlimit(observer.process.pid, resource.RLIMIT_FSIZE)
     resource.prlimit(observer.process.pid, resource.RLIMIT_FSIZE, (0, limits[1]))
@@ -54,7 +66,7 @@ def test_full_disk_delays_a_fix_until_it_is_durable(incident):
     wait_until(lambda: observer.get_metric("received_frames_total") > 0)
     failure_count = observer.get_metric("failed_syncs_total")
     wait_until(lambda: observer.get_metric("failed_syncs_total") >= failure_count + 2)
-    assert observer.get_entry(1)["status"] == "unknown"
+    assert observer.wait_for_live_entry(1)["east_m"] == pytest.approx(100, abs=4)
     assert "the last sync failed: File too large" in observer.get_json("/health")["problems"]
 
     resource.prlimit(observer.process.pid, resource.RLIMIT_FSIZE, limits)

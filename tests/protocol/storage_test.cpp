@@ -83,6 +83,21 @@ TEST_F(StorageTest, FixIsNotShownUntilItsSyncSucceeds) {
   EXPECT_GE(get_subject_entry().fix_time_s, shown_fix_time_s);
 }
 
+TEST_F(StorageTest, TrackThatChangesDuringEverySyncIsShownInItsDurableVersion) {
+  observer_radio.sync_duration_us = 16 * microseconds_per_second;
+  mesh.run_until(200);
+  const MapEntry before = get_subject_entry();
+  ASSERT_EQ(before.status, EntryStatus::live);
+  ASSERT_EQ(count_recovered_entries(observer_radio.platform.get_durable_storage()), 5);
+  EXPECT_GE(get_subject_entry().fix_time_s, before.fix_time_s);
+}
+
+TEST_F(StorageTest, FullDiskWithoutStateShowsReportsSinceTheBoot) {
+  observer_radio.platform.is_sync_failing = true;
+  warm_up_mesh();
+  mesh.run_until(300, [&] { ASSERT_EQ(get_subject_entry().status, EntryStatus::live); });
+}
+
 TEST_F(StorageTest, RadioWithAFailingDiskStaysLiveOnOtherMaps) {
   subject_radio.platform.is_sync_failing = true;
   subject_radio.is_view_checked = false;

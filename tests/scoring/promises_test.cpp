@@ -214,6 +214,24 @@ TEST_F(PromiseTest, OlderLastKnownIsARegressionIfNoNeighborIsConnected) {
   expect_violations({{"ordering", 2}});
 }
 
+TEST_F(PromiseTest, NeighborIsConnectedAfterAnySixtySecondsOfLink) {
+  ScriptedIncident& incident = get_incident();
+  const auto run_with_link = [&](bool has_link, IncidentTimeS duration_s) {
+    incident.has_link = [has_link](RadioId first, RadioId) { return has_link || first != 0; };
+    incident.run_editing_pair(incident.get_time_s() + duration_s, hide_entry);
+  };
+  for (const IncidentTimeS link_s : {59, 61}) {
+    incident.restart_radio(0, true);
+    run_with_link(false, 10);
+    run_with_link(true, link_s);
+    run_with_link(false, 10);
+    show_next_second(190, EntryStatus::recovered);
+    EXPECT_EQ(incident.get_report().recovered_regressions, 1);
+    EXPECT_EQ(incident.get_scorer().get_violation_count(), link_s < 60 ? 0 : 1);
+    show_next_second(200, EntryStatus::recovered);
+  }
+}
+
 TEST_F(PromiseTest, NeighborThatJustTurnedLiveCountsWithItsEarlierPosition) {
   for (const bool is_neighbor_storage_lost : {true, false}) {
     get_incident().restart_radio(0, true);

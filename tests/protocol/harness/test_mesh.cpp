@@ -11,7 +11,6 @@
 namespace ridgeline::harness {
 namespace {
 
-constexpr std::int64_t sync_duration_us = 5'000;
 constexpr double capture_db = 10;
 
 std::int32_t convert_to_centimeters(double meters) {
@@ -87,7 +86,7 @@ TestMesh::TestMesh(const Provisioning& provisioning, double spacing_m, std::uint
       scorer_.record_report(id, report.fix, report.confirmed_time_s);
     };
     radio.platform.on_sync_start = [this, id] {
-      schedule_for_radio(id, now_us_ + sync_duration_us, [this, id] {
+      schedule_for_radio(id, now_us_ + get_radio(id).sync_duration_us, [this, id] {
         const bool is_durable = get_radio(id).platform.complete_sync();
         call_node(id,
                   [&](Node& node, LocalTimeUs now) { node.handle_sync_result(now, is_durable); });
