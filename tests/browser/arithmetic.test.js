@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { join } from "node:path";
 import { test } from "node:test";
-import { formatDistance, formatDuration } from "../../web/common/format.js";
+import { formatDistance, formatDuration, formatRadius } from "../../web/common/format.js";
 import { convertToGeodetic, getBearingDeg } from "../../web/common/geodesy.js";
 import { getReachCm } from "../../web/map/reach.js";
 import { Stopwatch } from "../../web/map/stopwatch.js";
@@ -36,14 +36,21 @@ test("pointer coordinates are within 1 m of LocalProjection::to_geodetic", () =>
   }
 });
 
-test("bearings are clockwise from north", () => {
-  const bearings = [
-    [0, 1],
-    [1, 0],
-    [0, -1],
-    [-1, 1],
-  ].map(([eastM, northM]) => getBearingDeg({ eastM: 0, northM: 0 }, { eastM, northM }));
-  assert.deepEqual(bearings, [0, 90, 180, 315]);
+test("bearings are clockwise from true north", () => {
+  // The projection is azimuthal, so a position's direction from the origin is its true bearing.
+  for (const { origin, position, expected } of reference.geodesy) {
+    if (position.eastM === 0 && position.northM === 0) continue;
+    const expectedDeg = (Math.atan2(position.eastM, position.northM) * 180) / Math.PI;
+    assert.equal(getBearingDeg(origin, expected), (Math.round(expectedDeg) + 360) % 360);
+  }
+});
+
+test("far from the origin, the bearing differs from the plane's north axis", () => {
+  const origin = { latitude_deg: 68.4, longitude_deg: 18.8 };
+  const [from, to] = [0, 1000].map((northM) =>
+    convertToGeodetic(origin, { eastM: 100_000, northM }),
+  );
+  assert.equal(getBearingDeg(from, to), 2);
 });
 
 test("ages and radii are rounded up", () => {
@@ -54,11 +61,23 @@ test("ages and radii are rounded up", () => {
     "1 h",
     "1 h 1 min",
   ]);
-  assert.deepEqual([54.01, 999.5, 1001, 9901].map(formatDistance), [
+  assert.deepEqual([54.01, 999.5, 1001, 9901, 10_137].map(formatRadius), [
     "55 m",
     "1.0 km",
     "1.1 km",
-    "10 km",
+    "10.0 km",
+    "10.2 km",
+  ]);
+});
+
+test("distances are rounded to the nearest step", () => {
+  assert.deepEqual([54.4, 999.5, 1049, 10_137, 99_960, 120_400].map(formatDistance), [
+    "54 m",
+    "1.0 km",
+    "1.0 km",
+    "10.1 km",
+    "100 km",
+    "120 km",
   ]);
 });
 

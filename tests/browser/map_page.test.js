@@ -88,7 +88,7 @@ test("a click on a marker shows its coordinates, distance and bearing", async (c
     "Live, on foot, confirmed 11 s ago",
     "39.49640° N, 120.99535° W",
     "71 m",
-    "566 m at 135°",
+    "566 m at 135° from true north",
   ]);
   assert.match(await map.page.innerText(".coordinates"), /^Pointer 39\.496\d+° N, 120\.995\d+° W$/);
 
@@ -134,7 +134,7 @@ test("the emergency button sends only after a confirmation, and reports a failur
   const { page } = map;
   const methods = [];
   let status = 500;
-  await page.route("**/api/emergency", (route) => {
+  await page.route("**/api/emergency*", (route) => {
     methods.push(route.request().method());
     return route.fulfill({ status });
   });
@@ -150,6 +150,7 @@ test("the emergency button sends only after a confirmation, and reports a failur
   await page.click("#dialog-confirm");
   await page.click("text=Clear emergency");
   await page.click("#dialog-confirm");
+  await map.fulfillRequest(ENTRIES);
   await page.locator("#emergency-dialog").waitFor({ state: "hidden" });
   assert.deepEqual(methods, ["PUT", "PUT", "DELETE"]);
 });

@@ -22,13 +22,30 @@ export function formatDuration(durationS) {
 }
 
 /**
- * Formats a distance. It rounds up, so that a radius is never understated.
+ * Formats a length in steps of 1 m below 1 km, of 100 m below 100 km, and of 1 km above.
+ * @param {number} lengthM
+ * @param {(value: number) => number} round
+ */
+function formatLength(lengthM, round) {
+  if (round(lengthM) < 1000) return `${round(lengthM)} m`;
+  if (round(lengthM / 100) < 1000) return `${(round(lengthM / 100) / 10).toFixed(1)} km`;
+  return `${round(lengthM / 1000)} km`;
+}
+
+/**
+ * Formats a distance, rounded to the nearest step.
  * @param {number} distanceM
  */
 export function formatDistance(distanceM) {
-  if (distanceM <= 999) return `${Math.ceil(distanceM)} m`;
-  if (distanceM <= 9900) return `${(Math.ceil(distanceM / 100) / 10).toFixed(1)} km`;
-  return `${Math.ceil(distanceM / 1000)} km`;
+  return formatLength(distanceM, Math.round);
+}
+
+/**
+ * Formats a radius or another upper bound. It rounds up, so that the bound is never understated.
+ * @param {number} radiusM
+ */
+export function formatRadius(radiusM) {
+  return formatLength(radiusM, Math.ceil);
 }
 
 /** @param {import("./geodesy.js").GeodeticPosition} position */

@@ -48,11 +48,19 @@ export function getDistanceM(first, second) {
 }
 
 /**
- * Returns the grid bearing in whole degrees, from 0 to 359.
- * @param {PlanePosition} from
- * @param {PlanePosition} to
+ * Returns the initial bearing from true north in whole degrees, from 0 to 359, by Gauss's
+ * mid-latitude formula. The plane's north axis is true north only on the origin's meridian.
+ * @param {GeodeticPosition} from
+ * @param {GeodeticPosition} to
  */
 export function getBearingDeg(from, to) {
-  const bearing = Math.atan2(to.eastM - from.eastM, to.northM - from.northM);
-  return (Math.round(bearing / RADIANS_PER_DEGREE) + 360) % 360;
+  const latitude = ((from.latitude_deg + to.latitude_deg) / 2) * RADIANS_PER_DEGREE;
+  const longitudeOffsetDeg = ((to.longitude_deg - from.longitude_deg + 540) % 360) - 180;
+  const { normalM, meridianM } = getCurvatureRadii(latitude);
+  const midpointBearing = Math.atan2(
+    longitudeOffsetDeg * normalM * Math.cos(latitude),
+    (to.latitude_deg - from.latitude_deg) * meridianM,
+  );
+  const convergenceDeg = (longitudeOffsetDeg * Math.sin(latitude)) / 2;
+  return (Math.round(midpointBearing / RADIANS_PER_DEGREE - convergenceDeg) + 360) % 360;
 }

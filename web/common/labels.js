@@ -1,14 +1,14 @@
-import { COLORS } from "./symbols.js";
+import { COLORS, getOpaqueRadius } from "./symbols.js";
 
 /** @typedef {import("./scene.js").ProjectedMarker} ProjectedMarker */
 /** @typedef {import("./scene.js").Viewport} Viewport */
 /** @typedef {{x: number, y: number, width: number, height: number}} Box */
+/** @typedef {{radio: number, box: Box}} DrawnLabel */
 
 const FONT = '11px -apple-system, "Segoe UI", Roboto, Arial, sans-serif';
 const LABEL_HEIGHT = 15;
 const MIN_LABEL_WIDTH = 30;
 const LEADER_LENGTH = 6;
-const EMERGENCY_SYMBOL_RADIUS = 13;
 const CELL_SIZE = 4;
 const LABEL_PRIORITY = 127;
 const FREE_PRIORITY = -128;
@@ -115,17 +115,22 @@ function omitCoveredMarkers(markers) {
   return markers.filter(
     ({ marker, x, y }) =>
       marker.symbols.includes("emergency") ||
-      !emergencies.some((other) => Math.hypot(other.x - x, other.y - y) < EMERGENCY_SYMBOL_RADIUS),
+      !emergencies.some(
+        (other) => Math.hypot(other.x - x, other.y - y) < getOpaqueRadius(other.marker.symbols),
+      ),
   );
 }
 
 /**
- * Draws the labels that fit. In a crowd, only some markers get one until the user zooms in.
+ * Draws the labels that fit, and returns them. In a crowd, only some markers get one until the user
+ * zooms in.
  * @param {CanvasRenderingContext2D} context
  * @param {Viewport} viewport
  * @param {ProjectedMarker[]} markers In descending order of priority.
  */
 export function drawLabels(context, viewport, markers) {
+  /** @type {DrawnLabel[]} */
+  const drawnLabels = [];
   const grid = new PriorityGrid(viewport);
   for (const { marker, x, y } of markers) {
     const size = marker.symbols.length > 1 ? 20 : 10;
@@ -157,5 +162,7 @@ export function drawLabels(context, viewport, markers) {
     context.fillRect(box.x, box.y, box.width, box.height);
     context.fillStyle = isEmergency ? "#fff" : COLORS.ink;
     context.fillText(label, box.x + 3, box.y + 11.5);
+    drawnLabels.push({ radio: projected.marker.radio, box });
   }
+  return drawnLabels;
 }

@@ -1,13 +1,12 @@
 import { createElement, setText } from "./dom.js";
 import { formatCoordinates } from "./format.js";
-import { convertToGeodetic, getDistanceM } from "./geodesy.js";
+import { convertToGeodetic } from "./geodesy.js";
+import { findRadio } from "./hit_test.js";
 import { drawScene, projectPosition } from "./scene.js";
 import { renderHillshade } from "./terrain.js";
 
 /** @typedef {import("./geodesy.js").PlanePosition} PlanePosition */
 /** @typedef {import("./scene.js").Marker} Marker */
-
-const HIT_RADIUS_PIXELS = 22;
 
 /** @param {L.LatLng} point */
 function convertToPosition(point) {
@@ -33,15 +32,20 @@ export class PlaneMap {
   /** @type {{terrain: import("./terrain.js").Terrain, image: HTMLCanvasElement} | undefined} */
   #relief;
   #isDrawScheduled = false;
-  /** @type {import("./scene.js").Viewport | undefined} */
-  #drawnViewport;
+  /** @type {{viewport: import("./scene.js").Viewport, scene: import("./hit_test.js").DrawnScene} | undefined} */
+  #frame;
+  /** @type {number | undefined} */
+  #followedRadio;
+  #handleFollowChange;
 
   /**
    * @param {HTMLElement} container
    * @param {import("./geodesy.js").GeodeticPosition} origin
    * @param {(radio: number | undefined) => void} handleSelection Called for each click.
+   * @param {(isFollowing: boolean) => void} [handleFollowChange]
    */
-  constructor(container, origin, handleSelection) {
+  constructor(container, origin, handleSelection, handleFollowChange) {
+    this.#handleFollowChange = handleFollowChange;
     container.append(this.#canvas);
     this.#map = L.map(container, {
       crs: L.CRS.Simple,
@@ -52,12 +56,14 @@ export class PlaneMap {
       zoomSnap: 0,
       wheelPxPerZoomLevel: 40,
       zoomAnimation: false,
+      zoomControl: false,
       attributionControl: false,
       trackResize: false,
       // Leaflet 1.7 simulates a second click for each tap in mobile Safari otherwise.
       tap: false,
     });
-    L.control.scale({ maxWidth: 120 }).addTo(this.#map);
+    L.control.zoom({ position: "topright" }).addTo(this.#map);
+    L.control.scale({ maxWidth: 120, position: "topleft" }).addTo(this.#map);
     this.#addFitButton();
     this.#addCoordinateReadout(origin);
     this.#map.on("move zoom", () => this.#transformCanvas());
@@ -67,6 +73,11 @@ export class PlaneMap {
         this.#findRadio(convertToPosition(/** @type {L.LeafletMouseEvent} */ (event).latlng)),
       );
     });
+    this.#map.on("dragstart boxzoomstart", () => this.followRadio(undefined));
+    this.#map.on("zoomend", () => this.#centerFollowedMarker());
+    container.addEventListener("keydown", (event) => {
+      if (event.key.startsWith("Arrow")) this.followRadio(undefined);
+    });
     for (const type of ["pointerdown", "wheel", "keydown"]) {
       container.addEventListener(type, () => (this.hasUserMoved = true), {
         capture: true,
@@ -75,6 +86,7 @@ export class PlaneMap {
     }
     new ResizeObserver(() => {
       this.#map.invalidateSize({ animate: false });
+      this.#centerFollowedMarker();
       this.#draw();
     }).observe(container);
   }
@@ -87,21 +99,42 @@ export class PlaneMap {
 
   /** @param {Marker[]} markers */
   setMarkers(markers) {
+    const previous = this.#getFollowedPoint();
     this.#markers = markers.sort((first, second) => first.priority - second.priority);
+    if (!previous?.equals(this.#getFollowedPoint() ?? previous)) this.#centerFollowedMarker();
     this.#scheduleDraw();
   }
 
+  get isFollowing() {
+    return this.#followedRadio !== undefined;
+  }
+
   /**
-   * Shows all of `positions`, by default those of the markers that are not dimmed.
-   * @param {PlanePosition[]} positions
+   * Centers the marker of `radio` whenever it moves or the map is zoomed or resized, until the user
+   * pans. The call itself does not pan, so both clicks of a double click hit the same marker.
+   * @param {number | undefined} radio
    */
-  fitPositions(
-    positions = this.#markers.filter((marker) => !marker.isDimmed).map((marker) => marker.position),
-  ) {
-    if (positions.length === 0) return;
+  followRadio(radio) {
+    this.#followedRadio = radio;
+    this.#handleFollowChange?.(this.isFollowing);
+  }
+
+  /**
+   * Shows all markers, or those of `radios`.
+   * @param {Set<number>} [radios]
+   */
+  fitMarkers(radios) {
+    const markers = this.#markers.filter((marker) => radios?.has(marker.radio) ?? true);
+    if (markers.length === 0) return;
+    this.followRadio(undefined);
     this.#map.invalidateSize({ animate: false });
-    const bounds = L.latLngBounds(positions.map(convertToPoint));
-    this.#map.fitBounds(bounds, { padding: [30, 40], maxZoom: 0, animate: false });
+    this.#map.fitBounds(L.latLngBounds(markers.map((marker) => convertToPoint(marker.position))), {
+      // The scale bar is at the top, and the buttons are on the right.
+      paddingTopLeft: [24, 48],
+      paddingBottomRight: [66, 32],
+      maxZoom: 0,
+      animate: false,
+    });
   }
 
   /**
@@ -128,8 +161,8 @@ export class PlaneMap {
   #addFitButton() {
     const button = createElement("button", "fit-button", "All");
     button.title = "Show everyone";
-    button.addEventListener("click", () => this.fitPositions());
-    this.#addControl(button, "topleft");
+    button.addEventListener("click", () => this.fitMarkers());
+    this.#addControl(button, "topright");
   }
 
   /**
@@ -152,18 +185,23 @@ export class PlaneMap {
     this.#addControl(readout, "bottomright");
   }
 
+  #getFollowedPoint() {
+    const marker = this.#markers.find(({ radio }) => radio === this.#followedRadio);
+    return marker && convertToPoint(marker.position);
+  }
+
+  #centerFollowedMarker() {
+    const point = this.#getFollowedPoint();
+    if (point) this.#map.panTo(point, { animate: false });
+  }
+
   /**
-   * Returns the radio of the nearest marker within `HIT_RADIUS_PIXELS` of `position`.
+   * Tests `position` against the last frame, which is what the user saw.
    * @param {PlanePosition} position
    */
   #findRadio(position) {
-    let nearestM = HIT_RADIUS_PIXELS / this.#getViewport().pixelsPerM;
-    let radio;
-    for (const marker of this.#markers) {
-      const distanceM = getDistanceM(marker.position, position);
-      if (distanceM <= nearestM) [nearestM, radio] = [distanceM, marker.radio];
-    }
-    return radio;
+    const frame = this.#frame;
+    return frame && findRadio(frame.scene, projectPosition(frame.viewport, position));
   }
 
   /** @returns {import("./scene.js").Viewport} */
@@ -176,7 +214,7 @@ export class PlaneMap {
 
   /** Moves the last frame with a gesture, which costs the same for any number of markers. */
   #transformCanvas() {
-    const drawn = this.#drawnViewport;
+    const drawn = this.#frame?.viewport;
     if (!drawn) return;
     const viewport = this.#getViewport();
     const { x, y } = projectPosition(viewport, { eastM: drawn.westM, northM: drawn.northM });
@@ -195,7 +233,6 @@ export class PlaneMap {
 
   #draw() {
     const viewport = this.#getViewport();
-    this.#drawnViewport = viewport;
     this.#canvas.style.transform = "";
     // Assigning the size also clears the canvas and resets its state.
     this.#canvas.width = Math.round(viewport.width * devicePixelRatio);
@@ -208,6 +245,6 @@ export class PlaneMap {
       const end = projectPosition(viewport, { eastM: terrain.east_m, northM: terrain.south_m });
       context.drawImage(image, start.x, start.y, end.x - start.x, end.y - start.y);
     }
-    drawScene(context, viewport, this.#markers);
+    this.#frame = { viewport, scene: drawScene(context, viewport, this.#markers) };
   }
 }

@@ -138,6 +138,7 @@ function drawSymbols(context, { marker, x, y }) {
  * @param {CanvasRenderingContext2D} context
  * @param {Viewport} viewport
  * @param {Marker[]} markers In ascending order of priority.
+ * @returns {import("./hit_test.js").DrawnScene}
  */
 export function drawScene(context, viewport, markers) {
   drawGrid(context, viewport);
@@ -157,5 +158,6 @@ export function drawScene(context, viewport, markers) {
   context.setLineDash([]);
   for (const marker of projected) drawLine(context, viewport, marker);
   for (const marker of visible) drawSymbols(context, marker);
-  drawLabels(context, viewport, visible.reverse());
+  visible.reverse();
+  return { markers: visible, labels: drawLabels(context, viewport, visible) };
 }

@@ -17,6 +17,20 @@ export const COLORS = {
 /** Side of a symbol's square, in CSS pixels. */
 export const SYMBOL_SIZE = 28;
 
+/**
+ * Radii of the opaque symbols, in CSS pixels.
+ * @type {Partial<Record<SymbolName, number>>}
+ */
+const OPAQUE_RADII = { live: 5, aboard: 6, stale: 7, recovered: 7, emergency: 14 };
+
+/**
+ * Returns the radius within which `symbols` cover what is drawn below them.
+ * @param {SymbolName[]} symbols
+ */
+export function getOpaqueRadius(symbols) {
+  return Math.max(...symbols.map((name) => OPAQUE_RADII[name] ?? 0));
+}
+
 /** @param {number} radius */
 function formatCirclePath(radius) {
   return `M${-radius} 0a${radius} ${radius} 0 1 0 ${2 * radius} 0a${radius} ${radius} 0 1 0 ${-2 * radius} 0`;

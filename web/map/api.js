@@ -19,11 +19,26 @@
  * @property {number} age_s
  * @property {import("./reach.js").MotionState} motion
  *
- * @typedef {{boot_id: string, entries: (KnownEntry | {status: "unknown", emergency: boolean})[]}} View
+ * @typedef {object} OwnStatus
+ * @property {"none" | "no_gnss" | "gnss_time_refused" | "gnss_position_refused" |
+ *     "clock_uncertain" | "no_neighbors"} visibility_fault
+ * @property {boolean} is_emergency_requested
+ * @property {boolean} is_emergency_acknowledged
+ * @property {"none" | "pending" | "sent" | "echoed"} emergency_delivery
+ * @property {boolean} is_battery_low
+ * @property {number | null} battery_runtime_s
+ *
+ * @typedef {object} View
+ * @property {string} boot_id
+ * @property {number} uptime_ms
+ * @property {OwnStatus} own_status
+ * @property {(KnownEntry | {status: "unknown", emergency: boolean})[]} entries
  */
 
 const API_VERSION = 1;
 const REQUEST_TIMEOUT_MS = 10_000;
+/** Less than `REQUEST_TIMEOUT_MS`, by an allowance for clock drift. */
+const CLEAR_VALIDITY_MS = 9000;
 
 /**
  * @param {string} method
@@ -45,7 +60,20 @@ export async function fetchDocument(name) {
   return body;
 }
 
-/** @param {boolean} isRaised */
-export async function setEmergency(isRaised) {
-  await sendRequest(isRaised ? "PUT" : "DELETE", "api/emergency");
+export async function raiseEmergency() {
+  await sendRequest("PUT", "api/emergency");
+}
+
+/**
+ * The request's deadline counts from a view taken before the request is sent. It has therefore
+ * passed on the radio when the request times out here.
+ */
+export async function clearEmergency() {
+  /** @type {View} */
+  const view = await fetchDocument("view");
+  const deadlineMs = view.uptime_ms + CLEAR_VALIDITY_MS;
+  await sendRequest(
+    "DELETE",
+    `api/emergency?boot_id=${view.boot_id}&deadline_uptime_ms=${deadlineMs}`,
+  );
 }

@@ -1,5 +1,10 @@
 import { getElement, setText, updateDescriptions } from "../common/dom.js";
-import { formatCoordinates, formatDistance, formatDuration } from "../common/format.js";
+import {
+  formatCoordinates,
+  formatDistance,
+  formatDuration,
+  formatRadius,
+} from "../common/format.js";
 import { getBearingDeg, getDistanceM } from "../common/geodesy.js";
 import { formatAssignment } from "../common/roster.js";
 
@@ -14,6 +19,18 @@ function describeStatus(entry) {
     recovered: `Recovered after this radio restarted, last known ${age} ago`,
     unknown: "Not heard by this radio",
   }[entry.status];
+}
+
+/**
+ * Returns the row with the distance and bearing, or no row if a position is missing.
+ * @param {MapEntry} from
+ * @param {MapEntry} to
+ */
+function describeRoute(from, to) {
+  if (!from.position || !from.coordinates || !to.position || !to.coordinates) return [];
+  const distance = formatDistance(getDistanceM(from.position, to.position));
+  const bearingDeg = getBearingDeg(from.coordinates, to.coordinates);
+  return [["From here", `${distance} at ${bearingDeg}° from true north`]];
 }
 
 /**
@@ -33,12 +50,10 @@ export function showDetails(entry, observer) {
         entry.status === "live" ? "Position" : "Last position",
         formatCoordinates(entry.coordinates),
       ],
-      ["Radius", formatDistance(entry.radiusM)],
+      ["Radius", formatRadius(entry.radiusM)],
     );
   }
-  if (entry.position && observer.position && observer.status === "live" && entry !== observer) {
-    const distance = formatDistance(getDistanceM(observer.position, entry.position));
-    rows.push(["From here", `${distance} at ${getBearingDeg(observer.position, entry.position)}°`]);
-  }
+  if (observer.status === "live" && entry !== observer)
+    rows.push(...describeRoute(observer, entry));
   updateDescriptions(getElement("details-facts"), rows);
 }

@@ -1,6 +1,7 @@
 import { getElement, getTypedElement, setText } from "../common/dom.js";
-import { searchRoster, sortRoster } from "../common/roster.js";
+import { sortRoster } from "../common/roster.js";
 import { PersonList } from "./person_list.js";
+import { SearchIndex } from "./search.js";
 
 /** @typedef {import("./view_store.js").MapEntry} MapEntry */
 
@@ -44,9 +45,10 @@ export class DirectoryPanel {
     };
     getElement("silent-tab").addEventListener("click", () => selectTab("silent"));
     getElement("everyone-tab").addEventListener("click", () => selectTab("everyone"));
+    const index = new SearchIndex(roster);
     const search = getTypedElement("search", HTMLInputElement);
     search.addEventListener("input", () => {
-      this.matches = search.value.trim() ? searchRoster(roster, search.value) : undefined;
+      this.matches = search.value.trim() ? index.findRadios(search.value) : undefined;
       selectTab("everyone");
     });
     search.addEventListener("keydown", (event) => {

@@ -1,5 +1,5 @@
 import { getElement, getTypedElement, setText } from "../common/dom.js";
-import { setEmergency } from "./api.js";
+import { clearEmergency, raiseEmergency } from "./api.js";
 import { PersonList } from "./person_list.js";
 
 /** The banner that lists all emergencies, and the button for this radio's own flag. */
@@ -12,13 +12,14 @@ export class EmergencyPanel {
     this.#list = new PersonList(getElement("emergencies"), handleSelection);
     getElement("emergency-button").addEventListener("click", () => this.#openDialog());
     getElement("dialog-cancel").addEventListener("click", () => this.#getDialog().close());
+    this.#getDialog().addEventListener("cancel", (event) => {
+      if (getTypedElement("dialog-cancel", HTMLButtonElement).disabled) event.preventDefault();
+    });
+    this.showOwnFlag(false);
   }
 
-  /**
-   * @param {import("./view_store.js").MapEntry[]} entries In radio order.
-   * @param {number} observer
-   */
-  showEntries(entries, observer) {
+  /** @param {import("./view_store.js").MapEntry[]} entries In radio order. */
+  showEntries(entries) {
     const emergencies = entries.filter((entry) => entry.hasEmergency);
     const heading = emergencies.length > 1 ? `${emergencies.length} EMERGENCIES` : "EMERGENCY";
     const hasEmergency = emergencies.length > 0;
@@ -26,8 +27,11 @@ export class EmergencyPanel {
     getElement("emergency-banner").hidden = !hasEmergency;
     setText(getElement("emergency-heading"), hasEmergency ? heading : "");
     document.title = hasEmergency ? `${heading} · Ridgeline` : "Ridgeline";
+  }
 
-    this.#isOwnFlagRaised = entries[observer].hasEmergency;
+  /** @param {boolean} isRaised The flag of the last request, even if it is still pending. */
+  showOwnFlag(isRaised) {
+    this.#isOwnFlagRaised = isRaised;
     getElement("emergency-button").hidden = false;
     setText(
       getElement("emergency-button"),
@@ -58,15 +62,31 @@ export class EmergencyPanel {
     this.#getDialog().showModal();
   }
 
-  /** @param {boolean} isRaised */
+  /** @param {boolean} isDisabled */
+  #setButtonsDisabled(isDisabled) {
+    for (const button of this.#getDialog().querySelectorAll("button")) button.disabled = isDisabled;
+  }
+
+  /**
+   * A request in flight cannot be withdrawn, so the dialog offers no Cancel until it has ended.
+   * @param {boolean} isRaised
+   */
   async #sendFlag(isRaised) {
     const error = getElement("dialog-error");
     setText(error, "Sending to the radio…");
+    this.#setButtonsDisabled(true);
     try {
-      await setEmergency(isRaised);
+      await (isRaised ? raiseEmergency() : clearEmergency());
       this.#getDialog().close();
     } catch (cause) {
-      setText(error, `The radio did not confirm. Try again, or call by voice. (${cause})`);
+      const consequence = isRaised
+        ? "The request may still take effect. Try again, or call by voice."
+        : "The request cannot take effect later. Try again if the emergency is still shown.";
+      setText(error, `The radio did not confirm. ${consequence} (${cause})`);
+      // Browsers let a second Escape or Back close any dialog.
+      if (!this.#getDialog().open) this.#getDialog().showModal();
+    } finally {
+      this.#setButtonsDisabled(false);
     }
   }
 }

@@ -68,6 +68,10 @@ async function pollViews(incident, handleView) {
 }
 
 insertLegendSymbols();
+const menuButton = getElement("menu-button");
+menuButton.addEventListener("click", () => {
+  menuButton.ariaExpanded = String(menuButton.ariaExpanded !== "true");
+});
 setInterval(showConnection, REFRESH_INTERVAL_MS);
 
 /** @type {import("./api.js").Incident} */
@@ -92,6 +96,7 @@ if (incident.has_terrain) {
 }
 pollViews(incident, (view, requestTimeMs) => {
   store.applyView(view, requestTimeMs);
+  page.showOwnStatus(view.own_status, requestTimeMs);
   viewRequestTimeMs = requestTimeMs;
   refreshPage();
 });

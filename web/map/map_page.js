@@ -4,6 +4,7 @@ import { PlaneMap } from "../common/plane_map.js";
 import { showDetails } from "./details_card.js";
 import { DirectoryPanel } from "./directory_panel.js";
 import { EmergencyPanel } from "./emergency_panel.js";
+import { OwnStatusPanel } from "./own_status_panel.js";
 
 /** @typedef {import("./view_store.js").MapEntry} MapEntry */
 
@@ -12,6 +13,7 @@ export class MapPage {
   #observer;
   #directory;
   #emergencies;
+  #ownStatus = new OwnStatusPanel();
   /** @type {MapEntry[]} */
   #entries = [];
   /** @type {number | undefined} */
@@ -21,16 +23,20 @@ export class MapPage {
   constructor(incident) {
     this.#observer = incident.observer;
     const handleSelection = (/** @type {number} */ radio) => this.#showPerson(radio);
-    this.map = new PlaneMap(getElement("map"), incident.origin, (radio) =>
-      this.#selectPerson(radio),
+    this.map = new PlaneMap(
+      getElement("map"),
+      incident.origin,
+      (radio) => this.#selectPerson(radio),
+      (isFollowing) => (getElement("details-follow").ariaPressed = String(isFollowing)),
     );
     this.#directory = new DirectoryPanel(incident.roster, {
       handleSelection,
       handleChange: () => this.#render(),
-      handleSubmit: () => this.map.fitPositions(),
+      handleSubmit: () => this.#showMatches(),
     });
     this.#emergencies = new EmergencyPanel(handleSelection);
     getElement("details-close").addEventListener("click", () => this.#selectPerson(undefined));
+    getElement("details-follow").addEventListener("click", () => this.#toggleFollowing());
     setText(getElement("observer"), incident.roster[incident.observer].name);
   }
 
@@ -41,20 +47,41 @@ export class MapPage {
     const hasNewPositions = getPositionCount(entries) > getPositionCount(this.#entries);
     this.#entries = entries;
     this.#render();
-    if (hasNewPositions && !this.map.hasUserMoved) this.map.fitPositions();
+    if (hasNewPositions && !this.map.hasUserMoved) this.map.fitMarkers();
+  }
+
+  /**
+   * @param {import("./api.js").OwnStatus} status
+   * @param {number} timeMs
+   */
+  showOwnStatus(status, timeMs) {
+    this.#ownStatus.showStatus(status, timeMs);
+    this.#emergencies.showOwnFlag(status.is_emergency_requested);
   }
 
   /** @param {number | undefined} radio */
   #selectPerson(radio) {
     this.#selected = radio;
+    this.map.followRadio(radio);
     this.#render();
   }
 
   /** @param {number} radio */
   #showPerson(radio) {
     this.#selectPerson(radio);
+    this.map.hasUserMoved = true;
     const { position } = this.#entries[radio];
     if (position) this.map.showPosition(position);
+  }
+
+  #toggleFollowing() {
+    if (this.map.isFollowing) this.map.followRadio(undefined);
+    else if (this.#selected !== undefined) this.#showPerson(this.#selected);
+  }
+
+  #showMatches() {
+    this.map.hasUserMoved = true;
+    this.map.fitMarkers(this.#directory.matches);
   }
 
   #render() {
@@ -63,7 +90,7 @@ export class MapPage {
     const focus = { observer: this.#observer, selected, matches: this.#directory.matches };
     this.map.setMarkers(entries.flatMap((entry) => createEntryMarkers(entry, focus)));
     this.#directory.showEntries(entries, selected);
-    this.#emergencies.showEntries(entries, this.#observer);
+    this.#emergencies.showEntries(entries);
     showDetails(selected === undefined ? undefined : entries[selected], entries[this.#observer]);
     for (const status of ["live", "stale", "recovered", "unknown"]) {
       const count = entries.filter((entry) => entry.status === status).length;

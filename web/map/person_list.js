@@ -1,5 +1,5 @@
 import { createElement, setText, updateChildren } from "../common/dom.js";
-import { STATUS_LABELS, formatDistance, formatDuration } from "../common/format.js";
+import { STATUS_LABELS, formatDuration, formatRadius } from "../common/format.js";
 import { formatAssignment } from "../common/roster.js";
 import { createSymbol, getStatusSymbol } from "../common/symbols.js";
 
@@ -45,7 +45,7 @@ class PersonRow {
     this.button.ariaCurrent = String(isSelected);
     const label = STATUS_LABELS[entry.status];
     setText(this.#status, entry.position ? `${label} ${formatDuration(entry.ageS)}` : label);
-    setText(this.#radius, entry.position ? `± ${formatDistance(entry.radiusM)}` : "no position");
+    setText(this.#radius, entry.position ? `± ${formatRadius(entry.radiusM)}` : "no position");
   }
 }
 

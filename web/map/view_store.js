@@ -31,7 +31,7 @@ function extrapolateEntry(incident, reported, elapsedMs) {
 /** Holds the last entry that the radio reported for each person, and ages it. */
 export class ViewStore {
   #incident;
-  /** @type {{hasEmergency: boolean, known?: {reported: KnownEntry, requestTimeMs: number}}[]} */
+  /** @type {{hasEmergency: boolean, flagBootId?: string, known?: {reported: KnownEntry, requestTimeMs: number}}[]} */
   #records;
 
   /** @param {import("./api.js").Incident} incident */
@@ -42,7 +42,7 @@ export class ViewStore {
 
   /**
    * A restarted radio reports "unknown" until it has caught up. That removes neither a position
-   * nor an emergency from the page.
+   * nor another radio's emergency, as an earlier boot reported it, from the page.
    * @param {import("./api.js").View} view
    * @param {number} requestTimeMs When the request was sent. The view is no older than this,
    *     however long its response was delayed.
@@ -50,8 +50,15 @@ export class ViewStore {
   applyView(view, requestTimeMs) {
     view.entries.forEach((reported, radio) => {
       const record = this.#records[radio];
-      const isLost = reported.status === "unknown" && record.known !== undefined;
-      record.hasEmergency = reported.emergency || (isLost && record.hasEmergency);
+      const isFlagLost =
+        reported.status === "unknown" &&
+        record.known !== undefined &&
+        record.flagBootId !== view.boot_id &&
+        radio !== this.#incident.observer;
+      if (reported.emergency || !isFlagLost) {
+        record.hasEmergency = reported.emergency;
+        record.flagBootId = view.boot_id;
+      }
       if (reported.status !== "unknown") record.known = { reported, requestTimeMs };
     });
   }

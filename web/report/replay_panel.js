@@ -143,7 +143,7 @@ export class ReplayPanel {
     this.#slider.ariaValueText = formatClockTime(timeS);
     setText(getElement("clock"), formatClockTime(timeS));
     this.#map.setMarkers(createReplayMarkers(frame.radios, entries, { observer, selected }));
-    if (isFirstFrame) this.#map.fitPositions();
+    if (isFirstFrame) this.#map.fitMarkers();
     showFrameSummary(frame.radios, entries, this.#data.faults, timeS);
     showLargestErrors(frame.radios, entries);
     getElement("largest-errors").hidden = selected !== undefined;

@@ -1,6 +1,12 @@
 import { createElement, getElement, setText, updateDescriptions } from "../common/dom.js";
 import { createEntryMarkers } from "../common/entry_marker.js";
-import { STATUS_LABELS, formatCount, formatDistance, formatDuration } from "../common/format.js";
+import {
+  STATUS_LABELS,
+  formatCount,
+  formatDistance,
+  formatDuration,
+  formatRadius,
+} from "../common/format.js";
 import { getDistanceM } from "../common/geodesy.js";
 import { formatAssignment } from "../common/roster.js";
 import { describeFault } from "./figures.js";
@@ -85,7 +91,7 @@ export function showLargestErrors(radios, entries) {
     .map(({ person, status, errorM }) => {
       const button = createElement("button", "link", person.name);
       button.value = String(person.radio);
-      return createElement("li", "", button, `${status}, ${formatDistance(Math.round(errorM))}`);
+      return createElement("li", "", button, `${status}, ${formatDistance(errorM)}`);
     });
   getElement("error-list").replaceChildren(...rows);
 }
@@ -108,8 +114,8 @@ export function showSubject(person, state, entry) {
   if (entry?.position) {
     rows.push(
       ["Age", formatDuration(entry.ageS)],
-      ["Radius", formatDistance(entry.radiusM)],
-      ["Error", formatDistance(Math.round(getDistanceM(entry.position, state.position)))],
+      ["Radius", formatRadius(entry.radiusM)],
+      ["Error", formatDistance(getDistanceM(entry.position, state.position))],
     );
   }
   setText(getElement("subject-assignment"), formatAssignment(person));

@@ -1,5 +1,5 @@
 import { createElement, getElement, setText } from "../common/dom.js";
-import { formatCount, formatDistance } from "../common/format.js";
+import { formatCount, formatRadius } from "../common/format.js";
 import {
   CONTRACT_LABELS,
   PROMISE_TEXTS,
@@ -100,7 +100,7 @@ function describeOtherErrors(report) {
   return [
     subjectCount > 0 &&
       `Faults that break the motion or GNSS limits put ${formatCount(subjectCount, "radio")} ` +
-        `up to ${formatDistance(excessM)} outside the radius.`,
+        `up to ${formatRadius(excessM)} outside the radius.`,
     report.vanished_entries > 0 &&
       `A last known position was missing after a restart ${formatCount(report.vanished_entries, "time")}.`,
     flagCount > 0 && `An emergency flag was missing or false ${formatCount(flagCount, "time")}.`,

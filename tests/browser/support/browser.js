@@ -28,10 +28,11 @@ function recordScene() {
       return original.apply(this, values);
     };
   };
-  observeCalls("scale", () => (window.scene = { labels: [], circles: [] }));
-  observeCalls("fillText", (_, text) =>
-    window.scene.labels.push(text.replace(/[\u2068\u2069]/g, "")),
-  );
+  observeCalls("scale", () => (window.scene = { labels: [], labelOrigins: [], circles: [] }));
+  observeCalls("fillText", (_, text, x, y) => {
+    window.scene.labels.push(text.replace(/[\u2068\u2069]/g, ""));
+    window.scene.labelOrigins.push({ x, y });
+  });
   observeCalls("arc", (_, x, y, radius) => window.scene.circles.push({ x, y, radius }));
 }
 

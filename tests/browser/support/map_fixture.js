@@ -18,8 +18,23 @@ export function createEntry(overrides) {
   };
 }
 
+/** Returns `own_status` of `/api/view`: by default without a fault, an emergency or a runtime. */
+function createOwnStatus(overrides) {
+  return {
+    visibility_fault: "none",
+    is_emergency_requested: false,
+    is_emergency_acknowledged: true,
+    emergency_delivery: "none",
+    is_battery_low: false,
+    battery_runtime_s: null,
+    ...overrides,
+  };
+}
+
 /** The map page of a real radio, with a paused clock and with views that the test supplies. */
 export class MapFixture {
+  /** Overrides of `own_status` in the following views. */
+  ownStatus = {};
   #pendingRoutes = [];
   #handleRoute = () => {};
 
@@ -42,12 +57,27 @@ export class MapFixture {
       await new Promise((resolve) => (this.#handleRoute = resolve));
   }
 
-  /** Answers the pending view request, and waits until the page has shown the result. */
-  async respond(entries, bootId = "first") {
+  /** Answers the latest view request. */
+  async fulfillRequest(entries, bootId = "first") {
+    await this.waitForRequest();
+    const ownStatus = { is_emergency_requested: entries[0].emergency, ...this.ownStatus };
+    await this.#pendingRoutes.pop().fulfill({
+      json: {
+        version: 1,
+        boot_id: bootId,
+        uptime_ms: 500_000,
+        own_status: createOwnStatus(ownStatus),
+        entries,
+      },
+    });
+  }
+
+  /** Answers the pending poll, and waits until the page has shown the result. */
+  async respond(entries, bootId) {
     await this.waitForRequest();
     // Each refresh assigns the document's title.
     await this.page.evaluate(() => (document.title = "pending"));
-    await this.#pendingRoutes.pop().fulfill({ json: { version: 1, boot_id: bootId, entries } });
+    await this.fulfillRequest(entries, bootId);
     await this.page.waitForFunction(() => document.title !== "pending");
   }
 
@@ -66,6 +96,13 @@ export class MapFixture {
   /** Returns the status and radius text in the list row of `radio`. */
   getRowFigures(radio) {
     return this.page.locator(`#people [data-radio="${radio}"] span`).allTextContents();
+  }
+
+  /** Returns the center of the circle with the largest radius. */
+  async getLargestCircleCenter() {
+    const { circles } = await this.getScene();
+    const { x, y } = circles.sort((first, second) => second.radius - first.radius)[0];
+    return { x, y };
   }
 
   getListedNames() {

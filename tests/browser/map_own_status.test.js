@@ -1,0 +1,134 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { createPage, launchBrowser, waitForText } from "./support/browser.js";
+import { MapFixture, createEntry } from "./support/map_fixture.js";
+import { startRadio } from "./support/ridgeline.js";
+
+const PEOPLE = ["Command", "Scout"].map((name) => ({ name, crew: "", role: "" }));
+const ENTRIES = [createEntry({}), createEntry({ east_m: 300 })];
+const UNKNOWN = { status: "unknown", emergency: false };
+
+const browser = await launchBrowser();
+const radio = await startRadio(PEOPLE);
+after(() => Promise.all([browser.close(), radio.stop()]));
+
+async function openMap(context, entries = ENTRIES) {
+  const map = await MapFixture.open(context, browser, radio.url);
+  await map.respond(entries);
+  return map;
+}
+
+/** Shows a view with `ownStatus`, and returns the visible texts at `selector`. */
+async function showStatus(map, ownStatus, selector = "#notices p") {
+  map.ownStatus = ownStatus;
+  await map.pollAgain(ENTRIES);
+  return map.page.locator(`${selector}:visible`).allInnerTexts();
+}
+
+test("each visibility fault names its cause", async (context) => {
+  const map = await openMap(context);
+  const expectedCauses = {
+    no_gnss: "No GNSS fix",
+    gnss_time_refused: "GNSS time is implausible",
+    gnss_position_refused: "GNSS position is implausible",
+    clock_uncertain: "The radio's clock is uncertain",
+    no_neighbors: "No radio in range",
+  };
+  for (const [fault, cause] of Object.entries(expectedCauses)) {
+    assert.deepEqual(await showStatus(map, { visibility_fault: fault }), [
+      `${cause}: others cannot locate you.`,
+    ]);
+  }
+  assert.deepEqual(await showStatus(map, {}), []);
+});
+
+test("a raise and a clear are shown as pending, sent or echoed", async (context) => {
+  const map = await openMap(context);
+  const cases = [
+    [true, "pending", false, /^Your emergency has reached nobody: it is not sent.* Not saved/],
+    [
+      true,
+      "sent",
+      true,
+      /^Your emergency is sent, but has reached nobody so far\. Call by voice\.$/,
+    ],
+    [true, "echoed", true, /^Another radio has received your emergency\.$/],
+    [false, "pending", false, /^Your clear is not sent yet.* Not saved/],
+    [false, "sent", true, /^Your clear is sent, but has reached nobody/],
+    [false, "echoed", true, /^Another radio has received your clear\.$/],
+  ];
+  for (const [isRequested, delivery, isAcknowledged, expectedText] of cases) {
+    const [text] = await showStatus(map, {
+      is_emergency_requested: isRequested,
+      emergency_delivery: delivery,
+      is_emergency_acknowledged: isAcknowledged,
+    });
+    assert.match(text, expectedText);
+    assert.equal(await map.page.isVisible("#notices .confirmed"), delivery === "echoed");
+    assert.equal(
+      await map.page.innerText("#emergency-button"),
+      isRequested ? "Clear emergency" : "Raise emergency",
+    );
+  }
+  for (let pollCount = 0; pollCount < 30; pollCount++) await map.pollAgain(ENTRIES);
+  assert.equal(await map.page.isVisible("#delivery-notice"), false);
+});
+
+test("the header shows the battery's runtime, rounded down, and a low battery", async (context) => {
+  const map = await openMap(context);
+  const cases = [
+    [{ battery_runtime_s: 7259 }, ["Battery: 2 h left"]],
+    [{ battery_runtime_s: 1559, is_battery_low: true }, ["Low battery, 25 min left, not relaying"]],
+    [{ battery_runtime_s: 0, is_battery_low: true }, ["Low battery, 0 s left, not relaying"]],
+    [{ is_battery_low: true }, ["Low battery, not relaying"]],
+    [{}, []],
+  ];
+  for (const [ownStatus, expectedTexts] of cases) {
+    assert.deepEqual(await showStatus(map, ownStatus, "#battery"), expectedTexts);
+  }
+});
+
+test("a flag that is cleared while its position is unknown disappears", async (context) => {
+  const map = await openMap(context, [createEntry({ emergency: true }), ENTRIES[1]]);
+  await map.pollAgain([UNKNOWN, { ...UNKNOWN, emergency: true }], "second");
+  assert.deepEqual(await map.page.locator("#emergencies .row-name").allInnerTexts(), ["Scout"]);
+  await map.pollAgain([UNKNOWN, UNKNOWN], "second");
+  assert.equal(await map.page.isVisible("#emergency-banner"), false);
+});
+
+/** Starts a radio of its own, opens its page and raises its emergency. */
+async function openRaisedRadio(context) {
+  const ownRadio = await startRadio(PEOPLE);
+  context.after(ownRadio.stop);
+  const page = await createPage(context, browser, ownRadio.url);
+  await page.goto(ownRadio.url);
+  await page.click("text=Raise emergency");
+  await page.click("#dialog-confirm");
+  await waitForText(page, "#emergency-button", "Clear emergency");
+  return { ownRadio, page };
+}
+
+test("a real radio without GNSS or neighbors says that its emergency reached nobody", async (context) => {
+  const { page } = await openRaisedRadio(context);
+  await waitForText(page, "#delivery-notice", "has reached nobody");
+  await waitForText(page, "#visibility-notice", "No GNSS fix");
+});
+
+test("a clear that timed out has no effect when it reaches a real radio", async (context) => {
+  const { ownRadio, page } = await openRaisedRadio(context);
+  await page.route("**/api/emergency*", () => {}, { times: 1 });
+  await page.click("text=Clear emergency");
+  const [request] = await Promise.all([
+    page.waitForRequest("**/api/emergency*"),
+    page.click("#dialog-confirm"),
+  ]);
+  assert.equal(await page.isDisabled("#dialog-cancel"), true);
+  await waitForText(page, "#dialog-error", "cannot take effect later");
+
+  assert.equal((await fetch(request.url(), { method: request.method() })).status, 409);
+  const view = await (await fetch(`${ownRadio.url}/api/view`)).json();
+  assert.equal(view.own_status.is_emergency_requested, true);
+
+  await page.click("#dialog-confirm");
+  await waitForText(page, "#emergency-button", "Raise emergency");
+});

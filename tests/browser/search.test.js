@@ -1,0 +1,63 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { SearchIndex } from "../../web/map/search.js";
+import { createCrewRoster } from "./support/crews.js";
+
+function findNames(people, query) {
+  const index = new SearchIndex(
+    people.map((person, radio) => ({ crew: "", role: "", ...person, radio })),
+  );
+  return [...index.findRadios(query)].map((radio) => people[radio].name);
+}
+
+test("a number after a label matches only that label's number", () => {
+  const people = createCrewRoster();
+  const getMembers = (crew) =>
+    people.filter((person) => person.crew === crew).map(({ name }) => name);
+  const expectedNames = {
+    "Crew 12": getMembers("Crew 12"),
+    crew2: getMembers("Crew 2"),
+    "crew 12 #3": ["Crew 12 #3"],
+    "boss crew 12": ["Crew 12 #1"],
+    "radio 12": ["Crew 1 #13"],
+    "crew 399": [],
+    399: ["Crew 20 #20"],
+  };
+  assert.equal(expectedNames["Crew 12"].length, 20);
+  for (const [query, names] of Object.entries(expectedNames)) {
+    assert.deepEqual(findNames(people, query), names, query);
+  }
+});
+
+test("search ignores punctuation, spacing, accents and letter variants", () => {
+  const people = [
+    { name: "O'Brien", crew: "E-41" },
+    { name: "O’Neil", crew: "E-4" },
+    { name: "Søren", crew: "Crew 2" },
+    { name: "Łukasz Weiß", crew: "Crew 02B" },
+    { name: "De la Cruz", crew: "E41" },
+    { name: "Kaʻiulani", crew: "Crew 41" },
+    { name: "Marc Rewa" },
+    { name: "田中太郎" },
+  ];
+  const expectedNames = {
+    obrien: ["O'Brien"],
+    "o’brien": ["O'Brien"],
+    "o'neil": ["O’Neil"],
+    soren: ["Søren"],
+    SØREN: ["Søren"],
+    "lukasz weiss": ["Łukasz Weiß"],
+    delacruz: ["De la Cruz"],
+    kaiulani: ["Kaʻiulani"],
+    E41: ["O'Brien", "De la Cruz"],
+    "e-41": ["O'Brien", "De la Cruz"],
+    "crew 2b": ["Łukasz Weiß"],
+    "obrien 41": ["O'Brien"],
+    crew: ["Søren", "Łukasz Weiß", "Kaʻiulani"],
+    太郎: ["田中太郎"],
+    "-": [],
+  };
+  for (const [query, names] of Object.entries(expectedNames)) {
+    assert.deepEqual(findNames(people, query), names, query);
+  }
+});

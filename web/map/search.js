@@ -1,0 +1,123 @@
+/** @typedef {import("../common/roster.js").Person} Person */
+
+/**
+ * A run of words and the numbers that follow it. "Crew 12 #3" is one phrase.
+ * @typedef {{words: string[], numbers: number[]}} Phrase
+ */
+
+/**
+ * Lowercase letters that Unicode does not decompose into a base letter and a mark.
+ * @type {Record<string, string>}
+ */
+const LETTER_FOLDINGS = {
+  ß: "ss",
+  æ: "ae",
+  ð: "d",
+  ø: "o",
+  þ: "th",
+  đ: "d",
+  ħ: "h",
+  ı: "i",
+  ł: "l",
+  ŋ: "n",
+  œ: "oe",
+  ŧ: "t",
+  ς: "σ",
+};
+
+/**
+ * Removes case, accents and the modifier letters that serve as apostrophes.
+ * @param {string} text
+ */
+function normalizeText(text) {
+  return text
+    .normalize("NFKD")
+    .toLowerCase()
+    .replace(/[\p{M}\u02b9-\u02bf]/gu, "")
+    .replace(/\p{L}/gu, (letter) => LETTER_FOLDINGS[letter] ?? letter);
+}
+
+/**
+ * Splits `text` at spaces, at punctuation and between letters and digits.
+ * @param {string} text
+ */
+function parsePhrases(text) {
+  /** @type {Phrase[]} */
+  const phrases = [];
+  for (const [token, digits] of normalizeText(text).matchAll(/(\d+)|[^\d\s\p{P}\p{Cf}]+/gu)) {
+    let phrase = phrases.at(-1);
+    if (!phrase || (!digits && phrase.numbers.length > 0)) {
+      phrase = { words: [], numbers: [] };
+      phrases.push(phrase);
+    }
+    if (digits) phrase.numbers.push(Number(digits));
+    else phrase.words.push(token);
+  }
+  return phrases;
+}
+
+/**
+ * True if `prefix` starts at a word of `phrase`. It may span words, as "obrien" does in "O'Brien".
+ * @param {Phrase} phrase
+ * @param {string} prefix
+ */
+function hasPrefix({ words }, prefix) {
+  return words.some((_, index) => words.slice(index).join("").startsWith(prefix));
+}
+
+/**
+ * @param {Phrase} phrase
+ * @param {string} text
+ */
+function hasText(phrase, text) {
+  return phrase.words.some((word) => word.includes(text)) || hasPrefix(phrase, text);
+}
+
+/** Finds people by name, crew, role and radio number. */
+export class SearchIndex {
+  #records;
+
+  /** @param {Person[]} roster */
+  constructor(roster) {
+    this.#records = roster.map(({ radio, name, crew, role }) => ({
+      radio,
+      phrases: [name, crew, role, `Radio ${radio}`].flatMap(parsePhrases),
+    }));
+  }
+
+  /**
+   * Returns the radios that match every word and number of `query`. A number matches only a whole
+   * number, so "engine 1" excludes "Engine 12".
+   * @param {string} query
+   */
+  findRadios(query) {
+    const predicates = parsePhrases(query).flatMap((phrase) => this.#createPredicates(phrase));
+    const matches = this.#records.filter(
+      ({ phrases }) =>
+        predicates.length > 0 && predicates.every((predicate) => phrases.some(predicate)),
+    );
+    return new Set(matches.map(({ radio }) => radio));
+  }
+
+  /**
+   * A word that precedes a number anywhere in the roster is a label, and binds the numbers after
+   * it: "crew 12" excludes radio 12 of Crew 5. "smith 12" has no label, and finds Smith of Crew 12.
+   * @param {Phrase} query
+   * @returns {((phrase: Phrase) => boolean)[]}
+   */
+  #createPredicates({ words, numbers }) {
+    const label = words.at(-1);
+    const hasLabel = (/** @type {Phrase} */ phrase) =>
+      label !== undefined && phrase.numbers.length > 0 && hasPrefix(phrase, label);
+    const isBound = this.#records.some(({ phrases }) => phrases.some(hasLabel));
+    return [
+      ...words.map((word) => (/** @type {Phrase} */ phrase) => hasText(phrase, word)),
+      ...numbers.map(
+        (number, index) => (/** @type {Phrase} */ phrase) =>
+          isBound
+            ? hasLabel(phrase) && phrase.numbers[index] === number
+            : phrase.numbers.includes(number),
+      ),
+    ];
+  }
+}
