@@ -53,7 +53,34 @@ frame is an empty edge during a drag, until the next refresh.
 - With most entries stale, the dashed circles covered the map. They are now faint above 50.
 - Labels of silent people covered live markers although another side was free. Placement now takes the
   side that covers the lowest priority, and a short line joins each label to its marker.
-- On a phone the zoom buttons hid the western crews. Touch screens of that size no longer have them.
+- On a phone the zoom buttons hid the western crews. Removing them was a mistake, since one hand
+  cannot pinch. They are back on the right, and the fit leaves room for them.
+
+## Small phones
+
+The first layout gave the list 44% of the height and the emergencies 15%. It was only tested at
+390 x 760. At 375 x 553 it showed 1.5 rows, none beside a card, and hid a third emergency. Grid tracks
+now allocate by priority: notices, card and 160 pixels of map, then emergencies, then the list. Search and
+tabs share a row, and emergencies are two to a row. That gives 4.5 rows, 3.7 beside a card, and 2 beside a
+card and three emergencies. In landscape, a header above the map alone wrapped to six lines at 553 pixels,
+so it spans both columns.
+
+## Selecting and searching
+
+| problem | option | result |
+|---|---|---|
+| In a crowd, the nearest center is usually someone under the emergency symbol | Emergencies win within the whole 22 pixel tolerance | Rejected on paper: a visible neighbor could not be selected. |
+| | Test the last drawn frame: labels, then symbols from the top, then the nearest edge | Chosen. Nine taps of nine select the emergency. |
+| "Crew 12" matched radio 12 and member 12 of any crew | Bind each number to the word before it | Rejected on paper: "smith 12" finds nobody. |
+| | Bind, and unbind if nothing matches | Rejected on paper: "crew 399" finds radio 399. |
+| | Bind only to words that precede a number somewhere in the roster | Chosen. |
+
+## A clear that timed out
+
+Aborting a request does not recall it. The page therefore fetches a view, and sends the clear with that
+view's boot and its uptime plus 9 s as a deadline, which has passed before the page's 10 s timeout. Extrapolating
+the uptime from the last poll would save the request, but the stopwatch overstates elapsed time by
+design, which would extend the deadline. A raise has no deadline: late is better than never.
 
 ## A test that did not wait
 

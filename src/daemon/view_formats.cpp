@@ -118,6 +118,23 @@ void append_waypoint(pugi::xml_node gpx, const IncidentInfo& incident, std::size
   append_element(waypoint, "type", {}, get_status_name(entry));
 }
 
+/// A GPX waypoint needs coordinates, so the people without a position are listed in the metadata.
+std::string describe_unknown_entries(const IncidentInfo& incident, const ViewSnapshot& view) {
+  std::vector<std::string> names;
+  for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
+    const MapEntry& entry = view.entries[radio_id];
+    if (entry.status == EntryStatus::unknown) {
+      names.push_back(fmt::format("{} (radio {}{})", incident.get_name(radio_id), radio_id,
+                                  entry.has_emergency ? ", EMERGENCY" : ""));
+    }
+  }
+  if (names.empty()) {
+    return "Everyone has a waypoint.";
+  }
+  return fmt::format("No position for {} of {} people: {}", names.size(), view.entries.size(),
+                     fmt::join(names, "; "));
+}
+
 }  // namespace
 
 std::string describe_entry(const MapEntry& entry) {
@@ -184,6 +201,7 @@ std::string format_view_gpx(const IncidentInfo& incident, const ViewSnapshot& vi
                                              {"xmlns", "http://www.topografix.com/GPX/1/1"}});
   const pugi::xml_node metadata = append_element(gpx, "metadata");
   append_element(metadata, "name", {}, "View of " + incident.get_name(view.observer));
+  append_element(metadata, "desc", {}, describe_unknown_entries(incident, view));
   append_element(metadata, "time", {}, format_utc_time(view.host_unix_time_us / 1000));
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     if (view.entries[radio_id].status != EntryStatus::unknown) {

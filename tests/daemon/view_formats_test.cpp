@@ -95,6 +95,23 @@ TEST(GpxTest, HasOneWaypointPerPositionAndKeepsMarkupAsText) {
   EXPECT_STREQ(waypoints[1].node().child_value("type"), "stale");
 }
 
+TEST(GpxTest, NamesThePeopleWithoutAPosition) {
+  IncidentInfo incident = make_incident();
+  incident.roster[3].name = "Lookout";
+  ViewSnapshot view = make_view();
+  const auto get_description = [&] {
+    pugi::xml_document document;
+    EXPECT_TRUE(document.load_string(format_view_gpx(incident, view).c_str()));
+    return std::string(document.child("gpx").child("metadata").child_value("desc"));
+  };
+  view.entries[3].status = EntryStatus::unknown;
+  view.entries[3].has_emergency = true;
+  EXPECT_EQ(get_description(),
+            "No position for 2 of 4 people: Radio 1 (radio 1); Lookout (radio 3, EMERGENCY)");
+  view.entries[1] = view.entries[3] = view.entries[0];
+  EXPECT_EQ(get_description(), "Everyone has a waypoint.");
+}
+
 TEST(MetricsTest, EscapesTheNameAndAccumulatesBuckets) {
   IncidentInfo incident = make_incident();
   incident.roster[0].name = "a\"} 1\nb\\";
