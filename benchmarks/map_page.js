@@ -2,6 +2,7 @@
 // Usage: node benchmarks/map_page.js
 
 import { PHONE, launchBrowser } from "../tests/browser/support/browser.js";
+import { createOwnStatus } from "../tests/browser/support/map_fixture.js";
 import { createEntry } from "../tests/browser/support/map_fixture.js";
 import { startRadio } from "../tests/browser/support/ridgeline.js";
 
@@ -41,7 +42,12 @@ async function measurePanning() {
 
 async function measurePage(browser, url, entries) {
   const page = await browser.newPage({ ...PHONE, hasTouch: false });
-  const body = JSON.stringify({ version: 1, boot_id: "benchmark", entries });
+  const body = JSON.stringify({
+    version: 1,
+    boot_id: "benchmark",
+    own_status: createOwnStatus({}),
+    entries,
+  });
   await page.route("**/api/view", (route) => route.fulfill({ body }));
   await page.goto(url);
   await page.waitForResponse("**/api/view");

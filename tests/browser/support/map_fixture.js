@@ -19,7 +19,7 @@ export function createEntry(overrides) {
 }
 
 /** Returns `own_status` of `/api/view`: by default without a fault, an emergency or a runtime. */
-function createOwnStatus(overrides) {
+export function createOwnStatus(overrides) {
   return {
     visibility_fault: "none",
     is_emergency_requested: false,
