@@ -121,6 +121,13 @@ def parse_fault(table: dict[str, Any], radio_count: int) -> Fault:
     return Fault(table["kind"], table["at_s"], end_s, radios)
 
 
+def get_range_factor(radio_table: dict[str, Any], path_loss_exponent: float) -> float:
+    """Return the range as a multiple of the default radio's, whose link budget is 135 dB."""
+    budget_db = float(np.max(radio_table.get("tx_power_dbm", 30))
+                      - radio_table.get("sensitivity_dbm", -105))
+    return math.pow(10, (budget_db - 135) / (10 * path_loss_exponent))
+
+
 def read_scenario(path: Path) -> Scenario:
     document = tomllib.loads(path.read_text())
     if "tracks" not in document:
@@ -128,6 +135,9 @@ def read_scenario(path: Path) -> Scenario:
     limits: dict[str, float] = dict(DEFAULTS)
     for name in ("radio", "channel", "gnss", "motion", "budget"):
         limits.update(document.get(name, {}))
+    if "range_m" not in document.get("channel", {}):
+        limits["range_m"] *= get_range_factor(document.get("radio", {}),
+                                              limits["path_loss_exponent"])
     duration_s = int(document["duration_s"])
     positions, aboard = read_tracks(path.parent / document["tracks"], duration_s)
     radio_count = positions.shape[1]

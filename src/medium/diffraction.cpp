@@ -4,17 +4,14 @@
 #include <array>
 #include <cmath>
 #include <limits>
-#include <utility>
+
+#include "medium/spherical_earth.hpp"
 
 namespace ridgeline {
 namespace {
 
-constexpr double infinity = std::numeric_limits<double>::infinity();
-/// Four thirds of the Earth's radius, for refraction in a standard atmosphere.
-constexpr double effective_earth_radius_m = 4.0 / 3 * 6'371'000;
 constexpr double speed_of_light_mps = 299'792'458;
-/// Bounds the cost of a profile on a fine grid.
-constexpr int max_profile_step_count = 256;
+constexpr std::array<float, max_profile_step_count + 1> level_profile_m{};
 
 /// A Fresnel-Kirchhoff parameter is the result times `sqrt(2 * distance_m / wavelength_m)`.
 ///
@@ -22,17 +19,14 @@ constexpr int max_profile_step_count = 256;
 /// `height / sqrt(x * (distance - x))`. If no point is above the line, the highest parameter
 /// counts. Otherwise the steepest rays from both antennas meet at the Bullington point, whose
 /// parameter is the geometric mean of their slopes.
-double find_profile_slope(const Terrain& terrain, Vector2 first_m, Vector2 second_m,
-                          double distance_m) {
-  const ElevationGrid& grid = *terrain.grid;
-  const auto step_count = static_cast<int>(
-      std::clamp<double>(std::ceil(distance_m / grid.cell_size_m), 2, max_profile_step_count));
-  std::array<float, max_profile_step_count + 1> profile_m;
-  grid.fill_profile(first_m, (second_m - first_m) / step_count,
-                    std::span(profile_m).first(step_count + 1));
-  const auto first_height_m = static_cast<float>(profile_m[0] + terrain.antenna_height_m);
-  const float rise_m = profile_m[step_count] - profile_m[0];
-  const auto bulge_m = static_cast<float>(distance_m * distance_m / (2 * effective_earth_radius_m));
+double find_profile_slope(const RadioPath& path) {
+  const float* profile_m = path.profile_m.data();
+  const auto step_count = static_cast<int>(path.profile_m.size()) - 1;
+  const auto first_height_m = static_cast<float>(profile_m[0] + path.first_height_m);
+  const float rise_m = profile_m[step_count] - profile_m[0] +
+                       static_cast<float>(path.second_height_m - path.first_height_m);
+  const auto bulge_m =
+      static_cast<float>(path.distance_m * path.distance_m / (2 * path.earth_radius_m));
   const float step = 1.0F / static_cast<float>(step_count);
   // Horizontal distances are shares of `distance_m`. The loop is a SIMD reduction.
   float first_slope = 0;
@@ -50,20 +44,11 @@ double find_profile_slope(const Terrain& terrain, Vector2 first_m, Vector2 secon
   }
   return (first_slope > 0 ? std::sqrt(first_slope * second_slope)
                           : -std::sqrt(min_squared_clearance)) /
-         distance_m;
+         path.distance_m;
 }
 
-/// The closed form of `find_profile_slope` over level ground.
-double get_level_ground_slope(double antenna_height_m, double distance_m) {
-  const double midpoint_height_m =
-      distance_m * distance_m / (8 * effective_earth_radius_m) - antenna_height_m;
-  return midpoint_height_m < 0 ? 2 * midpoint_height_m / distance_m
-                               : distance_m / (2 * effective_earth_radius_m) -
-                                     std::sqrt(2 * antenna_height_m / effective_earth_radius_m);
-}
-
-double compute_bullington_loss_db(double slope, double distance_m, double wavelength_m) {
-  const double parameter = slope * std::sqrt(2 * distance_m / wavelength_m);
+double convert_slope_to_loss_db(double slope, double distance_m, double frequency_mhz) {
+  const double parameter = slope * std::sqrt(2 * distance_m / get_wavelength_m(frequency_mhz));
   if (parameter <= -0.78) {
     return 0;
   }
@@ -74,46 +59,68 @@ double compute_bullington_loss_db(double slope, double distance_m, double wavele
 
 }  // namespace
 
-double compute_terrain_loss_db(const Terrain& terrain, Vector2 first_m, Vector2 second_m) {
-  const double distance_m = get_length(second_m - first_m);
-  if (distance_m < 1) {
-    return 0;
+RadioPath make_smooth_path(const RadioPath& path) {
+  const float* profile_m = path.profile_m.data();
+  const auto step_count = static_cast<int>(path.profile_m.size()) - 1;
+  const float step = 1.0F / static_cast<float>(step_count);
+  const float ground_rise_m = profile_m[step_count] - profile_m[0];
+  const auto first_height_m = static_cast<float>(path.first_height_m);
+  const auto height_rise_m = static_cast<float>(path.second_height_m - path.first_height_m);
+  // Elevations are relative to the line between the ends of the profile, so both ends are 0.
+  float sum_m = 0;
+  float moment_m = 0;
+  float max_obstruction_m = 0;
+  float first_slope = 0;
+  float second_slope = 0;
+#pragma omp simd reduction(+ : sum_m, moment_m) \
+    reduction(max : max_obstruction_m, first_slope, second_slope)
+  for (int index = 1; index < step_count; ++index) {
+    const float share = static_cast<float>(index) * step;
+    const float elevation_m = profile_m[index] - profile_m[0] - ground_rise_m * share;
+    sum_m += elevation_m;
+    moment_m += elevation_m * share;
+    const float obstruction_m = elevation_m - first_height_m - height_rise_m * share;
+    const float scaled_obstruction_m = obstruction_m / (share * (1 - share));
+    max_obstruction_m = std::max(max_obstruction_m, obstruction_m);
+    first_slope = std::max(first_slope, scaled_obstruction_m * (1 - share));
+    second_slope = std::max(second_slope, scaled_obstruction_m * share);
   }
-  const double wavelength_m = speed_of_light_mps / (terrain.frequency_mhz * 1e6);
-  const double profile_db = compute_bullington_loss_db(
-      find_profile_slope(terrain, first_m, second_m, distance_m), distance_m, wavelength_m);
-  const double level_ground_db = compute_bullington_loss_db(
-      get_level_ground_slope(terrain.antenna_height_m, distance_m), distance_m, wavelength_m);
-  return std::max(profile_db - level_ground_db, 0.0);
+  float first_surface_m = (4 * sum_m - 6 * moment_m) * step;
+  float second_surface_m = (6 * moment_m - 2 * sum_m) * step;
+  if (max_obstruction_m > 0) {
+    first_surface_m -= max_obstruction_m * first_slope / (first_slope + second_slope);
+    second_surface_m -= max_obstruction_m * second_slope / (first_slope + second_slope);
+  }
+  RadioPath smooth_path = path;
+  smooth_path.profile_m = std::span(level_profile_m).first(path.profile_m.size());
+  smooth_path.first_height_m -= std::min(first_surface_m, 0.0F);
+  smooth_path.second_height_m -= std::min(second_surface_m, 0.0F);
+  return smooth_path;
 }
 
-TerrainLosses::TerrainLosses(Terrain terrain, std::size_t radio_count)
-    : terrain_(std::move(terrain)),
-      positions_m_(radio_count, {infinity, infinity}),
-      losses_db_(radio_count * radio_count) {}
+double get_wavelength_m(double frequency_mhz) { return speed_of_light_mps / (frequency_mhz * 1e6); }
 
-void TerrainLosses::move_radios(std::span<const Vector2> positions_m, const TaskRunner& run_parts) {
-  const std::size_t radio_count = positions_m_.size();
-  std::vector<std::size_t> moved_radios;
-  std::vector<bool> has_moved(radio_count);
-  for (std::size_t radio = 0; radio < radio_count; ++radio) {
-    if (get_length(positions_m[radio] - positions_m_[radio]) >= update_distance_m) {
-      positions_m_[radio] = positions_m[radio];
-      moved_radios.push_back(radio);
-      has_moved[radio] = true;
-    }
-  }
-  run_parts([&](std::size_t part_index, std::size_t part_count) {
-    for (std::size_t other = part_index; other < radio_count; other += part_count) {
-      for (const std::size_t moved : moved_radios) {
-        if (!has_moved[other] || other < moved) {
-          losses_db_[moved * radio_count + other] = losses_db_[other * radio_count + moved] =
-              static_cast<float>(
-                  compute_terrain_loss_db(terrain_, positions_m_[moved], positions_m_[other]));
-        }
-      }
-    }
-  });
+double compute_bullington_loss_db(const RadioPath& path) {
+  return convert_slope_to_loss_db(find_profile_slope(path), path.distance_m, path.frequency_mhz);
+}
+
+double compute_level_bullington_loss_db(double distance_m, double antenna_height_m,
+                                        double frequency_mhz) {
+  const double midpoint_height_m =
+      distance_m * distance_m / (8 * effective_earth_radius_m) - antenna_height_m;
+  const double slope = midpoint_height_m < 0
+                           ? 2 * midpoint_height_m / distance_m
+                           : distance_m / (2 * effective_earth_radius_m) -
+                                 std::sqrt(2 * antenna_height_m / effective_earth_radius_m);
+  return convert_slope_to_loss_db(slope, distance_m, frequency_mhz);
+}
+
+double compute_delta_bullington_loss_db(const RadioPath& path) {
+  const RadioPath smooth_path = make_smooth_path(path);
+  const double spherical_db = compute_spherical_earth_loss_db(smooth_path);
+  const double delta_db =
+      spherical_db > 0 ? std::max(spherical_db - compute_bullington_loss_db(smooth_path), 0.0) : 0;
+  return compute_bullington_loss_db(path) + delta_db;
 }
 
 }  // namespace ridgeline

@@ -52,7 +52,7 @@ LinkModel::LinkModel(const Scenario& scenario)
     positions_m_.push_back(scenario.get_track_state(radio, 0).position_m);
   }
   if (scenario.terrain.grid) {
-    terrain_losses_.emplace(scenario.terrain, positions_m_.size());
+    terrain_losses_.emplace(scenario);
     terrain_losses_->move_radios(positions_m_, run_serially);
   }
 }

@@ -6,10 +6,10 @@
 #include <span>
 #include <vector>
 
-#include "medium/diffraction.hpp"
 #include "medium/fault_tracker.hpp"
 #include "medium/shadowing.hpp"
 #include "medium/task_runner.hpp"
+#include "medium/terrain_loss.hpp"
 #include "scenario/scenario.hpp"
 
 namespace ridgeline {

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "protocol/provisioning.hpp"
@@ -22,6 +24,7 @@ inline constexpr double max_generated_row_count = 500e6;
 
 /// The `[channel]` table.
 struct ChannelParameters {
+  /// The loader replaces this default with `derive_range_m`.
   double range_m = 2500;
   double path_loss_exponent = 3.5;
   double shadowing_db = 4;
@@ -42,12 +45,23 @@ struct GnssErrorModel {
   double first_fix_s = 30;
 };
 
+enum class TerrainModel : std::uint8_t {
+  /// The complete method of ITU-R P.452.
+  delta_bullington,
+  /// Only its Bullington part, and no gain from height: a worst case for planning. Not the default,
+  /// because it overstates the loss behind a ridge (journal/terrain-loss.md).
+  pessimistic
+};
+inline constexpr std::array<std::string_view, 2> terrain_model_names = {"delta-bullington",
+                                                                        "pessimistic"};
+
 /// The `[terrain]` table.
 struct Terrain {
   /// Null without a `[terrain]` table.
   std::shared_ptr<const ElevationGrid> grid;
   double antenna_height_m = 1.5;
   double frequency_mhz = 915;
+  TerrainModel model = TerrainModel::delta_bullington;
 };
 
 /// One key of the `[protocol]` table. The protocol registry validates it.

@@ -6,6 +6,7 @@
 
 #include "scenario/fault_table.hpp"
 #include "scenario/generator/generator.hpp"
+#include "scenario/link_budget.hpp"
 #include "scenario/number_keys.hpp"
 #include "scenario/scenario.hpp"
 #include "scenario/table_reader.hpp"
@@ -67,12 +68,20 @@ void read_parameter_table(TableReader& table, std::string_view name, Scenario& s
   if (name == "radio") {
     read_power_levels(table, scenario.radio);
   } else if (name == "terrain") {
+    table.read_choice("model", scenario.terrain.model, terrain_model_names);
     read_terrain_grid(table, scenario);
   }
   table.reject_unknown_keys();
   if (name == "motion" && scenario.motion.vehicle_speed_mps < scenario.motion.foot_speed_mps) {
     table.throw_key_error("vehicle_speed_mps", fmt::format("must be at least foot_speed_mps = {}",
                                                            scenario.motion.foot_speed_mps));
+  }
+}
+
+void apply_default_range(TableReader& root, Scenario& scenario) {
+  auto channel_table = root.find_table("channel");
+  if (!channel_table || channel_table->find_node("range_m") == nullptr) {
+    scenario.channel.range_m = derive_range_m(scenario);
   }
 }
 
@@ -154,6 +163,7 @@ Scenario read_settings(TableReader& root, const std::filesystem::path& path) {
       read_parameter_table(*table, name, scenario);
     }
   }
+  apply_default_range(root, scenario);
   if (auto table = root.find_table("protocol")) {
     scenario.protocol_settings = read_protocol_settings(*table);
   }

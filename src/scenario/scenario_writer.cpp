@@ -5,6 +5,7 @@
 
 #include "scenario/fault_table.hpp"
 #include "scenario/input_error.hpp"
+#include "scenario/link_budget.hpp"
 #include "scenario/number_keys.hpp"
 #include "scenario/scenario.hpp"
 #include "scenario/text_file.hpp"
@@ -15,14 +16,18 @@ namespace {
 std::string format_parameter_table(const Scenario& scenario, std::string_view name) {
   std::string text = fmt::format("\n[{}]\n", name);
   visit_number_keys(scenario, name, [&](std::string_view key, auto value, ValueRange /*range*/) {
-    text += fmt::format("{} = {}\n", key, value);
+    // A derived range is omitted, so that it follows later changes to `[radio]`.
+    if (key != "range_m" || scenario.channel.range_m != derive_range_m(scenario)) {
+      text += fmt::format("{} = {}\n", key, value);
+    }
   });
   if (name == "radio") {
     const auto levels =
         std::span(scenario.radio.tx_power_dbm).first(scenario.radio.power_level_count);
     text += fmt::format("tx_power_dbm = [{}]\n", fmt::join(levels, ", "));
   } else if (name == "terrain") {
-    text += "grid = \"terrain.asc\"\n";
+    text += fmt::format("grid = \"terrain.asc\"\nmodel = \"{}\"\n",
+                        terrain_model_names.at(static_cast<std::size_t>(scenario.terrain.model)));
   }
   return text;
 }

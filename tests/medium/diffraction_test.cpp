@@ -2,83 +2,71 @@
 
 #include <gtest/gtest.h>
 
-#include <cmath>
-#include <functional>
-
-#include "medium/link_model.hpp"
-#include "medium/test_scenario.hpp"
+#include <array>
+#include <map>
+#include <vector>
 
 namespace ridgeline {
 namespace {
 
-/// Returns terrain that varies only eastwards, with a grid point every 100 m for 30 km.
-Terrain make_terrain(const std::function<double(double east_m)>& get_elevation_m) {
-  ElevationGrid grid{301, 1, 100, {}, {}};
-  for (std::size_t column = 0; column < grid.column_count; ++column) {
-    grid.elevations_m.push_back(
-        static_cast<float>(get_elevation_m(static_cast<double>(column) * grid.cell_size_m)));
-  }
-  return {std::make_shared<const ElevationGrid>(std::move(grid)), 30, 915};
-}
-
-Terrain make_ridge(double height_m) {
-  return make_terrain([=](double east_m) { return east_m == 1000 ? height_m : 0; });
-}
-
-/// The knife edge is `height_m` above the line of sight, at `first_m` along a path of 2 km.
-double get_expected_loss_db(double height_m, double first_m) {
-  const double wavelength_m = 0.32764;
-  const double parameter =
-      height_m * std::sqrt(2 / wavelength_m * (1 / first_m + 1 / (2000 - first_m)));
-  const double knife_edge_db =
-      6.9 + 20 * std::log10(std::hypot(parameter - 0.1, 1) + parameter - 0.1);
-  return knife_edge_db + (1 - std::exp(-knife_edge_db / 6)) * 10.04;
-}
-
-TEST(Diffraction, LevelOrEvenlySlopedGroundAddsNoLossAtAnyDistance) {
-  for (const double slope : {0.0, 0.25}) {
-    Terrain terrain = make_terrain([=](double east_m) { return 500 + slope * east_m; });
-    terrain.antenna_height_m = 1.5;
-    for (const double distance_m : {0.0, 30.0, 2500.0, 9000.0, 25'000.0}) {
-      EXPECT_NEAR(compute_terrain_loss_db(terrain, {}, {distance_m, 0}), 0, 1e-3) << distance_m;
-    }
+/// Checks the loss at each frequency in MHz.
+void expect_losses(RadioPath path, const std::map<double, double>& expected_losses_db) {
+  for (const auto& [frequency_mhz, expected_db] : expected_losses_db) {
+    path.frequency_mhz = frequency_mhz;
+    EXPECT_NEAR(compute_delta_bullington_loss_db(path), expected_db, 0.005) << frequency_mhz;
   }
 }
 
-TEST(Diffraction, SingleRidgeMatchesTheKnifeEdgeFormula) {
-  // The Earth's curvature raises the midpoint by 0.059 m.
-  for (const double height_m : {-4.0, 0.0, 10.0, 100.0}) {
-    EXPECT_NEAR(compute_terrain_loss_db(make_ridge(30 + height_m), {}, {2000, 0}),
-                get_expected_loss_db(height_m + 0.059, 1000), 0.01)
-        << height_m;
-  }
-  EXPECT_EQ(compute_terrain_loss_db(make_ridge(10), {}, {2000, 0}), 0);
+// The next three tests use the validation examples of ITU-R Study Group 3 for P.452, as published
+// in github.com/eeveetza/p452, matlab/validation_examples. The expected losses are the column Ld50.
+
+TEST(DeltaBullington, MatchesTheItuExampleFlatLand5Km) {
+  const std::array<float, 101> profile_m{};
+  expect_losses({profile_m, 5000, 10, 10, 0, 9'617'759.615}, {{100, 19.997201},
+                                                              {337.5, 10.324146},
+                                                              {759.375, 3.960828},
+                                                              {1139.0625, 0.591527},
+                                                              {2000, 0}});
 }
 
-TEST(Diffraction, TwoRidgesActAsOneAtTheBullingtonPoint) {
-  // Rays with slopes 0.1 and 0.025 meet 400 m from the first antenna, 40 m above the line of sight.
-  const Terrain terrain =
-      make_terrain([](double east_m) { return east_m == 200 ? 50 : (east_m == 1200 ? 50 : 0); });
-  const double expected_db = get_expected_loss_db(40, 400);
-  EXPECT_NEAR(compute_terrain_loss_db(terrain, {}, {2000, 0}), expected_db, 0.03);
-  EXPECT_NEAR(compute_terrain_loss_db(terrain, {2000, 0}, {}), expected_db, 0.03);
+TEST(DeltaBullington, MatchesTheItuExampleFlatLand100Km) {
+  const std::array<float, 101> profile_m{};
+  expect_losses(
+      {profile_m, 100'000, 10, 10, 0, 9'617'759.615},
+      {{100, 65.521268}, {759.375, 77.034453}, {2000, 93.391749}, {8649.755859, 137.347333}});
 }
 
-TEST(Diffraction, RidgeBlocksALinkUntilTheRadioCrossesIt) {
-  std::vector<Vector2> positions_m = {{0, 0}, {2000, 0}, {500, 0}};
-  Scenario scenario = make_static_scenario(positions_m);
-  const LinkModel level_links(scenario);
-  scenario.terrain = make_ridge(130);
-  LinkModel links(scenario);
-  EXPECT_NEAR(level_links.get_margin_db(0, 1) - links.get_margin_db(0, 1),
-              get_expected_loss_db(100.059, 1000), 0.01);
-  EXPECT_EQ(links.get_margin_db(1, 0), links.get_margin_db(0, 1));
-  EXPECT_EQ(links.get_margin_db(0, 2), level_links.get_margin_db(0, 2));
+TEST(DeltaBullington, MatchesTheItuExampleCebrerosWithoutClutter) {
+  const std::vector<float> profile_m = {
+      719.878, 719.722, 719.604, 718.77,  714.323, 707.456, 704.307, 703.265, 698.095, 693.474,
+      689.629, 690.043, 687.225, 681.496, 674.691, 670.653, 671.011, 671.136, 678.267, 671.866,
+      663.192, 668.949, 669.435, 672.994, 681.377, 688.46,  687.286, 685.627, 690.652, 698.944,
+      707.692, 715.061, 715.072, 717.626, 722.738, 727.249, 732.854, 736.461, 738.787, 733.003,
+      721.166, 712.007, 705.481, 706.119, 707.472, 708.312, 709.675, 708.193, 703.937, 704.529,
+      700.425, 692.88,  690.154, 690.253, 696.28,  698.164, 699,     697.994, 700.057, 700.465,
+      697.559, 693.175, 692.474, 692.992, 690.03,  686.917, 683.406, 668.907, 664.883, 664.568,
+      664.759, 664.1,   663.734, 664.071, 663.973, 667.204, 666.121, 671.091, 678.341, 686.958,
+      696.211, 701.791, 704.525, 710.477, 714.788, 718.988, 723.234, 724.375, 720.628, 717.377,
+      716.418, 716.617, 712.191, 711.342, 710.936, 708.5,   706.186, 704.476, 697.853, 696.068,
+      705.167, 707.574, 704.384, 707.134, 707.018, 702.002, 703.642, 702.091, 697.012, 693.851,
+      703.843, 705.915, 705.328, 700.745, 702.991, 703.413, 710.71,  718.448, 730.04,  738.378,
+      740.219, 743.697, 746.846, 745.762, 741.194, 740.478, 739.501, 738.827, 740.054, 742.117,
+      743.393, 742.496, 740.869, 741.549, 741.999, 743.313, 747.321, 750.547, 753.192, 757.576,
+      760.846, 765.507, 771.327, 777.317, 783.857, 793.437, 795.159, 800.922, 806.754, 810.352,
+      807.071};
+  const RadioPath path{profile_m, 4500, 21, 6, 0, 9'114'374.639};
+  EXPECT_NEAR(make_smooth_path(path).first_height_m, 63.889256, 1e-3);
+  EXPECT_NEAR(make_smooth_path(path).second_height_m, 67.807910, 1e-3);
+  expect_losses(path, {{100, 7.45396173}, {250, 4.31311421}, {500, 0.59989005}, {750, 0}});
+}
 
-  positions_m[1] = {0, 2000};
-  links.move_radios(1, positions_m);
-  EXPECT_EQ(links.get_margin_db(0, 1), level_links.get_margin_db(0, 1));
-  EXPECT_EQ(links.get_margin_db(1, 0), level_links.get_margin_db(0, 1));
+/// The expected values come from a separate transcription of the equations, in double precision.
+TEST(DeltaBullington, ObstructionLowersTheSmoothSurface) {
+  const std::vector<float> profile_m = {100, 104, 112, 106, 101, 99, 103, 102, 98};
+  const RadioPath path{profile_m, 8000, 2, 5};
+  EXPECT_NEAR(make_smooth_path(path).first_height_m, 2.8125, 1e-3);
+  EXPECT_NEAR(make_smooth_path(path).second_height_m, 5.4375, 1e-3);
+  expect_losses(path, {{150, 42.0328}, {915, 32.8796}});
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ const std::string prefix = "duration_s = 60\ntracks = \"tracks.csv\"\n";
 const std::string full_scenario = prefix + R"(seed = 9223372036854775807
 roster = "roster.csv"
 origin = { latitude_deg = -33.5, longitude_deg = 151 }
-terrain = { grid = "grid.asc", origin_x_m = 50, origin_y_m = 60, antenna_height_m = 2 }
+terrain = { grid = "grid.asc", origin_x_m = 50, origin_y_m = 60, antenna_height_m = 2, model = "pessimistic" }
 protocol = { full_fix = true, flood = { period_s = 2.5 } }
 [radio]
 bitrate_bps = 9600
@@ -92,6 +92,7 @@ void expect_full_parameters(const Scenario& scenario) {
   EXPECT_THAT(scenario.protocol_settings, ElementsAre(FieldsAre("flood.period_s", 2.5, testing::_),
                                                       FieldsAre("full_fix", 1, testing::_)));
   EXPECT_EQ(scenario.terrain.antenna_height_m, 2);
+  EXPECT_EQ(scenario.terrain.model, TerrainModel::pessimistic);
   EXPECT_THAT(*scenario.terrain.grid, FieldsAre(1, 1, 100, Vector2{0, -10}, ElementsAre(321.5)));
   EXPECT_EQ(scenario.roster, (Roster{{}, {"Ada", "", ""}}));
 }

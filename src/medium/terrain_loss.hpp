@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "medium/task_runner.hpp"
+#include "scenario/scenario.hpp"
+
+namespace ridgeline {
+
+/// The loss that a scenario's terrain adds to the log-distance path loss. That loss describes level
+/// ground, so it already includes the diffraction loss of level ground. Thread-safe.
+class TerrainLossModel {
+ public:
+  /// Requires a grid.
+  explicit TerrainLossModel(const Scenario& scenario);
+
+  /// With `TerrainModel::delta_bullington`, the result is negative where height gives a gain.
+  [[nodiscard]] double compute_loss_db(Vector2 first_m, Vector2 second_m) const;
+
+ private:
+  /// The terms that depend only on the distance.
+  struct DistanceTerms {
+    /// Delta-Bullington loss over level ground at `reference_antenna_height_m`.
+    double level_ground_loss_db = 0;
+    /// The gain that reduces the log-distance path loss to that of free space, and at least 0.
+    double max_gain_db = 0;
+  };
+
+  [[nodiscard]] DistanceTerms interpolate_terms(double distance_m) const;
+
+  Terrain terrain_;
+  /// At equal steps of the square root of the distance, from 1 m.
+  std::vector<DistanceTerms> distance_terms_;
+};
+
+/// The terrain loss of every link. A terrain profile costs as much as 100 other link evaluations,
+/// so a radio's links are recomputed only once it has moved by `update_distance_m`.
+class TerrainLosses {
+ public:
+  static constexpr double update_distance_m = 25;
+
+  /// Requires a grid. The losses are 0 until the first `move_radios`.
+  explicit TerrainLosses(const Scenario& scenario);
+
+  void move_radios(std::span<const Vector2> positions_m, const TaskRunner& run_parts);
+  /// Indexed by the radio at the other end. Symmetric.
+  [[nodiscard]] std::span<const float> get_losses_db(std::size_t radio) const {
+    return std::span(losses_db_).subspan(radio * positions_m_.size(), positions_m_.size());
+  }
+
+ private:
+  TerrainLossModel model_;
+  /// The positions for which `losses_db_` holds.
+  std::vector<Vector2> positions_m_;
+  std::vector<float> losses_db_;
+};
+
+}  // namespace ridgeline
