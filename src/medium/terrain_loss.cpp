@@ -55,8 +55,9 @@ double TerrainLossModel::compute_loss_db(Vector2 first_m, Vector2 second_m) cons
     return 0;
   }
   const ElevationGrid& grid = *terrain_.grid;
+  const double max_step_m = std::min(grid.cell_size_m.east, grid.cell_size_m.north);
   const auto step_count = static_cast<int>(
-      std::clamp<double>(std::ceil(distance_m / grid.cell_size_m), 2, max_profile_step_count));
+      std::clamp<double>(std::ceil(distance_m / max_step_m), 2, max_profile_step_count));
   std::array<float, max_profile_step_count + 1> profile_buffer_m;
   const std::span<float> profile_m = std::span(profile_buffer_m).first(step_count + 1);
   grid.fill_profile(first_m, (second_m - first_m) / step_count, profile_m);

@@ -10,6 +10,7 @@
 #include "scenario/number_keys.hpp"
 #include "scenario/scenario.hpp"
 #include "scenario/table_reader.hpp"
+#include "scenario/terrain_table.hpp"
 
 namespace ridgeline {
 namespace {
@@ -50,17 +51,6 @@ void read_power_levels(TableReader& table, RadioParameters& radio) {
   }
 }
 
-void read_terrain_grid(TableReader& table, Scenario& scenario) {
-  constexpr ValueRange projected_range_m{-1e8, 1e8};
-  Vector2 origin_m;
-  table.read_number("origin_x_m", origin_m.east, projected_range_m);
-  table.read_number("origin_y_m", origin_m.north, projected_range_m);
-  const std::filesystem::path path = find_path(table, "grid", scenario);
-  table.reject_unknown_keys();
-  table.require_key("grid");
-  scenario.terrain.grid = std::make_shared<ElevationGrid>(read_elevation_grid(path, origin_m));
-}
-
 void read_parameter_table(TableReader& table, std::string_view name, Scenario& scenario) {
   visit_number_keys(scenario, name, [&](std::string_view key, auto& member, ValueRange range) {
     table.read_number(key, member, range);
@@ -69,7 +59,9 @@ void read_parameter_table(TableReader& table, std::string_view name, Scenario& s
     read_power_levels(table, scenario.radio);
   } else if (name == "terrain") {
     table.read_choice("model", scenario.terrain.model, terrain_model_names);
-    read_terrain_grid(table, scenario);
+    for (const std::string_view key : grid_keys) {
+      table.find_node(key);
+    }
   }
   table.reject_unknown_keys();
   if (name == "motion" && scenario.motion.vehicle_speed_mps < scenario.motion.foot_speed_mps) {
@@ -126,29 +118,12 @@ void read_movement(TableReader& root, Scenario& scenario) {
   }
 }
 
-/// Refuses a grid that does not cover the tracks, which usually means a misplaced origin.
-void check_terrain_coverage(TableReader& root, const Scenario& scenario) {
-  const ElevationGrid& grid = *scenario.terrain.grid;
-  const Vector2 size_m =
-      Vector2{static_cast<double>(grid.column_count), static_cast<double>(grid.row_count)} *
-      grid.cell_size_m;
-  const Vector2 low_m = grid.southwest_m - Vector2{0.5, 0.5} * grid.cell_size_m;
-  const Vector2 high_m = low_m + size_m;
-  for (std::size_t radio_id = 0; radio_id < scenario.tracks->size(); ++radio_id) {
-    const Track& track = (*scenario.tracks)[radio_id];
-    for (std::size_t index = 0; index < track.get_row_count(); ++index) {
-      const auto [time_s, position_m, is_aboard] = track.get_row(index);
-      if (position_m.east < low_m.east || position_m.east > high_m.east ||
-          position_m.north < low_m.north || position_m.north > high_m.north) {
-        const Vector2 center_m = low_m + size_m / 2;
-        root.throw_key_error(
-            "terrain",
-            fmt::format("radio {} is at ({}, {}) at time_s = {}, outside the grid from ({}, {}) to "
-                        "({}, {}); to center the grid, add {} to origin_x_m and {} to origin_y_m",
-                        radio_id, position_m.east, position_m.north, time_s, low_m.east,
-                        low_m.north, high_m.east, high_m.north, center_m.east, center_m.north));
-      }
-    }
+/// `read_grid` is `read_link_grid` or `read_map_grid`.
+void read_terrain_grid(TableReader& root, Scenario& scenario, decltype(read_link_grid)& read_grid) {
+  if (auto table = root.find_table("terrain")) {
+    table->require_key("grid");
+    const std::filesystem::path path = find_path(*table, "grid", scenario);
+    scenario.terrain.grid = std::make_shared<ElevationGrid>(read_grid(*table, path, scenario));
   }
 }
 
@@ -192,6 +167,7 @@ Scenario load_scenario_without_tracks(const std::filesystem::path& path,
   Scenario scenario = read_settings(root, path);
   scenario.tracks = std::make_shared<Tracks>(radio_count);
   read_roster_file(root, scenario);
+  read_terrain_grid(root, scenario, read_map_grid);
   return scenario;
 }
 
@@ -205,9 +181,7 @@ Scenario load_scenario(const std::filesystem::path& path,
     scenario.faults.push_back(read_fault(table, scenario.get_radio_count()));
   }
   read_roster_file(root, scenario);
-  if (scenario.terrain.grid) {
-    check_terrain_coverage(root, scenario);
-  }
+  read_terrain_grid(root, scenario, read_link_grid);
   return scenario;
 }
 

@@ -26,7 +26,9 @@ std::string format_parameter_table(const Scenario& scenario, std::string_view na
         std::span(scenario.radio.tx_power_dbm).first(scenario.radio.power_level_count);
     text += fmt::format("tx_power_dbm = [{}]\n", fmt::join(levels, ", "));
   } else if (name == "terrain") {
-    text += fmt::format("grid = \"terrain.asc\"\nmodel = \"{}\"\n",
+    // `crs` and `elevation_unit` override any `terrain.prj` that the directory already holds.
+    text += "grid = \"terrain.asc\"\ncrs = \"local\"\nelevation_unit = \"m\"\n";
+    text += fmt::format("model = \"{}\"\n",
                         terrain_model_names.at(static_cast<std::size_t>(scenario.terrain.model)));
   }
   return text;

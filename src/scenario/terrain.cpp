@@ -3,8 +3,15 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <queue>
 
 namespace ridgeline {
+
+Bounds ElevationGrid::get_bounds() const {
+  const Vector2 corner_m = southwest_m - cell_size_m / 2;
+  return {corner_m, corner_m + Vector2{static_cast<double>(column_count) * cell_size_m.east,
+                                       static_cast<double>(row_count) * cell_size_m.north}};
+}
 
 double ElevationGrid::get_elevation_m(Vector2 position_m) const {
   std::array<float, 1> elevation_m{};
@@ -17,18 +24,18 @@ void ElevationGrid::fill_profile(Vector2 start_m, Vector2 step_m,
   // Cell coordinates are fixed-point, which avoids a float-to-integer conversion for each point.
   constexpr int fraction_bit_count = 32;
   constexpr std::int64_t one = std::int64_t{1} << fraction_bit_count;
-  const auto to_cells = [this](double length_m) {
-    return static_cast<std::int64_t>(length_m / cell_size_m * one);
+  const auto to_cells = [](double length_m, double cell_length_m) {
+    return static_cast<std::int64_t>(length_m / cell_length_m * one);
   };
   const auto get_fraction = [](std::int64_t cells) {
     return static_cast<float>(cells & (one - 1)) / one;
   };
   const auto max_column = static_cast<std::int64_t>(column_count - 1) * one;
   const auto max_row = static_cast<std::int64_t>(row_count - 1) * one;
-  const std::int64_t column_step = to_cells(step_m.east);
-  const std::int64_t row_step = to_cells(step_m.north);
-  std::int64_t next_column = to_cells(start_m.east - southwest_m.east);
-  std::int64_t next_row = to_cells(start_m.north - southwest_m.north);
+  const std::int64_t column_step = to_cells(step_m.east, cell_size_m.east);
+  const std::int64_t row_step = to_cells(step_m.north, cell_size_m.north);
+  std::int64_t next_column = to_cells(start_m.east - southwest_m.east, cell_size_m.east);
+  std::int64_t next_row = to_cells(start_m.north - southwest_m.north, cell_size_m.north);
   for (float& elevation_m : profile_m) {
     const std::int64_t column = std::clamp<std::int64_t>(next_column, 0, max_column);
     const std::int64_t row = std::clamp<std::int64_t>(next_row, 0, max_row);
@@ -44,6 +51,32 @@ void ElevationGrid::fill_profile(Vector2 start_m, Vector2 step_m,
     next_column += column_step;
     next_row += row_step;
   }
+}
+
+bool ElevationGrid::fill_missing_cells() {
+  // A breadth-first search from the valid cells.
+  std::queue<std::size_t> filled_indices;
+  const auto fill_neighbors = [&](std::size_t index) {
+    const std::size_t column = index % column_count;
+    for (const std::size_t neighbor :
+         {column == 0 ? index : index - 1, column + 1 == column_count ? index : index + 1,
+          index < column_count ? index : index - column_count, index + column_count}) {
+      if (neighbor < elevations_m.size() && std::isnan(elevations_m[neighbor])) {
+        elevations_m[neighbor] = elevations_m[index];
+        filled_indices.push(neighbor);
+      }
+    }
+  };
+  for (std::size_t index = 0; index < elevations_m.size(); ++index) {
+    if (!std::isnan(elevations_m[index])) {
+      filled_indices.push(index);
+    }
+  }
+  const bool has_valid_cell = !filled_indices.empty();
+  for (; !filled_indices.empty(); filled_indices.pop()) {
+    fill_neighbors(filled_indices.front());
+  }
+  return has_valid_cell;
 }
 
 }  // namespace ridgeline

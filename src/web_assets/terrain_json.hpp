@@ -7,10 +7,8 @@
 
 namespace ridgeline {
 
-inline constexpr std::size_t max_terrain_json_side = 256;
-
 /// Returns the document from which both pages shade the terrain. A grid with more than
-/// `max_terrain_json_side` cells on a side is resampled. Elevations are whole meters.
+/// `max_map_grid_side` cells on a side is resampled. Elevations are whole meters.
 std::string format_terrain_json(const ElevationGrid& grid);
 
 }  // namespace ridgeline

@@ -81,7 +81,8 @@ TEST_F(HttpServerTest, SendsTheWholeViewUncompressed) {
 
 TEST_F(HttpServerTest, ServesTerrainOnlyIfPresent) {
   EXPECT_EQ(send_request("GET", "/api/terrain").status, 404);
-  incident.terrain = std::make_shared<ElevationGrid>(ElevationGrid{2, 2, 10, {}, {1, 2, 3, 4}});
+  incident.terrain =
+      std::make_shared<ElevationGrid>(ElevationGrid{2, 2, {10, 10}, {}, {1, 2, 3, 4}});
   EXPECT_THAT(send_request("GET", "/api/terrain").body, HasSubstr("[3,4,1,2]"));
 }
 

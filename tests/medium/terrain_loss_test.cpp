@@ -13,10 +13,10 @@ namespace {
 
 /// Returns terrain that varies only eastwards, with a grid point every 100 m for 30 km.
 Terrain make_terrain(const std::function<double(double east_m)>& get_elevation_m) {
-  ElevationGrid grid{301, 1, 100, {}, {}};
+  ElevationGrid grid{301, 1, {100, 100}, {}, {}};
   for (std::size_t column = 0; column < grid.column_count; ++column) {
     grid.elevations_m.push_back(
-        static_cast<float>(get_elevation_m(static_cast<double>(column) * grid.cell_size_m)));
+        static_cast<float>(get_elevation_m(static_cast<double>(column) * grid.cell_size_m.east)));
   }
   return {std::make_shared<const ElevationGrid>(std::move(grid)), 30, 915,
           TerrainModel::pessimistic};

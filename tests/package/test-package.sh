@@ -25,6 +25,8 @@ check_prefix() {
     --report "$prefix/report.json" --html "$prefix/report.html"
   grep --quiet bytes_per_radio_minute "$prefix/report.json" || fail "report.json has no result"
   grep --quiet Leaflet "$prefix/report.html" || fail "report.html does not embed its map library"
+  "$prefix/bin/ridgeline" generate "$prefix/share/ridgeline/scenarios/terrain.toml" \
+    --output "$prefix/terrain"
 
   cmake -S "$prefix/share/doc/ridgeline/embed" -B "$prefix/example" -G Ninja \
     -DCMAKE_PREFIX_PATH="$prefix" --log-level=WARNING

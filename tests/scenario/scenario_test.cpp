@@ -93,7 +93,8 @@ void expect_full_parameters(const Scenario& scenario) {
                                                       FieldsAre("full_fix", 1, testing::_)));
   EXPECT_EQ(scenario.terrain.antenna_height_m, 2);
   EXPECT_EQ(scenario.terrain.model, TerrainModel::pessimistic);
-  EXPECT_THAT(*scenario.terrain.grid, FieldsAre(1, 1, 100, Vector2{0, -10}, ElementsAre(321.5)));
+  EXPECT_THAT(*scenario.terrain.grid,
+              FieldsAre(1, 1, Vector2{100, 100}, Vector2{0, -10}, ElementsAre(321.5)));
   EXPECT_EQ(scenario.roster, (Roster{{}, {"Ada", "", ""}}));
 }
 

@@ -1,6 +1,7 @@
 #include "scenario/terrain.hpp"
 
 #include "scenario/geodesy.hpp"
+#include "scenario/scenario.hpp"
 #include "support/input_error_matcher.hpp"
 #include "support/temporary_directory.hpp"
 
@@ -11,7 +12,12 @@ const std::string header =
     "NCOLS 2\r\nnrows 2\r\nxllcorner 1000\r\nyllcorner 2000\r\ncellsize 10\r\n";
 
 ElevationGrid parse_grid(const std::string& text) {
-  return read_elevation_grid(TemporaryDirectory().write_file("grid.asc", text), {1005, 2005});
+  TemporaryDirectory directory;
+  directory.write_file("grid.asc", text);
+  const auto path = directory.write_file(
+      "s.toml",
+      "duration_s = 9\n[terrain]\ngrid = 'grid.asc'\norigin_x_m = 1005\norigin_y_m = 2005");
+  return *load_scenario_without_tracks(path, {}, 1).terrain.grid;
 }
 
 TEST(ElevationGrid, PutsTheFirstRowNorthAndInterpolatesBetweenCellCenters) {
@@ -27,18 +33,38 @@ TEST(ElevationGrid, FillsCellsWithoutData) {
               testing::ElementsAre(7, 7, 7, 7));
 }
 
+TEST(ElevationGrid, ReadsAByteOrderMarkAndAFirstCellWithoutData) {
+  EXPECT_THAT(parse_grid("\xEF\xBB\xBF" + header + "NODATA_value nan\nnan 7\n7 7\n").elevations_m,
+              testing::ElementsAre(7, 7, 7, 7));
+}
+
+TEST(ElevationGrid, ReadsDecimalCommas) {
+  const ElevationGrid grid = parse_grid(header + "xllcorner 1000,5\n1,5 2,25\n3,75 4\n");
+  EXPECT_EQ(grid.southwest_m, (Vector2{0.5, 0}));
+  EXPECT_THAT(grid.elevations_m, testing::ElementsAre(3.75, 4, 1.5, 2.25));
+}
+
+TEST(ElevationGrid, KeepsRectangularCells) {
+  const ElevationGrid grid = parse_grid(
+      "ncols 2\nnrows 2\nxllcorner 1000\nyllcorner 1990\ndx 10\ndy 30\n 300 400\n 100 200");
+  EXPECT_EQ(grid.get_elevation_m({10, 30}), 400);
+  EXPECT_EQ(grid.get_elevation_m({2.5, 15}), 225);
+}
+
 TEST(ElevationGrid, NamesTheCauseOfEachError) {
   const auto expect_error = [](const std::string& text, const std::string& message) {
     EXPECT_THAT([&] { parse_grid(text); }, throws_input_error(message));
   };
-  expect_error("ncols 2\n1 2\n", "grid.asc:2: expected the ESRI ASCII grid header key nrows");
-  expect_error(header + "1 2\n3\n", "ends after 3 of 4 cells");
-  expect_error(header + "1 2\n3 4 5\n", "more than ncols * nrows = 4");
-  expect_error(header + "1 2\n3 x\n", "grid.asc:7: expected a number, found \"x\"");
+  expect_error("ncols 2\n1 2\n", "grid.asc: expected the ESRI ASCII grid header key nrows");
+  expect_error(header + "1 2\n3\n", "expected ncols * nrows = 4 cells, found 3");
+  expect_error(header + "1 2\n3 4 5\n", "4 cells, found 5");
+  expect_error(header + "1 2\n3 x\n", "grid.asc: line 7: expected a number, found \"x\"");
   expect_error(header + "1 2\n3 -32768\n", "elevation -32768");
   expect_error(header + "-9999 -9999 -9999 -9999", "every cell");
   expect_error(header + "cellsize 0.0008\n1 2 3 4", "degrees");
-  expect_error("ncols 100000\nnrows 100000\n", "exceeds the limit");
+  expect_error(header + "ncols 100000\nnrows 100000\n", "10000000000 cells, found 0");
+  expect_error(header + "xllcorner nan\n1 2 3 4", "header key xllcorner");
+  expect_error("elevations", "expected a raster such as GeoTIFF");
 }
 
 TEST(LocalProjection, MatchesTheLengthOfADegreeAndInverts) {

@@ -1,0 +1,123 @@
+#include "grid_reader/ascii_grid.hpp"
+
+#include <cpl_conv.h>
+#include <cpl_vsi.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <iomanip>
+#include <limits>
+#include <map>
+
+#include "scenario/input_error.hpp"
+#include "scenario/text_file.hpp"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::size_t max_file_size_mib = 256;
+constexpr std::string_view whitespace = " \t\r\n";
+constexpr std::array<std::string_view, 10> header_keys = {
+    "ncols",     "nrows",    "xllcorner", "yllcorner", "xllcenter",
+    "yllcenter", "cellsize", "dx",        "dy",        "nodata_value"};
+
+bool is_header_key(std::string_view token) {
+  return std::ranges::count(header_keys, to_lowercase(token)) != 0;
+}
+
+/// Removes the first token from `text` and returns it. It is empty at the end of `text`.
+std::string_view take_token(std::string_view& text) {
+  text.remove_prefix(std::min(text.find_first_not_of(whitespace), text.size()));
+  const std::string_view token = text.substr(0, text.find_first_of(whitespace));
+  text.remove_prefix(token.size());
+  return token;
+}
+
+/// `token` is a part of `text`. It may have a decimal comma, or be `nan` as GDAL writes it.
+double parse_token(std::string_view token, std::string_view text) {
+  std::string number = to_lowercase(token);
+  std::ranges::replace(number, ',', '.');
+  if (const auto value = parse_number(number)) {
+    return *value;
+  }
+  if (number != "nan" && number != "-nan") {
+    throw InputError(fmt::format("line {}: expected a number, found {}",
+                                 get_line_number(text, token.data() - text.data()),
+                                 quote_text(token)));
+  }
+  return std::numeric_limits<double>::quiet_NaN();
+}
+
+void require_header_keys(const std::map<std::string, double>& header) {
+  const auto has_value = [&](const char* key) {
+    return header.contains(key) && !std::isnan(header.at(key));
+  };
+  for (const auto& [key, alternative] : {std::pair{"ncols", "ncols"},
+                                         {"nrows", "nrows"},
+                                         {"xllcorner", "xllcenter"},
+                                         {"yllcorner", "yllcenter"},
+                                         {"cellsize", "dx"},
+                                         {"cellsize", "dy"}}) {
+    if (!has_value(key) && !has_value(alternative)) {
+      throw InputError(fmt::format("expected the ESRI ASCII grid header key {}", key));
+    }
+  }
+}
+
+std::string normalize_grid(std::string_view text) {
+  std::map<std::string, double> header = {{"nodata_value", -9999}};
+  std::string_view rest = text;
+  std::string_view token = take_token(rest);
+  for (; is_header_key(token); token = take_token(rest)) {
+    header[to_lowercase(token)] = parse_token(take_token(rest), text);
+  }
+  require_header_keys(header);
+  std::string normalized;
+  for (const auto& [key, value] : header) {
+    normalized += fmt::format("{} {}\n", key, value);
+  }
+  std::size_t cell_count = 0;
+  for (; !token.empty(); token = take_token(rest), ++cell_count) {
+    normalized.append(" ").append(std::isnan(parse_token(token, text)) ? "nan" : token);
+  }
+  const double expected_count = header["ncols"] * header["nrows"];
+  if (static_cast<double>(cell_count) != expected_count) {
+    throw InputError(
+        fmt::format("expected ncols * nrows = {} cells, found {}", expected_count, cell_count));
+  }
+  return normalized + '\n';
+}
+
+}  // namespace
+
+bool is_ascii_grid(const std::filesystem::path& path) {
+  constexpr int max_key_size = 32;
+  std::string token;
+  std::ifstream(path) >> std::setw(max_key_size) >> token;
+  remove_byte_order_mark(token);
+  return is_header_key(token);
+}
+
+std::string stage_ascii_grid(const std::filesystem::path& path) {
+  const std::string text = normalize_grid(read_text_file(path, max_file_size_mib));
+  std::string name = "/vsimem/grid.asc";
+  VSILFILE* file = VSIFOpenL(name.c_str(), "wb");
+  VSIFWriteL(text.data(), text.size(), 1, file);
+  VSIFCloseL(file);
+  for (const auto& [sidecar_path, copy_name] :
+       {std::pair{std::filesystem::path(path).replace_extension(".prj"), "/vsimem/grid.prj"},
+        {std::filesystem::path(path).replace_extension(".PRJ"), "/vsimem/grid.prj"},
+        {path.string() + ".aux.xml", "/vsimem/grid.asc.aux.xml"}}) {
+    if (std::filesystem::exists(sidecar_path) &&
+        CPLCopyFile(copy_name, sidecar_path.c_str()) != 0) {
+      throw InputError(fmt::format("cannot read {}", sidecar_path.string()));
+    }
+  }
+  // The driver would otherwise choose integers or floats by a heuristic.
+  CPLSetConfigOption("AAIGRID_DATATYPE", "Float64");
+  return name;
+}
+
+}  // namespace ridgeline

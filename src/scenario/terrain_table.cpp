@@ -1,0 +1,117 @@
+#include "scenario/terrain_table.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "scenario/grid_reader_client.hpp"
+#include "scenario/input_error.hpp"
+
+namespace ridgeline {
+namespace {
+
+/// Terrain is kept this far around the tracks, for the report's map and for lifted radios.
+constexpr double track_margin_m = 5000;
+/// Local coordinates beyond this are probably projected ones.
+constexpr double max_plausible_local_coordinate_m = 200'000;
+
+GridResponse read_grid(TableReader& table, const std::filesystem::path& path, Scenario& scenario,
+                       Bounds bounds, std::size_t max_cell_count) {
+  GridRequest request{.path = path,
+                      .crs = table.find_string("crs").value_or(""),
+                      .elevation_unit = table.find_string("elevation_unit").value_or(""),
+                      .origin = scenario.origin,
+                      .origin_m = std::nullopt,
+                      .bounds = bounds,
+                      .max_cell_count = max_cell_count};
+  if (table.find_node("origin_x_m") != nullptr || table.find_node("origin_y_m") != nullptr) {
+    constexpr ValueRange projected_range_m{-1e8, 1e8};
+    Vector2& origin_m = request.origin_m.emplace();
+    table.read_number("origin_x_m", origin_m.east, projected_range_m);
+    table.read_number("origin_y_m", origin_m.north, projected_range_m);
+  }
+  GridResponse response;
+  try {
+    response = run_grid_reader(request);
+  } catch (const InputError& error) {
+    table.throw_key_error("grid", error.what());
+  }
+  if (!response.grid.fill_missing_cells()) {
+    table.throw_key_error("grid", fmt::format("{}: every cell is without data", path.string()));
+  }
+  const Vector2 file_corner_m = response.grid.southwest_m + request.origin_m.value_or(Vector2{});
+  if (response.coverage.empty() && request.crs.empty() &&
+      get_length(file_corner_m) > max_plausible_local_coordinate_m) {
+    scenario.warnings.push_back(fmt::format(
+        "{} states no coordinate system and is read as local meters, which misplaces a projected "
+        "grid; set terrain.crs to its EPSG code, or to \"local\"",
+        path.string()));
+  }
+  return response;
+}
+
+template <typename Visitor>
+void visit_track_rows(const Tracks& tracks, Visitor visit) {
+  for (std::size_t radio_id = 0; radio_id < tracks.size(); ++radio_id) {
+    for (std::size_t index = 0; index < tracks[radio_id].get_row_count(); ++index) {
+      visit(radio_id, tracks[radio_id].get_row(index));
+    }
+  }
+}
+
+bool is_covered(const GridResponse& response, const Bounds& bounds, Vector2 position_m) {
+  if (!bounds.contains(position_m) || response.coverage.empty()) {
+    return bounds.contains(position_m);
+  }
+  const ElevationGrid& grid = response.grid;
+  const Vector2 offset_m = position_m - bounds.low;
+  const auto column = static_cast<std::size_t>(offset_m.east / grid.cell_size_m.east);
+  const auto row = static_cast<std::size_t>(offset_m.north / grid.cell_size_m.north);
+  return response.coverage[std::min(row, grid.row_count - 1) * grid.column_count +
+                           std::min(column, grid.column_count - 1)] != 0;
+}
+
+std::string describe_remedy(const GridResponse& response) {
+  if (!response.coverage.empty()) {
+    return "; check [origin], or join adjacent tiles with gdalbuildvrt";
+  }
+  const auto [low_m, high_m] = response.grid.get_bounds();
+  const Vector2 center_m = (low_m + high_m) / 2;
+  return fmt::format(
+      " from ({}, {}) to ({}, {}); set terrain.crs if the grid has a coordinate system, or else, "
+      "to center the grid, add {} to origin_x_m and {} to origin_y_m",
+      low_m.east, low_m.north, high_m.east, high_m.north, center_m.east, center_m.north);
+}
+
+}  // namespace
+
+ElevationGrid read_link_grid(TableReader& table, const std::filesystem::path& path,
+                             Scenario& scenario) {
+  Bounds track_bounds;
+  visit_track_rows(*scenario.tracks, [&](std::size_t /*radio_id*/, const auto& row) {
+    track_bounds.include(row.position_m);
+  });
+  GridResponse response =
+      read_grid(table, path, scenario, track_bounds.expand(track_margin_m), max_grid_cell_count);
+  const Bounds grid_bounds = response.grid.get_bounds();
+  visit_track_rows(*scenario.tracks, [&](std::size_t radio_id, const auto& row) {
+    if (!is_covered(response, grid_bounds, row.position_m)) {
+      table.throw_key_error(
+          "grid", fmt::format("radio {} is at ({}, {}) at time_s = {}, outside the grid{}",
+                              radio_id, row.position_m.east, row.position_m.north, row.time_s,
+                              describe_remedy(response)));
+    }
+  });
+  return std::move(response.grid);
+}
+
+ElevationGrid read_map_grid(TableReader& table, const std::filesystem::path& path,
+                            Scenario& scenario) {
+  const Bounds incident_plane{{-max_coordinate_m, -max_coordinate_m},
+                              {max_coordinate_m, max_coordinate_m}};
+  return read_grid(table, path, scenario, incident_plane, max_map_grid_side * max_map_grid_side)
+      .grid;
+}
+
+}  // namespace ridgeline
