@@ -76,9 +76,12 @@ def check_energy(scenario: Scenario, radio: int, frames: Frames,
     most = least + limits["receive_mw"] * seconds / capacity_mj
     allowed = (1 - limits["reserve"]) * seconds / limits["shift_s"] + ENERGY_LEAD_SHARE * (
         seconds < limits["shift_s"])
+    initial_charge = limits["initial_charge"]
+    allowed = np.minimum(allowed, initial_charge)
     findings.add_count("energy.least_use", int(np.sum(least > allowed)),
                        f"radio={radio} time_s={seconds[least > allowed][:1]}")
-    return 1 - least[-1], 1 - most[-1], bool(np.all(most <= allowed))
+    return (max(0, initial_charge - least[-1]), max(0, initial_charge - most[-1]),
+            bool(np.all(most <= allowed)))
 
 
 def measure_radios(scenario: Scenario, events: Events, frames: list[Frames],

@@ -22,7 +22,7 @@ DEFAULTS = {
     "max_scored_loss": 0.3, "accuracy_m": 5, "first_fix_s": 30,
     "foot_speed_mps": 5, "vehicle_speed_mps": 35, "vehicle_acceleration_mps2": 3, "boarding_s": 20,
     "airtime": 0.1, "battery_wh": 4.4, "reserve": 0.2, "shift_s": 50400, "base_mw": 150,
-    "receive_mw": 60, "transmit_mw": 100, "amplifier_efficiency": 0.33,
+    "receive_mw": 60, "transmit_mw": 100, "amplifier_efficiency": 0.33, "initial_charge": 1,
 }
 SUPPORTED_FAULT_KINDS = {"crash", "pause", "partition", "loss", "gnss_outage", "emergency"}
 STATUS_NAMES = ("unknown", "live", "stale", "recovered")

@@ -474,6 +474,10 @@ void RealTimeChannel::begin_second() {
     RadioSecond& state = second.radios.emplace_back();
     state.radio_id = radio.radio_id;
     state.battery_share = radio.transceiver.get_battery_share(decided_us_);
+    if (const std::optional<FaultStep> step = timeline_.get_faults().apply_battery_share(
+            decided_us_, radio.radio_id, state.battery_share)) {
+      apply_fault_step(*step);
+    }
     if (radio.status && timeline_.get_condition(radio.radio_id).is_running()) {
       state.http_port = radio.status->http_port;
       state.has_gnss_sample = send_gnss_sample(radio);

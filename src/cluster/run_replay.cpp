@@ -51,7 +51,9 @@ class RunReplay {
         frames_(history.frames),
         reports_(history.reports) {
     for (RadioId radio = 0; radio < radio_count_; ++radio) {
-      radios_.push_back({.gnss = GnssReceiver(scenario, radio)});
+      radios_.push_back({.gnss = GnssReceiver(scenario, radio),
+                         .battery_share = scenario.budget.initial_charge,
+                         .reported_battery_share = scenario.budget.initial_charge});
     }
     for (HostIndex host = 0; host < deployment.get_host_count(); ++host) {
       const std::vector<HostOutage> outages = find_host_outages(history.hosts[host], host);

@@ -40,6 +40,7 @@ FaultTracker::FaultTracker(const Scenario& scenario)
       selections_(scenario.faults.size()),
       active_faults_(scenario.get_radio_count()),
       lifts_(scenario.get_radio_count()),
+      empty_battery_flags_(scenario.get_radio_count()),
       conditions_(scenario.get_radio_count()) {
   partition_groups_[{}] = 0;
   for (std::size_t index = 0; index < scenario.faults.size(); ++index) {
@@ -81,6 +82,19 @@ FaultStep FaultTracker::apply_next_step() {
     step.changes.push_back({radio, std::exchange(conditions_[radio], after), after});
   }
   return step;
+}
+
+std::optional<FaultStep> FaultTracker::apply_battery_share(TrueTimeUs time_us, RadioId radio,
+                                                           double battery_share) {
+  if (battery_share > 0 || empty_battery_flags_[radio]) {
+    return std::nullopt;
+  }
+  empty_battery_flags_[radio] = true;
+  const RadioCondition after = combine_faults(radio);
+  return FaultStep{time_us,
+                   0,
+                   FaultPhase::battery_empty,
+                   {{radio, std::exchange(conditions_[radio], after), after}}};
 }
 
 void FaultTracker::record_frame(RadioId sender, TrueTimeUs start_us, std::size_t payload_bytes) {
@@ -131,6 +145,7 @@ std::vector<RadioId> FaultTracker::rank_by_sent_bytes(TrueTimeUs now_us) const {
 
 RadioCondition FaultTracker::combine_faults(RadioId radio) {
   RadioCondition condition;
+  condition.is_crashed = empty_battery_flags_[radio];
   std::vector<std::size_t> partitions;
   for (const std::size_t index : active_faults_[radio]) {
     const Fault& fault = scenario_->faults[index];

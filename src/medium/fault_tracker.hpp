@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -36,7 +37,9 @@ enum class FaultPhase : std::uint8_t {
   /// The host saves the storage content that a later crash with `old` storage restores.
   save_storage,
   begin,
-  end
+  end,
+  /// A battery has run out. The step belongs to no fault of the scenario.
+  battery_empty
 };
 
 struct ConditionChange {
@@ -47,7 +50,7 @@ struct ConditionChange {
 
 struct FaultStep {
   TrueTimeUs time_us = 0;
-  /// Index into `Scenario::faults`.
+  /// Index into `Scenario::faults`. Invalid for `battery_empty`.
   std::size_t fault_index = 0;
   FaultPhase phase = FaultPhase::begin;
   /// One element for each selected radio, in ascending order, even if an overlapping fault leaves
@@ -64,6 +67,9 @@ class FaultTracker {
   /// Returns the time of the next step, or `end_of_time_us`.
   [[nodiscard]] TrueTimeUs get_next_time_us() const;
   FaultStep apply_next_step();
+  /// Crashes the radio for the rest of the run when `battery_share` first is 0.
+  std::optional<FaultStep> apply_battery_share(TrueTimeUs time_us, RadioId radio,
+                                               double battery_share);
   /// Records a frame for `busiest` selections, in order of start time.
   void record_frame(RadioId sender, TrueTimeUs start_us, std::size_t payload_bytes);
 
@@ -96,6 +102,8 @@ class FaultTracker {
   /// Fault indices by radio.
   std::vector<std::vector<std::size_t>> active_faults_;
   std::vector<std::vector<std::size_t>> lifts_;
+  /// By radio.
+  std::vector<bool> empty_battery_flags_;
   /// The `partition_group` of each set of partition faults seen so far.
   std::map<std::vector<std::size_t>, std::uint32_t> partition_groups_;
   std::vector<RadioCondition> conditions_;

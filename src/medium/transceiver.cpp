@@ -61,7 +61,8 @@ double Transceiver::get_used_energy_j(TrueTimeUs now_us) {
 }
 
 double Transceiver::get_battery_share(TrueTimeUs now_us) {
-  return std::max(0.0, 1 - get_used_energy_j(now_us) / (budget_.battery_wh * joules_per_watt_hour));
+  return std::max(0.0, budget_.initial_charge -
+                           get_used_energy_j(now_us) / (budget_.battery_wh * joules_per_watt_hour));
 }
 
 void Transceiver::integrate_energy(TrueTimeUs now_us) {

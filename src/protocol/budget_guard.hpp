@@ -2,8 +2,10 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "protocol/context.hpp"
+#include "protocol/energy_budget.hpp"
 
 namespace ridgeline::core {
 
@@ -12,25 +14,20 @@ class BudgetGuard {
  public:
   explicit BudgetGuard(const Context& context);
 
-  /// Reads the battery. `shift_time_s` must not be later than the true time since the shift began.
-  void update_energy(double shift_time_s);
-  /// Returns the share of the battery that may be spent now without breaking the energy budget.
-  [[nodiscard]] double get_energy_slack() const { return energy_slack_; }
-  [[nodiscard]] bool may_listen() const;
+  /// Reads the battery. See `EnergyBudget::update_charge`.
+  void update_energy(LocalTimeUs now_us, std::optional<double> shift_time_s);
+  [[nodiscard]] const EnergyBudget& get_energy() const { return energy_; }
 
-  /// Returns the largest payload that both budgets allow. The radio's own report may use a
-  /// reserve that other frames leave.
+  /// Returns the largest payload that both budgets allow. The radio's own report or emergency flag
+  /// may use airtime that other frames leave, and is never refused for lack of energy.
   [[nodiscard]] std::size_t get_allowed_bytes(LocalTimeUs now_us, bool is_own_report);
   void charge(std::size_t payload_bytes, std::uint8_t power_index);
   /// Returns the airtime of a charged frame that was dropped. `update_energy` corrects the energy.
   void refund(std::size_t payload_bytes);
 
  private:
-  [[nodiscard]] double get_transmit_share_per_s(std::uint8_t power_index) const;
-
   const Context& context_;
-  double battery_mj_;
-  double energy_slack_ = 0;
+  EnergyBudget energy_;
   /// A token bucket that is empty at boot, so that its bound holds across restarts too.
   double airtime_tokens_s_ = 0;
   LocalTimeUs refilled_us_ = 0;

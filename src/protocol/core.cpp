@@ -1,5 +1,6 @@
 #include "protocol/core.hpp"
 
+#include "protocol/energy_budget.hpp"
 #include "protocol/mesh_node.hpp"
 
 namespace ridgeline {
@@ -39,6 +40,10 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
   if (resolved.cycle_s > core::max_cycle_s ||
       !core::Schedule(provisioning, resolved).is_feasible()) {
     return "cycle_s is too short for the uplink, relay and contention slots at this bit rate";
+  }
+  if (core::get_spare_power_mw(provisioning, resolved) < 0) {
+    return "budget.battery_wh does not cover base_mw, receive_mw and the radio's own reports for "
+           "shift_s; raise battery_wh, or lower shift_s or reserve";
   }
   return {};
 }

@@ -93,13 +93,12 @@ void FrameLink::send(const Slot& slot, const Body& body, std::uint8_t power_inde
 }
 
 bool FrameLink::is_channel_busy() {
-  return !context_.provisioning.has_listen_before_talk && budget_.may_listen() &&
-         context_.platform.is_channel_busy();
+  return !context_.provisioning.has_listen_before_talk && context_.platform.is_channel_busy();
 }
 
 bool FrameLink::send_if_idle(LocalTimeUs now_us, const Slot& slot, const Body& body,
                              std::uint8_t power_index) {
-  if (!context_.provisioning.has_listen_before_talk || slot.turn == 0 || !budget_.may_listen()) {
+  if (!context_.provisioning.has_listen_before_talk || slot.turn == 0) {
     send(slot, body, power_index);
     return true;
   }

@@ -34,6 +34,7 @@ MeshNode::MeshNode(const Provisioning& provisioning, const Settings& settings, P
                 gossip_) {}
 
 void MeshNode::handle_boot(LocalTimeUs now_us) {
+  state_.context.platform.set_listening(true);
   state_.view.load_storage();
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
     state_.clock.record_stored_time(state_.table[subject].track.confirmed_time_s);
@@ -179,6 +180,8 @@ NodeStatus MeshNode::get_status(LocalTimeUs now_us) const {
   status.visibility_fault = find_visibility_fault(state_, filter_.get_observation(), now_us);
   status.is_emergency_requested = unstamped_emergency_.value_or(
       state_.table.get_notice(state_.context.get_own_id()).notice.is_raised);
+  status.is_battery_low = state_.budget.get_energy().is_low();
+  status.battery_runtime_s = state_.budget.get_energy().get_runtime_s();
   return status;
 }
 
@@ -211,13 +214,10 @@ void MeshNode::run_tick(LocalTimeUs now_us) {
     state_.view.start_commit();
   }
   if (!state_.clock.has_time()) {
+    state_.budget.update_energy(now_us, std::nullopt);
     return;
   }
-  state_.budget.update_energy(static_cast<double>(state_.clock.get_time_us(now_us)) / 1e6);
-  if (is_listening_ != state_.budget.may_listen()) {
-    is_listening_ = !is_listening_;
-    state_.context.platform.set_listening(is_listening_);
-  }
+  state_.budget.update_energy(now_us, static_cast<double>(state_.clock.get_time_us(now_us)) / 1e6);
   if (was_paused) {
     catch_up_.restart_timers(now_us);
   }

@@ -73,7 +73,6 @@ class MeshNode final : public Node {
   LocalTimeUs tick_us_ = 0;
 
   LocalTimeUs last_sample_us_ = 0;
-  bool is_listening_ = false;
 
   /// The flag that the user set and that has no final time yet.
   std::optional<bool> unstamped_emergency_;

@@ -125,7 +125,7 @@ struct NodeStatus {
   /// True once the last request is synced or echoed.
   bool is_emergency_acknowledged = true;
   EmergencyDelivery emergency_delivery = EmergencyDelivery::none;
-  /// True while the radio sheds relaying to save energy.
+  /// True if the charge will not last the shift with its reserve. The radio then sheds relaying.
   bool is_battery_low = false;
   /// Estimated time until the battery is empty.
   std::optional<std::uint32_t> battery_runtime_s;

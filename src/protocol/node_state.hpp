@@ -73,8 +73,8 @@ struct NodeState {
   [[nodiscard]] bool is_repairer() const { return election.is_relay() || is_gossiping(); }
 
   [[nodiscard]] Fitness get_fitness() const {
-    return {budget.get_energy_slack(), table[context.get_own_id()].track.motion != foot_motion,
-            is_catching_up};
+    return {budget.get_energy().get_slack(),
+            table[context.get_own_id()].track.motion != foot_motion, is_catching_up};
   }
 
   Context context;

@@ -51,6 +51,15 @@ struct MotionLimits {
 
 /// The scenario's `[budget]` table.
 struct Budget {
+  /// The share of the battery by which use may exceed its pro rata share before `shift_s`.
+  static constexpr double lead_share = 0.01;
+
+  /// Returns the mean power that leaves `reserve` of a full battery after `shift_s`.
+  [[nodiscard]] constexpr double get_allowed_power_mw() const {
+    return (1 - reserve) * battery_wh * 3.6e6 / shift_s;
+  }
+  [[nodiscard]] constexpr double get_listening_power_mw() const { return base_mw + receive_mw; }
+
   double airtime = 0.10;
   double battery_wh = 4.4;
   double reserve = 0.20;
@@ -59,6 +68,8 @@ struct Budget {
   double receive_mw = 60;
   double transmit_mw = 100;
   double amplifier_efficiency = 0.33;
+  /// The share of `battery_wh` at the start of the shift. A radio that measures less uses that.
+  double initial_charge = 1;
 };
 
 /// Everything that a radio knows at boot, apart from its protocol settings and its storage.

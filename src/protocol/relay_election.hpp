@@ -19,7 +19,7 @@ inline constexpr std::size_t excess_relay_count = 2 * sufficient_relay_count;
 
 /// What the election needs to know about the radio itself.
 struct Fitness {
-  /// See `BudgetGuard::get_energy_slack`.
+  /// See `EnergyBudget::get_slack`.
   double energy_slack = 0;
   bool is_aboard = false;
   bool is_catching_up = false;

@@ -55,6 +55,7 @@ void visit_number_keys(ScenarioType& scenario, std::string_view table_name, Visi
   } else if (table_name == "budget") {
     declare("airtime", scenario.budget.airtime, 0.0001, 1);
     declare("battery_wh", scenario.budget.battery_wh, 0.001, 1e6);
+    declare("initial_charge", scenario.budget.initial_charge, 0, 1);
     declare("reserve", scenario.budget.reserve, 0, 1);
     declare("shift_s", scenario.budget.shift_s, 1, max_duration_s);
     declare("base_mw", scenario.budget.base_mw, 0, 1e6);

@@ -37,15 +37,19 @@ void check_airtime(const ScoringSetup& setup, const SentFrame& frame, AirtimeWin
 
 void check_energy(const Budget& budget, IncidentTimeS time_s, RadioId radio, double battery_share,
                   ViolationLog& violations) {
-  constexpr double lead_share = 0.01;
   // Keeps the limit inclusive under floating-point rounding.
   constexpr double rounding_share = 1e-12;
-  const double allowed_share =
-      (1 - budget.reserve) * time_s / budget.shift_s + (time_s < budget.shift_s ? lead_share : 0);
-  const double used_share = 1 - battery_share;
-  if (used_share > allowed_share + rounding_share) {
+  const double allowed_share = (1 - budget.reserve) * time_s / budget.shift_s +
+                               (time_s < budget.shift_s ? Budget::lead_share : 0);
+  const double used_share = budget.initial_charge - battery_share;
+  const bool is_empty = battery_share <= rounding_share;
+  if (is_empty || used_share > allowed_share + rounding_share) {
     violations.add_violation(
         {time_s * microseconds_per_second, radio, radio, Check::energy, {}}, [&] {
+          if (is_empty) {
+            return fmt::format("the battery is empty: battery_wh={} initial_charge={}",
+                               budget.battery_wh, budget.initial_charge);
+          }
           return fmt::format("used_battery_share={:.6f} exceeds allowed_share={:.6f}", used_share,
                              allowed_share);
         });

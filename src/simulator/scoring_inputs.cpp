@@ -69,7 +69,6 @@ ScoringSetup make_scoring_setup(const Scenario& scenario, std::string protocol_n
 
 std::vector<RadioEvent> list_radio_events(const Scenario& scenario, const FaultStep& step,
                                           const ConditionChange& change) {
-  const Fault& fault = scenario.faults[step.fault_index];
   std::vector<RadioEvent> events;
   const auto add_edge = [&](bool RadioCondition::*flag, RadioEvent rising, RadioEvent falling) {
     if (change.before.*flag != change.after.*flag) {
@@ -77,6 +76,10 @@ std::vector<RadioEvent> list_radio_events(const Scenario& scenario, const FaultS
     }
   };
   add_edge(&RadioCondition::is_crashed, RadioEvent::crash, RadioEvent::boot);
+  if (step.phase == FaultPhase::battery_empty) {
+    return events;
+  }
+  const Fault& fault = scenario.faults[step.fault_index];
   if (fault.kind == FaultKind::crash && step.phase == FaultPhase::begin &&
       fault.storage != CrashStorage::kept) {
     events.push_back(RadioEvent::storage_lost);

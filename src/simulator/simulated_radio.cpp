@@ -138,8 +138,9 @@ void SimulatedRadio::apply_fault(const FaultStep& step, const RadioCondition& co
   }
   set_access_time(now_us_);
   const RadioCondition before = std::exchange(condition_, condition);
-  if (step.phase == FaultPhase::begin &&
-      environment_->scenario.faults[step.fault_index].kind == FaultKind::crash) {
+  if (step.phase == FaultPhase::battery_empty ||
+      (step.phase == FaultPhase::begin &&
+       environment_->scenario.faults[step.fault_index].kind == FaultKind::crash)) {
     crash(step);
   } else if (before.is_crashed && !condition.is_crashed) {
     boot(now_us_);
@@ -181,7 +182,8 @@ void SimulatedRadio::crash(const FaultStep& step) {
   sync_end_us_ = end_of_time_us;
   storage_.lose_power(
       RandomGenerator(scenario.seed, RandomStream::storage).derive(radio_id_).derive(now_us_));
-  if (scenario.faults[step.fault_index].storage != CrashStorage::kept) {
+  if (step.phase == FaultPhase::begin &&
+      scenario.faults[step.fault_index].storage != CrashStorage::kept) {
     // Nothing was saved for `empty` storage, or for a crash before `old_storage_age_us`.
     storage_.replace_content(std::move(old_contents_[step.fault_index]));
     old_contents_.erase(step.fault_index);

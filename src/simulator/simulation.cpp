@@ -93,6 +93,7 @@ class Simulation {
       run_until(time_us);
       move_radios(time_s);
       sample_radios(time_s);
+      stop_empty_radios(time_us);
       begin_scoring(time_s);
       collapse_heap_if_due(time_s);
     }
@@ -144,7 +145,7 @@ class Simulation {
       event_loop_.get_radio(change.radio).apply_fault(step, change.after);
     }
     event_loop_.refresh_radios();
-    if (step.phase != FaultPhase::save_storage) {
+    if (step.phase == FaultPhase::begin || step.phase == FaultPhase::end) {
       for (SimulationObserver* observer : observers_) {
         observer->handle_fault(step);
       }
@@ -210,6 +211,15 @@ class Simulation {
       shard.flush_reports();
       shard.update_lookahead();
     });
+  }
+
+  void stop_empty_radios(TrueTimeUs time_us) {
+    for (RadioId radio = 0; radio < radio_count_; ++radio) {
+      if (const auto step = faults_.apply_battery_share(time_us, radio, battery_shares_[radio])) {
+        apply_fault(*step);
+        relay_flags_[radio] = 0;
+      }
+    }
   }
 
   void begin_scoring(IncidentTimeS time_s) {

@@ -106,6 +106,24 @@ TEST_F(RealTimeChannelTest, LateWakeupDeliversTheExactStartTime) {
   EXPECT_EQ(counters.delivery_latency.counts[10], 1);
 }
 
+TEST_F(RealTimeChannelTest, EmptyBatteryCrashesTheRadioOnce) {
+  // Listening uses this charge in 1.5 s.
+  scenario.budget.initial_charge = 1.5 * 0.21 / (4.4 * 3600);
+  start_channel();
+  records.clear();
+  for (int time_s = 0; time_s <= 4; ++time_s) {
+    advance_to(time_s * microseconds_per_second);
+  }
+  channel->handle_local_frame(make_frame(0, origin_us + 4'100'000));
+  advance_to(4'200'000);
+  EXPECT_TRUE(select_all<FrameRecord>(records).empty());
+  const auto crashes_radio = [](RadioId radio) {
+    return testing::FieldsAre(2'000'000,
+                              ElementsAre(testing::FieldsAre(radio, RadioEvent::crash, 0)));
+  };
+  EXPECT_THAT(select_all<RadioChanges>(records), ElementsAre(crashes_radio(0), crashes_radio(2)));
+}
+
 TEST_F(RealTimeChannelTest, FramesOfOtherHostsCollideWhateverTheirArrivalOrder) {
   start_channel();
   channel->handle_peer_frame(make_frame(3, 102'000));

@@ -49,3 +49,15 @@ def test_faults_are_applied_to_processes_and_all_promises_hold(incident):
         if row["status"] == "live" and float(row["fix_time_s"]) > 25
     }
     assert live_pairs >= {(0, 1), (0, 2), (0, 3), (1, 0), (2, 0), (3, 0)}
+
+
+def test_empty_battery_ends_the_radio_process_and_violates_the_energy_promise(incident):
+    incident.write_scenario(duration_s=15)
+    exit_status, output = incident.run_command(
+        "--set=budget.initial_charge=0.0001", "--report=report.json", "--record=record",
+        "--observers=0")
+    assert exit_status == 1, output
+    assert incident.read_report()["violations"]["energy"] > 0
+    crashed_radios = [
+        int(row["radio"]) for row in incident.read_rows("events.csv") if row["event"] == "crash"]
+    assert sorted(crashed_radios) == list(range(RADIO_COUNT))

@@ -74,8 +74,65 @@ TEST_F(EnergyGuardTest, RadioBehindItsBatteryScheduleStopsRelaying) {
   mesh.get_radio(relay).platform.battery_share = 0.5;
   mesh.run_until(400);
   EXPECT_EQ(count_relayed_frames(relay, 200), 0);
+  EXPECT_EQ(mesh.count_entries_not_live(), 0);
   EXPECT_EQ(get_subject_entry().status, EntryStatus::live);
 }
+
+/// The parameter is the battery share at the boot, which the provisioning does not state.
+using InitialChargeTest = ParameterizedMeshTest<double>;
+
+TEST_P(InitialChargeTest, MeshWithThisChargeInEveryRadioIsLive) {
+  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+    mesh.get_radio(radio).platform.battery_share = GetParam();
+  }
+  warm_up_mesh();
+  mesh.run_until(900, [&] { ASSERT_EQ(mesh.count_entries_not_live(), 0); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Charges, InitialChargeTest, testing::Values(0.98, 0.8, 0.1));
+
+NodeStatus get_own_status(TestMesh& mesh, RadioId radio_id) {
+  const TestRadio& radio = mesh.get_radio(radio_id);
+  return radio.node->get_status(mesh.get_time_us() - radio.boot_us);
+}
+
+TEST_F(EnergyGuardTest, NearlyEmptyRadioListensReportsAndSendsItsFlag) {
+  subject_radio.platform.battery_share = 0.001;
+  warm_up_mesh();
+  EXPECT_TRUE(get_own_status(mesh, subject).is_battery_low);
+  EXPECT_EQ(get_own_status(mesh, subject).battery_runtime_s, 75);
+  mesh.set_emergency(subject, true);
+  mesh.run_until(warm_up_s + 10);
+  EXPECT_TRUE(get_subject_entry().has_emergency);
+}
+
+/// The parameter is true if the swap restarts the radio.
+using BatterySwapTest = ParameterizedMeshTest<bool>;
+
+TEST_P(BatterySwapTest, OnlyRelayResumesWithAFullBattery) {
+  constexpr RadioId relay = 2;
+  for (const RadioId radio : {1, 3, 4}) {
+    mesh.get_radio(radio).track = make_track({{0, {-100.0 * radio, 0}, false}});
+  }
+  mesh.get_radio(relay).platform.battery_share = 0.005;
+  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+    mesh.get_radio(radio).is_view_checked = radio == relay;
+  }
+  mesh.run_until(200);
+  EXPECT_TRUE(get_own_status(mesh, relay).is_battery_low);
+  EXPECT_NE(get_subject_entry().status, EntryStatus::live);
+
+  mesh.get_radio(relay).platform.battery_share = 1;
+  if (GetParam()) {
+    restart_radio(relay, 10);
+  }
+  mesh.run_until(330);
+  EXPECT_FALSE(get_own_status(mesh, relay).is_battery_low);
+  EXPECT_EQ(get_own_status(mesh, relay).battery_runtime_s, 75'428);
+  EXPECT_EQ(mesh.count_entries_not_live(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Restart, BatterySwapTest, testing::Bool());
 
 }  // namespace
 }  // namespace ridgeline::harness

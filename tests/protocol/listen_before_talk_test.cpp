@@ -45,7 +45,7 @@ class ConditionalFrameTest : public testing::Test {
                   .position = {},
                   .velocity = {},
                   .accuracy_cm = 500});
-    budget.update_energy(4);
+    budget.update_energy(500'000, 4);
     platform.on_transmit = [this](const Transmission& frame) { transmission = frame; };
     now_us = link.get_submit_time_us(slot);
     allowed_bytes = budget.get_allowed_bytes(now_us, false);

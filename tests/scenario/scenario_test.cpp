@@ -54,6 +54,7 @@ base_mw = 10
 receive_mw = 20
 transmit_mw = 30
 amplifier_efficiency = 0.5
+initial_charge = 0.75
 [[fault]]
 at_s = 1.5
 kind = "crash"
@@ -88,7 +89,7 @@ void expect_full_parameters(const Scenario& scenario) {
   EXPECT_THAT(scenario.gnss, FieldsAre(9, 1, 10, 40, 250));
   EXPECT_THAT(scenario.gnss_error, FieldsAre(2, 30, 5));
   EXPECT_THAT(scenario.motion, FieldsAre(4, 30, 2, 0));
-  EXPECT_THAT(scenario.budget, FieldsAre(0.2, 5, 0.1, 1000, 10, 20, 30, 0.5));
+  EXPECT_THAT(scenario.budget, FieldsAre(0.2, 5, 0.1, 1000, 10, 20, 30, 0.5, 0.75));
   EXPECT_THAT(scenario.protocol_settings, ElementsAre(FieldsAre("flood.period_s", 2.5, testing::_),
                                                       FieldsAre("full_fix", 1, testing::_)));
   EXPECT_EQ(scenario.terrain.antenna_height_m, 2);
@@ -138,6 +139,16 @@ TEST_F(ScenarioFile, ReadsEveryKey) {
       {4, forever_s, FaultKind::emergency, RadioSelection::random, {}, 2, {}, 0, {}}};
   EXPECT_EQ(scenario.faults, expected);
   EXPECT_THAT(scenario.protocol_settings[0].location, testing::EndsWith("s.toml:7"));
+}
+
+TEST_F(ScenarioFile, RefusesAShiftThatTheBatteryCannotLast) {
+  const std::string message =
+      "budget: battery_wh = 4.4 with reserve = 0.2 allows 146.7 mW for shift_s = 86400, but a "
+      "listening radio draws base_mw + receive_mw = 210 mW; raise battery_wh, or lower shift_s to "
+      "less than 60342";
+  expect_error(prefix + std::string("[budget]\nshift_s = 86400\n"), message);
+  expect_error(prefix, message, {"budget.shift_s=86400"});
+  EXPECT_EQ(load_text(prefix, {"budget.shift_s=60342"}).budget.shift_s, 60'342);
 }
 
 TEST_F(ScenarioFile, ListsEveryInputPath) {

@@ -341,6 +341,16 @@ TEST_F(PromiseTest, EnergyMayLeadProRataByOnePercent) {
   expect_violations({{"energy", 1}});
 }
 
+TEST(EnergyTest, EmptyBatteryIsAViolationWithinTheAllowedUse) {
+  ScriptedIncident incident(1, 70'000);
+  incident.run_until(69'999);
+  incident.battery_shares[0] = 1e-6;
+  incident.run_until(70'000);
+  incident.battery_shares[0] = 0;
+  incident.run_until(70'001);
+  EXPECT_EQ(get_violation_counts(incident.get_report()), (ViolationCounts{{"energy", 1}}));
+}
+
 TEST(EnergyTest, ReserveMustRemainAfterTheShift) {
   ScriptedIncident incident(1, 50'400);
   incident.run_until(50'399);

@@ -53,6 +53,24 @@ TEST(Faults, CrashOrPauseCancelsTheFramesThatHaveNotStarted) {
               ElementsAre(0, 1));
 }
 
+TEST(Faults, EmptyBatteryStopsTheRadioForTheRestOfTheRun) {
+  // The end of this crash does not restart the radio.
+  Scenario scenario = make_exact_scenario(1, 10, {make_fault(FaultKind::crash, {0}, 6, 1)});
+  scenario.gnss_error.first_fix_s = 0;
+  // The base load uses this charge in 3.5 s.
+  scenario.budget.initial_charge = 3.5 * 0.15 / (4.4 * 3600);
+  std::vector<LocalTimeUs> timeouts_us;
+  Script script;
+  script.on_boot = [](ScriptedNode& node) { node.timeout_us = 300'000; };
+  script.on_timeout = [&](ScriptedNode& node) {
+    timeouts_us.push_back(node.now_us);
+    node.timeout_us = node.now_us + microseconds_per_second;
+  };
+  const Report report = run_script(scenario, script);
+  EXPECT_THAT(timeouts_us, ElementsAre(300'000, 1'300'000, 2'300'000, 3'300'000));
+  EXPECT_EQ(report.lowest_battery_share, 0);
+}
+
 TEST(Faults, PausedNodeKeepsItsClockAndGetsOverdueEventsOnResume) {
   std::vector<std::pair<std::string, LocalTimeUs>> calls;
   Script script;

@@ -73,8 +73,26 @@ def test_options_replace_scenario_keys(simulate, tmp_path):
     assert (report["seed"], report["duration_s"], report["scored_share"]) == (9, 150, 0)
 
 
+def test_run_that_outlasts_the_batteries_violates_the_energy_promise(simulate, tmp_path):
+    (tmp_path / "long.toml").write_text("duration_s = 100800\n[generator]\nradio_count = 2\n")
+    result = simulate("long.toml", "--record", "record")
+    assert result.returncode == 1
+    assert "the battery is empty" in result.stdout
+    events = [line.split(",") for line in (tmp_path / "record/events.csv").read_text().split()]
+    crash_times_s = [float(time_s) for time_s, _, event in events if event == "crash"]
+    # Listening alone empties the battery after 75,429 s.
+    assert len(crash_times_s) == 2
+    assert all(70_000 < time_s <= 75_429 for time_s in crash_times_s)
+    last_frame = (tmp_path / "record/frames.csv").read_text().split()[-1]
+    assert float(last_frame.split(",")[0]) <= max(crash_times_s)
+
+
+def test_partial_initial_charge_keeps_the_promises(simulate):
+    assert simulate("scenario.toml", "--set", "budget.initial_charge=0.5").returncode == 0
+
+
 def test_violated_promise_gives_exit_status_1(simulate):
-    result = simulate("scenario.toml", "--protocol", "flood", "--set", "budget.battery_wh=0.01")
+    result = simulate("scenario.toml", "--protocol", "flood", "--set=budget.initial_charge=0.0005")
     assert result.returncode == 1
     assert "energy: seed=1" in result.stdout
 

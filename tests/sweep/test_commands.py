@@ -100,7 +100,7 @@ def test_compare_prints_one_column_per_protocol_and_writes_reports(run_command, 
 @pytest.mark.parametrize("protocol, expected_status", [("flood", 0), ("ridgeline", 1)])
 def test_only_violations_of_default_protocol_set_exit_status(
         run_command, protocol, expected_status):
-    # The base load alone exceeds this energy budget, whatever the protocol does.
-    result = run_command("sweep", "--protocols", protocol, "--vary", "budget.base_mw=2000")
+    # The base load alone empties this battery, whatever the protocol does.
+    result = run_command("sweep", "--protocols", protocol, "--vary", "budget.initial_charge=0.0005")
     assert int(read_rows(result.stdout)[0]["energy_violations"]) > 0
     assert result.returncode == expected_status
