@@ -73,6 +73,7 @@ void read_parameter_table(TableReader& table, std::string_view name, Scenario& s
   });
   if (name == "radio") {
     read_power_levels(table, scenario.radio);
+    table.read_boolean("late_capture", scenario.radio.late_capture);
   } else if (name == "terrain") {
     table.read_choice("model", scenario.terrain.model, terrain_model_names);
     for (const std::string_view key : grid_keys) {

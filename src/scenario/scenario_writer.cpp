@@ -25,6 +25,7 @@ std::string format_parameter_table(const Scenario& scenario, std::string_view na
     const auto levels =
         std::span(scenario.radio.tx_power_dbm).first(scenario.radio.power_level_count);
     text += fmt::format("tx_power_dbm = [{}]\n", fmt::join(levels, ", "));
+    text += fmt::format("late_capture = {}\n", scenario.radio.late_capture);
   } else if (name == "terrain") {
     // `crs` and `elevation_unit` override any `terrain.prj` that the directory already holds.
     text += "grid = \"terrain.asc\"\ncrs = \"local\"\nelevation_unit = \"m\"\n";
