@@ -10,6 +10,8 @@
 #include "cli/work_directory.hpp"
 #include "cluster/cluster_report.hpp"
 #include "cluster/launcher.hpp"
+#include "cluster/record_file.hpp"
+#include "cluster/recorded_scenario.hpp"
 #include "daemon/cot_sender.hpp"
 #include "daemon/key_file.hpp"
 #include "scenario/input_error.hpp"
@@ -66,13 +68,16 @@ bool launch_host(ClusterOptions options, const Scenario& scenario, Deployment de
   return run_host(scenario, deployment, launch);
 }
 
-int score_run(const ClusterOptions& options, const Scenario& scenario, const Deployment& deployment,
+int score_run(const ClusterOptions& options, const Deployment& deployment,
               const Protocol& protocol) {
   const fs::path directory = get_record_directory(options.launch.work_directory);
   const RunHistory history = load_run_history(directory, deployment);
   if (history.last_time_s < 1) {
     throw InputError(fmt::format("{} holds no second of a run", directory.string()));
   }
+  const Scenario scenario =
+      load_recorded_scenario(options.host.scenario.path, options.host.scenario.get_overrides(),
+                             find_oldest_record_version(directory));
   spdlog::info("scoring the views of {} s", history.last_time_s);
   ScoringSetup setup =
       make_scoring_setup(scenario, options.protocol_name, protocol.get_predictor());
@@ -102,7 +107,7 @@ int run_cluster_command(ClusterOptions options) {
     spdlog::info("interrupted; all processes have ended");
     return exit_interrupted;
   }
-  return score_run(options, scenario, deployment, protocol);
+  return score_run(options, deployment, protocol);
 }
 
 }  // namespace

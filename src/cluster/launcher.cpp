@@ -77,6 +77,13 @@ EarlierRun find_earlier_run(const Deployment& deployment, const fs::path& work_d
         "{} holds a finished run: name another --work-directory, or add --score-only to score it",
         work_directory.string()));
   }
+  if (const int version = find_oldest_record_version(get_record_directory(work_directory));
+      version != record_version) {
+    throw InputError(fmt::format(
+        "{} holds a run of an earlier release (record version {}), which cannot be continued: name "
+        "another --work-directory, or add --score-only to score it",
+        work_directory.string(), version));
+  }
   return {history.incident_start_unix_s,
           host.seconds.empty() ? std::nullopt : std::optional(host.seconds.rbegin()->first)};
 }

@@ -16,8 +16,8 @@
 namespace ridgeline {
 namespace {
 
-constexpr std::uint8_t record_version = 3;
-/// Version 2 has the same layout, but each host recorded only its own radios' frames.
+/// Versions 2 and 3 have the same layout, and other scenario defaults. In version 2, each host
+/// recorded only its own radios' frames.
 constexpr std::uint8_t min_record_version = 2;
 /// Above the size of any `ViewBatch`. A larger length is the result of a torn write.
 constexpr std::uint32_t max_block_bytes = 1U << 30U;
@@ -45,6 +45,23 @@ std::vector<std::uint8_t> read_bytes(int descriptor, std::size_t size) {
   return bytes;
 }
 
+/// Returns no bytes at the end of the stream and at a torn block.
+std::vector<std::uint8_t> read_block_body(int descriptor) {
+  const std::vector<std::uint8_t> header_bytes = read_bytes(descriptor, sizeof(BlockHeader));
+  FieldReader header_reader(header_bytes);
+  BlockHeader header{};
+  header_reader.read(header);
+  const auto [size, checksum] = header;
+  if (!header_reader.is_complete() || size == 0 || size > max_block_bytes) {
+    return {};
+  }
+  std::vector<std::uint8_t> body = read_bytes(descriptor, size);
+  if (body.size() != size || compute_checksum(body) != checksum) {
+    return {};
+  }
+  return body;
+}
+
 }  // namespace
 
 std::vector<std::uint8_t> encode_record(Record record) {
@@ -61,16 +78,8 @@ std::vector<std::uint8_t> encode_record(Record record) {
 }
 
 std::optional<Record> read_record(int descriptor) {
-  const std::vector<std::uint8_t> header_bytes = read_bytes(descriptor, sizeof(BlockHeader));
-  FieldReader header_reader(header_bytes);
-  BlockHeader header{};
-  header_reader.read(header);
-  const auto [size, checksum] = header;
-  if (!header_reader.is_complete() || size == 0 || size > max_block_bytes) {
-    return std::nullopt;
-  }
-  const std::vector<std::uint8_t> body = read_bytes(descriptor, size);
-  if (body.size() != size || compute_checksum(body) != checksum) {
+  const std::vector<std::uint8_t> body = read_block_body(descriptor);
+  if (body.empty()) {
     return std::nullopt;
   }
   FieldReader reader(body);
@@ -141,6 +150,15 @@ std::vector<std::filesystem::path> list_record_files(const std::filesystem::path
   }
   std::sort(paths.begin(), paths.end());
   return paths;
+}
+
+std::uint8_t find_oldest_record_version(const std::filesystem::path& directory) {
+  std::uint8_t version = record_version;
+  for (const std::filesystem::path& path : list_record_files(directory)) {
+    const std::vector<std::uint8_t> body = read_block_body(open_file(path, O_RDONLY).get());
+    version = body.empty() ? version : std::min(version, body.front());
+  }
+  return version;
 }
 
 std::string make_record_file_name(HostIndex host_index) {

@@ -14,6 +14,10 @@
 /// A record stream is a sequence of blocks: length, CRC-32, format version and one `Record`.
 namespace ridgeline {
 
+/// The version that is written. It also identifies the scenario defaults of a run; see
+/// recorded_scenario.hpp.
+inline constexpr std::uint8_t record_version = 4;
+
 using RecordSink = std::function<void(Record)>;
 
 std::vector<std::uint8_t> encode_record(Record record);
@@ -46,6 +50,9 @@ class DurableFile {
 
 /// Returns the record files in `directory`, in the order of their names.
 std::vector<std::filesystem::path> list_record_files(const std::filesystem::path& directory);
+/// Returns the lowest format version of the record files in `directory`, or `record_version` if
+/// there is no record.
+std::uint8_t find_oldest_record_version(const std::filesystem::path& directory);
 /// Returns a name that no other record file has.
 std::string make_record_file_name(HostIndex host_index);
 /// Returns the host of a name from `make_record_file_name`, and `nullopt` for any other text.

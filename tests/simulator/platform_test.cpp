@@ -109,8 +109,8 @@ TEST(Platform, ConditionalFrameNeedsAnIdleChannelUntilItsTurnaround) {
     LocalTimeUs start_us;
     bool is_sent;
   };
-  // Radio 1 is on air from 20 to 30 ms.
-  for (const Case& expected : {Case{0, 20'999, true}, Case{0, 21'000, false},
+  // Radio 1 is on air from 20 to 30 ms, and detectable from 20.4 ms.
+  for (const Case& expected : {Case{0, 21'399, true}, Case{0, 21'400, false},
                                Case{29'999, 60'000, false}, Case{30'000, 60'000, true}}) {
     std::vector<std::pair<LocalTimeUs, bool>> results;
     Script script;

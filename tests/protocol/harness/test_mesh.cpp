@@ -21,6 +21,11 @@ std::int64_t get_turnaround_us(const Provisioning& provisioning) {
   return std::llround(provisioning.radio.turnaround_ms * 1000);
 }
 
+/// Returns the time from which carrier sense detects `frame`.
+std::int64_t get_detection_us(const AirFrame& frame, const Provisioning& provisioning) {
+  return frame.start_us + std::llround(provisioning.radio.carrier_sense_us);
+}
+
 ScoringSetup make_scoring_setup(const Provisioning& provisioning, std::uint64_t seed) {
   ScoringSetup setup;
   setup.seed = seed;
@@ -274,12 +279,13 @@ void TestMesh::queue_transmission(RadioId sender, const Transmission& transmissi
 }
 
 bool TestMesh::decide_conditional_frame(const AirFrame& frame, std::int64_t idle_from_us) {
-  // The total power rises only when a frame starts.
+  TestRadio& radio = get_radio(frame.sender);
+  // The detected power rises only when a frame becomes detectable.
   const bool is_sent =
       std::ranges::none_of(get_recent_frames(idle_from_us), [&](const AirFrame& other) {
-        return is_channel_busy(frame.sender, std::max(idle_from_us, other.start_us));
+        const std::int64_t detection_us = get_detection_us(other, radio.provisioning);
+        return is_channel_busy(frame.sender, std::clamp(detection_us, idle_from_us, now_us_));
       });
-  TestRadio& radio = get_radio(frame.sender);
   if (!is_sent && radio.transmit_end_us == frame.end_us) {
     radio.transmit_end_us = 0;
   }
@@ -314,10 +320,12 @@ std::span<const AirFrame> TestMesh::get_recent_frames(std::int64_t time_us) cons
 }
 
 bool TestMesh::is_channel_busy(RadioId receiver, std::int64_t time_us) const {
-  const double sensitivity_dbm = radios_.at(receiver)->provisioning.radio.sensitivity_dbm;
+  const Provisioning& provisioning = radios_.at(receiver)->provisioning;
+  const double sensitivity_dbm = provisioning.radio.sensitivity_dbm;
   double power_ratio = 0;
   for (const AirFrame& frame : get_recent_frames(time_us)) {
-    if (frame.sender != receiver && frame.start_us <= time_us && frame.end_us > time_us) {
+    if (frame.sender != receiver && get_detection_us(frame, provisioning) <= time_us &&
+        frame.end_us > time_us) {
       const double rssi_dbm = get_rssi_dbm(frame.sender, receiver, frame.power_dbm);
       power_ratio += std::pow(10, (rssi_dbm - sensitivity_dbm) / 10);
     }

@@ -1,0 +1,46 @@
+#include "cluster/recorded_scenario.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <string_view>
+
+#include "scenario/table_reader.hpp"
+
+namespace ridgeline {
+namespace {
+
+struct FormerDefault {
+  /// The newest record version that was written with this default.
+  std::uint8_t last_format_version;
+  std::string_view key;
+  std::string_view value;
+};
+
+/// In descending order of `last_format_version`, because the last assignment of a key takes effect.
+constexpr auto former_defaults = std::to_array<FormerDefault>({
+    {3, "radio.carrier_sense_us", "0"},
+    {3, "radio.rssi_bias_db", "0"},
+    {3, "radio.rssi_noise_db", "0"},
+    {3, "radio.late_capture", "true"},
+    {3, "channel.range_m", "2500"},
+});
+
+}  // namespace
+
+Scenario load_recorded_scenario(const std::filesystem::path& path,
+                                const std::vector<std::string>& overrides,
+                                std::uint8_t format_version) {
+  const toml::table document = parse_toml_file(path.string(), overrides);
+  std::vector<std::string> assignments = overrides;
+  for (const auto& [last_format_version, key, value] : former_defaults) {
+    // A `terrain` key would create the table, which is an error without a grid.
+    const bool is_applicable = !key.starts_with("terrain.") || document.contains("terrain");
+    if (format_version <= last_format_version && is_applicable && !document.at_path(key)) {
+      assignments.push_back(fmt::format("{}={}", key, value));
+    }
+  }
+  return load_scenario(path, assignments);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,57 @@
+#include "cluster/recorded_scenario.hpp"
+
+#include <gmock/gmock.h>
+
+#include "support/temporary_directory.hpp"
+
+namespace ridgeline {
+namespace {
+
+using testing::FieldsAre;
+
+class RecordedScenarioTest : public testing::Test {
+ protected:
+  Scenario load_tables(const std::string& tables, std::uint8_t format_version,
+                       const std::vector<std::string>& overrides = {}) {
+    directory_.write_file("tracks.csv", "time_s,radio,east_m,north_m,aboard\n0,0,0,0,0\n");
+    return load_recorded_scenario(
+        directory_.write_file("run.toml", "duration_s = 60\ntracks = 'tracks.csv'\n" + tables),
+        overrides, format_version);
+  }
+
+  static auto get_transceiver_keys(const Scenario& scenario) {
+    const RadioParameters& radio = scenario.radio;
+    return std::tuple(radio.carrier_sense_us, radio.rssi_bias_db, radio.rssi_noise_db,
+                      radio.late_capture);
+  }
+
+  TemporaryDirectory directory_;
+};
+
+TEST_F(RecordedScenarioTest, Versions2And3HaveAnIdealTransceiverAndAFixedRange) {
+  for (const std::uint8_t version : {2, 3}) {
+    const Scenario scenario = load_tables("[radio]\ntx_power_dbm = [0]\n", version);
+    EXPECT_THAT(get_transceiver_keys(scenario), FieldsAre(0, 0, 0, true));
+    EXPECT_EQ(scenario.channel.range_m, 2500);
+  }
+}
+
+TEST_F(RecordedScenarioTest, StatedKeysTakePrecedenceOverFormerDefaults) {
+  EXPECT_EQ(load_tables("[channel]\nrange_m = 900\n", 3).channel.range_m, 900);
+  EXPECT_EQ(load_tables("", 3, {"channel.range_m=700"}).channel.range_m, 700);
+}
+
+// If a default changes, increment `record_version` and add the old value to `former_defaults`.
+TEST_F(RecordedScenarioTest, Version4KeepsItsDefaults) {
+  const Scenario scenario = load_tables("", 4);
+  EXPECT_THAT(get_transceiver_keys(scenario), FieldsAre(400, 3, 1.5, false));
+  const ChannelParameters& channel = scenario.channel;
+  EXPECT_THAT(std::tie(channel.range_m, channel.path_loss_exponent, channel.shadowing_db,
+                       channel.shadowing_distance_m, channel.loss, channel.max_scored_loss),
+              FieldsAre(2500, 3.5, 4, 100, 0.15, 0.30));
+  EXPECT_THAT(scenario.gnss_error, FieldsAre(1.5, 60, 30));
+  EXPECT_EQ(scenario.gnss.accuracy_m, 5);
+}
+
+}  // namespace
+}  // namespace ridgeline
