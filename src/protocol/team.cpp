@@ -224,7 +224,11 @@ std::optional<Slot> Team::find_next_slot(Cycle cycle, IncidentTimeUs after_us) c
     if (!rank_ || is_finished(kind) || (kind == DigestKind::gather && *rank_ == 0)) {
       continue;
     }
-    for (const int turn : {principal_ ? turn_ : 0, principal_ ? turn_ : schedule.get_last_turn()}) {
+    for (int turn = principal_ ? 1 : 0; turn <= get_final_turn(); ++turn) {
+      // A short frame ends within a few turns, so each earlier turn needs its own carrier sense.
+      if (context_.provisioning.has_listen_before_talk && !is_own_turn(turn)) {
+        continue;
+      }
       Slot slot = schedule.get_sweep_slot(cycle, kind == DigestKind::spread,
                                           plan_.get_stage(*rank_), size_, turn);
       if (slot.start_us > after_us) {
@@ -276,7 +280,10 @@ bool Team::reaches_all(VertexSet ranks, Cycle cycle) const {
 }
 
 bool Team::is_ready(const Slot& slot) const {
-  if (!principal_ && slot.turn == context_.schedule.get_last_turn()) {
+  if (!is_own_turn(slot.turn)) {
+    return false;
+  }
+  if (!principal_ && slot.turn == get_final_turn()) {
     return true;
   }
   const bool is_gather = get_kind(slot) == DigestKind::gather;

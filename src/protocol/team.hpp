@@ -48,7 +48,8 @@ class Team {
     return !election_.is_relay() && (principal_ || context_.is_small()) && mismatch_count_ > 1;
   }
 
-  /// Returns the next slot of `cycle` after `after_us` in which this radio may have to send.
+  /// Returns the next slot of `cycle` after `after_us` in which this radio may have to send, or
+  /// must sense the carrier of an earlier member.
   [[nodiscard]] std::optional<Slot> find_next_slot(Cycle cycle, IncidentTimeUs after_us) const;
   [[nodiscard]] DigestKind get_kind(const Slot& slot) const;
   /// True if this radio has what a frame in its sweep slot `slot` needs, or is the last resort.
@@ -68,6 +69,11 @@ class Team {
   void compare_hash(RadioId sender, const DigestHeader& header);
   bool should_take_over(Cycle cycle);
   void plan_sweeps(Cycle cycle);
+  /// A deputy has one turn. A relay has the first and the last.
+  [[nodiscard]] int get_final_turn() const {
+    return principal_ ? turn_ : context_.schedule.get_last_turn();
+  }
+  [[nodiscard]] bool is_own_turn(int turn) const { return turn == 0 || turn == get_final_turn(); }
   [[nodiscard]] DeputyList select_deputies() const;
   [[nodiscard]] bool reaches_all(VertexSet ranks, Cycle cycle) const;
   /// Returns how early the team's frame of `kind` must end, so that a recipient with the next slot

@@ -14,7 +14,7 @@ enum class Access : std::uint8_t { pure, slotted, carrier_sense };
 
 /// Returns the share of the time for which radio 0 receives frames, when equidistant senders make
 /// `load` Poisson attempts per frame time.
-double measure_throughput(Access access, double load) {
+double measure_throughput(Access access, double load, double carrier_sense_us = 400) {
   const auto schedule_attempt = [&](ScriptedNode& node) {
     const double uniform = static_cast<double>(node.platform.get_random() >> 11U) * 0x1p-53;
     const double delay_us = -std::log1p(-uniform) * frame_airtime_us * sender_count / load;
@@ -40,7 +40,9 @@ double measure_throughput(Access access, double load) {
   script.on_frame = [&](ScriptedNode& node, const ReceivedFrame& /*frame*/) {
     received_count += node.radio_id == 0 ? 1 : 0;
   };
-  run_script(make_exact_scenario(sender_count + 1, duration_s), script);
+  Scenario scenario = make_exact_scenario(sender_count + 1, duration_s);
+  scenario.radio.carrier_sense_us = carrier_sense_us;
+  run_script(scenario, script);
   return received_count * to_seconds(frame_airtime_us) / duration_s;
 }
 
@@ -57,13 +59,17 @@ TEST(Throughput, SlottedAlohaMatchesTheClosedForm) {
 }
 
 TEST(Throughput, NonPersistentCarrierSenseMatchesKleinrockAndTobagi) {
-  // The turnaround plus `carrier_sense_us` has the role of their propagation delay.
-  constexpr double delay = 0.14;
-  for (const double load : {1.0, 3.0}) {
-    const double success = std::exp(-delay * load);
-    EXPECT_NEAR(measure_throughput(Access::carrier_sense, load),
-                load * success / (load * (1 + 2 * delay) + success), 0.01)
-        << load;
+  // In frame times. Their propagation delay is the turnaround plus `carrier_sense_us` where the
+  // carrier appears, and the turnaround alone where it ends.
+  constexpr double turnaround = 0.1;
+  for (const double carrier_sense_us : {0.0, 400.0}) {
+    const double delay = turnaround + carrier_sense_us / frame_airtime_us;
+    for (const double load : {1.0, 3.0}) {
+      const double success = std::exp(-delay * load);
+      EXPECT_NEAR(measure_throughput(Access::carrier_sense, load, carrier_sense_us),
+                  load * success / (load * (1 + delay + turnaround) + success), 0.01)
+          << "load=" << load << " carrier_sense_us=" << carrier_sense_us;
+    }
   }
 }
 
