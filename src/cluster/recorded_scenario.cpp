@@ -24,6 +24,7 @@ constexpr auto former_defaults = std::to_array<FormerDefault>({
     {3, "radio.rssi_noise_db", "0"},
     {3, "radio.late_capture", "true"},
     {3, "channel.range_m", "2500"},
+    {3, "terrain.model", "pessimistic"},
 });
 
 }  // namespace

@@ -36,6 +36,14 @@ TEST_F(RecordedScenarioTest, Versions2And3HaveAnIdealTransceiverAndAFixedRange) 
   }
 }
 
+TEST_F(RecordedScenarioTest, Version3HasThePessimisticTerrainModel) {
+  directory_.write_file("grid.asc",
+                        "ncols 2\nnrows 2\nxllcorner -50\nyllcorner -50\ncellsize 50\n0 0\n0 0\n");
+  const std::string table = "[terrain]\ngrid = 'grid.asc'\n";
+  EXPECT_EQ(load_tables(table, 3).terrain.model, TerrainModel::pessimistic);
+  EXPECT_NE(load_tables(table, 4).terrain.model, TerrainModel::pessimistic);
+}
+
 TEST_F(RecordedScenarioTest, StatedKeysTakePrecedenceOverFormerDefaults) {
   EXPECT_EQ(load_tables("[channel]\nrange_m = 900\n", 3).channel.range_m, 900);
   EXPECT_EQ(load_tables("", 3, {"channel.range_m=700"}).channel.range_m, 700);
