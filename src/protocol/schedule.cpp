@@ -75,15 +75,17 @@ Schedule::Schedule(const Provisioning& provisioning, const Settings& settings)
                            : std::min(static_cast<std::size_t>(settings.uplink_overhang_bytes),
                                       uplink_bytes - tag_bytes);
   const std::int64_t slot_airtime_us = get_airtime_us(radio_, uplink_bytes - overhang_bytes);
-  uplink_overhang_us_ = (get_airtime_us(radio_, uplink_bytes) - slot_airtime_us + 1) / 2;
+  uplink_overhang_us_ = get_airtime_us(radio_, uplink_bytes) - slot_airtime_us;
   uplinks = {0, slot_airtime_us + 2 * guard_us_, uplink_stride_ * get_shard_size(0)};
 
   const std::int64_t cycle_us = cycle_s_ * microseconds_per_second;
-  const std::int64_t shared_us =
-      cycle_us - uplinks.get_end_us() - turnaround_us_ - 2 * uplink_overhang_us_;
+  // If the count is odd, the last uplink overhangs the end of its phase.
+  const std::int64_t ticks_offset_us =
+      uplinks.get_end_us() + uplinks.count % 2 * uplink_overhang_us_ + turnaround_us_;
+  const std::int64_t shared_us = cycle_us - ticks_offset_us;
   const auto contention_us =
       static_cast<std::int64_t>(static_cast<double>(shared_us) * settings.contention_share);
-  ticks = {uplinks.get_end_us() + uplink_overhang_us_ + turnaround_us_, uplinks.length_us,
+  ticks = {ticks_offset_us, uplinks.length_us,
            static_cast<int>((shared_us - contention_us) / uplinks.length_us)};
   const std::int64_t short_us = get_length_us(short_payload_bytes);
   short_slots = {
@@ -91,7 +93,7 @@ Schedule::Schedule(const Provisioning& provisioning, const Settings& settings)
       static_cast<int>(std::min(contention_us / settings.roster.short_phase_divisor / short_us + 1,
                                 max_contention_slot_count))};
   const std::int64_t full_us = get_length_us(radio_.max_payload_bytes);
-  const std::int64_t long_us = cycle_us - uplink_overhang_us_ - short_slots.get_end_us();
+  const std::int64_t long_us = cycle_us - short_slots.get_end_us();
   const std::int64_t max_long_us =
       std::max(get_length_us(long_payload_bytes), (max_deputy_count + 1) * turn_us_ + short_us);
   const std::int64_t long_count =
@@ -313,16 +315,28 @@ std::optional<Slot> Schedule::find_slot(IncidentTimeUs time_us, int turn) const 
                                                                       : std::nullopt;
 }
 
+std::optional<Slot> Schedule::find_frame_slot(IncidentTimeUs start_us, int turn,
+                                              std::size_t payload_bytes) const {
+  const std::optional<Slot> slot = find_slot(start_us, turn);
+  if (!slot || slot->kind != SlotKind::uplink || uplink_overhang_us_ == 0) {
+    return slot;
+  }
+  // The center of an uplink is nearer to that of its slot than the start is to the slot's start.
+  return find_slot(start_us - get_unused_us(*slot, payload_bytes) / 2, turn);
+}
+
+std::int64_t Schedule::get_unused_us(const Slot& slot, std::size_t payload_bytes) const {
+  return slot.length_us - 2 * guard_us_ - get_airtime_us(radio_, payload_bytes);
+}
+
 std::int64_t Schedule::get_frame_offset_us(const Slot& slot, std::size_t payload_bytes) const {
-  return get_overhang_us(slot) > 0
-             ? (slot.length_us - 2 * guard_us_ - get_airtime_us(radio_, payload_bytes)) / 2
-             : 0;
+  return get_overhang_us(slot) > 0 ? get_unused_us(slot, payload_bytes) : 0;
 }
 
 std::size_t Schedule::get_capacity_bytes(const Slot& slot, std::int64_t clock_error_us) const {
   const auto airtime_us =
-      static_cast<double>(slot.length_us + 2 * (get_overhang_us(slot) - clock_error_us) -
-                          (slot.kind == SlotKind::uplink ? 0 : turnaround_us_));
+      static_cast<double>(slot.length_us - 2 * clock_error_us +
+                          (slot.kind == SlotKind::uplink ? uplink_overhang_us_ : -turnaround_us_));
   const double bytes =
       std::floor(airtime_us * radio_.bitrate_bps / 8e6 + 1e-9) - radio_.overhead_bytes;
   return static_cast<std::size_t>(std::clamp<double>(bytes, 0, radio_.max_payload_bytes));

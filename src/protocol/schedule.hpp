@@ -127,14 +127,18 @@ class Schedule {
   /// Returns the slot whose start is nearest to `time_us`, if the first cycle has begun. `turn`
   /// is what the frame states, and counts only in relay and long contention slots.
   [[nodiscard]] std::optional<Slot> find_slot(IncidentTimeUs time_us, int turn) const;
-  /// Returns the delay of a frame's start in `slot`. If uplinks may overhang their slots, they are
-  /// centered, so that a long one overlaps only a neighbor that is long too. Otherwise it is 0.
+  /// Like `find_slot`, for a frame that starts at `start_us`, which may be outside its slot.
+  [[nodiscard]] std::optional<Slot> find_frame_slot(IncidentTimeUs start_us, int turn,
+                                                    std::size_t payload_bytes) const;
+  /// Returns the delay of a frame's start in `slot`. If uplinks may overhang, their slots form
+  /// pairs: the first frame starts with the pair and the second ends with it. So a frame can
+  /// overlap only one other, and only every second frame can find the receiver locked on another.
   [[nodiscard]] std::int64_t get_frame_offset_us(const Slot& slot, std::size_t payload_bytes) const;
   /// Returns how much earlier than `slot` its longest frame starts.
   [[nodiscard]] std::int64_t get_overhang_us(const Slot& slot) const {
-    return slot.kind == SlotKind::uplink ? uplink_overhang_us_ : 0;
+    return slot.kind == SlotKind::uplink && slot.index % 2 == 1 ? uplink_overhang_us_ : 0;
   }
-  /// Returns the largest payload that stays inside `slot` and its overhang at both ends, if the
+  /// Returns the largest payload that stays inside `slot` and its overhang, if the
   /// clock is off by `clock_error_us`.
   [[nodiscard]] std::size_t get_capacity_bytes(const Slot& slot, std::int64_t clock_error_us) const;
 
@@ -161,6 +165,8 @@ class Schedule {
   [[nodiscard]] int count_ticks(std::int64_t length_us) const;
   [[nodiscard]] SweepTicks get_sweep_ticks(SweepSize size) const;
   [[nodiscard]] std::int64_t get_length_us(std::size_t payload_bytes) const;
+  /// Returns the part of an uplink slot that a frame leaves. It is negative for an overhang.
+  [[nodiscard]] std::int64_t get_unused_us(const Slot& slot, std::size_t payload_bytes) const;
   [[nodiscard]] IncidentTimeUs get_cycle_start_us(Cycle cycle) const;
 
   [[nodiscard]] int scatter_uplink(Cycle cycle, int index, bool is_inverse) const;

@@ -25,7 +25,7 @@ constexpr auto fields = std::to_array<SettingField>({
     {{"uplink_bytes", 9, 32, "Largest payload of an uplink, with its tag"},
      &Settings::uplink_bytes},
     {{"uplink_overhang_bytes", 0, 8,
-      "How much the largest uplink exceeds its slot, half at each end"},
+      "How much the largest uplink exceeds its slot, into the other slot of its pair"},
      &Settings::uplink_overhang_bytes},
     {{"gather_bits", 1, 64, "Size of a gather slot, in bits per radio of a shard"},
      &Settings::gather_bits},

@@ -106,7 +106,7 @@ class ScheduleTest : public testing::TestWithParam<Configuration> {
   const Schedule schedule{provisioning, resolve_settings(provisioning, GetParam().settings)};
 };
 
-// An uplink may overhang only into another uplink slot, which `OverhangTest` covers.
+// An uplink may overhang only into the other slot of its pair, which `OverhangTest` covers.
 TEST_P(ScheduleTest, FullFramesOfConsecutiveSlotsNeverOverlap) {
   for_each_size([&](SweepSize size) {
     for (int turn = 0; turn <= schedule.get_last_turn(); ++turn) {
@@ -115,13 +115,14 @@ TEST_P(ScheduleTest, FullFramesOfConsecutiveSlotsNeverOverlap) {
         const Slot& slot = slots[index];
         const Slot& next = slots[index + 1];
         const std::int64_t end_us =
-            slot.start_us + 2 * (schedule.get_guard_us() - schedule.get_overhang_us(slot)) +
+            slot.start_us + 2 * schedule.get_guard_us() - schedule.get_overhang_us(slot) +
             get_airtime_us(provisioning.radio, get_capacity_bytes(slot)) +
             (slot.kind == SlotKind::uplink ? 0 : schedule.get_turnaround_us());
-        const std::int64_t boundary_us =
-            std::abs(schedule.get_overhang_us(slot) - schedule.get_overhang_us(next));
+        if (schedule.get_overhang_us(next) > 0) {
+          continue;
+        }
         // The next slot's earliest frame is that of turn 0.
-        ASSERT_LE(end_us + boundary_us,
+        ASSERT_LE(end_us,
                   schedule.get_slot(next.cycle, next.kind, next.index).start_us)
             << format_slot(slot);
       }
@@ -199,12 +200,13 @@ TEST_P(ScheduleTest, LastTurnOfASmallBackboneHoldsAFrame) {
 }
 
 TEST_P(ScheduleTest, FindSlotAcceptsAnUplinkOfEachSize) {
-  for (const int index : {0, schedule.get_slot_count(SlotKind::uplink) - 1}) {
+  const int last_index = schedule.get_slot_count(SlotKind::uplink) - 1;
+  for (const int index : {0, std::min(1, last_index), last_index}) {
     const Slot slot = schedule.get_slot(cycle, SlotKind::uplink, index);
     for (std::size_t size = tag_bytes; size <= get_capacity_bytes(slot); ++size) {
       const std::int64_t offset_us = schedule.get_frame_offset_us(slot, size);
       ASSERT_GE(offset_us, -schedule.get_overhang_us(slot));
-      ASSERT_EQ(schedule.find_slot(slot.start_us + offset_us, 0).value_or(Slot{never}).start_us,
+      ASSERT_EQ(schedule.find_frame_slot(slot.start_us + offset_us, 0, size).value_or(Slot{never}).start_us,
                 slot.start_us)
           << "size=" << size << " " << format_slot(slot);
     }
@@ -226,6 +228,24 @@ TEST(OverhangTest, AdjacentUplinksOverlapOnlyIfTogetherTheyExceedTwoSlots) {
       EXPECT_EQ(end_us > second.start_us + schedule.get_frame_offset_us(second, second_size),
                 first_size + second_size > 12)
           << "first_size=" << first_size << " second_size=" << second_size;
+    }
+  }
+}
+
+TEST(OverhangTest, UplinksStayInsideTheirPairAndAreFoundDespiteAClockError) {
+  const Provisioning provisioning = harness::make_provisioning(2000);
+  const Schedule schedule(provisioning, resolve_settings(provisioning, {}));
+  const Slot first = schedule.get_slot(cycle, SlotKind::uplink, 2);
+  for (const Slot& slot : {first, schedule.get_slot(cycle, SlotKind::uplink, 3)}) {
+    for (std::size_t size = tag_bytes; size <= 12; ++size) {
+      const IncidentTimeUs start_us = slot.start_us + schedule.get_frame_offset_us(slot, size);
+      EXPECT_GE(start_us, first.start_us);
+      EXPECT_LE(start_us + get_airtime_us(provisioning.radio, size) + 2 * schedule.get_guard_us(),
+                first.start_us + 2 * first.length_us);
+      for (const std::int64_t error_us : {-1400, 1400}) {
+        EXPECT_EQ(schedule.find_frame_slot(start_us + error_us, 0, size).value_or(Slot{}).index,
+                  slot.index) << "size=" << size << " error_us=" << error_us;
+      }
     }
   }
 }
