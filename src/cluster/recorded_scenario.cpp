@@ -25,6 +25,8 @@ constexpr auto former_defaults = std::to_array<FormerDefault>({
     {3, "radio.late_capture", "true"},
     {3, "channel.range_m", "2500"},
     {3, "terrain.model", "pessimistic"},
+    {3, "terrain.crs", "local"},
+    {3, "terrain.elevation_unit", "m"},
 });
 
 }  // namespace
