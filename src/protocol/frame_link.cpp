@@ -188,7 +188,8 @@ std::optional<OpenedFrame> FrameLink::open(LocalTimeUs now_us, const ReceivedFra
       frame.payload.size() < sender_bytes
           ? 0
           : load_little_endian(frame.payload.first(sender_bytes)) / max_radio_count;
-  const std::optional<Slot> slot = context_.schedule.find_frame_slot(start_us, static_cast<int>(turn), frame.payload.size());
+  const std::optional<Slot> slot =
+      context_.schedule.find_frame_slot(start_us, static_cast<int>(turn), frame.payload.size());
   if (!slot || frame.start_us > now_us ||
       context_.schedule.get_report_time_s(slot->cycle) >
           context_.provisioning.incident_duration_s) {

@@ -84,7 +84,7 @@ struct Provisioning {
   std::int64_t transmit_lead_us = 0;
   /// The host implements `Transmission::idle_from_us`, and the node never calls `is_channel_busy`.
   /// Off by default, because it needs support from the host. Turn it on if `transmit_lead_us` is
-  /// not 0: a turn then takes 1.5 ms instead of 11.5 ms at a lead of 5 ms. See
+  /// not 0: a turn then takes 1.9 ms instead of 11.9 ms at a lead of 5 ms. See
   /// journal/real-time-medium.md.
   bool has_listen_before_talk = false;
   RadioParameters radio;

@@ -122,8 +122,7 @@ TEST_P(ScheduleTest, FullFramesOfConsecutiveSlotsNeverOverlap) {
           continue;
         }
         // The next slot's earliest frame is that of turn 0.
-        ASSERT_LE(end_us,
-                  schedule.get_slot(next.cycle, next.kind, next.index).start_us)
+        ASSERT_LE(end_us, schedule.get_slot(next.cycle, next.kind, next.index).start_us)
             << format_slot(slot);
       }
     }
@@ -206,7 +205,9 @@ TEST_P(ScheduleTest, FindSlotAcceptsAnUplinkOfEachSize) {
     for (std::size_t size = tag_bytes; size <= get_capacity_bytes(slot); ++size) {
       const std::int64_t offset_us = schedule.get_frame_offset_us(slot, size);
       ASSERT_GE(offset_us, -schedule.get_overhang_us(slot));
-      ASSERT_EQ(schedule.find_frame_slot(slot.start_us + offset_us, 0, size).value_or(Slot{never}).start_us,
+      ASSERT_EQ(schedule.find_frame_slot(slot.start_us + offset_us, 0, size)
+                    .value_or(Slot{never})
+                    .start_us,
                 slot.start_us)
           << "size=" << size << " " << format_slot(slot);
     }
@@ -244,7 +245,8 @@ TEST(OverhangTest, UplinksStayInsideTheirPairAndAreFoundDespiteAClockError) {
                 first.start_us + 2 * first.length_us);
       for (const std::int64_t error_us : {-1400, 1400}) {
         EXPECT_EQ(schedule.find_frame_slot(start_us + error_us, 0, size).value_or(Slot{}).index,
-                  slot.index) << "size=" << size << " error_us=" << error_us;
+                  slot.index)
+            << "size=" << size << " error_us=" << error_us;
       }
     }
   }

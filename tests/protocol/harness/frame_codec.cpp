@@ -38,7 +38,8 @@ RelayFrame FrameCodec::open_digest(const AirFrame& frame) {
 }
 
 std::optional<core::Uplink> FrameCodec::open_uplink(const AirFrame& frame) {
-  const std::optional<core::Slot> slot = schedule_.find_frame_slot(frame.start_us, 0, frame.payload.size());
+  const std::optional<core::Slot> slot =
+      schedule_.find_frame_slot(frame.start_us, 0, frame.payload.size());
   Bytes body(frame.payload.size() - core::tag_bytes);
   return slot && slot->kind == core::SlotKind::uplink &&
                  cipher_.open({frame.sender, slot->start_us}, frame.payload, body)
