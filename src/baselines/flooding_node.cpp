@@ -76,6 +76,13 @@ class FloodingNode final : public Node {
     reporter_.set_emergency(is_raised);
   }
 
+  /// The baselines do not track the delivery of a flag.
+  [[nodiscard]] NodeStatus get_status(LocalTimeUs /*now_us*/) const override {
+    NodeStatus status;
+    status.is_emergency_requested = reporter_.has_emergency();
+    return status;
+  }
+
   [[nodiscard]] LocalTimeUs get_next_timeout() const override {
     return std::min(release_time_us_, queue_.get_next_timeout());
   }

@@ -22,6 +22,7 @@ class Reporter {
                                        bool is_aboard);
   /// A change is reported with the next sample.
   void set_emergency(bool is_raised);
+  [[nodiscard]] bool has_emergency() const { return has_emergency_; }
 
  private:
   [[nodiscard]] bool is_past_threshold(Position position, IncidentTimeS time_s) const;

@@ -6,6 +6,7 @@
 #include <strings.h>
 
 #include <algorithm>
+#include <charconv>
 #include <chrono>
 #include <nlohmann/json.hpp>
 
@@ -35,6 +36,24 @@ void set_error(httplib::Response& response, int status, const std::string& cause
   const nlohmann::json body = {{"error", cause}};
   set_body(response, body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace), json_type,
            status);
+}
+
+template <typename Integer>
+bool parse_integer(const std::string& text, int base, Integer& value) {
+  const char* end = std::to_address(text.end());
+  const std::from_chars_result result = std::from_chars(text.data(), end, value, base);
+  return result.ec == std::errc() && result.ptr == end;
+}
+
+std::optional<RequestDeadline> parse_deadline(const httplib::Request& request) {
+  std::uint64_t boot_id = 0;
+  std::int64_t uptime_ms = 0;
+  if (!parse_integer(request.get_param_value("boot_id"), 16, boot_id) ||
+      !parse_integer(request.get_param_value("deadline_uptime_ms"), 10, uptime_ms) ||
+      uptime_ms < 0) {
+    return std::nullopt;
+  }
+  return RequestDeadline{boot_id, std::min(uptime_ms, no_timeout / 1000) * 1000};
 }
 
 void refuse_method(const httplib::Request& request, httplib::Response& response,
@@ -224,7 +243,19 @@ void HttpServer::serve_emergency(const httplib::Request& request, httplib::Respo
     return;
   }
   const bool is_raised = request.method == "PUT";
-  radio_.set_emergency(is_raised);
+  if (!request.has_param("boot_id") && !request.has_param("deadline_uptime_ms")) {
+    radio_.set_emergency(is_raised);
+  } else if (const std::optional<RequestDeadline> deadline = parse_deadline(request); !deadline) {
+    set_error(response, 400,
+              "a deadline needs both boot_id (hexadecimal) and deadline_uptime_ms (a "
+              "non-negative integer)");
+    return;
+  } else if (!radio_.set_emergency_before(is_raised, *deadline)) {
+    set_error(response, 409,
+              "the request was not applied: deadline_uptime_ms has passed, or boot_id is not that "
+              "of the running radio");
+    return;
+  }
   set_body(response, nlohmann::json({{"emergency", is_raised}}).dump(), json_type, 202);
 }
 

@@ -20,6 +20,8 @@ constexpr std::int64_t max_input_delay_us = microseconds_per_second;
 /// Applies if the transmit lead is shorter than a round trip to the medium.
 constexpr std::int64_t min_carrier_timeout_us = 1000;
 constexpr std::int64_t medium_silence_warning_s = 5;
+/// An HTTP thread waits no longer for the node's thread, which may have stopped.
+constexpr std::int64_t max_request_wait_us = 5 * microseconds_per_second;
 
 std::uint64_t read_entropy() {
   std::uint64_t value = 0;
@@ -114,13 +116,35 @@ RadioStatistics NodeHost::get_statistics() {
 
 void NodeHost::set_emergency(bool is_raised) {
   asio::post(io_context_, [this, is_raised] {
-    dispatch_event([&](LocalTimeUs now_us) {
-      link_.send(
-          EmergencyLogEntry{options_.provisioning.radio_id, boot_time_us_ + now_us, is_raised});
-      node_->handle_emergency(now_us, is_raised);
-    });
-    spdlog::warn("emergency flag {}", is_raised ? "raised" : "cleared");
+    dispatch_event([&](LocalTimeUs now_us) { handle_emergency_request(now_us, is_raised); });
   });
+}
+
+bool NodeHost::set_emergency_before(bool is_raised, RequestDeadline deadline) {
+  // Guarded by `mutex_`. Whichever thread sets it first decides whether the request is applied.
+  const auto is_applied = std::make_shared<std::optional<bool>>();
+  asio::post(io_context_, [this, is_raised, deadline, is_applied] {
+    dispatch_event([&](LocalTimeUs now_us) {
+      *is_applied =
+          is_applied->value_or(deadline.boot_id == boot_id_ && now_us <= deadline.uptime_us);
+      if (**is_applied) {
+        handle_emergency_request(now_us, is_raised);
+      }
+    });
+    request_decided_.notify_all();
+  });
+  std::unique_lock lock(mutex_);
+  const std::chrono::microseconds timeout(
+      std::clamp<std::int64_t>(deadline.uptime_us - get_local_time_us(), 0, max_request_wait_us));
+  request_decided_.wait_for(lock, timeout, [&] { return is_applied->has_value(); });
+  *is_applied = is_applied->value_or(false);
+  return **is_applied;
+}
+
+void NodeHost::handle_emergency_request(LocalTimeUs now_us, bool is_raised) {
+  link_.send(EmergencyLogEntry{options_.provisioning.radio_id, boot_time_us_ + now_us, is_raised});
+  node_->handle_emergency(now_us, is_raised);
+  spdlog::warn("emergency flag {} requested", is_raised ? "raise" : "clear");
 }
 
 void NodeHost::transmit(const Transmission& transmission) {

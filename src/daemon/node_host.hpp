@@ -3,6 +3,7 @@
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
 #include <asio/thread_pool.hpp>
+#include <condition_variable>
 #include <functional>
 #include <map>
 #include <memory>
@@ -47,6 +48,7 @@ class NodeHost final : public RadioService, private Platform {
   ViewSnapshot get_view() override;
   RadioStatistics get_statistics() override;
   void set_emergency(bool is_raised) override;
+  bool set_emergency_before(bool is_raised, RequestDeadline deadline) override;
 
  private:
   void transmit(const Transmission& transmission) override;
@@ -71,6 +73,7 @@ class NodeHost final : public RadioService, private Platform {
   void check_no_sync_in_progress() const;
 
   void handle_timer(LocalTimeUs now_us);
+  void handle_emergency_request(LocalTimeUs now_us, bool is_raised);
   void handle_sync_completion(LocalTimeUs now_us, std::error_code error);
   void handle_message(LocalTimeUs now_us, const std::optional<LinkMessage>& message);
   void handle_frame(LocalTimeUs now_us, const FrameDelivery& delivery);
@@ -100,6 +103,7 @@ class NodeHost final : public RadioService, private Platform {
 
   /// Guards `node_` and `statistics_`. The clock is read under it, so `now_us` never decreases.
   std::mutex mutex_;
+  std::condition_variable request_decided_;
   RadioStatistics statistics_;
   std::unique_ptr<Node> node_;
   asio::thread_pool sync_thread_{1};

@@ -51,6 +51,12 @@ struct RadioStatistics {
   std::string gnss_error;
 };
 
+/// Limits a request to one boot of the radio, and to a time in it.
+struct RequestDeadline {
+  std::uint64_t boot_id = 0;
+  LocalTimeUs uptime_us = 0;
+};
+
 /// What the HTTP server and the Cursor on Target sender use of a radio. Thread-safe.
 class RadioService {
  public:
@@ -61,6 +67,9 @@ class RadioService {
   virtual RadioStatistics get_statistics() = 0;
   /// Returns before the protocol has stored or transmitted the flag.
   virtual void set_emergency(bool is_raised) = 0;
+  /// Like `set_emergency`, but waits until the protocol has the request. Returns false if that was
+  /// not possible by `deadline`; the request then never takes effect.
+  [[nodiscard]] virtual bool set_emergency_before(bool is_raised, RequestDeadline deadline) = 0;
 };
 
 }  // namespace ridgeline

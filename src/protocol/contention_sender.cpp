@@ -50,8 +50,7 @@ bool ContentionSender::is_own_notice_due(Cycle cycle) const {
   const NoticeState& own = state_.table.get_notice(state_.context.get_own_id());
   const IncidentTimeS age_s =
       state_.context.schedule.get_report_time_s(cycle + 1) - own.notice.time_s;
-  return age_s >= 0 &&
-         (own.queued_count > 0 || (age_s <= urgent_notice_s && state_.find_unechoed_notice(cycle)));
+  return own.queued_count > 0 || (age_s <= urgent_notice_s && state_.find_unechoed_notice(cycle));
 }
 
 /// A new relay has no sweep slot yet, and may not have won an open slot.
@@ -75,7 +74,7 @@ void ContentionSender::send_own_state(LocalTimeUs now_us, const Slot& slot, Item
   }
 }
 
-/// The subject and the relays may all have lost their storage.
+/// The subject and the relays may all have lost their storage, or the subject may have no slots.
 void ContentionSender::send_orphaned_notice(LocalTimeUs now_us, const Slot& slot) {
   SubjectTable& table = state_.table;
   if (!table.has_notices() || state_.has_sweep_slot()) {
@@ -86,9 +85,9 @@ void ContentionSender::send_orphaned_notice(LocalTimeUs now_us, const Slot& slot
   for (int offset = 0; offset < table.get_size(); ++offset) {
     const auto subject = static_cast<RadioId>((first + offset) % table.get_size());
     NoticeState& held = table.get_notice(subject);
-    if (!held.notice.is_raised || table.is_notice_in_track(subject) ||
-        slot.cycle - held.frame_cycle < orphaned_notice_cycles ||
-        held.notice.time_s > state_.context.schedule.get_report_time_s(slot.cycle)) {
+    const bool is_orphaned = held.notice.is_raised && !table.is_notice_in_track(subject) &&
+                             slot.cycle - held.frame_cycle >= orphaned_notice_cycles;
+    if (!is_orphaned && held.handover_count == 0) {
       continue;
     }
     state_.start_digest(slot.cycle);
@@ -100,6 +99,7 @@ void ContentionSender::send_orphaned_notice(LocalTimeUs now_us, const Slot& slot
         state_.link.get_capacity(now_us, slot, false).value_or(0) >= body.size) {
       state_.link.send(slot, body, 0);
       held.frame_cycle = slot.cycle;
+      held.handover_count -= held.handover_count > 0 ? 1 : 0;
     }
     return;
   }

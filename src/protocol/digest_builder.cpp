@@ -202,7 +202,7 @@ void DigestBuilder::collect_items(Cycle cycle, std::span<const Queue> queues,
 
 /// A radio that needs a subject's anchor has probably missed its notice too. The flag in the
 /// anchor lacks the time that orders it against older notices.
-void DigestBuilder::attach_notices(Cycle cycle) {
+void DigestBuilder::attach_notices() {
   BoundedList<NoticeEntry>& notices = digest_.notices;
   notices.clear();
   for (const NoticeEntry& entry : chosen_notices_) {
@@ -212,7 +212,6 @@ void DigestBuilder::attach_notices(Cycle cycle) {
     const NoticeEntry entry{digest_.anchors[index].subject,
                             table_.get_notice(digest_.anchors[index].subject).notice};
     if (entry.notice.time_s > 0 &&
-        entry.notice.time_s <= context_.schedule.get_report_time_s(cycle + 1) &&
         std::find(chosen_notices_.begin(), chosen_notices_.end(), entry) == chosen_notices_.end()) {
       notices.append(entry);
     }
@@ -222,7 +221,7 @@ void DigestBuilder::attach_notices(Cycle cycle) {
 void DigestBuilder::encode_items(Cycle cycle, std::span<const Queue> queues, std::size_t item_limit,
                                  Body& body) {
   collect_items(cycle, queues, item_limit);
-  attach_notices(cycle);
+  attach_notices();
   body.size = encode_digest(context_.schedule, cycle, digest_, body.buffer, body.purpose_bytes);
 }
 

@@ -59,7 +59,7 @@ class DigestBuilder {
   void encode_items(Cycle cycle, std::span<const Queue> queues, std::size_t item_limit, Body& body);
   /// Returns the number of needs that have priority over the reports.
   [[nodiscard]] std::size_t count_reserved_needs() const;
-  void attach_notices(Cycle cycle);
+  void attach_notices();
   void collect_items(Cycle cycle, std::span<const Queue> queues, std::size_t item_limit);
   /// These return false if `item_limit` or a list's capacity left items out.
   bool collect_steps(Cycle cycle, std::span<const Queue> queues, bool is_urgent,

@@ -6,6 +6,7 @@
 
 #include "protocol/field_codec.hpp"
 #include "protocol/gossip_mode.hpp"
+#include "protocol/notice_codec.hpp"
 #include "protocol/report_model.hpp"
 
 namespace ridgeline::core {
@@ -32,7 +33,7 @@ class DigestCodec {
       fix_age_ = NumberModel::centered_on(level > 0 ? 2 : 0);
     }
     code_sections(digest.notices, 1, 32, Purpose::control,
-                  [&](NoticeEntry& entry, int /*cycle_age*/) { code_notice(entry.notice); });
+                  [&](NoticeEntry& entry, int /*cycle_age*/) { code_notice_entry(entry); });
     code_sections(digest.claims, 1, 16, Purpose::control,
                   [&](ClaimEntry& entry, int /*cycle_age*/) { code_claim(entry); });
     code_sections(digest.needs, 1, 4, Purpose::repair,
@@ -278,9 +279,10 @@ class DigestCodec {
     }
   }
 
-  void code_notice(Notice& notice) {
-    code_time(notice_age_, schedule_.get_report_time_s(cycle_ + 1), notice.time_s);
-    coder_.code_flag(2, notice.is_raised);
+  void code_notice_entry(NoticeEntry& entry) {
+    const IncidentTimeS latest_s = schedule_.get_report_time_s(cycle_ + 1);
+    code_notice(coder_, latest_s, entry.notice,
+                [&](IncidentTimeS& time_s) { code_time(notice_age_, latest_s, time_s); });
   }
 
   void code_need(NeedEntry& need, int cycle_age) {

@@ -80,7 +80,10 @@ void FrameLink::transmit(const Slot& slot, Transmission transmission, std::size_
   std::for_each(purposes.begin() + 1, purposes.end(), [&](float& bytes) { bytes *= scale; });
   purposes[static_cast<std::size_t>(Purpose::header)] +=
       std::max(0.0F, static_cast<float>(clear_bytes + body_bytes) - coded_bytes * scale);
+  submit(transmission);
+}
 
+void FrameLink::submit(const Transmission& transmission) {
   conditional_.reset();
   budget_.charge(transmission.payload.size(), transmission.power_index);
   busy_until_us_ = transmission.start_us + context_.schedule.get_guard_us() +
@@ -145,6 +148,33 @@ void FrameLink::send_beacon(const Slot& slot) {
   cipher_.seal({context_.get_own_id(), slot.start_us, load_little_endian(salt)}, {},
                std::span(payload).last(tag_bytes));
   transmit(slot, {0, payload, 0, false, {}}, salt_bytes);
+}
+
+bool FrameLink::has_slots(LocalTimeUs now_us) const {
+  return clock_.is_verified() && !clock_.is_contradicted() &&
+         clock_.get_error_us(now_us) <= context_.schedule.get_guard_us() + max_holdover_error_us &&
+         clock_.get_time_us(now_us) / microseconds_per_second <=
+             context_.provisioning.incident_duration_s;
+}
+
+std::optional<UnslottedFrame> FrameLink::send_unslotted(LocalTimeUs now_us,
+                                                        std::span<const std::uint8_t> payload,
+                                                        bool needs_idle_channel) {
+  if (now_us < busy_until_us_ || budget_.get_allowed_bytes(now_us, true) < payload.size() ||
+      (needs_idle_channel && is_channel_busy())) {
+    return std::nullopt;
+  }
+  const Provisioning& provisioning = context_.provisioning;
+  const UnslottedFrame frame{
+      now_us + context_.schedule.get_turnaround_us() + 2 * provisioning.transmit_lead_us,
+      needs_idle_channel && provisioning.has_listen_before_talk};
+  Transmission transmission{.start_us = frame.start_us, .payload = payload};
+  transmission.purpose_bytes[static_cast<std::size_t>(Purpose::tag)] = tag_bytes;
+  transmission.purpose_bytes[static_cast<std::size_t>(Purpose::control)] =
+      static_cast<float>(payload.size() - tag_bytes);
+  transmission.idle_from_us = frame.is_conditional ? std::optional(now_us) : std::nullopt;
+  submit(transmission);
+  return frame;
 }
 
 bool FrameLink::authenticate(std::span<const std::uint8_t> payload, OpenedFrame& opened) {

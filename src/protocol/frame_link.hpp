@@ -34,6 +34,12 @@ struct ConditionalFrame {
   LocalTimeUs previous_end_us = 0;
 };
 
+struct UnslottedFrame {
+  LocalTimeUs start_us = 0;
+  /// The host sends it only if the channel stays idle, and reports the result.
+  bool is_conditional = false;
+};
+
 struct OpenedFrame {
   Slot slot;
   RadioId sender = 0;
@@ -74,6 +80,16 @@ class FrameLink {
   /// Sends a beacon in the radio's uplink slot. Requires a capacity of `salt_bytes`.
   void send_beacon(const Slot& slot);
 
+  /// True if the clock is verified, inside the incident, and precise enough to send in slots.
+  [[nodiscard]] bool has_slots(LocalTimeUs now_us) const;
+  /// Sends a sealed frame at once and at full power, with the priority of the own report. Returns
+  /// `nullopt` if a queued frame, the budget or, with `needs_idle_channel`, a carrier prevents it.
+  std::optional<UnslottedFrame> send_unslotted(LocalTimeUs now_us,
+                                               std::span<const std::uint8_t> payload,
+                                               bool needs_idle_channel);
+  /// Releases the airtime of such a frame that the host has dropped.
+  void refund_unslotted(std::size_t payload_bytes) { budget_.refund(payload_bytes); }
+
   /// Returns `nullopt`, and counts the refusal, unless the frame is authentic and in its slot.
   std::optional<OpenedFrame> open(LocalTimeUs now_us, const ReceivedFrame& frame);
 
@@ -84,6 +100,7 @@ class FrameLink {
   void seal_and_transmit(const Slot& slot, const Body& body, std::uint8_t power_index,
                          std::optional<LocalTimeUs> idle_from_us);
   void transmit(const Slot& slot, Transmission transmission, std::size_t clear_bytes);
+  void submit(const Transmission& transmission);
 
   const Context& context_;
   GnssClock& clock_;

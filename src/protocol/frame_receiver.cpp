@@ -375,9 +375,16 @@ void FrameReceiver::receive_anchor(RadioId subject, const Track& track, const Ro
 }
 
 void FrameReceiver::receive_notice(const NoticeEntry& entry, Cycle cycle, Overlap overlap) {
-  state_.table.merge_notice(entry.subject, entry.notice);
+  if (entry.subject == state_.context.get_own_id()) {
+    state_.emergency.receive_notice(entry.notice, true);
+  } else {
+    state_.table.merge_notice(entry.subject, entry.notice);
+  }
   NoticeState& held = state_.table.get_notice(entry.subject);
-  held.frame_cycle = entry.notice == held.notice ? cycle : held.frame_cycle;
+  if (entry.notice == held.notice) {
+    held.frame_cycle = cycle;
+    held.handover_count = 0;
+  }
   if (entry.subject != state_.context.get_own_id() && !state_.team.is_member() &&
       !state_.is_gossiping()) {
     held.queued_count = 0;

@@ -31,7 +31,8 @@ MeshNode::MeshNode(const Provisioning& provisioning, const Settings& settings, P
       peers_(state_, requester_, catch_up_),
       contention_(state_, requester_, responder_, peers_),
       receiver_(state_, uplinks_, relay_, contention_, requester_, responder_, peers_, catch_up_,
-                gossip_) {}
+                gossip_),
+      flags_(state_.context, state_.link, state_.table, state_.emergency) {}
 
 void MeshNode::handle_boot(LocalTimeUs now_us) {
   state_.context.platform.set_listening(true);
@@ -39,10 +40,7 @@ void MeshNode::handle_boot(LocalTimeUs now_us) {
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
     state_.clock.record_stored_time(state_.table[subject].track.confirmed_time_s);
   }
-  if (const NoticeState& own = state_.table.get_notice(state_.context.get_own_id());
-      own.is_provisional) {
-    unstamped_emergency_ = own.notice.is_raised;
-  }
+  state_.emergency.load_notice();
   plan_tick(now_us);
 }
 
@@ -80,15 +78,17 @@ void MeshNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, 
 }
 
 void MeshNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
+  if (flags_.receive_frame(now_us, frame.payload)) {
+    return;
+  }
   const std::optional<OpenedFrame> opened = state_.link.open(now_us, frame);
   if (!opened) {
     return;
   }
-  stamp_own_notice(now_us);
   receiver_.receive(*opened, frame.rssi_dbm);
   // A request may have queued replies. An action that is already due keeps its turn.
   if (opened->slot.kind > SlotKind::relay && action_us_ > now_us) {
-    const LocalTimeUs earliest_us = get_earliest_channel_access(now_us);
+    const LocalTimeUs earliest_us = get_earliest_slot_access(now_us);
     plan_action(now_us);
     action_us_ = std::max(action_us_, earliest_us);
   }
@@ -104,16 +104,21 @@ void MeshNode::handle_timeout(LocalTimeUs now_us) {
     planned_after_us_ = action.slot.start_us - (action.is_cycle_start ? 1 : 0);
     plan_action(now_us);
   }
+  if (now_us >= flags_.get_next_timeout()) {
+    flags_.handle_timeout(now_us, get_verified_time_s(now_us));
+  }
 }
 
 void MeshNode::handle_sync_result(LocalTimeUs /*now_us*/, bool is_durable) {
   state_.view.finish_commit(is_durable);
+  state_.emergency.record_sync_result(is_durable);
   if (std::exchange(has_unsaved_emergency_, false)) {
-    state_.view.start_commit();
+    start_commit();
   }
 }
 
 void MeshNode::handle_transmit_result(LocalTimeUs /*now_us*/, LocalTimeUs start_us, bool is_sent) {
+  flags_.handle_transmit_result(start_us, is_sent);
   const std::optional<ConditionalFrame> frame = state_.link.take_result(start_us, is_sent);
   // Received frames may have replaced the digest since it was built.
   if (!frame || !decode_digest(state_.context.schedule, frame->slot.cycle, frame->body.get_bytes(),
@@ -128,58 +133,52 @@ void MeshNode::handle_transmit_result(LocalTimeUs /*now_us*/, LocalTimeUs start_
 }
 
 void MeshNode::handle_emergency(LocalTimeUs now_us, bool is_raised) {
-  unstamped_emergency_ = is_raised;
-  stamp_own_notice(now_us);
+  state_.emergency.handle_request(is_raised, get_verified_time_s(now_us));
+  flags_.announce_request(now_us);
   has_unsaved_emergency_ = state_.view.is_committing();
   if (!has_unsaved_emergency_) {
-    state_.view.start_commit();
+    start_commit();
   }
   if (state_.clock.has_time() && action_us_ > now_us) {
     plan_action(now_us);
   }
 }
 
-void MeshNode::stamp_own_notice(LocalTimeUs now_us) {
-  if (!unstamped_emergency_) {
-    return;
-  }
-  const RadioId own_id = state_.context.get_own_id();
-  NoticeState& own = state_.table.get_notice(own_id);
-  const Notice held = own.notice;
-  if (!state_.clock.is_verified()) {
-    // The provisional time is the least that wins, and is stored in case the radio restarts.
-    if (!std::exchange(own.is_provisional, true) || held.is_raised != *unstamped_emergency_) {
-      state_.table.merge_notice(own_id, {held.time_s + 1, *unstamped_emergency_});
-    }
-    return;
-  }
-  const auto now_s =
-      static_cast<IncidentTimeS>(state_.clock.get_time_us(now_us) / microseconds_per_second);
-  // A notice from the future is not sent, so rapid changes wait for the next second.
-  if (held.time_s <= now_s) {
-    state_.table.merge_notice(own_id, {std::max(now_s, held.time_s + 1), *unstamped_emergency_});
-    unstamped_emergency_.reset();
-    own.is_provisional = false;
-    state_.is_own_notice_current = true;
-  }
+void MeshNode::start_commit() {
+  state_.emergency.record_sync_start();
+  state_.view.start_commit();
 }
 
-LocalTimeUs MeshNode::get_next_timeout() const { return std::min(tick_us_, action_us_); }
+std::optional<IncidentTimeS> MeshNode::get_verified_time_s(LocalTimeUs now_us) const {
+  if (!state_.clock.is_verified() || state_.clock.is_contradicted()) {
+    return std::nullopt;
+  }
+  return static_cast<IncidentTimeS>(state_.clock.get_time_us(now_us) / microseconds_per_second);
+}
 
-/// Only actions use the channel, and a frame can add an action only in a long contention slot.
+LocalTimeUs MeshNode::get_next_timeout() const {
+  return std::min({tick_us_, action_us_, flags_.get_next_timeout()});
+}
+
 LocalTimeUs MeshNode::get_earliest_channel_access(LocalTimeUs now_us) const {
+  return std::min({get_earliest_slot_access(now_us), flags_.get_next_timeout(),
+                   now_us + FlagExchange::min_delay_us});
+}
+
+/// Only actions use slots, and a frame can add an action only in a long contention slot.
+LocalTimeUs MeshNode::get_earliest_slot_access(LocalTimeUs now_us) const {
   return now_us > long_slots_end_us_ ? action_us_ : std::min(action_us_, long_slots_begin_us_);
 }
 
 void MeshNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
   state_.view.get_view(now_us, entries);
+  entries[state_.context.get_own_id()].has_emergency = state_.emergency.get_acknowledged_flag();
 }
 
 NodeStatus MeshNode::get_status(LocalTimeUs now_us) const {
   NodeStatus status;
   status.visibility_fault = find_visibility_fault(state_, filter_.get_observation(), now_us);
-  status.is_emergency_requested = unstamped_emergency_.value_or(
-      state_.table.get_notice(state_.context.get_own_id()).notice.is_raised);
+  state_.emergency.fill_status(status);
   status.is_battery_low = state_.budget.get_energy().is_low();
   status.battery_runtime_s = state_.budget.get_energy().get_runtime_s();
   return status;
@@ -209,9 +208,12 @@ void MeshNode::plan_tick(LocalTimeUs now_us) {
 void MeshNode::run_tick(LocalTimeUs now_us) {
   const bool was_paused = now_us - tick_us_ > min_pause_us;
   plan_tick(now_us);
-  stamp_own_notice(now_us);
+  if (const std::optional<IncidentTimeS> now_s = get_verified_time_s(now_us)) {
+    state_.emergency.handle_verified_time(*now_s);
+  }
+  flags_.update_timers(now_us);
   if (state_.table.has_changes() && !state_.view.is_committing()) {
-    state_.view.start_commit();
+    start_commit();
   }
   if (!state_.clock.has_time()) {
     state_.budget.update_energy(now_us, std::nullopt);

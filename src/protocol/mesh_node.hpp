@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/catch_up.hpp"
+#include "protocol/flag_exchange.hpp"
 #include "protocol/frame_receiver.hpp"
 #include "protocol/gossip_control.hpp"
 #include "protocol/node.hpp"
@@ -44,7 +45,10 @@ class MeshNode final : public Node {
 
   void run_tick(LocalTimeUs now_us);
   void plan_tick(LocalTimeUs now_us);
-  void stamp_own_notice(LocalTimeUs now_us);
+  void start_commit();
+  /// Returns the time by which emergency requests are ordered, if the clock is verified.
+  [[nodiscard]] std::optional<IncidentTimeS> get_verified_time_s(LocalTimeUs now_us) const;
+  [[nodiscard]] LocalTimeUs get_earliest_slot_access(LocalTimeUs now_us) const;
 
   NodeState state_;
   SampleFilter filter_;
@@ -60,6 +64,7 @@ class MeshNode final : public Node {
   PeerExchange peers_;
   ContentionSender contention_;
   FrameReceiver receiver_;
+  FlagExchange flags_;
 
   std::optional<Action> action_;
   LocalTimeUs action_us_ = no_timeout;
@@ -74,8 +79,6 @@ class MeshNode final : public Node {
 
   LocalTimeUs last_sample_us_ = 0;
 
-  /// The flag that the user set and that has no final time yet.
-  std::optional<bool> unstamped_emergency_;
   /// The flag has changed during a sync, and is committed as soon as that ends.
   bool has_unsaved_emergency_ = false;
 };

@@ -12,6 +12,7 @@
 #include "protocol/map_progress.hpp"
 #include "protocol/map_view.hpp"
 #include "protocol/neighborhood.hpp"
+#include "protocol/own_emergency.hpp"
 #include "protocol/relay_election.hpp"
 #include "protocol/subject_table.hpp"
 #include "protocol/team.hpp"
@@ -27,6 +28,7 @@ struct NodeState {
         link(context, clock, budget),
         backbone(context),
         table(context),
+        emergency(context, table),
         view(context, clock, table),
         progress(context, table, view),
         neighborhood(context),
@@ -58,10 +60,9 @@ struct NodeState {
     const IncidentTimeS age_s = schedule.get_report_time_s(cycle + 1) - notice.time_s;
     const bool is_echoed = echoed_notice == notice &&
                            cycle - notice_echo_cycle <= echo_rounds * schedule.get_shard_count();
-    const bool matters =
-        notice.time_s > 0 && age_s >= 0 &&
-        (!table.is_notice_in_track(context.get_own_id()) || age_s <= recent_notice_s ||
-         (notice.is_raised && echoed_notice != notice));
+    const bool matters = notice.time_s > 0 && (!table.is_notice_in_track(context.get_own_id()) ||
+                                               age_s <= recent_notice_s ||
+                                               (notice.is_raised && echoed_notice != notice));
     return matters && !is_echoed ? std::optional(notice) : std::nullopt;
   }
 
@@ -83,6 +84,7 @@ struct NodeState {
   FrameLink link;
   Backbone backbone;
   SubjectTable table;
+  OwnEmergency emergency;
   MapView view;
   MapProgress progress;
   Neighborhood neighborhood;
@@ -102,8 +104,6 @@ struct NodeState {
   /// The last cycle in which a relay has repeated this radio's notice.
   Cycle notice_echo_cycle = never;
   Notice echoed_notice;
-  /// The own notice is from an input since the boot. A stored one may be outdated, even if echoed.
-  bool is_own_notice_current = false;
 };
 
 }  // namespace ridgeline::core

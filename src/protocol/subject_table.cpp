@@ -90,13 +90,13 @@ bool SubjectTable::merge_renewal(RadioId subject, const Renewal& renewal) {
 
 bool SubjectTable::merge_notice(RadioId subject, const Notice& notice) {
   NoticeState& state = notices_[subject];
-  if (notice.time_s != state.notice.time_s) {
-    state.queued_count =
-        notice.time_s > state.notice.time_s ? 2 : std::max<std::uint8_t>(state.queued_count, 1);
+  if (state.notice.is_newer_than(notice)) {
+    state.queued_count = std::max<std::uint8_t>(state.queued_count, 1);
   }
-  if (notice.time_s <= state.notice.time_s) {
+  if (!notice.is_newer_than(state.notice)) {
     return false;
   }
+  state.queued_count = 2;
   state.notice = notice;
   has_notices_ = true;
   mark_changed(subject);
@@ -137,7 +137,7 @@ void SubjectTable::adopt_flag(RadioId subject) {
   Notice& notice = notices_[subject].notice;
   if (notice.is_raised != track.attributes.has_emergency &&
       notice.time_s < track.confirmed_time_s && subject != context_.get_own_id()) {
-    notice = {notice.time_s + 1, track.attributes.has_emergency};
+    notice = {notice.time_s + 1, track.attributes.has_emergency, notice.lineage};
     has_notices_ = true;
   }
 }

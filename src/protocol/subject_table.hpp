@@ -73,10 +73,15 @@ struct Subject {
   std::array<Step, log_depth> log{};
 };
 
+inline constexpr std::uint8_t max_handover_count = 3;
+
 struct NoticeState {
   Notice notice;
   /// The number of frames that are to carry it, because it is new here or to a neighbor.
   std::uint8_t queued_count = 0;
+  /// Not 0 if it came in a flag frame, and the relays may lack it: the number of slotted frames in
+  /// which a listener is still to offer it to them.
+  std::uint8_t handover_count = 0;
   /// The last cycle in which a sent or received frame carried it.
   Cycle frame_cycle = never;
   /// See `StoredRecord::is_provisional`.

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "protocol/lattice.hpp"
+#include "protocol/notice.hpp"
 #include "protocol/provisioning.hpp"
 #include "protocol/reach.hpp"
 #include "protocol/settings.hpp"
@@ -97,13 +98,6 @@ struct Renewal {
   MotionClass motion = foot_motion;
   Attributes attributes{};
   friend bool operator==(const Renewal&, const Renewal&) = default;
-};
-
-/// A subject's emergency flag. The later time wins; time 0 means that it was never set.
-struct Notice {
-  IncidentTimeS time_s = 0;
-  bool is_raised = false;
-  friend bool operator==(const Notice&, const Notice&) = default;
 };
 
 /// Gives tracks and steps their meaning. All radios compute the same values, in integers.

@@ -46,7 +46,8 @@ Words pack_record(const StoredRecord& record) {
           pack_time(track.fix_time_s) | pack_time(track.confirmed_time_s) << 32U,
           pack_cell(track.cell) | pack_cell(track.drift) << 32U,
           pack_time(record.notice.time_s) | (record.notice.is_raised ? 1ULL : 0) << 32U |
-              (record.is_provisional ? 1ULL : 0) << 33U | (record.is_incomplete ? 1ULL : 0) << 34U,
+              (record.is_provisional ? 1ULL : 0) << 33U | (record.is_incomplete ? 1ULL : 0) << 34U |
+              std::uint64_t{record.notice.lineage} << 48U,
           0};
 }
 
@@ -60,14 +61,15 @@ std::optional<StoredRecord> unpack_record(const Words& words, IncidentTimeS dura
       false,
       {static_cast<std::uint8_t>(words[0] >> 16U), static_cast<std::uint8_t>(words[0] >> 40U),
        (words[0] >> 42U & 1U) != 0, static_cast<std::uint8_t>(words[0] >> 44U)}};
-  const Notice notice{static_cast<IncidentTimeS>(words[3]), (words[3] >> 32U & 1U) != 0};
+  const Notice notice{static_cast<IncidentTimeS>(words[3]), (words[3] >> 32U & 1U) != 0,
+                      static_cast<std::uint16_t>(words[3] >> 48U)};
   const bool has_valid_times = track.fix_time_s >= 0 &&
                                track.fix_time_s <= track.confirmed_time_s &&
                                track.confirmed_time_s <= duration_s;
   const bool is_valid = (words[0] & 0xffU) == storage_format_version &&
                         (has_valid_times || track == Track{}) && track.motion <= airborne_motion &&
                         (words[0] >> 16U & 0xffU) < slack_level_count && notice.time_s >= 0 &&
-                        notice.time_s / 2 <= duration_s;
+                        notice.time_s <= max_notice_time_s;
   return is_valid ? std::optional(StoredRecord{track, notice, (words[3] >> 33U & 1U) != 0,
                                                (words[3] >> 34U & 1U) != 0})
                   : std::nullopt;
@@ -123,8 +125,10 @@ StoredRecord TrackStore::load(RadioId subject) {
     }
     const auto record = unpack_record(words, incident_duration_s_);
     if (record && words.back() == compute_checksum(checksum_seed_, subject, words) &&
-        std::tuple(record->track.confirmed_time_s, record->notice.time_s) >
-            std::tuple(newest.track.confirmed_time_s, newest.notice.time_s)) {
+        std::tuple(record->track.confirmed_time_s, record->notice.time_s,
+                   record->notice.is_raised) > std::tuple(newest.track.confirmed_time_s,
+                                                          newest.notice.time_s,
+                                                          newest.notice.is_raised)) {
       newest = *record;
       if (error_bound_m_ > 0) {
         widen_slack(words, error_bound_m_, newest.track);

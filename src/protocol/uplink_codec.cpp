@@ -1,6 +1,7 @@
 #include "protocol/uplink_codec.hpp"
 
 #include "protocol/field_codec.hpp"
+#include "protocol/notice_codec.hpp"
 #include "protocol/report_model.hpp"
 
 namespace ridgeline::core {
@@ -53,11 +54,12 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, Uplink& up
   coder.account(Purpose::repair);
   if (code_presence(coder, 256, uplink.notice)) {
     const IncidentTimeS latest_s = schedule.get_report_time_s(cycle + 1);
-    NumberModel age_model = NumberModel::centered_on(4);
-    IncidentTimeS age_s = latest_s - uplink.notice->time_s;
-    code_number(coder, age_model, age_s);
-    uplink.notice->time_s = require(coder, age_s < latest_s) ? latest_s - age_s : 0;
-    coder.code_flag(2, uplink.notice->is_raised);
+    code_notice(coder, latest_s, *uplink.notice, [&](IncidentTimeS& time_s) {
+      NumberModel age_model = NumberModel::centered_on(4);
+      IncidentTimeS age_s = latest_s - time_s;
+      code_number(coder, age_model, age_s);
+      time_s = require(coder, age_s < latest_s) ? latest_s - age_s : 0;
+    });
   }
   // An anchor usually follows a boot, when the status is far from its usual value.
   coder.code_flag(uplink.anchor ? 4 : 32, uplink.status.is_relay);

@@ -75,7 +75,6 @@ bool UplinkSender::should_restart_chain(IncidentTimeS time_s) const {
 }
 
 ReportInput UplinkSender::make_report_input(Cycle cycle, const Observation& observation) {
-  const RadioId own_id = state_.context.get_own_id();
   ReportInput input{observation, measure_load_level(observation),
                     !is_anchor_acknowledged_ && (lacked_items_ & anchor_bit) != 0};
   if (state_.is_gossiping()) {
@@ -84,8 +83,8 @@ ReportInput UplinkSender::make_report_input(Cycle cycle, const Observation& obse
     // In a large roster, changes of the level cost the relays more bits than the wider bounds save.
     input.congestion_level = state_.congestion.get_level();
   }
-  input.attributes.has_emergency =
-      state_.is_own_notice_current && state_.table.get_notice(own_id).notice.is_raised;
+  // A stored flag may be outdated, even if it is echoed.
+  input.attributes.has_emergency = state_.emergency.is_raised_since_boot();
   return input;
 }
 

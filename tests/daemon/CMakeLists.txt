@@ -2,4 +2,4 @@ find_package(nlohmann_json REQUIRED)
 find_package(pugixml REQUIRED)
 ridgeline_add_tests(daemon ridgeline_daemon nlohmann_json::nlohmann_json pugixml::pugixml
                     PkgConfig::httplib)
-ridgeline_add_process_tests(daemon command_line fixture gpsd mesh)
+ridgeline_add_process_tests(daemon command_line emergency fixture gpsd mesh)

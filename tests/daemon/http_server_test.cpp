@@ -121,6 +121,25 @@ TEST_F(HttpServerTest, OnlyItsOwnPageOrANonBrowserClientSetsTheEmergencyFlag) {
   EXPECT_FALSE(radio.has_emergency);
 }
 
+TEST_F(HttpServerTest, EmergencyRequestWithADeadlineIsAppliedOnlyBeforeIt) {
+  radio.has_emergency = true;
+  const auto send_clear = [&](const std::string& query) {
+    return send_request("DELETE", ("/api/emergency?" + query).c_str()).status;
+  };
+  for (const char* query :
+       {"boot_id=ab", "deadline_uptime_ms=734513",
+        "boot_id=&deadline_uptime_ms=", "boot_id=xy&deadline_uptime_ms=734513",
+        "boot_id=ab&deadline_uptime_ms=-1", "boot_id=ab&deadline_uptime_ms=734513.5"}) {
+    EXPECT_EQ(send_clear(query), 400) << query;
+  }
+  EXPECT_EQ(send_clear("boot_id=00000000000000ab&deadline_uptime_ms=734512"), 409);
+  EXPECT_EQ(send_clear("boot_id=00000000000000ac&deadline_uptime_ms=734513"), 409);
+  EXPECT_TRUE(radio.has_emergency);
+  EXPECT_EQ(send_clear("boot_id=00000000000000ab&deadline_uptime_ms=734513"), 202);
+  EXPECT_FALSE(radio.has_emergency);
+  EXPECT_EQ(send_clear("boot_id=ab&deadline_uptime_ms=9223372036854775807"), 202);
+}
+
 TEST_F(HttpServerTest, EventStreamsAreLimitedAndLeaveOtherRequestsWorking) {
   for (int count = 0; count < HttpServer::max_event_stream_count; ++count) {
     EXPECT_THAT(open_event_stream("\n\n"),

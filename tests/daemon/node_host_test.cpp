@@ -198,6 +198,26 @@ TEST_F(NodeHostTest, TimeoutsFollowTheNodeAndNeverComeEarly) {
   run_until([&] { return has_expired; });
 }
 
+TEST_F(NodeHostTest, EmergencyRequestReachesTheNodeOnlyBeforeItsDeadlineAndInItsBoot) {
+  EXPECT_CALL(*node, get_view);
+  const ViewSnapshot view = host.get_view();
+  // The node's thread is stalled until the deadline has passed. The mock allows no call.
+  EXPECT_FALSE(host.set_emergency_before(false, {view.boot_id, view.uptime_us + 20'000}));
+  io_context.poll();
+
+  const auto send_clear = [&](std::uint64_t boot_id) {
+    auto result = std::async(std::launch::async, [&] {
+      return host.set_emergency_before(false, {boot_id, no_timeout});
+    });
+    run_until(
+        [&] { return result.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });
+    return result.get();
+  };
+  EXPECT_FALSE(send_clear(view.boot_id + 1));
+  EXPECT_CALL(*node, handle_emergency(_, false));
+  EXPECT_TRUE(send_clear(view.boot_id));
+}
+
 TEST_F(NodeHostTest, ConditionalFrameGetsOneResultAndCountsOnlyIfSent) {
   const std::array<std::uint8_t, 3> payload = {1, 2, 3};
   for (const bool is_sent : {false, true}) {

@@ -136,12 +136,17 @@ ClaimEntry draw_claim(const Schedule& schedule, RadioId subject, Cycle cycle) {
   return claim;
 }
 
+Notice draw_notice(IncidentTimeS latest_s) {
+  return {draw_integer(1, draw_flag(4) ? max_notice_time_s : latest_s), draw_flag(),
+          static_cast<std::uint16_t>(draw_flag(4) ? draw_integer(0, 0xffff) : 0)};
+}
+
 }  // namespace
 
 Uplink draw_uplink(const Schedule& schedule, Cycle cycle) {
   Uplink uplink;
   if (draw_flag(4)) {
-    uplink.notice = {draw_integer(1, schedule.get_report_time_s(cycle + 1)), draw_flag()};
+    uplink.notice = draw_notice(schedule.get_report_time_s(cycle + 1));
   }
   if (draw_flag(8)) {
     uplink.has_report = false;
@@ -202,8 +207,7 @@ Digest draw_digest(const Schedule& schedule, Cycle cycle) {
     digest.needs.append(draw_need(subject, schedule.get_report_time_s(get_last_cycle(subject))));
   }
   for (const RadioId subject : draw_subjects(schedule, 5)) {
-    digest.notices.append(
-        {subject, {draw_integer(1, schedule.get_report_time_s(cycle)), draw_flag()}});
+    digest.notices.append({subject, draw_notice(schedule.get_report_time_s(cycle + 1))});
   }
   for (const RadioId subject : draw_subjects(schedule, 64)) {
     digest.claims.append(draw_claim(schedule, subject, cycle));

@@ -172,6 +172,11 @@ MapEntry TestMesh::get_entry(RadioId observer, RadioId subject) const {
   return get_view(observer).at(subject);
 }
 
+NodeStatus TestMesh::get_status(RadioId radio) const {
+  const TestRadio& state = *radios_.at(radio);
+  return state.node->get_status(now_us_ - state.boot_us);
+}
+
 double TestMesh::get_error_m(RadioId observer, RadioId subject) const {
   const Position estimate = get_entry(observer, subject).estimate;
   return get_length(Vector2{estimate.east_cm / 100.0, estimate.north_cm / 100.0} -

@@ -88,6 +88,7 @@ class TestMesh {
   [[nodiscard]] double get_time_s() const { return static_cast<double>(now_us_) / 1e6; }
   [[nodiscard]] std::vector<MapEntry> get_view(RadioId observer) const;
   [[nodiscard]] MapEntry get_entry(RadioId observer, RadioId subject) const;
+  [[nodiscard]] NodeStatus get_status(RadioId radio) const;
   /// Returns the distance from the entry's estimate to the subject's true position.
   [[nodiscard]] double get_error_m(RadioId observer, RadioId subject) const;
   /// Returns the number of pairs of distinct running radios whose entry is not live.

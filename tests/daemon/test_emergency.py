@@ -1,0 +1,71 @@
+"""Emergency requests to radio processes without GNSS, without storage, or past their deadline."""
+
+import resource
+import socket
+
+import pytest
+from conftest import wait_until
+
+
+@pytest.fixture
+def silent_gpsd_address():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+def get_emergency_state(radio):
+    """Return the requested flag, the flag on the radio's own map, and the delivery."""
+    view = radio.get_json("/api/view")
+    status, is_shown = view["own_status"], view["entries"][view["observer"]]["emergency"]
+    assert status["is_emergency_acknowledged"] == (status["is_emergency_requested"] == is_shown)
+    return status["is_emergency_requested"], is_shown, status["emergency_delivery"]
+
+
+def test_flag_without_gnss_and_storage_is_pending_until_its_echo(incident, silent_gpsd_address):
+    subject = incident.start_radio(1, gpsd=silent_gpsd_address)
+    hard_limit = resource.prlimit(subject.process.pid, resource.RLIMIT_FSIZE)[1]
+    resource.prlimit(subject.process.pid, resource.RLIMIT_FSIZE, (0, hard_limit))
+    assert get_emergency_state(subject) == (False, False, "none")
+    subject.send_request("/api/emergency", "PUT")
+    wait_until(lambda: subject.get_metric("failed_syncs_total") >= 2)
+    wait_until(lambda: get_emergency_state(subject) == (True, False, "sent"))
+
+    observer = incident.start_radio(0)
+    wait_until(lambda: get_emergency_state(subject) == (True, True, "echoed"))
+    assert observer.get_entry(1)["emergency"]
+
+
+def test_old_stored_clear_does_not_cancel_a_later_raise(incident):
+    subject = incident.start_radio(1)
+    for method, is_raised in ("PUT", True), ("DELETE", False):
+        subject.send_request("/api/emergency", method)
+        wait_until(lambda: get_emergency_state(subject) == (is_raised, is_raised, "sent"))
+    old_state = incident.get_state_path(1).read_bytes()
+    observer = incident.start_radio(0)
+    subject.send_request("/api/emergency", "PUT")
+    wait_until(lambda: observer.get_entry(1)["emergency"])
+
+    subject.kill_process()
+    incident.get_state_path(1).write_bytes(old_state)
+    subject = incident.start_radio(1)
+    subject.wait_for_live_entry(0)
+    wait_until(lambda: get_emergency_state(subject) == (True, True, "echoed"))
+    assert observer.wait_for_live_entry(1)["emergency"]
+
+
+def test_clear_is_refused_after_its_deadline_or_a_restart(incident):
+    def send_clear(view, timeout_ms):
+        query = f"boot_id={view['boot_id']}&deadline_uptime_ms={view['uptime_ms'] + timeout_ms}"
+        return radio.send_request("/api/emergency?" + query, "DELETE")[0]
+
+    radio = incident.start_radio(0)
+    radio.send_request("/api/emergency", "PUT")
+    wait_until(lambda: get_emergency_state(radio) == (True, True, "sent"))
+    first_view = radio.get_json("/api/view")
+    assert send_clear(first_view, -1) == 409
+    radio.kill_process()
+    radio = incident.start_radio(0)
+    assert send_clear(first_view, 600_000) == 409
+    assert get_emergency_state(radio)[:2] == (True, True)
+    assert send_clear(radio.get_json("/api/view"), 600_000) == 202
+    wait_until(lambda: get_emergency_state(radio) == (False, False, "sent"))
