@@ -2,8 +2,7 @@
 // Usage: node benchmarks/map_page.js
 
 import { PHONE, launchBrowser } from "../tests/browser/support/browser.js";
-import { createOwnStatus } from "../tests/browser/support/map_fixture.js";
-import { createEntry } from "../tests/browser/support/map_fixture.js";
+import { createEntry, createOwnStatus } from "../tests/browser/support/map_fixture.js";
 import { startRadio } from "../tests/browser/support/ridgeline.js";
 
 const CREW_SIZE = 20;

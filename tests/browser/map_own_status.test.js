@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { launchBrowser } from "./support/browser.js";
+import { createPage, launchBrowser, waitForText } from "./support/browser.js";
 import { MapFixture, createEntry } from "./support/map_fixture.js";
 import { startRadio } from "./support/ridgeline.js";
 
@@ -94,4 +94,41 @@ test("a flag that is cleared while its position is unknown disappears", async (c
   assert.deepEqual(await map.page.locator("#emergencies .row-name").allInnerTexts(), ["Scout"]);
   await map.pollAgain([UNKNOWN, UNKNOWN], "second");
   assert.equal(await map.page.isVisible("#emergency-banner"), false);
+});
+
+/** Starts a radio of its own, opens its page and raises its emergency. */
+async function openRaisedRadio(context) {
+  const ownRadio = await startRadio(PEOPLE);
+  context.after(ownRadio.stop);
+  const page = await createPage(context, browser, ownRadio.url);
+  await page.goto(ownRadio.url);
+  await page.click("text=Raise emergency");
+  await page.click("#dialog-confirm");
+  await waitForText(page, "#emergency-button", "Clear emergency");
+  return { ownRadio, page };
+}
+
+test("a real radio without GNSS or neighbors says that its emergency reached nobody", async (context) => {
+  const { page } = await openRaisedRadio(context);
+  await waitForText(page, "#delivery-notice", "has reached nobody");
+  await waitForText(page, "#visibility-notice", "No GNSS fix");
+});
+
+test("a clear that timed out has no effect when it reaches a real radio", async (context) => {
+  const { ownRadio, page } = await openRaisedRadio(context);
+  await page.route("**/api/emergency*", () => {}, { times: 1 });
+  await page.click("text=Clear emergency");
+  const [request] = await Promise.all([
+    page.waitForRequest("**/api/emergency*"),
+    page.click("#dialog-confirm"),
+  ]);
+  assert.equal(await page.isDisabled("#dialog-cancel"), true);
+  await waitForText(page, "#dialog-error", "cannot take effect later");
+
+  assert.equal((await fetch(request.url(), { method: request.method() })).status, 409);
+  const view = await (await fetch(`${ownRadio.url}/api/view`)).json();
+  assert.equal(view.own_status.is_emergency_requested, true);
+
+  await page.click("#dialog-confirm");
+  await waitForText(page, "#emergency-button", "Raise emergency");
 });
