@@ -65,6 +65,7 @@ ridgeline::Provisioning make_provisioning(ridgeline::RadioId radio_id) {
   provisioning.radio_id = radio_id;
   provisioning.radio_count = 400;
   provisioning.key.fill(0x5a);  // A deployment takes its key from `ridgeline keygen`.
+  provisioning.origin = {.latitude_deg = 39.5, .longitude_deg = -121};
   provisioning.incident_start_unix_s = start_unix_s;
   provisioning.incident_duration_s = 50'400;
   provisioning.transmit_lead_us = 2 * time_step_us;

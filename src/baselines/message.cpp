@@ -6,9 +6,13 @@
 #include <bit>
 #include <stdexcept>
 
+#include "protocol/frame_cipher.hpp"
+#include "protocol/position_parameters.hpp"
+
 namespace ridgeline::baselines {
 namespace {
 
+constexpr std::uint8_t key_domain = 0x40;
 constexpr unsigned time_bits = 10;
 constexpr IncidentTimeS time_mask = (1 << time_bits) - 1;
 constexpr unsigned hop_bits = 3;
@@ -81,8 +85,9 @@ MessageCodec::MessageCodec(const Provisioning& provisioning, std::size_t min_pay
   mbedtls_cipher_init(&cipher_);
   check_status(
       mbedtls_cipher_setup(&cipher_, mbedtls_cipher_info_from_type(MBEDTLS_CIPHER_AES_128_ECB)));
-  check_status(
-      mbedtls_cipher_cmac_starts(&cipher_, provisioning.key.data(), provisioning.key.size() * 8));
+  const IncidentKey key =
+      core::derive_key(provisioning.key, key_domain, core::hash_provisioning(provisioning));
+  check_status(mbedtls_cipher_cmac_starts(&cipher_, key.data(), key.size() * 8));
 }
 
 MessageCodec::~MessageCodec() { mbedtls_cipher_free(&cipher_); }

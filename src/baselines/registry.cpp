@@ -8,6 +8,7 @@
 #include "baselines/flooding_node.hpp"
 #include "baselines/reporter.hpp"
 #include "baselines/settings.hpp"
+#include "protocol/position_parameters.hpp"
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {
@@ -128,6 +129,17 @@ Protocol::Protocol(std::string_view name, std::span<const ProtocolSetting> setti
   for (const SettingValue& value : scoped_values) {
     assign_setting(settings_, value);
   }
+}
+
+std::vector<SettingValue> Protocol::list_stored_parameters(const Provisioning& provisioning) const {
+  std::vector<SettingValue> parameters;
+  // The baselines store nothing.
+  if (spec_->create_node == &ridgeline::create_node) {
+    std::ranges::copy(core::list_position_parameters(provisioning), std::back_inserter(parameters));
+    std::ranges::copy(core::list_track_parameters(core::resolve_settings(provisioning, settings_)),
+                      std::back_inserter(parameters));
+  }
+  return parameters;
 }
 
 void Protocol::check_provisioning(const Provisioning& provisioning) const {

@@ -49,6 +49,9 @@ class Protocol {
   [[nodiscard]] Predictor get_predictor() const { return spec_->predictor; }
   [[nodiscard]] std::span<const SettingValue> get_settings() const { return settings_; }
 
+  /// Returns the values on which the meaning of the protocol's stored positions depends.
+  [[nodiscard]] std::vector<SettingValue> list_stored_parameters(
+      const Provisioning& provisioning) const;
   /// Throws `InputError` if the protocol cannot run with `provisioning`.
   void check_provisioning(const Provisioning& provisioning) const;
   /// Calls `check_provisioning`, then creates a node. `platform` must outlive the node.

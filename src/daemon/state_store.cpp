@@ -18,6 +18,8 @@ namespace {
 
 constexpr int format_version = 1;
 constexpr std::string_view checksum_key = "checksum=";
+/// A block of its own, so that a torn write that adds it cannot damage the header.
+constexpr std::size_t parameters_offset = 1024;
 
 /// Returns the first 64 bits of the HMAC-SHA-256 of `text`, in hexadecimal.
 std::string compute_digest(const IncidentKey& key, std::string_view text) {
@@ -38,6 +40,14 @@ std::string format_header(const Provisioning& provisioning, std::string_view pro
                   "radio_id={}\nradio_count={}\nprotocol={}\n",
                   format_version, key_fingerprint, provisioning.incident_start_unix_s,
                   provisioning.radio_id, provisioning.radio_count, protocol_name));
+}
+
+std::string format_parameters(std::span<const SettingValue> parameters) {
+  std::string text;
+  for (const SettingValue& parameter : parameters) {
+    text += fmt::format("{}={}\n", parameter.name, parameter.value);
+  }
+  return append_checksum(text);
 }
 
 bool has_valid_checksum(std::string_view header) {
@@ -75,12 +85,18 @@ std::error_code get_last_error() { return {errno, std::generic_category()}; }
 }  // namespace
 
 StateStore::StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
-                       std::string_view protocol_name)
+                       std::string_view protocol_name, std::span<const SettingValue> parameters)
     : path_(directory / file_name) {
   lock_directory(directory);
   const std::string header = format_header(provisioning, protocol_name);
   load_file(header);
-  write_image(0, {reinterpret_cast<const std::uint8_t*>(header.data()), header.size()});
+  write_text(0, header);
+  const std::string parameter_block = format_parameters(parameters);
+  if (const std::string stored_block = read_text(parameters_offset);
+      has_valid_checksum(stored_block)) {
+    check_header(path_, stored_block, parameter_block);
+  }
+  write_text(parameters_offset, parameter_block);
   // A killed predecessor may have left writes that are readable but not durable yet.
   for (std::size_t page = 0; page < get_page_count(image_.size()); ++page) {
     dirty_pages_.set(page);
@@ -123,8 +139,7 @@ void StateStore::load_file(const std::string& expected_header) {
   image_.resize(std::min(get_page_count(file_bytes), dirty_pages_.size()) * page_bytes);
   file.read(reinterpret_cast<char*>(image_.data()), std::ssize(image_));
 
-  const std::string header(image_.begin(),
-                           std::find(image_.begin(), image_.begin() + page_bytes, 0));
+  const std::string header = read_text(0);
   if (has_valid_checksum(header)) {
     check_header(path_, header, expected_header);
     return;
@@ -134,6 +149,15 @@ void StateStore::load_file(const std::string& expected_header) {
                path_.string(), backup_path);
   std::filesystem::rename(path_, backup_path);
   image_.clear();
+}
+
+std::string StateStore::read_text(std::size_t file_offset) const {
+  const auto bytes = std::span(image_).first(page_bytes).subspan(file_offset);
+  return {bytes.begin(), std::ranges::find(bytes, 0)};
+}
+
+void StateStore::write_text(std::size_t file_offset, const std::string& text) {
+  write_image(file_offset, {reinterpret_cast<const std::uint8_t*>(text.c_str()), text.size() + 1});
 }
 
 void StateStore::read(std::size_t offset, std::span<std::uint8_t> bytes) const {

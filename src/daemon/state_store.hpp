@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "daemon/file_descriptor.hpp"
-#include "protocol/provisioning.hpp"
+#include "protocol/core.hpp"
 
 namespace ridgeline {
 
@@ -19,7 +19,8 @@ namespace ridgeline {
 /// touches the disk. `sync` may run on another thread, concurrently with `read` but not `write`.
 ///
 /// `state.bin` holds one header page and then the storage. The header has a format version and a
-/// checksum, and names the incident and the radio. The protocol checksums its own records.
+/// checksum, and names the incident and the radio. A second block in that page lists the
+/// parameters that give the stored positions their meaning. The protocol checksums its own records.
 class StateStore {
  public:
   static constexpr std::size_t page_bytes = 4096;
@@ -27,9 +28,10 @@ class StateStore {
 
   /// Creates and locks `directory`. A file with a corrupt header is renamed, and the storage starts
   /// empty. Throws `InputError` if another process holds the lock, or if the state belongs to
-  /// another format version, incident or radio.
+  /// another format version, incident or radio, or has other `parameters`. A state without that
+  /// block, as earlier releases wrote it, adopts `parameters`.
   StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
-             std::string_view protocol_name);
+             std::string_view protocol_name, std::span<const SettingValue> parameters = {});
 
   void read(std::size_t offset, std::span<std::uint8_t> bytes) const;
   void write(std::size_t offset, std::span<const std::uint8_t> bytes);
@@ -39,6 +41,9 @@ class StateStore {
  private:
   void lock_directory(const std::filesystem::path& directory);
   void load_file(const std::string& expected_header);
+  /// Returns the text from `file_offset` to the next zero byte of the header page.
+  [[nodiscard]] std::string read_text(std::size_t file_offset) const;
+  void write_text(std::size_t file_offset, const std::string& text);
   void write_image(std::size_t file_offset, std::span<const std::uint8_t> bytes);
   [[nodiscard]] std::error_code write_pages(std::size_t first_page, std::size_t end_page);
 

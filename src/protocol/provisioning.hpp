@@ -11,6 +11,13 @@ namespace ridgeline {
 inline constexpr std::size_t max_power_level_count = 8;
 using IncidentKey = std::array<std::uint8_t, 16>;
 
+/// WGS 84 coordinates.
+struct GeodeticPosition {
+  double latitude_deg = 0;
+  double longitude_deg = 0;
+  friend bool operator==(const GeodeticPosition&, const GeodeticPosition&) = default;
+};
+
 /// The scenario's `[radio]` table.
 struct RadioParameters {
   double bitrate_bps = 20000;
@@ -91,6 +98,8 @@ struct Provisioning {
   GnssLimits gnss;
   MotionLimits motion;
   Budget budget;
+  /// Where `Position` is zero. The host projects; the node only refuses data of another origin.
+  GeodeticPosition origin{};
 };
 
 /// Returns the time on air of a frame with `payload_bytes`, rounded up.

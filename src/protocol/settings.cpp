@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <cmath>
 
-#include "protocol/hash.hpp"
+#include "protocol/position_parameters.hpp"
 
 namespace ridgeline::core {
 namespace {
@@ -195,18 +194,9 @@ std::string_view find_setting_error(std::span<const SettingValue> overrides) {
 }
 
 std::uint64_t hash_configuration(const Provisioning& provisioning, const Settings& settings) {
-  std::uint64_t hash = mix_bits(static_cast<std::uint64_t>(provisioning.incident_start_unix_s));
-  const auto add_value = [&](double value) {
-    hash = mix_bits(hash ^ std::bit_cast<std::uint64_t>(value));
-  };
+  std::uint64_t hash = hash_provisioning(provisioning);
   for (const SettingField& field : fields) {
-    add_value(settings.*(field.member));
-  }
-  const MotionLimits& motion = provisioning.motion;
-  for (const double value :
-       {static_cast<double>(provisioning.radio_count), provisioning.gnss.accuracy_m,
-        motion.foot_speed_mps, motion.vehicle_speed_mps, motion.vehicle_acceleration_mps2}) {
-    add_value(value);
+    hash = hash_parameters(hash, std::array{SettingValue{field.spec.name, settings.*field.member}});
   }
   return hash;
 }

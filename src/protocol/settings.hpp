@@ -81,9 +81,8 @@ Settings resolve_settings(const Provisioning& provisioning,
                           std::span<const SettingValue> overrides);
 /// Returns an empty string if each name is known and each value is in range.
 std::string_view find_setting_error(std::span<const SettingValue> overrides);
-/// Returns a hash of the settings, the incident's start, the roster size, the GNSS accuracy and the
-/// motion limits. It omits the radio and GNSS timing: a mismatch there changes the slots, and so
-/// the nonces.
+/// Returns a hash of the settings and of `hash_provisioning`. It omits the radio and GNSS timing: a
+/// mismatch there changes the slots, and so the nonces.
 std::uint64_t hash_configuration(const Provisioning& provisioning, const Settings& settings);
 
 }  // namespace ridgeline::core

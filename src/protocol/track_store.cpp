@@ -10,6 +10,7 @@
 #include "protocol/byte_order.hpp"
 #include "protocol/frame_cipher.hpp"
 #include "protocol/hash.hpp"
+#include "protocol/position_parameters.hpp"
 
 namespace ridgeline::core {
 namespace {
@@ -97,10 +98,8 @@ std::size_t get_offset(RadioId subject, bool copy) {
   return (2 * std::size_t{subject} + (copy ? 1 : 0)) * stored_record_bytes;
 }
 
-std::uint64_t derive_checksum_seed(const Provisioning& provisioning) {
-  const IncidentKey key =
-      derive_key(provisioning.key, storage_key_domain,
-                 static_cast<std::uint64_t>(provisioning.incident_start_unix_s));
+std::uint64_t derive_checksum_seed(const IncidentKey& incident_key, std::uint64_t label) {
+  const IncidentKey key = derive_key(incident_key, storage_key_domain, label);
   return load_little_endian(std::span(key).first(8));
 }
 
@@ -108,7 +107,12 @@ std::uint64_t derive_checksum_seed(const Provisioning& provisioning) {
 
 TrackStore::TrackStore(const Context& context)
     : platform_(context.platform),
-      checksum_seed_(derive_checksum_seed(context.provisioning)),
+      checksum_seed_(derive_checksum_seed(
+          context.provisioning.key, hash_parameters(hash_provisioning(context.provisioning),
+                                                    list_track_parameters(context.settings)))),
+      legacy_checksum_seed_(derive_checksum_seed(
+          context.provisioning.key,
+          static_cast<std::uint64_t>(context.provisioning.incident_start_unix_s))),
       incident_duration_s_(context.provisioning.incident_duration_s),
       error_bound_m_(static_cast<std::uint8_t>(
           context.is_large() ? std::ceil(context.settings.error_bound_m) : 0)),
@@ -124,7 +128,9 @@ StoredRecord TrackStore::load(RadioId subject) {
       words[index] = load_little_endian(std::span(bytes).subspan(8 * index, 8));
     }
     const auto record = unpack_record(words, incident_duration_s_);
-    if (record && words.back() == compute_checksum(checksum_seed_, subject, words) &&
+    const bool is_intact = words.back() == compute_checksum(checksum_seed_, subject, words) ||
+                           words.back() == compute_checksum(legacy_checksum_seed_, subject, words);
+    if (record && is_intact &&
         std::tuple(record->track.confirmed_time_s, record->notice.time_s,
                    record->notice.is_raised) > std::tuple(newest.track.confirmed_time_s,
                                                           newest.notice.time_s,

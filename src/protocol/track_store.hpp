@@ -35,6 +35,8 @@ class TrackStore {
  private:
   Platform& platform_;
   std::uint64_t checksum_seed_;
+  /// Records of earlier releases are bound only to the key and the incident's start.
+  std::uint64_t legacy_checksum_seed_;
   IncidentTimeS incident_duration_s_;
   /// In a large roster the error bound, rounded up, and otherwise 0.
   std::uint8_t error_bound_m_;

@@ -2,16 +2,10 @@
 
 #include <GeographicLib/AzimuthalEquidistant.hpp>
 
+#include "protocol/provisioning.hpp"
 #include "scenario/vector2.hpp"
 
 namespace ridgeline {
-
-/// WGS 84 coordinates.
-struct GeodeticPosition {
-  double latitude_deg = 0;
-  double longitude_deg = 0;
-  friend bool operator==(const GeodeticPosition&, const GeodeticPosition&) = default;
-};
 
 double get_geodesic_distance_m(GeodeticPosition first, GeodeticPosition second);
 

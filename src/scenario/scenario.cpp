@@ -14,7 +14,8 @@ Provisioning make_provisioning(const Scenario& scenario, RadioId radio_id, const
           .radio = scenario.radio,
           .gnss = scenario.gnss,
           .motion = scenario.motion,
-          .budget = scenario.budget};
+          .budget = scenario.budget,
+          .origin = scenario.origin};
 }
 
 }  // namespace ridgeline

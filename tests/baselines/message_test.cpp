@@ -59,6 +59,17 @@ TEST(MessageCodec, RefusesOtherKey) {
   EXPECT_FALSE(MessageCodec(make_test_provisioning(), 0).decode_message(payload, 700));
 }
 
+TEST(MessageCodec, RefusesOtherOriginLimitsOrIncident) {
+  std::vector others(3, make_test_provisioning());
+  others[0].origin.latitude_deg += 0.01;
+  ++others[1].motion.boarding_s;
+  ++others[2].incident_start_unix_s;
+  const auto payload = MessageCodec(make_test_provisioning(), 0).encode_message(foot_message);
+  for (const Provisioning& other : others) {
+    EXPECT_FALSE(MessageCodec(other, 0).decode_message(payload, 700));
+  }
+}
+
 TEST(MessageCodec, RefusesTimesThatTheTruncatedFieldCannotRepresent) {
   MessageCodec codec(make_test_provisioning(), 0);
   const auto payload = codec.encode_message(foot_message);

@@ -106,6 +106,23 @@ TEST_F(StateStoreTest, RefusesAndKeepsTheStateOfAnotherRadioOrIncident) {
   EXPECT_EQ(read_after_restart(0, 1), Bytes{9});
 }
 
+TEST_F(StateStoreTest, AdoptsParametersOnceAndThenRefusesOthers) {
+  const auto open_with_origin = [&](double latitude_deg) {
+    const std::array parameters = {SettingValue{"origin.latitude_deg", latitude_deg}};
+    Bytes bytes(1);
+    StateStore(directory, provisioning, "ridgeline", parameters).read(0, bytes);
+    return bytes;
+  };
+  store_durably(0, {9});
+  // A torn parameter block counts as absent.
+  std::fstream(path, std::ios::in | std::ios::out).seekp(1030).put('#');
+  EXPECT_EQ(open_with_origin(39.5), Bytes{9});
+  EXPECT_THAT([&] { open_with_origin(39.51); },
+              throws_input_error("the state has origin.latitude_deg=39.5, but this radio has "
+                                 "origin.latitude_deg=39.51"));
+  EXPECT_EQ(open_with_origin(39.5), Bytes{9});
+}
+
 TEST_F(StateStoreTest, AnyCorruptHeaderByteGivesEmptyStorageAndABackup) {
   for (std::streamoff offset = 0; offset < 144; offset += 11) {
     store_durably(0, {9});

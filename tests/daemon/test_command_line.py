@@ -45,6 +45,15 @@ def test_state_directory_serves_one_process_and_one_radio(incident):
     assert incident.start_radio(0).get_json("/api/view")["observer"] == 0
 
 
+@pytest.mark.parametrize(
+    "assignment", ["origin.latitude_deg=39.51", "motion.boarding_s=5", "protocol.error_bound_m=6"])
+def test_state_directory_of_another_origin_or_limit_is_refused(incident, assignment):
+    incident.start_radio(0).kill_process()
+    error = run_to_failure(incident.get_arguments(0, set=assignment))
+    assert f"this radio has {assignment};" in error
+    assert incident.start_radio(0).get_json("/api/view")["observer"] == 0
+
+
 def test_radio_number_serves_one_process_on_a_medium_even_a_paused_one(incident):
     radio = incident.start_radio(0)
     radio.process.send_signal(signal.SIGSTOP)

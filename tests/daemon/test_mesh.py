@@ -99,3 +99,14 @@ def test_emergency_reaches_json_geojson_and_tak_and_survives_a_kill(incident):
         assert subject.send_request("/api/emergency", "DELETE")[0] == 202
         assert wait_for_event("b-a-o-can").find("detail/emergency").get("cancel") == "true"
         assert not observer.get_entry(1)["emergency"]
+
+
+def test_radio_with_another_origin_is_never_shown(incident):
+    observer = incident.start_radio(0)
+    incident.start_radio(1)
+    displaced_radio = incident.start_radio(2, set="origin.latitude_deg=39.51")
+    observer.wait_for_live_entry(1)
+    for radio in (observer, displaced_radio):
+        wait_until(lambda: radio.get_metric('refusals_total{reason="authentication"}') >= 2)
+    assert observer.get_entry(2)["status"] == "unknown"
+    assert displaced_radio.get_entry(0)["status"] == "unknown"
