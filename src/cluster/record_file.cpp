@@ -16,8 +16,8 @@
 namespace ridgeline {
 namespace {
 
-/// Versions 2 and 3 have the same layout, and other scenario defaults. In version 2, each host
-/// recorded only its own radios' frames.
+/// Version 3 has the same layout, and other scenario defaults. Version 2 also lacks one counter,
+/// and each host recorded only its own radios' frames.
 constexpr std::uint8_t min_record_version = 2;
 /// Above the size of any `ViewBatch`. A larger length is the result of a torn write.
 constexpr std::uint32_t max_block_bytes = 1U << 30U;
@@ -62,6 +62,17 @@ std::vector<std::uint8_t> read_block_body(int descriptor) {
   return body;
 }
 
+/// Inserts the counter of `TransportDrop::unconfirmed_peer_frame` into a version 2 `HostSecond`.
+void upgrade_body(std::vector<std::uint8_t>& body) {
+  constexpr std::size_t host_second_index = 8;
+  static_assert(std::is_same_v<std::variant_alternative_t<host_second_index, Record>, HostSecond>);
+  // Only four latency histograms follow the counter.
+  constexpr std::ptrdiff_t trailing_bytes = 4 * sizeof(LatencyHistogram::counts);
+  if (std::ssize(body) > trailing_bytes && body[0] == 2 && body[1] == host_second_index) {
+    body.insert(body.end() - trailing_bytes, sizeof(std::uint64_t), 0);
+  }
+}
+
 }  // namespace
 
 std::vector<std::uint8_t> encode_record(Record record) {
@@ -78,10 +89,11 @@ std::vector<std::uint8_t> encode_record(Record record) {
 }
 
 std::optional<Record> read_record(int descriptor) {
-  const std::vector<std::uint8_t> body = read_block_body(descriptor);
+  std::vector<std::uint8_t> body = read_block_body(descriptor);
   if (body.empty()) {
     return std::nullopt;
   }
+  upgrade_body(body);
   FieldReader reader(body);
   std::uint8_t version = 0;
   Record record;

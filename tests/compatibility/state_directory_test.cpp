@@ -1,0 +1,85 @@
+#include <gmock/gmock.h>
+
+#include "baselines/registry.hpp"
+#include "daemon/key_file.hpp"
+#include "daemon/state_store.hpp"
+#include "protocol/harness/node_driver.hpp"
+#include "support/input_error_matcher.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::int64_t incident_start_unix_s = 1'799'471'108;
+constexpr std::int64_t restart_s = 210;
+constexpr std::int64_t view_time_s = 400;
+
+/// Opens copies of the state directories that commit fe364f0 wrote.
+class ReleasedStateTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    std::filesystem::copy(fixture_directory / "state-fe364f0", directory.get_path(),
+                          std::filesystem::copy_options::recursive);
+  }
+
+  /// Restarts `radio` alone, saves what it stores, and returns its map at `view_time_s`.
+  std::vector<MapEntry> restart_radio(RadioId radio, std::vector<std::string> overrides = {}) {
+    overrides.emplace_back("duration_s=3600");
+    const Provisioning provisioning =
+        make_provisioning(load_scenario(fixture_directory / "scenario.toml", overrides), radio,
+                          read_key_file(fixture_directory / "test.key"), incident_start_unix_s);
+    const Protocol protocol(default_protocol_name);
+    StateStore store(directory.get_path() / std::to_string(radio), provisioning,
+                     protocol.get_name(), protocol.list_stored_parameters(provisioning));
+    harness::Bytes image(StateStore::page_bytes);
+    store.read(0, image);
+    harness::MemoryPlatform platform(1);
+    platform.replace_storage(image);
+    harness::NodeDriver driver(provisioning, platform, restart_s);
+    driver.run_until(view_time_s * microseconds_per_second);
+    store.write(0, platform.get_durable_storage());
+    EXPECT_FALSE(store.sync());
+    const std::span<const MapEntry> view = driver.get_view();
+    return {view.begin(), view.end()};
+  }
+
+  const std::filesystem::path fixture_directory = FIXTURE_DIRECTORY;
+  TemporaryDirectory directory;
+};
+
+/// The expected values are from the run's `views.csv`, or for radio 1 from its stored cell (157,
+/// 33).
+void expect_last_known(const MapEntry& entry, IncidentTimeS fix_time_s, Position position,
+                       IncidentTimeS confirmed_time_s) {
+  EXPECT_EQ(entry.status, EntryStatus::recovered);
+  EXPECT_EQ(entry.fix_time_s, fix_time_s);
+  EXPECT_EQ(entry.fix_position, position);
+  EXPECT_EQ(entry.age_ms / 1000, view_time_s - confirmed_time_s);
+}
+
+TEST_F(ReleasedStateTest, PositionsAndFlagsSurviveTheUpgradeAndTheNextRestart) {
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    const std::vector<MapEntry> view = restart_radio(0);
+    expect_last_known(view[1], 200, {119'715, 19'701}, 200);
+    expect_last_known(view[2], 10, {240'120, 0}, 190);
+    EXPECT_FALSE(view[1].has_emergency);
+    EXPECT_TRUE(view[2].has_emergency);
+  }
+}
+
+TEST_F(ReleasedStateTest, OwnEmergencySurvivesTheUpgradeAndTheNextRestart) {
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    const std::vector<MapEntry> view = restart_radio(2);
+    expect_last_known(view[0], 15, {0, 0}, 195);
+    EXPECT_TRUE(view[2].has_emergency);
+  }
+}
+
+TEST_F(ReleasedStateTest, FirstUseBindsTheOrigin) {
+  restart_radio(0);
+  EXPECT_THAT([&] { restart_radio(0, {"origin.latitude_deg=39.51"}); },
+              throws_input_error("the state has origin.latitude_deg=39.5,"));
+}
+
+}  // namespace
+}  // namespace ridgeline

@@ -1,0 +1,44 @@
+"""The cluster records of released commits give the results that those commits gave."""
+
+import json
+import os
+import subprocess
+import tarfile
+from pathlib import Path
+
+import pytest
+
+FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
+# The offset of the version in a record file, after the first block's length and checksum.
+VERSION_OFFSET = 8
+
+
+def select_known_keys(value, expected):
+    """Return `value` without the object keys that `expected` lacks, at any depth."""
+    if isinstance(expected, dict):
+        return {key: select_known_keys(value[key], expected[key]) for key in expected}
+    if isinstance(expected, list):
+        return [select_known_keys(*pair) for pair in zip(value, expected, strict=True)]
+    return value
+
+
+@pytest.mark.parametrize("commit, record_version", [("d20fe9f", 2), ("fe364f0", 3)])
+def test_records_of_a_released_commit_score_as_they_did(tmp_path, commit, record_version):
+    with tarfile.open(FIXTURE_DIRECTORY / f"cluster-{commit}.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    (record_path,) = (tmp_path / "records").iterdir()
+    assert record_path.read_bytes()[VERSION_OFFSET] == record_version
+
+    output_directory, expected_directory = tmp_path / "output", tmp_path / "expected"
+    output_directory.mkdir()
+    subprocess.run(
+        [os.environ["RIDGELINE"], "cluster", FIXTURE_DIRECTORY / "scenario.toml", "--score-only",
+         "--work-directory", tmp_path, "--report", output_directory / "report.json",
+         "--record", output_directory, "--observers=0,1,2"],
+        check=True, timeout=300)
+
+    for name in ("views.csv", "frames.csv", "events.csv"):
+        assert (output_directory / name).read_text() == (expected_directory / name).read_text()
+    report = json.loads((output_directory / "report.json").read_text())
+    expected_report = json.loads((expected_directory / "report.json").read_text())
+    assert select_known_keys(report, expected_report) == expected_report
