@@ -7,12 +7,13 @@ CMAKE_FLAGS ?=
 SCENARIO ?= scenarios/lumen-ridge.toml
 DEMO_SCENARIO ?= scenarios/demo.toml
 FUZZ_RUNS ?= 10000
+RESULTS_FLAGS ?=
 
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1200
 
 .NOTPARALLEL:
 .PHONY: build run demo build-tests test test-sanitize test-browser test-package fuzz lint format \
-	package firmware clean help
+	results package firmware clean help
 
 build: ## Build build/ridgeline
 	@$(INSTALL_PACKAGES) build
@@ -40,6 +41,10 @@ test-sanitize: ## Run the tests under AddressSanitizer and UndefinedBehaviorSani
 	cmake --preset sanitize
 	cmake --build build-sanitize --parallel $(JOBS)
 	$(CTEST) --test-dir build-sanitize --label-exclude faults
+
+results: build-tests ## Simulate the built-in scenarios and rewrite docs/results.md
+	@$(INSTALL_PACKAGES) results
+	benchmarks/results/update_page.py --jobs $(JOBS) $(RESULTS_FLAGS)
 
 node_modules: package-lock.json
 	@$(INSTALL_PACKAGES) browser

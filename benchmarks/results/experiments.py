@@ -1,4 +1,4 @@
-"""Defines the runs behind each table of docs/results.md."""
+"""Defines the runs behind the protocol comparisons of docs/results.md."""
 
 from dataclasses import dataclass
 
@@ -7,7 +7,6 @@ from runner import Run, Workload
 PROTOCOLS = ("ridgeline", "full-fix", "meshtastic", "dead-reckoning", "flood")
 # No setting was tuned on this seed.
 SEED = 101
-REFERENCE_HOUR = Workload(400, 3600, SEED)
 
 # The settings with the best accuracy for each roster size; see journal/baselines.md.
 MESHTASTIC_PERIOD_AND_HOP_LIMIT = {
@@ -52,6 +51,11 @@ class Series:
     is_logarithmic: bool = False
 
 
+def create_workload(radio_count: int, duration_s: int,
+                    scenario_name: str = "lumen-ridge.toml") -> Workload:
+    return Workload(scenario_name, radio_count, duration_s, SEED, departure_s=duration_s // 2)
+
+
 def create_run(workload: Workload, protocol: str, *overrides: str, **settings: float) -> Run:
     assignments = (f"protocol.{name}={value}" for name, value in settings.items())
     return Run(workload, protocol, (*overrides, *assignments))
@@ -77,6 +81,8 @@ def create_tuned_runs(workload: Workload, *overrides: str) -> list[Run]:
     return [create_tuned_run(workload, protocol, *overrides) for protocol in PROTOCOLS]
 
 
+REFERENCE_HOUR = create_workload(400, 3600)
+TEN_MINUTES = create_workload(400, 600)
 DEFAULT_RUNS = {protocol: Run(REFERENCE_HOUR, protocol) for protocol in PROTOCOLS}
 TUNED_RUNS = dict(zip(PROTOCOLS, create_tuned_runs(REFERENCE_HOUR)))
 
@@ -95,24 +101,22 @@ INTERVAL_RUNS = {
 
 SERIES = (
     Series("radio-count", "Radios",
-           {count: create_tuned_runs(Workload(count, 600, SEED))
+           {count: create_tuned_runs(create_workload(count, 600))
             for count in MESHTASTIC_PERIOD_AND_HOP_LIMIT}, is_logarithmic=True),
     Series("loss", "Loss (%)",
-           {percent: create_tuned_runs(Workload(400, 600, SEED), f"channel.loss={percent / 100}",
+           {percent: create_tuned_runs(TEN_MINUTES, f"channel.loss={percent / 100}",
                                        "channel.max_scored_loss=1")
             for percent in range(0, 51, 10)}),
     Series("driving", "Driving (%)",
-           {percent: create_tuned_runs(Workload(400, 600, SEED, "lumen-ridge.toml"),
-                                       f"generator.driving_share={percent / 100}")
+           {percent: create_tuned_runs(TEN_MINUTES, f"generator.driving_share={percent / 100}")
             for percent in range(0, 101, 25)}),
 )
 
-ABLATION_WORKLOAD = Workload(400, 600, SEED)
-ABLATION_RUNS = {"nothing": Run(ABLATION_WORKLOAD, "ridgeline")} | {
-    name.replace("_", " "): create_run(ABLATION_WORKLOAD, "ridgeline", **{name: 0})
+ABLATION_RUNS = {"nothing": Run(TEN_MINUTES, "ridgeline")} | {
+    name.replace("_", " "): create_run(TEN_MINUTES, "ridgeline", **{name: 0})
     for name in ("suppression", "deltas", "aggregation", "relay_selection")}
 
-SMALL_MESH = Workload(50, 1800, SEED, "quick.toml")
+SMALL_MESH = create_workload(50, 1800, "quick.toml")
 FAILURE_RUNS = {
     condition: [Run(SMALL_MESH, protocol, overrides)
                 for protocol in ("dead-reckoning", "ridgeline")]

@@ -9,7 +9,8 @@ from matplotlib.figure import Figure  # type: ignore[import]
 from matplotlib.ticker import LogLocator, NullFormatter  # type: ignore[import]
 
 import experiments
-from tables import BYTES, COLUMNS, Results, get_label
+from runner import BYTES
+from tables import COLUMNS, Results, get_label
 
 # Markers and line styles differ too, so that no series depends on color alone.
 STYLES = {

@@ -1,7 +1,7 @@
 """Runs simulations in parallel and keeps their figures in a CSV file."""
 
 import csv
-import io
+import json
 import math
 import subprocess
 import sys
@@ -10,25 +10,44 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+SCENARIO_DIRECTORY = REPOSITORY_DIRECTORY / "scenarios"
+# Relative to the build directory.
+SIMULATOR_PATH = "ridgeline"
+ORACLE_PATH = "benchmarks/oracle"
+# The value of `Run.protocol` that selects the oracle, whose report has only `BYTES`.
+ORACLE = "oracle"
+BYTES = "bytes_per_radio_minute"
 KEY_COLUMNS = ("workload", "protocol", "overrides")
+TOP_LEVEL_FIGURE_NAMES = (
+    BYTES, "relayed_bytes_per_radio_minute", "busiest_radio_bytes_per_minute", "channel_use",
+    "lowest_battery_share", "scored_share")
 
+Report = dict[str, Any]
 Figures = dict[str, float]
 RunKey = tuple[str, ...]
 
 
 @dataclass(frozen=True)
 class Workload:
+    # A file with a [generator] table, relative to SCENARIO_DIRECTORY.
+    scenario_name: str
     radio_count: int
     duration_s: int
     seed: int
-    # A file with a [generator] table. None selects the reference workload's recorded movement.
-    scenario_name: str | None = None
+    # None keeps the file's value.
+    departure_s: int | None = None
 
     def get_name(self) -> str:
-        return (f"{self.scenario_name or 'reference'} radios={self.radio_count} "
+        return (f"{self.scenario_name} radios={self.radio_count} "
                 f"duration_s={self.duration_s} seed={self.seed}")
+
+    def list_overrides(self) -> list[str]:
+        values = {"generator.radio_count": self.radio_count, "duration_s": self.duration_s,
+                  "seed": self.seed, "generator.departure_s": self.departure_s}
+        return [f"{key}={value}" for key, value in values.items() if value is not None]
 
 
 @dataclass(frozen=True)
@@ -62,46 +81,53 @@ def write_cache(path: Path, results: dict[Run, Figures]) -> None:
             writer.writerow([*run.get_key(), *(f"{value:.10g}" for value in figures.values())])
 
 
+def extract_figures(report: Report) -> Figures:
+    """Return the figures of runs.csv. NaN is a figure without samples."""
+    figures = {name: report[name] for name in TOP_LEVEL_FIGURE_NAMES}
+    accuracy_limits = {name: limit for name, limit in report["contract"].items() if name != BYTES}
+    for name, limit in accuracy_limits.items():
+        # A null meets its limit if it has no samples, and misses it if it is infinite.
+        null_value = math.nan if limit["is_met"] else math.inf
+        value = report["accuracy"][name]
+        figures[name] = null_value if value is None else value
+    figures["accuracy_limits_missed"] = sum(
+        not limit["is_met"] for limit in accuracy_limits.values())
+    return figures | {f"{name}_violations": count for name, count in report["violations"].items()}
+
+
 @dataclass(frozen=True)
 class Runner:
-    executable: Path
-    reference_generator: Path
+    build_directory: Path
     job_count: int
 
-    def run_simulations(self, runs: Iterable[Run]) -> dict[Run, Figures]:
-        """Simulate each distinct run on one thread, the most expensive first."""
+    def execute_runs(self, runs: Iterable[Run]) -> dict[Run, Report]:
+        """Execute each distinct run on one thread, the most expensive first."""
         ordered_runs = sorted(dict.fromkeys(runs), key=Run.estimate_cost, reverse=True)
-        workloads = list({run.workload for run in ordered_runs})
-        with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(self.job_count) as pool:
-            arguments = dict(zip(workloads, pool.map(
-                lambda workload: self.prepare_workload(workload, Path(directory)), workloads)))
-            return dict(zip(ordered_runs, pool.map(
-                lambda run: self.run_simulation(run, arguments[run.workload]), ordered_runs)))
+        with ThreadPoolExecutor(self.job_count) as pool:
+            return dict(zip(ordered_runs, pool.map(self.execute_run, ordered_runs)))
 
-    def prepare_workload(self, workload: Workload, directory: Path) -> list[str]:
-        """Return the scenario arguments. The mass departure is at half of the duration."""
-        departure_s = workload.duration_s // 2
-        if workload.scenario_name:
-            return [str(REPOSITORY_DIRECTORY / "scenarios" / workload.scenario_name),
-                    f"--duration-s={workload.duration_s}",
-                    f"--set=generator.radio_count={workload.radio_count}",
-                    f"--set=generator.departure_s={departure_s}"]
-        output_directory = directory / workload.get_name()
-        subprocess.run(
-            [self.reference_generator, output_directory, f"--radios={workload.radio_count}",
-             f"--duration-s={workload.duration_s}", f"--evacuation-s={departure_s}",
-             f"--seed={workload.seed}"], check=True)
-        return [str(output_directory / "scenario.toml")]
+    def execute_run(self, run: Run) -> Report:
+        overrides = (*run.workload.list_overrides(), *run.overrides)
+        arguments = [str(SCENARIO_DIRECTORY / run.workload.scenario_name),
+                     *(f"--set={text}" for text in overrides)]
+        report = (self.run_oracle(arguments) if run.protocol == ORACLE
+                  else self.run_simulation([*arguments, f"--protocol={run.protocol}"]))
+        print(f"finished {' '.join(run.get_key())}: {report[BYTES]:.1f} B", file=sys.stderr)
+        return report
 
-    def run_simulation(self, run: Run, scenario_arguments: list[str]) -> Figures:
-        process = subprocess.run(
-            [self.executable, "sweep", *scenario_arguments, f"--protocols={run.protocol}",
-             f"--vary=seed={run.workload.seed}", "--threads=1",
-             *(f"--set={override}" for override in run.overrides)],
-            stdout=subprocess.PIPE, text=True, check=False)
-        # Status 1 is a violated promise, which the tables show.
-        if process.returncode != 1:
-            process.check_returncode()
-        print("finished", *run.get_key(), file=sys.stderr)
-        [row] = csv.DictReader(io.StringIO(process.stdout))
-        return parse_figures(row)
+    def run_oracle(self, arguments: list[str]) -> Report:
+        output = subprocess.check_output(
+            [self.build_directory / ORACLE_PATH, *arguments], text=True)
+        return {BYTES: float(output.rpartition("B=")[2])}
+
+    def run_simulation(self, arguments: list[str]) -> Report:
+        with tempfile.TemporaryDirectory() as directory:
+            report_path = Path(directory) / "report.json"
+            process = subprocess.run(
+                [self.build_directory / SIMULATOR_PATH, "simulate", *arguments, "--threads=1",
+                 f"--report={report_path}"], stdout=subprocess.DEVNULL, check=False)
+            # Status 1 is a violated promise, which the tables show.
+            if process.returncode != 1:
+                process.check_returncode()
+            report: Report = json.loads(report_path.read_bytes())
+        return report

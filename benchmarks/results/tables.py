@@ -4,11 +4,10 @@ import math
 from collections.abc import Iterable
 
 import experiments
-from runner import Figures, Run
+from runner import BYTES, Figures, Run
 
 Results = dict[Run, Figures]
 
-BYTES = "bytes_per_radio_minute"
 # Title and format of each figure.
 COLUMNS = {
     BYTES: ("B/radio/min", ",.1f"),

@@ -19,7 +19,8 @@ enum class RandomStream : std::uint8_t {
   movement,
   fault_search,
   rssi_bias,
-  rssi_noise
+  rssi_noise,
+  terrain
 };
 
 /// The SplitMix64 finalizer: a bijection with full avalanche.

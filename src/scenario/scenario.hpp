@@ -15,6 +15,7 @@
 #include "scenario/roster.hpp"
 #include "scenario/terrain.hpp"
 #include "scenario/tracks.hpp"
+#include "scoring/contract.hpp"
 
 namespace ridgeline {
 
@@ -90,6 +91,7 @@ struct Scenario {
   MotionLimits motion;
   Budget budget;
   Terrain terrain;
+  ContractSettings contract;
   /// In file order.
   std::vector<Fault> faults;
   std::vector<ProtocolSetting> protocol_settings;

@@ -5,6 +5,7 @@
 #include <limits>
 #include <set>
 
+#include "scenario/contract_table.hpp"
 #include "scenario/fault_table.hpp"
 #include "scenario/generator/generator.hpp"
 #include "scenario/link_budget.hpp"
@@ -79,6 +80,7 @@ void read_parameter_table(TableReader& table, std::string_view name, Scenario& s
     for (const std::string_view key : grid_keys) {
       table.find_node(key);
     }
+    table.find_node("generator");
   }
   table.reject_unknown_keys();
   if (name == "motion" && scenario.motion.vehicle_speed_mps < scenario.motion.foot_speed_mps) {
@@ -137,7 +139,14 @@ void read_movement(TableReader& root, Scenario& scenario) {
 
 /// `read_grid` is `read_link_grid` or `read_map_grid`.
 void read_terrain_grid(TableReader& root, Scenario& scenario, decltype(read_link_grid)& read_grid) {
-  if (auto table = root.find_table("terrain")) {
+  auto table = root.find_table("terrain");
+  if (!table) {
+    return;
+  }
+  if (auto generator_table = table->find_table("generator")) {
+    scenario.terrain.grid =
+        std::make_shared<ElevationGrid>(generate_grid(*table, *generator_table, *scenario.tracks));
+  } else {
     table->require_key("grid");
     const std::filesystem::path path = find_path(*table, "grid", scenario);
     scenario.terrain.grid = std::make_shared<ElevationGrid>(read_grid(*table, path, scenario));
@@ -157,6 +166,9 @@ Scenario read_settings(TableReader& root, const std::filesystem::path& path) {
   }
   apply_default_range(root, scenario);
   check_energy_budget(root, scenario.budget);
+  if (auto table = root.find_table("contract")) {
+    scenario.contract = read_contract(*table);
+  }
   if (auto table = root.find_table("protocol")) {
     scenario.protocol_settings = read_protocol_settings(*table);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "scenario/contract_table.hpp"
 #include "scenario/fault_table.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/link_budget.hpp"
@@ -44,6 +45,7 @@ std::string format_scenario(const Scenario& scenario, bool has_roster) {
       text += format_parameter_table(scenario, name);
     }
   }
+  text += format_contract(scenario.contract);
   if (!scenario.protocol_settings.empty()) {
     text += "\n[protocol]\n";
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "scenario/generator/ridges.hpp"
 #include "scenario/grid_reader_client.hpp"
 #include "scenario/input_error.hpp"
 
@@ -60,6 +61,13 @@ void visit_track_rows(const Tracks& tracks, Visitor visit) {
   }
 }
 
+Bounds get_track_bounds(const Tracks& tracks) {
+  Bounds bounds;
+  visit_track_rows(
+      tracks, [&](std::size_t /*radio_id*/, const auto& row) { bounds.include(row.position_m); });
+  return bounds;
+}
+
 bool is_covered(const GridResponse& response, const Bounds& bounds, Vector2 position_m) {
   if (!bounds.contains(position_m) || response.coverage.empty()) {
     return bounds.contains(position_m);
@@ -88,10 +96,7 @@ std::string describe_remedy(const GridResponse& response) {
 
 ElevationGrid read_link_grid(TableReader& table, const std::filesystem::path& path,
                              Scenario& scenario) {
-  Bounds track_bounds;
-  visit_track_rows(*scenario.tracks, [&](std::size_t /*radio_id*/, const auto& row) {
-    track_bounds.include(row.position_m);
-  });
+  const Bounds track_bounds = get_track_bounds(*scenario.tracks);
   GridResponse response =
       read_grid(table, path, scenario, track_bounds.expand(track_margin_m), max_grid_cell_count);
   const Bounds grid_bounds = response.grid.get_bounds();
@@ -112,6 +117,23 @@ ElevationGrid read_map_grid(TableReader& table, const std::filesystem::path& pat
                               {max_coordinate_m, max_coordinate_m}};
   return read_grid(table, path, scenario, incident_plane, max_map_grid_side * max_map_grid_side)
       .grid;
+}
+
+ElevationGrid generate_grid(TableReader& table, TableReader& generator_table,
+                            const Tracks& tracks) {
+  for (const std::string_view key : grid_keys) {
+    if (table.find_node(key) != nullptr) {
+      table.throw_key_error(key, "cannot be combined with [terrain.generator]");
+    }
+  }
+  const RidgeSettings settings = read_ridge_settings(generator_table);
+  const auto [low_m, high_m] = get_track_bounds(tracks);
+  const double min_size_m = 2 * std::max({-low_m.east, -low_m.north, high_m.east, high_m.north});
+  if (settings.size_m < min_size_m) {
+    generator_table.throw_key_error(
+        "size_m", fmt::format("must be at least {} to cover the tracks", std::ceil(min_size_m)));
+  }
+  return generate_ridges(settings);
 }
 
 }  // namespace ridgeline

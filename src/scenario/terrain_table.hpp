@@ -20,5 +20,7 @@ ElevationGrid read_link_grid(TableReader& table, const std::filesystem::path& pa
 /// Reads the grid at `path` for a map, which needs no tracks and no more than its own resolution.
 ElevationGrid read_map_grid(TableReader& table, const std::filesystem::path& path,
                             Scenario& scenario);
+/// Generates the grid of `generator_table`, which is `table`'s subtable. It must cover `tracks`.
+ElevationGrid generate_grid(TableReader& table, TableReader& generator_table, const Tracks& tracks);
 
 }  // namespace ridgeline

@@ -10,11 +10,12 @@
 #include "protocol/provisioning.hpp"
 #include "protocol/types.hpp"
 #include "scoring/bit_matrix.hpp"
+#include "scoring/contract.hpp"
 
 /// What a host tells the scorer. All times are true scenario times; `IncidentTimeS` 0 is time 0.
 namespace ridgeline {
 
-/// Rosters up to this size have the stricter accuracy and rebuild limits.
+/// Rosters up to this size have the stricter rebuild limit and default contract.
 inline constexpr std::uint32_t small_roster_size = 400;
 
 struct ScoringSetup {
@@ -25,6 +26,7 @@ struct ScoringSetup {
   RadioParameters radio;
   GnssLimits gnss;
   Budget budget;
+  ContractSettings contract;
   Predictor predictor = nullptr;
   /// Receives views.csv, frames.csv and events.csv. Empty means no records.
   std::filesystem::path record_directory;

@@ -4,7 +4,6 @@
 #include <array>
 #include <cmath>
 #include <limits>
-#include <optional>
 #include <string_view>
 
 #include "scoring/budget_checks.hpp"
@@ -74,37 +73,38 @@ Accuracy build_accuracy(const Tally& tally, const LiveCount& entries) {
           .age_p99_s = tally.age_ds.get_percentile(99) / 10};
 }
 
-std::vector<ContractRow> build_contract(const Report& report) {
+std::vector<ContractRow> build_contract(const Report& report, const ContractSettings& contract) {
   struct Limits {
     std::string_view key;
     double value = 0;
     bool is_minimum = false;
-    double small_roster_limit = 0;
-    std::optional<double> large_roster_limit;
+    std::array<double, accuracy_column_names.size()> by_column{};
   };
+  const bool is_small = report.radio_count <= small_roster_size;
+  const AccuracyColumn column =
+      contract.accuracy.value_or(is_small ? AccuracyColumn::standard : AccuracyColumn::large);
+  const double max_bytes = contract.max_bytes_per_radio_minute.value_or(is_small ? 120 : 70);
   const Accuracy& accuracy = report.accuracy;
   const std::array<Limits, 10> table = {{
-      {"live_share", accuracy.live_share, true, 0.995, 0.99},
-      {"worst_subject_live_share", accuracy.worst_subject_live_share, true, 0.98, 0.95},
-      {"worst_observer_live_share", accuracy.worst_observer_live_share, true, 0.98, 0.95},
-      {"worst_minute_live_share", accuracy.worst_minute_live_share, true, 0.97, std::nullopt},
-      {"foot_error_p95_m", accuracy.foot_error_p95_m, false, 20, 40},
-      {"foot_radius_p50_m", accuracy.foot_radius_p50_m, false, 60, 160},
-      {"foot_radius_p95_m", accuracy.foot_radius_p95_m, false, 120, 400},
-      {"aboard_error_p95_m", accuracy.aboard_error_p95_m, false, 150, std::nullopt},
-      {"aboard_radius_p95_m", accuracy.aboard_radius_p95_m, false, 600, std::nullopt},
-      {"bytes_per_radio_minute", report.bytes_per_radio_minute, false, 120, 70},
+      {"live_share", accuracy.live_share, true, {0.995, 0.995, 0.99}},
+      {"worst_subject_live_share", accuracy.worst_subject_live_share, true, {0.98, 0.95, 0.95}},
+      {"worst_observer_live_share", accuracy.worst_observer_live_share, true, {0.98, 0.95, 0.95}},
+      {"worst_minute_live_share", accuracy.worst_minute_live_share, true, {0.97, 0.97, 0.95}},
+      {"foot_error_p95_m", accuracy.foot_error_p95_m, false, {20, 25, 40}},
+      {"foot_radius_p50_m", accuracy.foot_radius_p50_m, false, {60, 75, 160}},
+      {"foot_radius_p95_m", accuracy.foot_radius_p95_m, false, {120, 200, 400}},
+      {"aboard_error_p95_m", accuracy.aboard_error_p95_m, false, {150, 200, 600}},
+      {"aboard_radius_p95_m", accuracy.aboard_radius_p95_m, false, {600, 1000, 2000}},
+      {"bytes_per_radio_minute",
+       report.bytes_per_radio_minute,
+       false,
+       {max_bytes, max_bytes, max_bytes}},
   }};
   std::vector<ContractRow> rows;
   for (const Limits& limits : table) {
-    const std::optional<double> limit = report.radio_count <= small_roster_size
-                                            ? limits.small_roster_limit
-                                            : limits.large_roster_limit;
-    if (limit) {
-      const bool is_missed = limits.is_minimum ? limits.value < *limit : limits.value > *limit;
-      rows.push_back(
-          {std::string(limits.key), limits.value, *limit, limits.is_minimum, !is_missed});
-    }
+    const double limit = limits.by_column.at(static_cast<std::size_t>(column));
+    const bool is_missed = limits.is_minimum ? limits.value < limit : limits.value > limit;
+    rows.push_back({std::string(limits.key), limits.value, limit, limits.is_minimum, !is_missed});
   }
   return rows;
 }
@@ -224,7 +224,7 @@ Report build_report(const ScoringSetup& setup, const Tally& tally) {
   report.violations = tally.violations;
   report.recovered_regressions = tally.recovered_regression_count;
   report.accuracy = build_accuracy(tally, totals.entries);
-  report.contract = build_contract(report);
+  report.contract = build_contract(report, setup.contract);
   report.recovery = {summarize_durations(tally.cold_start_s), summarize_durations(tally.restart_s),
                      summarize_durations(tally.partition_heal_s),
                      summarize_durations(tally.connected_stale_s), tally.unrecovered.count};

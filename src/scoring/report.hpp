@@ -76,7 +76,7 @@ struct MinuteReport {
   double lowest_battery_share = 0;
 };
 
-/// One row of the accuracy contract that has a limit at this roster size. Limits are inclusive.
+/// One row of the accuracy contract. Limits are inclusive.
 struct ContractRow {
   std::string key;
   double value = 0;

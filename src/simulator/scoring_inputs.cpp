@@ -60,6 +60,7 @@ ScoringSetup make_scoring_setup(const Scenario& scenario, std::string protocol_n
   setup.radio = scenario.radio;
   setup.gnss = scenario.gnss;
   setup.budget = scenario.budget;
+  setup.contract = scenario.contract;
   setup.predictor = predictor;
   for (const RosterEntry& person : scenario.roster) {
     setup.radio_names.push_back(to_single_line(person.name));

@@ -16,6 +16,7 @@ TEST(LargeRosterTest, ThousandRadiosKeepEveryPromiseThroughStartAndDeparture) {
   const std::filesystem::path path =
       std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY).parent_path() / "lumen-ridge.toml";
   const std::vector<std::string> overrides = {"generator.radio_count=1000",
+                                              "generator.min_drive_m=0",
                                               "generator.departure_s=300", "duration_s=540"};
   SimulationOptions options;
   options.thread_count = 2;

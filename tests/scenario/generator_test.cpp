@@ -33,10 +33,12 @@ TEST_P(BuiltInScenario, KeepsTheMotionLimitsAndNamesEveryRadio) {
 
 INSTANTIATE_TEST_SUITE_P(All, BuiltInScenario,
                          testing::Values("lumen-ridge", "quick", "camp", "ring", "canyon",
-                                         "dispersed", "convoys", "late-joiners", "terrain"));
+                                         "dispersed", "convoys", "late-joiners", "terrain",
+                                         "suite/lookout-chain", "suite/evacuation",
+                                         "suite/ridges-a"));
 
 TEST(Generator, KeepsUnusualLimitsInEveryLayout) {
-  for (const std::string layout : {"perimeter", "area", "road", "canyon"}) {
+  for (const std::string layout : {"perimeter", "area", "road", "canyon", "chain"}) {
     for (const std::string radio_count : {"1", "27"}) {
       const Scenario scenario = load_built_in(
           "quick", {"generator.layout=" + layout, "generator.radio_count=" + radio_count,
@@ -99,13 +101,42 @@ TEST(Generator, OnlyTheBridgeJoinsTheCanyonGroups) {
   EXPECT_NEAR(count_radios(scenario, 0, is_east), 200, 20);
 }
 
+TEST(Generator, EveryRadioBoardsInAnEvacuation) {
+  const Scenario scenario = load_built_in("suite/evacuation");
+  for (const Track& track : *scenario.tracks) {
+    int time_s = 1800;
+    while (time_s < 2100 && !track.get_state(time_s).is_aboard) {
+      ++time_s;
+    }
+    EXPECT_LT(time_s, 2100);
+  }
+}
+
+TEST(Generator, EachLookoutOfTheChainIsTheOnlyRouteToTheCrew) {
+  const Scenario scenario = load_built_in("suite/lookout-chain");
+  // Radios within this distance of their station cannot reach the station after the next.
+  constexpr double max_offset_m = 500;
+  for (int time_s = 0; time_s <= scenario.duration_s; time_s += 60) {
+    std::vector<std::ptrdiff_t> counts;
+    for (int station = -3; station <= 3; ++station) {
+      counts.push_back(count_radios(scenario, time_s, [&](const TrackState& state) {
+        const double offset_m = get_length(state.position_m - Vector2{1800.0 * station, 0});
+        return offset_m < (std::abs(station) == 3 ? max_offset_m : 0.01);
+      }));
+    }
+    ASSERT_THAT(counts, testing::ElementsAre(375, 1, 1, 1, 1, 1, 20)) << "time_s=" << time_s;
+  }
+}
+
 TEST(Generator, RefusesSettingsBeyondItsLimits) {
   const auto expect_error = [](const std::vector<std::string>& overrides, const std::string& text) {
     EXPECT_THAT([&] { load_built_in("camp", overrides); }, throws_input_error(text));
   };
   expect_error({"generator.radio_count=8193"}, "from 1 to 8192");
   expect_error({"generator.radio_count=8000", "duration_s=600000"}, "radio_count * duration_s");
-  expect_error({"generator.layout=star"}, "expected one of perimeter, area, road, canyon");
+  expect_error({"generator.layout=star"}, "expected one of perimeter, area, road, canyon, chain");
+  expect_error({"generator.lookout_count=2"}, "requires the layout canyon or chain");
+  expect_error({"generator.layout=chain", "generator.lookout_count=401"}, "from 0 to 400");
   expect_error({"generator.departure_share=0.5"}, "departure_s: this key is required");
 }
 

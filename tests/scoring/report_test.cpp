@@ -56,6 +56,26 @@ TEST(AccuracyTest, ContractLimitsAreInclusiveToOneCentimeter) {
   }
 }
 
+TEST(AccuracyTest, ContractSettingsOrElseTheRosterSizeSelectTheLimits) {
+  const auto list_limits = [](std::uint32_t radio_count, const ContractSettings& contract) {
+    ScoringSetup setup;
+    setup.radio_count = radio_count;
+    setup.contract = contract;
+    std::vector<double> limits;
+    for (const ContractRow& row : build_report(setup, {}).contract) {
+      limits.push_back(row.limit);
+    }
+    return limits;
+  };
+  using testing::ElementsAre;
+  EXPECT_THAT(list_limits(400, {}),
+              ElementsAre(0.995, 0.98, 0.98, 0.97, 20, 60, 120, 150, 600, 120));
+  EXPECT_THAT(list_limits(401, {}),
+              ElementsAre(0.99, 0.95, 0.95, 0.95, 40, 160, 400, 600, 2000, 70));
+  EXPECT_THAT(list_limits(600, {AccuracyColumn::hard, 115}),
+              ElementsAre(0.995, 0.95, 0.95, 0.97, 25, 75, 200, 200, 1000, 115));
+}
+
 TEST(AccuracyTest, JsonIdentifiesAnIsolatedRadio) {
   ScriptedIncident incident(3);
   incident.has_link = [](RadioId first, RadioId second) { return first != 2 && second != 2; };

@@ -36,9 +36,8 @@ void generate_movement(const GeneratorSettings& settings, Scenario& scenario) {
   const std::vector<Unit> units = plan_units(settings, layout_random);
   std::vector<Tracks> unit_tracks(units.size());
   tbb::parallel_for(std::size_t{0}, units.size(), [&](std::size_t index) {
-    unit_tracks[index] =
-        generate_unit_tracks(units[index], settings.vehicle_capacity, scenario.motion,
-                             scenario.duration_s, root_random.derive(index));
+    unit_tracks[index] = generate_unit_tracks(units[index], settings, scenario.motion,
+                                              scenario.duration_s, root_random.derive(index));
   });
 
   // Radio numbers are random, so that a protocol cannot infer crews or neighbors from them.

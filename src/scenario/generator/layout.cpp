@@ -49,7 +49,7 @@ std::vector<Unit*> select_units(std::vector<Unit>& units, double share, RandomGe
   for (const std::uint32_t index : order) {
     Unit& unit = units[index];
     missing_count += share * unit.member_count;
-    if (unit.kind != UnitKind::bridge && unit.member_count <= missing_count) {
+    if (unit.kind != UnitKind::lookout && unit.member_count <= missing_count) {
       missing_count -= unit.member_count;
       selection.push_back(&unit);
     }
@@ -103,6 +103,10 @@ void assign_region(Unit& unit, std::size_t index, std::size_t unit_count,
                   random);
       forbid_driving(unit);
       break;
+    case Layout::chain:
+      assign_disk(unit, {settings.length_m / 2, 0}, settings.width_m / 2, random);
+      forbid_driving(unit);
+      break;
   }
 }
 
@@ -132,8 +136,8 @@ std::vector<std::uint32_t> draw_permutation(RandomGenerator& random, std::size_t
 }
 
 std::vector<Unit> plan_units(const GeneratorSettings& settings, RandomGenerator& random) {
-  const bool has_bridge = settings.layout == Layout::canyon;
-  const std::uint32_t mobile_count = settings.radio_count - (has_bridge ? 1 : 0);
+  const std::uint32_t lookout_count = settings.has_lookouts() ? settings.lookout_count : 0;
+  const std::uint32_t mobile_count = settings.radio_count - lookout_count;
   const auto camp_count =
       static_cast<std::uint32_t>(std::lround(settings.camp_share * mobile_count));
 
@@ -141,13 +145,17 @@ std::vector<Unit> plan_units(const GeneratorSettings& settings, RandomGenerator&
   for (std::size_t index = 0; index < units.size(); ++index) {
     assign_region(units[index], index, units.size(), settings, random);
   }
+  const Vector2 camp_center_m = settings.layout == Layout::chain
+                                    ? Vector2{-settings.length_m / 2, 0}
+                                    : Vector2{0, -settings.width_m / 2};
   for (Unit& unit : divide_into_units(camp_count, settings.crew_size)) {
-    assign_disk(unit, {0, -settings.width_m / 2}, camp_radius_m, random);
+    assign_disk(unit, camp_center_m, camp_radius_m, random);
     forbid_driving(unit);
     units.push_back(std::move(unit));
   }
-  if (has_bridge) {
-    assign_disk(units.emplace_back(make_unit(UnitKind::bridge, 1)), {}, 0, random);
+  for (std::uint32_t index = 0; index < lookout_count; ++index) {
+    const double east_m = ((index + 1.0) / (lookout_count + 1) - 0.5) * settings.length_m;
+    assign_disk(units.emplace_back(make_unit(UnitKind::lookout, 1)), {east_m, 0}, 0, random);
   }
   assign_driving(units, settings, random);
   return units;

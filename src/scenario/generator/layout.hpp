@@ -12,7 +12,7 @@
 
 namespace ridgeline {
 
-enum class UnitKind : std::uint8_t { crew, engine, single, bridge };
+enum class UnitKind : std::uint8_t { crew, engine, single, lookout };
 enum class Activity : std::uint8_t { work, rest, hike, drive };
 /// Relative frequency of each `Activity`.
 using ActivityWeights = std::array<double, 4>;

@@ -16,7 +16,13 @@ GeneratorSettings read_generator_settings(TableReader& table, IncidentTimeS dura
   table.read_number("width_m", settings.width_m, extent_range_m);
   table.read_number("crew_size", settings.crew_size, {1, 100});
   table.read_number("vehicle_capacity", settings.vehicle_capacity, {1, 100});
+  table.read_number("min_drive_m", settings.min_drive_m, {0, max_coordinate_m});
   table.read_number("camp_share", settings.camp_share, {0, 1});
+  table.read_number("lookout_count", settings.lookout_count,
+                    {0, static_cast<double>(settings.radio_count)});
+  if (table.find_node("lookout_count") != nullptr && !settings.has_lookouts()) {
+    table.throw_key_error("lookout_count", "requires the layout canyon or chain");
+  }
   if (table.find_node("driving_share") != nullptr) {
     table.read_number("driving_share", settings.driving_share.emplace(), {0, 1});
   }

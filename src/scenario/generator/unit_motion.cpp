@@ -19,10 +19,10 @@ Vector2 get_lagged_point(const std::vector<Vector2>& path, std::size_t elapsed_s
 /// Moves all members of one unit in lockstep through a random sequence of activities.
 class UnitMotion {
  public:
-  UnitMotion(const Unit& unit, std::uint32_t vehicle_capacity, const MotionLimits& limits,
+  UnitMotion(const Unit& unit, const GeneratorSettings& settings, const MotionLimits& limits,
              IncidentTimeS duration_s, RandomGenerator random)
       : unit_(unit),
-        vehicle_capacity_(vehicle_capacity),
+        settings_(settings),
         limits_(limits),
         duration_s_(duration_s),
         departure_s_(unit.departure_s),
@@ -172,29 +172,37 @@ class UnitMotion {
 
   void wait_aboard(double duration_s) { hold_positions(duration_s, true); }
 
-  /// The unit's vehicles take the same road a few seconds apart.
-  void drive_trip() {
+  /// The unit's vehicles take the same road a few seconds apart. Returns its length in meters.
+  double drive_trip() {
     constexpr std::size_t vehicle_lag_s = 4;
     const Vector2 destination_m = unit_.draw_destination_m(random_);
     const std::vector<Vector2> path = draw_trip(random_, get_center_m(), destination_m, limits_);
     const auto get_lag_s = [&](std::size_t index) {
-      return index / vehicle_capacity_ * vehicle_lag_s;
+      return index / settings_.vehicle_capacity * vehicle_lag_s;
     };
     move_members(static_cast<double>(path.size() + get_lag_s(members_.size() - 1)), true,
                  [&](std::size_t index, std::size_t elapsed_s) {
                    return get_lagged_point(path, elapsed_s, get_lag_s(index));
                  });
+    double length_m = 0;
+    for (std::size_t index = 1; index < path.size(); ++index) {
+      length_m += get_length(path[index] - path[index - 1]);
+    }
+    return length_m;
   }
 
   void board_and_drive() {
     gather_members();
     wait_aboard(limits_.boarding_s + draw_between(random_, 1, 60));
-    drive_trip();
+    double length_m = 0;
+    do {
+      length_m += drive_trip();
+    } while (length_m < settings_.min_drive_m);
     wait_aboard(draw_between(random_, 5, 45));
   }
 
   const Unit& unit_;
-  std::uint32_t vehicle_capacity_;
+  const GeneratorSettings& settings_;
   MotionLimits limits_;
   IncidentTimeS duration_s_;
   /// Infinite once the unit has departed.
@@ -206,10 +214,10 @@ class UnitMotion {
 
 }  // namespace
 
-Tracks generate_unit_tracks(const Unit& unit, std::uint32_t vehicle_capacity,
+Tracks generate_unit_tracks(const Unit& unit, const GeneratorSettings& settings,
                             const MotionLimits& limits, IncidentTimeS duration_s,
                             RandomGenerator random) {
-  return UnitMotion(unit, vehicle_capacity, limits, duration_s, random).generate_tracks();
+  return UnitMotion(unit, settings, limits, duration_s, random).generate_tracks();
 }
 
 }  // namespace ridgeline

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <cstdint>
-
 #include "scenario/generator/layout.hpp"
 #include "scenario/random.hpp"
 #include "scenario/tracks.hpp"
@@ -9,7 +7,7 @@
 namespace ridgeline {
 
 /// Returns one track for each member of `unit`, with a row for each second up to `duration_s`.
-Tracks generate_unit_tracks(const Unit& unit, std::uint32_t vehicle_capacity,
+Tracks generate_unit_tracks(const Unit& unit, const GeneratorSettings& settings,
                             const MotionLimits& limits, IncidentTimeS duration_s,
                             RandomGenerator random);
 

@@ -1,0 +1,9 @@
+foreach(name oracle suite)
+  add_test(NAME results.${name} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
+                                        ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py)
+  set_tests_properties(
+    results.${name}
+    PROPERTIES
+      ENVIRONMENT
+      "BUILD_DIRECTORY=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/benchmarks/results")
+endforeach()
