@@ -204,33 +204,51 @@ bool FrameLink::authenticate(std::span<const std::uint8_t> payload, OpenedFrame&
          cipher_.open(frame_context, payload.last(tag_bytes), plaintext_);
 }
 
+std::variant<OpenedFrame, Refusal> FrameLink::open_at(IncidentTimeUs start_us,
+                                                      std::span<const std::uint8_t> payload) {
+  const std::size_t turn = payload.size() < sender_bytes
+                               ? 0
+                               : load_little_endian(payload.first(sender_bytes)) / max_radio_count;
+  const std::optional<Slot> slot =
+      context_.schedule.find_frame_slot(start_us, static_cast<int>(turn), payload.size());
+  if (!slot || context_.schedule.get_report_time_s(slot->cycle) >
+                   context_.provisioning.incident_duration_s) {
+    return Refusal::off_schedule;
+  }
+  OpenedFrame opened{*slot, 0, false, {}};
+  if (!authenticate(payload, opened)) {
+    return Refusal::authentication;
+  }
+  return opened;
+}
+
 std::optional<OpenedFrame> FrameLink::open(LocalTimeUs now_us, const ReceivedFrame& frame) {
   const auto refuse = [&](Refusal reason) {
     context_.platform.count_refusal(reason, 1);
     return std::nullopt;
   };
-  if (!clock_.has_time()) {
+  if (!clock_.has_time() || clock_.is_abandoned()) {
     return refuse(Refusal::no_time);
   }
-  const IncidentTimeUs start_us =
-      clock_.get_slot_time_us(frame.start_us) - context_.schedule.get_guard_us();
-  const std::size_t turn =
-      frame.payload.size() < sender_bytes
-          ? 0
-          : load_little_endian(frame.payload.first(sender_bytes)) / max_radio_count;
-  const std::optional<Slot> slot =
-      context_.schedule.find_frame_slot(start_us, static_cast<int>(turn), frame.payload.size());
-  if (!slot || frame.start_us > now_us ||
-      context_.schedule.get_report_time_s(slot->cycle) >
-          context_.provisioning.incident_duration_s) {
+  if (frame.start_us > now_us) {
     return refuse(Refusal::off_schedule);
   }
-  OpenedFrame opened{*slot, 0, false, {}};
-  if (!authenticate(frame.payload, opened)) {
-    return refuse(Refusal::authentication);
+  const std::int64_t guard_us = context_.schedule.get_guard_us();
+  if (clock_.is_contradicted() &&
+      std::holds_alternative<OpenedFrame>(
+          open_at(clock_.get_receiver_time_us(frame.start_us) - guard_us, frame.payload))) {
+    clock_.confirm_receiver_time();
+    return refuse(Refusal::no_time);
   }
-  clock_.verify(now_us, start_us - slot->start_us -
-                            context_.schedule.get_frame_offset_us(*slot, frame.payload.size()));
+  const IncidentTimeUs start_us = clock_.get_slot_time_us(frame.start_us) - guard_us;
+  const auto result = open_at(start_us, frame.payload);
+  if (const auto* reason = std::get_if<Refusal>(&result)) {
+    return refuse(*reason);
+  }
+  const OpenedFrame& opened = *std::get_if<OpenedFrame>(&result);
+  clock_.verify(now_us,
+                start_us - opened.slot.start_us -
+                    context_.schedule.get_frame_offset_us(opened.slot, frame.payload.size()));
   return opened;
 }
 

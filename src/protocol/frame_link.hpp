@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <variant>
 
 #include "protocol/budget_guard.hpp"
 #include "protocol/context.hpp"
@@ -94,6 +95,9 @@ class FrameLink {
   std::optional<OpenedFrame> open(LocalTimeUs now_us, const ReceivedFrame& frame);
 
  private:
+  /// Opens `payload` as a frame of the slot at `start_us`.
+  std::variant<OpenedFrame, Refusal> open_at(IncidentTimeUs start_us,
+                                             std::span<const std::uint8_t> payload);
   [[nodiscard]] std::int64_t get_margin_us(const Slot& slot) const;
   [[nodiscard]] LocalTimeUs get_start_us(const Slot& slot) const;
   bool authenticate(std::span<const std::uint8_t> payload, OpenedFrame& opened);

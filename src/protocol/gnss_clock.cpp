@@ -18,6 +18,9 @@ constexpr std::int64_t stale_age_us = std::int64_t{stale_age_ms} * 1000;
 /// jitter, or the crystal drifts more than provisioned. Frames cannot arbitrate such a difference,
 /// because they are authenticated under either mapping.
 constexpr std::int64_t max_correction_us = 5000;
+/// Receivers that do not know all leap seconds yet are up to 18 s ahead, and many by the same
+/// amount. So other radios' frames are no evidence against a backward shift of this size.
+constexpr std::int64_t max_leap_error_us = 20 * microseconds_per_second;
 
 }  // namespace
 
@@ -53,6 +56,9 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
   } else if (current_ && !accept_shift(mapping)) {
     return Update::refused;
   } else {
+    // An earlier time than a verified one, and a later time than all used ones, repeats no nonce.
+    is_verified_ = is_leap_correction(mapping) && is_contradicted();
+    result = is_verified_ ? Update::corrected : Update::stepped;
     record_step(mapping);
   }
   current_ = mapping;
@@ -63,24 +69,35 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
 
 bool GnssClock::accept_shift(const Mapping& sample) {
   if (last_verified_ && is_consistent(*last_verified_, sample)) {
+    candidate_count_ = 0;
     return true;
   }
   const bool is_next_sample =
       is_consistent(candidate_, sample) && sample.sampled_us > candidate_.sampled_us;
   candidate_count_ = is_next_sample ? candidate_count_ + 1 : 1;
+  is_candidate_confirmed_ = is_candidate_confirmed_ && is_next_sample && candidate_count_ > 1;
   candidate_ = sample;
   return is_contradicted() && sample.sampled_us + sample.offset_us >= earliest_step_us_ &&
          !has_recent_frame(sample.sampled_us);
 }
 
 void GnssClock::record_step(const Mapping& sample) {
-  is_verified_ = false;
+  backward_step_ = verified_backward_step_;
   if (last_verified_ && sample.offset_us < last_verified_->offset_us &&
       !is_consistent(*last_verified_, sample)) {
-    backward_step_us_ = (sample.sampled_us < backward_step_end_us_ ? backward_step_us_ : 0) +
-                        last_verified_->offset_us - sample.offset_us;
-    backward_step_end_us_ = earliest_step_us_ + stale_age_us - sample.offset_us;
+    backward_step_.size_us += last_verified_->offset_us - sample.offset_us;
+    backward_step_.time_s = static_cast<IncidentTimeS>(
+        (sample.sampled_us + sample.offset_us) / microseconds_per_second);
   }
+}
+
+bool GnssClock::is_abandoned() const {
+  return is_contradicted() && (is_candidate_confirmed_ || is_leap_correction(candidate_));
+}
+
+bool GnssClock::is_leap_correction(const Mapping& sample) const {
+  return is_verified_ && sample.offset_us < current_->offset_us &&
+         current_->offset_us - sample.offset_us <= max_leap_error_us;
 }
 
 bool GnssClock::is_contradicted() const { return candidate_count_ >= lasting_shift_sample_count; }
@@ -96,6 +113,7 @@ void GnssClock::record_stored_time(IncidentTimeS time_s) {
 void GnssClock::verify(LocalTimeUs now_us, std::int64_t lateness_us) {
   is_verified_ = true;
   last_verified_ = current_;
+  verified_backward_step_ = backward_step_;
   last_frame_us_ = now_us;
   record_use(get_time_us(now_us));
   const std::int64_t error_us = get_error_us(now_us);
@@ -105,7 +123,7 @@ void GnssClock::verify(LocalTimeUs now_us, std::int64_t lateness_us) {
 }
 
 bool GnssClock::has_recent_frame(LocalTimeUs now_us) const {
-  return has_frame_since(now_us - recent_frame_us);
+  return has_frame_since(now_us - recent_frame_us) && !is_abandoned();
 }
 
 std::int64_t GnssClock::get_error_us(const Mapping& mapping, LocalTimeUs local_us) const {

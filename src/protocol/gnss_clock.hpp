@@ -8,14 +8,21 @@
 
 namespace ridgeline::core {
 
+/// Reports from before `time_s` were timed by a clock that was up to `size_us` ahead.
+struct BackwardStep {
+  IncidentTimeS time_s = 0;
+  std::int64_t size_us = 0;
+};
+
 /// Maps the local clock to incident time, with an error bound, and refuses implausible GNSS times.
 /// The mapping is *verified* once a frame from another radio has been authenticated under it.
 class GnssClock {
  public:
   explicit GnssClock(const Provisioning& provisioning);
 
-  enum class Update : std::uint8_t { refused, accepted, stepped };
-  /// Returns `stepped` for the first time and for a lasting shift that the drift cannot explain.
+  enum class Update : std::uint8_t { refused, accepted, corrected, stepped };
+  /// Returns `stepped` for the first time and for a lasting shift that the drift cannot explain,
+  /// except `corrected` for a leap-second correction, after which the clock is still verified.
   Update update(const GnssSample& sample);
   /// Records an authenticated frame that started `lateness_us` after its nominal time.
   void verify(LocalTimeUs now_us, std::int64_t lateness_us);
@@ -37,11 +44,16 @@ class GnssClock {
   [[nodiscard]] bool has_frame_since(LocalTimeUs local_us) const {
     return is_verified_ && last_frame_us_ > local_us;
   }
-  /// False while the clock is unverified, and after a backward step until the tracks from before it
-  /// are stale. Their times are too late, so other radios would understate their ages.
-  [[nodiscard]] bool may_relay(LocalTimeUs now_us) const {
-    return is_verified_ && now_us >= backward_step_end_us_;
+  /// Returns the time by the receiver's samples. Requires `is_contradicted`.
+  [[nodiscard]] IncidentTimeUs get_receiver_time_us(LocalTimeUs local_us) const {
+    return local_us + candidate_.offset_us;
   }
+  /// Records that another radio's frame is authentic under `get_receiver_time_us`.
+  void confirm_receiver_time() { is_candidate_confirmed_ = true; }
+  /// True once the clock will step to the receiver's time, whatever it hears under the current one.
+  /// The radio must then accept no frame, because each use of the old time postpones a backward step.
+  [[nodiscard]] bool is_abandoned() const;
+  [[nodiscard]] BackwardStep get_backward_step() const { return backward_step_; }
   [[nodiscard]] bool has_time() const { return current_.has_value(); }
   [[nodiscard]] bool is_verified() const { return is_verified_; }
   /// The methods below require `has_time`.
@@ -51,10 +63,9 @@ class GnssClock {
   [[nodiscard]] std::int64_t get_error_us(LocalTimeUs local_us) const {
     return get_error_us(*current_, local_us);
   }
-  /// Returns what an age must include: the error bound, excess jitter and a recent backward step.
+  /// Returns what an age must include: the error bound and excess jitter.
   [[nodiscard]] std::int64_t get_age_margin_us(LocalTimeUs local_us) const {
-    return get_error_us(local_us) + jitter_us_ +
-           (local_us < backward_step_end_us_ ? backward_step_us_ : 0);
+    return get_error_us(local_us) + jitter_us_;
   }
   /// Slot time follows received frames during a GNSS outage. It is never used for ages.
   [[nodiscard]] IncidentTimeUs get_slot_time_us(LocalTimeUs local_us) const {
@@ -75,6 +86,7 @@ class GnssClock {
   [[nodiscard]] bool is_consistent(const Mapping& mapping, const Mapping& sample) const;
   /// Returns by how much the offsets differ more than the provisioned limits allow.
   [[nodiscard]] std::int64_t get_excess_us(const Mapping& mapping, const Mapping& sample) const;
+  [[nodiscard]] bool is_leap_correction(const Mapping& sample) const;
   bool accept_shift(const Mapping& sample);
   void record_step(const Mapping& sample);
 
@@ -86,12 +98,13 @@ class GnssClock {
   std::optional<Mapping> last_verified_;
   Mapping candidate_;
   int candidate_count_ = 0;
+  bool is_candidate_confirmed_ = false;
   /// A new mapping must start at or after this time.
   IncidentTimeUs earliest_step_us_ = 0;
   IncidentTimeUs stored_time_us_ = 0;
-  /// The size of the last backward step, and when all tracks from before it are stale.
-  std::int64_t backward_step_us_ = 0;
-  LocalTimeUs backward_step_end_us_ = 0;
+  /// The steps up to `current_`, and those up to `last_verified_`.
+  BackwardStep backward_step_;
+  BackwardStep verified_backward_step_;
   /// A decaying maximum of `get_excess_us` over the accepted samples.
   std::int64_t jitter_us_ = 0;
   std::optional<LocalTimeUs> last_input_us_;

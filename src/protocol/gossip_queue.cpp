@@ -129,7 +129,7 @@ void GossipQueue::list_updates(Cycle cycle) {
     const Subject& subject = table_[radio];
     const IncidentTimeS held_s = subject.track.confirmed_time_s;
     const Times& times = times_[radio];
-    if (held_s == no_time || held_s > now_s) {
+    if (!table_.has_sendable_track(subject, now_s)) {
       continue;
     }
     ItemMask items = anchor_bit;

@@ -207,6 +207,13 @@ void MapView::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
     const auto now_s = static_cast<IncidentTimeS>((time_us + microseconds_per_second / 2) /
                                                   microseconds_per_second);
     fill_entries({latest_ms, now_s}, entries);
+    const BackwardStep step = clock_.get_backward_step();
+    for (std::size_t subject = 0; step.size_us > 0 && subject < shown_.size(); ++subject) {
+      if (shown_[subject].confirmed_time_s < step.time_s) {
+        fill_entry(shown_[subject], {latest_ms + (step.size_us + 999) / 1000, now_s},
+                   entries[subject]);
+      }
+    }
   } else {
     std::fill_n(entries.begin(), shown_.size(), MapEntry{});
   }

@@ -56,11 +56,13 @@ void MeshNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, 
   }
   last_sample_us_ = now_us;
   if (update == GnssClock::Update::stepped) {
+    state_.view.reset_own_entry();
+  }
+  if (update != GnssClock::Update::accepted) {
     catch_up_.restart_timers(now_us);
     filter_.reset();
     cycle_observation_ = {};
-    state_.view.reset_own_entry();
-    state_.election.reset();
+    state_.table.set_backward_step_time(state_.clock.get_backward_step().time_s);
     planned_after_us_ = 0;
     started_cycle_ = never;
     run_tick(now_us);
@@ -292,7 +294,7 @@ void MeshNode::start_cycle(LocalTimeUs now_us, Cycle cycle) {
   const std::int64_t round_us = schedule.get_round_s() * microseconds_per_second;
   if (was_paused || now_us - last_sample_us_ > request_depth * round_us) {
     state_.election.reset();
-  } else if (state_.clock.may_relay(now_us)) {
+  } else if (state_.clock.is_verified()) {
     state_.election.start_cycle(cycle, state_.get_fitness());
   }
   state_.team.start_cycle(cycle);
@@ -307,8 +309,7 @@ void MeshNode::run_action(LocalTimeUs now_us, const Action& action) {
     start_cycle(now_us, slot.cycle);
   } else if (slot.kind == SlotKind::uplink) {
     uplinks_.send(now_us, slot, cycle_observation_);
-  } else if (slot.kind == SlotKind::short_contention ? !state_.clock.is_verified()
-                                                     : !state_.clock.may_relay(now_us)) {
+  } else if (!state_.clock.is_verified()) {
     return;
   } else if (slot.kind == SlotKind::relay || slot.is_extra()) {
     if (!peers_.continue_reply(now_us, slot)) {
