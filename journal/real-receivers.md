@@ -1,12 +1,57 @@
 # Real receivers
 
-**Error bound.** A parked consumer receiver (2.7 h) was up to 41.5 m from its median position (p95
-15.1 m). The median is not a surveyed position. The default bound is 45 m per radio. The factor of 2
-on gpsd's estimate is a margin, not a measurement. A larger `gnss.accuracy_m` was rejected, because all
-radios must share it. A separate GNSS level would change the wire and storage formats. Instead a wide
-bound sends a new fix in every report: 54 m of slack instead of 90 m. Its byte cost is unmeasured.
+## Error bound
 
-**Clock steps.** A step had to end 60 s after every used time, which made recovery within 60 s
-impossible. Nonces need only 1 s. Ages now include the step, and the radio relays nothing until the old
-tracks are stale. Three radios that all corrected 3 s stayed live on each other's maps. Radios several
-hops apart still wait for 60 s plus the step.
+gpsd's error estimate is no bound: a parked consumer receiver exceeded it in 32% of its seconds. The
+factor of 2 on it is a margin, not a measurement, so a fixed least bound carries the promise.
+
+The first default, 45 m, came from that receiver's largest distance to its own median (41.5 m), which
+tests the bound on the data that chose it. No trace has a surveyed reference. `benchmarks/receiver_error.py`
+gives two figures that do not use the tested sample as its own reference:
+
+| test | parked-01 from 366 s | other traces |
+|---|---|---|
+| Half of the distance that the speed limit cannot explain: holds for any true position | 34.4 m | 15 of 17 at most 9.9 m; hike-05 256 m; hike-08 109 m |
+| Distance to the median of another fifth of the log | 46.7 m | |
+
+So 45 m failed, and the default is 47 m. It has the same GNSS level, which covers 49.95 m: enough if the
+true position is within 8.5 m of the median. The medians of the fifths are up to 5.5 m from it. hike-05
+(a cold start) and hike-08 (a phone or watch) would need radii of hundreds of meters at all times. They
+stay a documented limit. The traces have no error estimates, so it is unknown whether gpsd's covers them.
+
+## A wide GNSS bound on the wire
+
+| option | slack on foot | result |
+|---|---|---|
+| A larger `gnss.accuracy_m` | 57 m | Rejected: all radios must share it, and it cannot follow gpsd's estimate. |
+| The slack level, as released | 90 m | It multiplies the prediction bound too. |
+| The slack level, with a new fix in every report | 54 m | No suppression. BYTES_FIX |
+| A GNSS level of its own | 54 m, 60 m after a confirmation | Chosen. BYTES_LEVEL |
+
+The level took four bits that stored records had as 0, so old records keep their meaning.
+
+## Time corrections
+
+A step once had to end 60 s after every used time, and needed 20 s without a frame. Nonces need only
+1 s. The table gives the last second after a correction by all radios at which any entry was not live:
+16 radios over five hops, 15% loss, the worst of eight phases of the round.
+
+| design | 3 s ahead | 18 s ahead | 3 s behind |
+|---|---|---|---|
+| Relay nothing until the old tracks are stale | over 60, by construction | over 60 | |
+| Withhold only the old tracks, and ignore the neighbors' frames for any step up to 20 s | 63 | 73 | 54 |
+| The same for backward steps only, which also keep the chain, the relay role and the verified clock | never | 55 | 62 |
+| No step resets the relay role | never | 55 | never |
+
+With the last design, 400 radios took 47, 64 and 57 s (one phase), and a chain of seven single links
+took 0, 64 and 59 s. With the reset of the relay role, that chain took up to 300 s after a forward step.
+An 18 s correction costs 24 s of silence, because the radio must not repeat a time.
+
+Ignoring the neighbors for forward steps was wrong: one receiver that jumps ahead left the mesh, and its
+map showed estimates for the wrong second. Receivers lack leap seconds but never have too many, so only
+backward steps are shared in practice. Any other step ends the neighbors' veto with one frame that is
+authentic under the new time.
+
+Not built: keeping the mesh's time and relabelling the samples. It would keep a corrected radio visible
+among uncorrected ones, but a mesh would stay on the wrong time after all receivers had corrected
+themselves, and no restarted radio could join it.

@@ -17,8 +17,6 @@ constexpr double arrival_interval_us = 200'000;
 constexpr double default_latency_ms = 1000;
 /// gpsd's error estimate is at best a 95th percentile.
 constexpr double error_estimate_factor = 2;
-/// Below this speed, receivers omit the track.
-constexpr double max_speed_without_track_mps = 2;
 /// The largest speed that fits `Velocity`.
 constexpr double max_speed_mps = 327;
 
@@ -74,11 +72,11 @@ std::string find_time_error(const GpsdConversionSettings& settings, const GpsdRe
   return {};
 }
 
-Velocity convert_velocity(const GpsdReport& report) {
-  const double track_rad =
-      std::isfinite(report.track_deg) ? report.track_deg * std::numbers::pi / 180 : 0;
-  return {static_cast<std::int16_t>(std::lround(report.speed_mps * 100 * std::sin(track_rad))),
-          static_cast<std::int16_t>(std::lround(report.speed_mps * 100 * std::cos(track_rad)))};
+/// No radius depends on the direction, so a missing `track_deg` is north.
+Velocity convert_velocity(double speed_mps, double track_deg) {
+  const double track_rad = std::isfinite(track_deg) ? track_deg * std::numbers::pi / 180 : 0;
+  return {static_cast<std::int16_t>(std::lround(speed_mps * 100 * std::sin(track_rad))),
+          static_cast<std::int16_t>(std::lround(speed_mps * 100 * std::cos(track_rad)))};
 }
 
 }  // namespace
@@ -112,17 +110,16 @@ std::variant<GnssDelivery, std::string> convert_gpsd_report(const GpsdConversion
                        report.position.latitude_deg, report.position.longitude_deg,
                        max_coordinate_cm / 100'000);
   }
-  if (!(report.speed_mps >= 0 && report.speed_mps <= max_speed_mps) ||
-      (!std::isfinite(report.track_deg) && report.speed_mps > max_speed_without_track_mps)) {
-    return fmt::format("speed_mps={} with track_deg={} is not a usable velocity", report.speed_mps,
-                       report.track_deg);
+  const double speed_limit_mps =
+      settings.is_on_foot ? settings.motion.foot_speed_mps : settings.motion.vehicle_speed_mps;
+  const double speed_mps = std::isnan(report.speed_mps) ? speed_limit_mps : report.speed_mps;
+  if (speed_mps < 0 || speed_mps > max_speed_mps) {
+    return fmt::format("speed_mps={} is outside 0 to {}", speed_mps, max_speed_mps);
   }
   // A receiver may sample between whole seconds. The accuracy covers the movement in between.
   const std::int64_t fraction_us = report.unix_time_us % microseconds_per_second;
   const std::int64_t shift_us =
       (settings.rounds_time_up && fraction_us > 0 ? microseconds_per_second : 0) - fraction_us;
-  const double speed_limit_mps =
-      settings.is_on_foot ? settings.motion.foot_speed_mps : settings.motion.vehicle_speed_mps;
   const double accuracy_m =
       std::fmax(std::max(settings.gnss.accuracy_m, settings.receiver_accuracy_m),
                 error_estimate_factor * report.error_m) +
@@ -132,7 +129,7 @@ std::variant<GnssDelivery, std::string> convert_gpsd_report(const GpsdConversion
       .sample_time_us = time->host_time_us + shift_us,
       .position = {static_cast<std::int32_t>(std::lround(position_cm.east)),
                    static_cast<std::int32_t>(std::lround(position_cm.north))},
-      .velocity = convert_velocity(report),
+      .velocity = convert_velocity(speed_mps, report.track_deg),
       .accuracy_cm = static_cast<std::uint32_t>(std::min(std::ceil(accuracy_m * 100), 1e9)),
       .is_aboard = !settings.is_on_foot};
 }

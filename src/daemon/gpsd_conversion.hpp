@@ -45,8 +45,8 @@ struct GpsdPulse {
   HostTimeUs host_time_us = 0;
 };
 
-/// Covers the 42 m by which a parked consumer receiver has wandered; see journal/real-receivers.md.
-inline constexpr double default_receiver_accuracy_m = 45;
+/// Covers the 46.7 m error of a parked consumer receiver; see journal/real-receivers.md.
+inline constexpr double default_receiver_accuracy_m = 47;
 
 struct GpsdConversionSettings {
   GnssTimeSource time_source = GnssTimeSource::pps;

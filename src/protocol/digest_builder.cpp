@@ -57,7 +57,8 @@ ItemMask DigestBuilder::get_items(const Subject& subject, Queue queue,
   const IncidentTimeS age_s = context_.schedule.get_report_time_s(cycle) - subject.log_time_s;
   const int expired_count = std::min<int>(age_s / context_.schedule.get_round_s(), log_depth);
   const unsigned sendable_steps = age_s < 0 ? 0 : subject.logged & (step_bits >> expired_count);
-  const bool has_anchor = table_.has_sendable_track(subject, context_.schedule.get_report_time_s(cycle));
+  const bool has_anchor =
+      table_.has_sendable_track(subject, context_.schedule.get_report_time_s(cycle));
   items &= sendable_steps | (has_anchor ? anchor_bit : 0U);
   for (const Queue earlier : earlier_queues) {
     items &= ~unsigned{subject.get_queued(earlier)};

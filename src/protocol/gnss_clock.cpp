@@ -86,8 +86,8 @@ void GnssClock::record_step(const Mapping& sample) {
   if (last_verified_ && sample.offset_us < last_verified_->offset_us &&
       !is_consistent(*last_verified_, sample)) {
     backward_step_.size_us += last_verified_->offset_us - sample.offset_us;
-    backward_step_.time_s = static_cast<IncidentTimeS>(
-        (sample.sampled_us + sample.offset_us) / microseconds_per_second);
+    backward_step_.time_s = static_cast<IncidentTimeS>((sample.sampled_us + sample.offset_us) /
+                                                       microseconds_per_second);
   }
 }
 

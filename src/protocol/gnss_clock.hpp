@@ -51,7 +51,8 @@ class GnssClock {
   /// Records that another radio's frame is authentic under `get_receiver_time_us`.
   void confirm_receiver_time() { is_candidate_confirmed_ = true; }
   /// True once the clock will step to the receiver's time, whatever it hears under the current one.
-  /// The radio must then accept no frame, because each use of the old time postpones a backward step.
+  /// The radio must then accept no frame, because each use of the old time postpones a backward
+  /// step.
   [[nodiscard]] bool is_abandoned() const;
   [[nodiscard]] BackwardStep get_backward_step() const { return backward_step_; }
   [[nodiscard]] bool has_time() const { return current_.has_value(); }

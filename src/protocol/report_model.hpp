@@ -252,7 +252,7 @@ class ReportModel {
   BitModel has_emergency_{24, 1};
   BitModel is_gnss_level_changed_{15, 1};
   std::uint32_t last_gnss_level_ = 0;
-  /// Level 5 covers the default bound of real receivers, 45 m.
+  /// Level 5 covers the default bound of real receivers, 47 m.
   UnaryModel<gnss_level_count> gnss_level_{{{{1, 7}, {1, 15}, {1, 15}, {1, 15}, {1, 15}, {6, 2}}},
                                            {}};
   UnaryModel<renewal_spans.size()> renewal_span_{

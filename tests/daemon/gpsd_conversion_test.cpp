@@ -55,7 +55,7 @@ TEST_F(GpsdConversionTest, CountsAsAboardWithoutAVehicleSignal) {
 }
 
 TEST_F(GpsdConversionTest, AccuracyIsTheWorstOfTheScenarioTheReceiverAndTwiceItsEstimate) {
-  EXPECT_EQ(get_sample().accuracy_cm, 4'500U);
+  EXPECT_EQ(get_sample().accuracy_cm, 4'700U);
   settings.receiver_accuracy_m = 0;
   EXPECT_EQ(get_sample().accuracy_cm, 500U);
   report.error_m = 1;
@@ -81,7 +81,7 @@ TEST_F(GpsdConversionTest, ReportThatIsLateForItsSecondIsOnTimeForTheNext) {
   EXPECT_FALSE(is_sample_late(settings.gnss, report, sample));
   EXPECT_EQ(sample.unix_time_s, test_start_unix_s + 1);
   EXPECT_EQ(sample.sample_time_us, sample_host_us + 1'000'000);
-  EXPECT_EQ(sample.accuracy_cm, 4'500U + 700);
+  EXPECT_EQ(sample.accuracy_cm, 4'700U + 700);
 }
 
 TEST(PulseFilterTest, RemovesJitterFollowsDriftAndRestartsAtAStep) {
@@ -140,12 +140,20 @@ TEST_F(GpsdConversionTest, DropsAPositionOutsideThePlane) {
   }
 }
 
-TEST_F(GpsdConversionTest, NeedsASpeedAndWhenMovingATrack) {
+TEST_F(GpsdConversionTest, MissingTrackIsNorthAndMissingSpeedIsTheSpeedLimit) {
   report.track_deg = NAN;
-  EXPECT_EQ(get_sample().velocity, (Velocity{0, 200}));
-  for (const double speed_mps : {10.0, static_cast<double>(NAN)}) {
+  report.speed_mps = 10;
+  EXPECT_EQ(get_sample().velocity, (Velocity{0, 1000}));
+  report.speed_mps = NAN;
+  EXPECT_EQ(get_sample().velocity, (Velocity{0, 3500}));
+  settings.is_on_foot = true;
+  EXPECT_EQ(get_sample().velocity, (Velocity{0, 500}));
+}
+
+TEST_F(GpsdConversionTest, RefusesAnImpossibleSpeed) {
+  for (const double speed_mps : {-1.0, 328.0, static_cast<double>(INFINITY)}) {
     report.speed_mps = speed_mps;
-    EXPECT_THAT(get_error(), HasSubstr("not a usable velocity"));
+    EXPECT_THAT(get_error(), HasSubstr("is outside 0 to 327"));
   }
 }
 

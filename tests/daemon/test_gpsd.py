@@ -42,8 +42,8 @@ def test_nmea_through_real_gpsd_gives_a_correct_entry(tmp_path, options):
 
 
 @pytest.mark.parametrize("options, is_covered", [([], True), (["--gpsd-accuracy-m=5"], False)])
-def test_default_radius_covers_a_receiver_that_is_42_m_off(tmp_path, options, is_covered):
-    position = "3930.0227,N,12100.0000,W"
+def test_default_radius_covers_a_receiver_that_is_47_m_off(tmp_path, options, is_covered):
+    position = "3930.0252,N,12100.0000,W"
     (tmp_path / "parked.log").write_text("".join(
         f"$GPGGA,0600{second:02}.00,{position},2,09,0.3,900.0,M,-25.0,M,,\n"
         f"$GPRMC,0600{second:02}.00,A,{position},0.00,0.0,140824,,,D\n" for second in range(22)))
@@ -53,7 +53,7 @@ def test_default_radius_covers_a_receiver_that_is_42_m_off(tmp_path, options, is
         stdout=subprocess.PIPE,
     )
     summary = json.loads(result.stdout)
-    assert summary["max_error_m"] > 38
+    assert summary["max_error_m"] > 42
     assert (summary["violation_count"] == 0) == is_covered
 
 

@@ -1,4 +1,4 @@
-// Radios whose samples state the 45 m default bound of real receivers.
+// Radios whose samples state the 47 m default bound of real receivers.
 #include <gtest/gtest.h>
 
 #include "protocol/mesh_test.hpp"
@@ -12,8 +12,8 @@ class WideGnssBoundTest : public MeshTest {
   void SetUp() override {
     for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
       mesh.get_radio(radio).filter_sample = [](GnssSample sample) {
-        sample.position.north_cm += 4400;
-        sample.accuracy_cm = 4500;
+        sample.position.north_cm += 4670;
+        sample.accuracy_cm = 4700;
         return sample;
       };
     }
