@@ -25,8 +25,15 @@ stay a documented limit. The traces have no error estimates, so it is unknown wh
 |---|---|---|
 | A larger `gnss.accuracy_m` | 57 m | Rejected: all radios must share it, and it cannot follow gpsd's estimate. |
 | The slack level, as released | 90 m | It multiplies the prediction bound too. |
-| The slack level, with a new fix in every report | 54 m | No suppression. BYTES_FIX |
-| A GNSS level of its own | 54 m, 60 m after a confirmation | Chosen. BYTES_LEVEL |
+| The slack level, with a new fix in every report | 54 m | No suppression: 181 B on `reference`, 434 B on `roster-100`. |
+| A GNSS level of its own | 54 m, 60 m after a confirmation | Chosen: 130 B and 386 B. |
+
+The bytes are for one hour with seed 1, with every simulated sample stating 47 m; the third row ran with
+`suppression = 0`. With 5 m, the release sent 131 B and 345 B. The median radius on foot is 105 m in both
+rows, against 60 m. The simulated error stayed at 5 m, so a receiver that wanders more will send more.
+
+At level 0, the new flag has no measurable cost: `bitrate-10k` for 900 s on 20 seeds sent 189 B with it and
+187 B without (standard deviation 33 B). Seed 1 alone had suggested a loss, with 220 B against 138 B.
 
 The level took four bits that stored records had as 0, so old records keep their meaning.
 

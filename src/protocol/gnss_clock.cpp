@@ -61,6 +61,10 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
     result = is_verified_ ? Update::corrected : Update::stepped;
     record_step(mapping);
   }
+  if (is_verified_) {
+    // The sample may become a report, even one that is not transmitted.
+    record_use(time_us);
+  }
   current_ = mapping;
   candidate_count_ = 0;
   slot_correction_us_ = 0;

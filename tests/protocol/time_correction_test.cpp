@@ -3,6 +3,7 @@
 
 #include <tuple>
 
+#include "protocol/gnss_clock.hpp"
 #include "protocol/harness/test_mesh.hpp"
 
 namespace ridgeline::harness {
@@ -80,6 +81,23 @@ TEST_P(TimeCorrectionTest, TrackFromBeforeTheCorrectionKeepsItsAgeAndIsNotLiveEl
 INSTANTIATE_TEST_SUITE_P(LeapSeconds, TimeCorrectionTest,
                          testing::Combine(testing::Values(-3, 1, 3, 18),
                                           testing::Range(300, 315, 2)));
+
+TEST(GnssClockTest, CorrectionRepeatsNoAcceptedSampleTime) {
+  core::GnssClock clock(make_provisioning(2));
+  const auto update_clock = [&](int local_s, int offset_s) {
+    GnssSample sample;
+    sample.unix_time_s = incident_start_unix_s + local_s + offset_s;
+    sample.local_time_us = local_s * microseconds_per_second;
+    return clock.update(sample);
+  };
+  update_clock(100, 18);
+  clock.verify(100 * microseconds_per_second, 0);
+  ASSERT_EQ(update_clock(110, 18), core::GnssClock::Update::accepted);
+  for (int local_s = 111; local_s <= 128; ++local_s) {
+    ASSERT_EQ(update_clock(local_s, 0), core::GnssClock::Update::refused) << local_s;
+  }
+  EXPECT_EQ(update_clock(129, 0), core::GnssClock::Update::corrected);
+}
 
 }  // namespace
 }  // namespace ridgeline::harness
