@@ -5,7 +5,7 @@ target_link_libraries(scorer_benchmark PRIVATE ridgeline_scoring benchmark::benc
 find_package(TBB REQUIRED)
 add_executable(medium_benchmark medium_benchmark.cpp)
 target_link_libraries(medium_benchmark PRIVATE ridgeline_simulator benchmark::benchmark TBB::tbb)
-ridgeline_use_grid_reader(medium_benchmark)
+ridgeline_use_geodata_reader(medium_benchmark)
 
 find_package(CLI11 REQUIRED)
 
@@ -18,5 +18,5 @@ target_link_libraries(report_source PUBLIC ridgeline_harness ridgeline_medium)
 foreach(program report_coding oracle)
   add_executable(${program} ${program}.cpp)
   target_link_libraries(${program} PRIVATE report_source CLI11::CLI11)
-  ridgeline_use_grid_reader(${program})
+  ridgeline_use_geodata_reader(${program})
 endforeach()

@@ -1,7 +1,7 @@
 # Install rules for the program, its scenarios and the protocol core, and the Debian package.
 include(CMakePackageConfigHelpers)
 
-install(TARGETS ridgeline ridgeline-read-grid)
+install(TARGETS ridgeline ridgeline-read-geodata)
 install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/ridgeline)
 install(DIRECTORY docs examples/embed DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES README.md CHANGELOG.md LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR})

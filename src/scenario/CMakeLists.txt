@@ -1,4 +1,5 @@
 find_package(fmt REQUIRED)
+find_package(nlohmann_json REQUIRED)
 find_package(TBB REQUIRED)
 find_package(tomlplusplus REQUIRED)
 find_package(PkgConfig REQUIRED)
@@ -9,4 +10,4 @@ add_library(ridgeline_scenario STATIC ${sources})
 target_link_libraries(
   ridgeline_scenario
   PUBLIC ridgeline_protocol fmt::fmt PkgConfig::geographiclib
-  PRIVATE tomlplusplus::tomlplusplus TBB::tbb)
+  PRIVATE nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus TBB::tbb)

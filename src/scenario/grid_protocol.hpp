@@ -11,14 +11,10 @@
 #include "scenario/geodesy.hpp"
 #include "scenario/terrain.hpp"
 
-// The private interface of the program that reads elevation grids, in src/grid_reader. It takes a
-// `GridRequest` as arguments. Its standard output is a `GridResponse` with exit status 0, or a
-// message with `grid_input_error_status`.
+// The request and the response of `grid_command`; see geodata_protocol.hpp.
 
 namespace ridgeline {
 
-inline constexpr std::string_view grid_reader_name = "ridgeline-read-grid";
-inline constexpr int grid_input_error_status = 2;
 inline constexpr std::size_t max_grid_cell_count = 25'000'000;
 /// The value of `terrain.crs` for coordinates in meters in the incident's plane.
 inline constexpr std::string_view local_crs_name = "local";

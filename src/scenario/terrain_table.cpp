@@ -6,7 +6,7 @@
 #include <cmath>
 
 #include "scenario/generator/ridges.hpp"
-#include "scenario/grid_reader_client.hpp"
+#include "scenario/geodata_client.hpp"
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {

@@ -1,4 +1,4 @@
-#include "grid_reader/reprojection.hpp"
+#include "geodata_reader/reprojection.hpp"
 
 #include <fmt/format.h>
 #include <gdal_alg.h>

@@ -1,4 +1,4 @@
-#include "scenario/grid_reader_client.hpp"
+#include "scenario/geodata_client.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -10,6 +10,7 @@
 #include <array>
 #include <system_error>
 
+#include "scenario/geodata_protocol.hpp"
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {
@@ -47,7 +48,7 @@ ProgramResult run_program(std::vector<std::string> arguments) {
   close(pipe_ends[0]);
   if (error != 0) {
     throw std::system_error(error, std::generic_category(),
-                            fmt::format("[terrain] requires the program {}", arguments[0]));
+                            fmt::format("reading geodata requires the program {}", arguments[0]));
   }
   int status = 0;
   TEMP_FAILURE_RETRY(waitpid(process_id, &status, 0));
@@ -55,24 +56,35 @@ ProgramResult run_program(std::vector<std::string> arguments) {
   return result;
 }
 
-}  // namespace
-
-GridResponse run_grid_reader(const GridRequest& request) {
+/// `request` starts with the file's path. `parse_response` returns an optional.
+template <typename ParseResponse>
+auto run_command(std::string_view command, const std::vector<std::string>& request,
+                 ParseResponse parse_response) {
   const std::filesystem::path program_path =
-      std::filesystem::read_symlink("/proc/self/exe").replace_filename(grid_reader_name);
-  std::vector<std::string> arguments = format_grid_request(request);
-  arguments.insert(arguments.begin(), program_path);
+      std::filesystem::read_symlink("/proc/self/exe").replace_filename(geodata_reader_name);
+  std::vector<std::string> arguments = {program_path, std::string(command)};
+  arguments.insert(arguments.end(), request.begin(), request.end());
   const ProgramResult result = run_program(std::move(arguments));
-  if (result.exit_status == grid_input_error_status) {
+  if (result.exit_status == geodata_input_error_status) {
     throw InputError(result.output);
   }
-  auto response = result.exit_status == 0 ? parse_grid_response(result.output) : std::nullopt;
+  auto response = result.exit_status == 0 ? parse_response(result.output) : std::nullopt;
   if (!response) {
-    throw std::runtime_error(fmt::format("{}: {} returned no grid, with exit status {}",
-                                         request.path.string(), program_path.string(),
+    throw std::runtime_error(fmt::format("{}: {} returned no {}, with exit status {}",
+                                         request.front(), program_path.string(), command,
                                          result.exit_status));
   }
   return *std::move(response);
+}
+
+}  // namespace
+
+GridResponse run_grid_reader(const GridRequest& request) {
+  return run_command(grid_command, format_grid_request(request), parse_grid_response);
+}
+
+std::vector<Feature> run_feature_reader(const FeatureRequest& request) {
+  return run_command(features_command, format_feature_request(request), parse_feature_response);
 }
 
 }  // namespace ridgeline

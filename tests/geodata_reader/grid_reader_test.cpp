@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "grid_reader/raster_fixture.hpp"
+#include "geodata_reader/raster_fixture.hpp"
 #include "support/input_error_matcher.hpp"
 
 namespace ridgeline {

@@ -4,15 +4,12 @@
 
 #include <array>
 #include <optional>
-#include <string_view>
 #include <vector>
 
+#include "geodata_reader/gdal_error.hpp"
 #include "scenario/grid_protocol.hpp"
 
 namespace ridgeline {
-
-/// Throws `InputError` with `cause` and GDAL's last error message.
-[[noreturn]] void throw_gdal_error(std::string_view cause);
 
 /// Returns all cells of `band`, with its first row first. `Cell` is `float` or `std::uint8_t`.
 template <typename Cell>

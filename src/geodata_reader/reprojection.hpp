@@ -1,6 +1,6 @@
 #pragma once
 
-#include "grid_reader/source_raster.hpp"
+#include "geodata_reader/source_raster.hpp"
 
 namespace ridgeline {
 

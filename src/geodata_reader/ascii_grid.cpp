@@ -1,4 +1,4 @@
-#include "grid_reader/ascii_grid.hpp"
+#include "geodata_reader/ascii_grid.hpp"
 
 #include <cpl_conv.h>
 #include <cpl_vsi.h>

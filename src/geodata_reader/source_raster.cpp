@@ -1,4 +1,4 @@
-#include "grid_reader/source_raster.hpp"
+#include "geodata_reader/source_raster.hpp"
 
 #include <fmt/format.h>
 
@@ -7,7 +7,8 @@
 #include <limits>
 #include <map>
 
-#include "grid_reader/ascii_grid.hpp"
+#include "geodata_reader/ascii_grid.hpp"
+#include "geodata_reader/crs.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/text_file.hpp"
 
@@ -29,13 +30,13 @@ std::optional<OGRSpatialReference> find_crs(GDALDataset& dataset, const std::str
     return std::nullopt;
   }
   if (!name.empty()) {
-    if (crs.SetFromUserInput(name.c_str(),
-                             OGRSpatialReference::SET_FROM_USER_INPUT_LIMITATIONS_get()) !=
-        OGRERR_NONE) {
+    const auto requested_crs = parse_crs(name);
+    if (!requested_crs) {
       throw InputError(fmt::format(
           R"(terrain.crs = {} is unknown; expected "local", a code such as "EPSG:32610", or WKT)",
           quote_text(name)));
     }
+    crs = *requested_crs;
   } else if (const OGRSpatialReference* stated_crs = dataset.GetSpatialRef()) {
     crs = *stated_crs;
   } else if (read_projection_file(dataset).empty()) {
@@ -110,10 +111,6 @@ double find_unit_m(GDALDataset& dataset, const std::optional<OGRSpatialReference
 }
 
 }  // namespace
-
-void throw_gdal_error(std::string_view cause) {
-  throw InputError(fmt::format("{}: {}", cause, to_single_line(CPLGetLastErrorMsg())));
-}
 
 SourceRaster::SourceRaster(const GridRequest& request) {
   // GDAL takes some relative names for connection strings.

@@ -1,11 +1,11 @@
-#include "grid_reader/placement.hpp"
+#include "geodata_reader/placement.hpp"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
 
-#include "grid_reader/reprojection.hpp"
+#include "geodata_reader/reprojection.hpp"
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {

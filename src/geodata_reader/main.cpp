@@ -1,0 +1,50 @@
+#include <fmt/format.h>
+#include <gdal.h>
+#include <ogr_srs_api.h>
+
+#include <cstdlib>
+#include <exception>
+
+#include "geodata_reader/placement.hpp"
+#include "geodata_reader/source_raster.hpp"
+#include "geodata_reader/vector_file.hpp"
+#include "scenario/geodata_protocol.hpp"
+#include "scenario/input_error.hpp"
+
+namespace ridgeline {
+namespace {
+
+/// Returns the exit status.
+int run_command(std::string_view command, const std::vector<std::string>& arguments) {
+  if (const auto request = parse_grid_request(arguments); request && command == grid_command) {
+    const SourceRaster source(*request);
+    return write_grid_response(place_grid(source, *request), stdout) ? EXIT_SUCCESS : EXIT_FAILURE;
+  }
+  if (const auto request = parse_feature_request(arguments);
+      request && command == features_command) {
+    fmt::print("{}", format_feature_response(read_features(*request)));
+    return EXIT_SUCCESS;
+  }
+  fmt::print(stderr, "{} is run by ridgeline, and has no interface of its own\n",
+             geodata_reader_name);
+  return EXIT_FAILURE;
+}
+
+}  // namespace
+}  // namespace ridgeline
+
+int main(int argc, char** argv) try {
+  CPLSetErrorHandler(CPLQuietErrorHandler);
+  OSRSetPROJEnableNetwork(0);
+  // The default block cache grows to 5% of the memory, although each block is read about once.
+  GDALSetCacheMax(32 << 20);
+  GDALAllRegister();
+  return argc < 2 ? ridgeline::run_command("", {})
+                  : ridgeline::run_command(argv[1], {argv + 2, argv + argc});
+} catch (const ridgeline::InputError& error) {
+  fmt::print("{}: {}", argv[2], error.what());
+  return ridgeline::geodata_input_error_status;
+} catch (const std::exception& error) {
+  fmt::print(stderr, "{}: {}\n", ridgeline::geodata_reader_name, error.what());
+  return EXIT_FAILURE;
+}

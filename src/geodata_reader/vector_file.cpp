@@ -1,0 +1,163 @@
+#include "geodata_reader/vector_file.hpp"
+
+#include <fmt/format.h>
+#include <ogrsf_frmts.h>
+
+#include <array>
+#include <cmath>
+#include <memory>
+
+#include "geodata_reader/crs.hpp"
+#include "geodata_reader/gdal_error.hpp"
+
+namespace ridgeline {
+namespace {
+
+/// Bounds the response, which takes about 65 bytes per vertex.
+constexpr std::size_t max_vertex_count = 2'000'000;
+
+GDALDatasetUniquePtr open_dataset(const std::filesystem::path& path) {
+  constexpr std::array<const char*, 9> driver_names = {"GeoJSON", "ESRIJSON",       "LIBKML",
+                                                       "KML",     "ESRI Shapefile", "GPX",
+                                                       "GPKG",    "OpenFileGDB",    nullptr};
+  // GDAL takes some relative names for connection strings.
+  std::string name = std::filesystem::absolute(path);
+  if (to_lowercase(path.extension().string()) == ".zip") {
+    name.insert(0, "/vsizip/");
+  }
+  GDALDatasetUniquePtr dataset(
+      GDALDataset::Open(name.c_str(), GDAL_OF_VECTOR | GDAL_OF_VERBOSE_ERROR, driver_names.data()));
+  if (!dataset) {
+    throw_gdal_error("expected GeoJSON, KML, KMZ, GPX, a shapefile or a GeoPackage");
+  }
+  return dataset;
+}
+
+std::string find_name(const OGRFeature& feature, const std::vector<std::string>& field_names) {
+  for (const std::string& field_name : field_names) {
+    // The lookup ignores case.
+    if (const int index = feature.GetFieldIndex(field_name.c_str()); index >= 0) {
+      if (const auto name = trim_whitespace(feature.GetFieldAsString(index)); !name.empty()) {
+        return std::string(name);
+      }
+    }
+  }
+  return {};
+}
+
+/// Appends each part of the visited geometries to `features`.
+class FeatureCollector : public OGRDefaultConstGeometryVisitor {
+ public:
+  explicit FeatureCollector(const FeatureRequest& request) : request_(request) {}
+
+  void read_layer(OGRLayer& layer) {
+    const std::vector<std::string> name_fields =
+        request_.name_field.empty()
+            ? std::vector<std::string>{"name", "label", "title", "pointname"}
+            : std::vector{request_.name_field};
+    layer_ = &layer;
+    transformation_.reset();
+    CPLErrorReset();
+    for (const auto& feature : layer) {
+      const OGRGeometry* geometry = feature->GetGeometryRef();
+      if (geometry != nullptr) {
+        name_ = find_name(*feature, name_fields);
+        std::unique_ptr<OGRGeometry>(geometry->getLinearGeometry())->accept(this);
+      }
+    }
+    if (CPLGetLastErrorType() >= CE_Failure) {
+      throw_gdal_error(fmt::format("layer {} is damaged", quote_text(layer.GetName())));
+    }
+  }
+
+  using OGRDefaultConstGeometryVisitor::visit;
+  void visit(const OGRPoint* point) override {
+    if (point->IsEmpty() == 0) {
+      features.push_back({GeometryKind::point, layer_->GetName(), name_, {to_geodetic(*point)}});
+    }
+  }
+  void visit(const OGRLineString* line) override { append_curve(GeometryKind::line, line); }
+  void visit(const OGRPolygon* polygon) override {
+    OGRPolygon closed_polygon(*polygon);
+    closed_polygon.closeRings();
+    append_curve(GeometryKind::polygon, closed_polygon.getExteriorRing());
+  }
+
+  std::vector<Feature> features;
+
+ private:
+  void append_curve(GeometryKind kind, const OGRSimpleCurve* curve) {
+    if (curve == nullptr || curve->IsEmpty() != 0) {
+      return;
+    }
+    features.push_back({kind, layer_->GetName(), name_, {}});
+    for (const OGRPoint& point : *curve) {
+      features.back().vertices.push_back(to_geodetic(point));
+    }
+  }
+
+  [[noreturn]] void throw_crs_error(std::string_view cause) const {
+    throw InputError(fmt::format(R"({}; set {} to the file's code, such as "EPSG:32610")", cause,
+                                 request_.crs_key));
+  }
+
+  void create_transformation() {
+    const auto requested_crs = parse_crs(request_.crs);
+    const OGRSpatialReference* crs = layer_->GetSpatialRef();
+    if (!request_.crs.empty()) {
+      if (!requested_crs) {
+        throw_crs_error(fmt::format("coordinate system {} is unknown", quote_text(request_.crs)));
+      }
+      crs = &*requested_crs;
+    }
+    const OGRSpatialReference wgs84 = parse_crs("WGS84").value();
+    transformation_.reset(crs != nullptr ? OGRCreateCoordinateTransformation(crs, &wgs84)
+                                         : nullptr);
+    if (!transformation_) {
+      throw_crs_error("the coordinate system is missing or unusable (a shapefile's is its .prj)");
+    }
+    CPLErrorReset();
+  }
+
+  GeodeticPosition to_geodetic(const OGRPoint& point) {
+    if (++vertex_count_ > max_vertex_count) {
+      throw InputError(fmt::format(
+          "the file exceeds the limit of {} vertices; reduce it with ogr2ogr -where or -simplify",
+          max_vertex_count));
+    }
+    if (!transformation_) {
+      create_transformation();
+    }
+    GeodeticPosition position{point.getY(), point.getX()};
+    const bool is_valid =
+        transformation_->Transform(1, &position.longitude_deg, &position.latitude_deg) != 0 &&
+        std::abs(position.latitude_deg) <= 90 && std::abs(position.longitude_deg) <= 360;
+    if (!is_valid) {
+      throw_crs_error(fmt::format(
+          "x = {}, y = {} is outside the coordinate system; check that longitude precedes latitude",
+          point.getX(), point.getY()));
+    }
+    return position;
+  }
+
+  const FeatureRequest& request_;
+  OGRLayer* layer_ = nullptr;
+  /// The current feature's.
+  std::string name_;
+  /// Null until the layer's first vertex, because a layer without geometry needs none.
+  std::unique_ptr<OGRCoordinateTransformation> transformation_;
+  std::size_t vertex_count_ = 0;
+};
+
+}  // namespace
+
+std::vector<Feature> read_features(const FeatureRequest& request) {
+  const GDALDatasetUniquePtr dataset = open_dataset(request.path);
+  FeatureCollector collector(request);
+  for (OGRLayer* layer : dataset->GetLayers()) {
+    collector.read_layer(*layer);
+  }
+  return std::move(collector.features);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "scenario/feature_protocol.hpp"
+#include "scenario/grid_protocol.hpp"
+
+// These functions run the program `geodata_reader_name` from the directory of this process's
+// executable, so that GDAL is never loaded into this process. They throw `InputError` for a bad
+// file, and `std::runtime_error` if the program is missing or fails.
+
+namespace ridgeline {
+
+GridResponse run_grid_reader(const GridRequest& request);
+std::vector<Feature> run_feature_reader(const FeatureRequest& request);
+
+}  // namespace ridgeline
