@@ -227,7 +227,7 @@ void ContentionSender::record_result(const Slot& slot, std::size_t body_bytes, b
 
 void ContentionSender::contend(LocalTimeUs now_us, const Slot& slot) {
   if (slot.turn == 1) {
-    if (!is_own_notice_due(slot.cycle) && peers_.send_uncontended_frame(now_us, slot)) {
+    if (!is_own_notice_due(slot.cycle) && peers_.send_pending_reply(now_us, slot)) {
       return;
     }
     plan_attempt(slot);

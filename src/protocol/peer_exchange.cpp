@@ -53,12 +53,13 @@ constexpr std::size_t min_bulk_need_count = 150;
 constexpr int bulk_turn_count = 4;
 constexpr float usual_request_probability = 0.6F;
 /// A radio is *starved* if its request has found no idle slot in a cycle, and it has overheard
-/// fewer new reports than this. Its next request ignores the carrier: its peer is so near that the
-/// two usually capture each other's frames.
+/// fewer new reports than this. Its next request takes the first turn of an idle slot, in which
+/// replies start too. Its peer is so near that it usually captures the request among frames that
+/// start together. A later start would find the peer locked on another frame.
 constexpr int min_overheard_count = 60;
-/// In a mass start, about this many of the radios that would jam each other ignore the carrier in
+/// In a mass start, about this many of the radios that would jam each other take the first turn in
 /// a cycle. Those are at most this much weaker than the peer.
-constexpr float mean_forced_count = 1.5F;
+constexpr float mean_priority_count = 1.5F;
 constexpr int capture_margin_db = 12;
 /// A request leaves this many slots for its reply.
 constexpr int min_reply_slot_count = 3;
@@ -173,7 +174,7 @@ int PeerExchange::get_gap_level_limit(int gap_level) const {
              : std::min(gap_level, max_waiting_peer_gap_level);
 }
 
-int PeerExchange::draw_forced_slot_index(RadioId peer, bool is_starved) const {
+int PeerExchange::draw_priority_slot_index(RadioId peer, bool is_starved) const {
   const Context& context = state_.context;
   const Neighborhood& neighborhood = state_.neighborhood;
   const int slot_count = context.schedule.get_slot_count(SlotKind::long_contention);
@@ -181,7 +182,7 @@ int PeerExchange::draw_forced_slot_index(RadioId peer, bool is_starved) const {
     return slot_count;
   }
   if (!neighborhood.is_mass_start()) {
-    return context.draw_index(slot_count / 2);
+    return 0;
   }
   const int min_margin_db = neighborhood.get_neighbor(peer).margin_db - capture_margin_db;
   int rival_count = 2;
@@ -192,7 +193,7 @@ int PeerExchange::draw_forced_slot_index(RadioId peer, bool is_starved) const {
                        ? 1
                        : 0;
   }
-  return context.draw_event(mean_forced_count / static_cast<float>(rival_count))
+  return context.draw_event(mean_priority_count / static_cast<float>(rival_count))
              ? context.draw_index(std::max(1, slot_count - min_reply_slot_count - 1))
              : slot_count;
 }
@@ -243,7 +244,7 @@ void PeerExchange::plan_request(Cycle cycle) {
     return;
   }
   request_ = {*peer, state_.digest.needs.size() >= min_bulk_need_count,
-              draw_forced_slot_index(*peer, is_starved)};
+              draw_priority_slot_index(*peer, is_starved)};
   expected_progress_count_ = std::clamp(
       (1 << gap_level) / 8, 1,
       state_.neighborhood.is_mass_start() ? mass_start_progress_count : sufficient_progress_count);
@@ -255,6 +256,9 @@ void PeerExchange::plan_request(Cycle cycle) {
 
 std::optional<Slot> PeerExchange::draw_request_turn(const Slot& slot) const {
   const Schedule& schedule = state_.context.schedule;
+  if (request_ && slot.index >= request_->priority_slot_index) {
+    return slot;
+  }
   if (!request_ || slot.index + min_reply_slot_count >= schedule.get_slot_count(slot.kind) ||
       !(request_->is_bulk || state_.context.draw_event(usual_request_probability))) {
     return std::nullopt;
@@ -297,8 +301,8 @@ void PeerExchange::record_request(Cycle cycle) {
   reply_power_index_ = std::min(reply_power_index_.value_or(power_index), power_index);
 }
 
-bool PeerExchange::send_uncontended_frame(LocalTimeUs now_us, const Slot& slot) {
-  if (!reply_power_index_ && !(request_ && slot.index >= request_->forced_slot_index)) {
+bool PeerExchange::send_pending_reply(LocalTimeUs now_us, const Slot& slot) {
+  if (!reply_power_index_) {
     return false;
   }
   const Slot extended = state_.context.schedule.extend_slot(
@@ -307,11 +311,8 @@ bool PeerExchange::send_uncontended_frame(LocalTimeUs now_us, const Slot& slot) 
   const std::optional<std::size_t> capacity =
       state_.link.is_awaiting_result(now_us) ? std::nullopt
                                              : state_.link.get_capacity(now_us, extended, false);
-  if (capacity && reply_power_index_) {
+  if (capacity) {
     send_reply(extended, *capacity);
-  } else if (Body body; capacity && build_request(slot.cycle, *capacity, body)) {
-    state_.link.send(extended, body, request_power_index_);
-    record_sent_request();
   }
   return true;
 }

@@ -53,17 +53,17 @@ class PeerExchange {
 
   /// Call for a request in `NodeState::digest` that names this radio as its peer.
   void record_request(Cycle cycle);
-  /// Sends a frame that needs no idle channel from the start of `slot`: the next one of a reply, or
-  /// a request that has waited too long. Returns false if there is none.
-  bool send_uncontended_frame(LocalTimeUs now_us, const Slot& slot);
+  /// Sends the next frame of a reply from the start of `slot`, without carrier sense. Returns false
+  /// if no reply is pending.
+  bool send_pending_reply(LocalTimeUs now_us, const Slot& slot);
 
  private:
   struct Request {
     RadioId peer = 0;
     /// The reply may fill all long contention slots.
     bool is_bulk = false;
-    /// From this slot on, the request ignores the carrier.
-    int forced_slot_index = 0;
+    /// From this slot on, the request takes the first turn.
+    int priority_slot_index = 0;
   };
 
   [[nodiscard]] std::optional<NeedEntry> find_need(RadioId subject, Cycle cycle,
@@ -73,8 +73,8 @@ class PeerExchange {
   [[nodiscard]] std::optional<RadioId> select_peer(int gap_level_limit) const;
   /// Returns the highest gap level of a peer for a radio at `gap_level`.
   [[nodiscard]] int get_gap_level_limit(int gap_level) const;
-  /// Returns `Request::forced_slot_index`.
-  [[nodiscard]] int draw_forced_slot_index(RadioId peer, bool is_starved) const;
+  /// Returns `Request::priority_slot_index`.
+  [[nodiscard]] int draw_priority_slot_index(RadioId peer, bool is_starved) const;
   /// True if a failed request suggests that the relays have yet to bring the missing subjects.
   [[nodiscard]] bool is_shared_gap_likely() const;
   void update_backoff(Cycle cycle, int progress_count);
