@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "baselines/flooding_node.hpp"
 #include "baselines/reporter.hpp"
@@ -79,6 +80,20 @@ SettingValue validate_setting(const ProtocolSpec& protocol, std::string_view key
   return {spec->name, setting.value};
 }
 
+/// Refuses a budget that a radio exceeds without sending anything.
+void check_energy_budget(const Budget& budget) {
+  const double listening_mw = budget.get_listening_power_mw();
+  const double allowed_mw = budget.get_allowed_power_mw();
+  if (listening_mw > allowed_mw) {
+    throw InputError(fmt::format(
+        "budget: battery_wh = {} with reserve = {} allows {:.1f} mW for shift_s = {}, but a "
+        "listening radio draws base_mw + receive_mw = {} mW; raise battery_wh, or lower shift_s to "
+        "less than {:.0f}",
+        budget.battery_wh, budget.reserve, allowed_mw, budget.shift_s, listening_mw,
+        std::floor(budget.shift_s * allowed_mw / listening_mw)));
+  }
+}
+
 void assign_setting(std::vector<SettingValue>& settings, SettingValue value) {
   std::erase_if(settings, [&](const SettingValue& old) { return old.name == value.name; });
   settings.push_back(value);
@@ -143,6 +158,7 @@ std::vector<SettingValue> Protocol::list_stored_parameters(const Provisioning& p
 }
 
 void Protocol::check_provisioning(const Provisioning& provisioning) const {
+  check_energy_budget(provisioning.budget);
   const std::string_view error = spec_->find_configuration_error(provisioning, settings_);
   if (!error.empty()) {
     throw InputError(fmt::format("protocol '{}' cannot run with {} radios: {}", spec_->name,

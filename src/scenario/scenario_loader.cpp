@@ -53,21 +53,6 @@ void read_power_levels(TableReader& table, RadioParameters& radio) {
   }
 }
 
-/// Refuses a budget that a radio exceeds without sending anything.
-void check_energy_budget(TableReader& root, const Budget& budget) {
-  const double listening_mw = budget.get_listening_power_mw();
-  const double allowed_mw = budget.get_allowed_power_mw();
-  if (listening_mw > allowed_mw) {
-    root.throw_key_error(
-        "budget",
-        fmt::format("battery_wh = {} with reserve = {} allows {:.1f} mW for shift_s = {}, but a "
-                    "listening radio draws base_mw + receive_mw = {} mW; raise battery_wh, or "
-                    "lower shift_s to less than {:.0f}",
-                    budget.battery_wh, budget.reserve, allowed_mw, budget.shift_s, listening_mw,
-                    std::floor(budget.shift_s * allowed_mw / listening_mw)));
-  }
-}
-
 void read_parameter_table(TableReader& table, std::string_view name, Scenario& scenario) {
   visit_number_keys(scenario, name, [&](std::string_view key, auto& member, ValueRange range) {
     table.read_number(key, member, range);
@@ -165,7 +150,6 @@ Scenario read_settings(TableReader& root, const std::filesystem::path& path) {
     }
   }
   apply_default_range(root, scenario);
-  check_energy_budget(root, scenario.budget);
   if (auto table = root.find_table("contract")) {
     scenario.contract = read_contract(*table);
   }

@@ -52,6 +52,20 @@ TEST(Registry, ScopedSettingWinsAndAppliesToItsProtocolOnly) {
               ElementsAre(FieldsAre("period_s", 20)));
 }
 
+TEST(Registry, RefusesAShiftThatTheBatteryCannotLast) {
+  Provisioning provisioning = baselines::make_test_provisioning();
+  provisioning.budget = {.shift_s = 86'400};
+  for (const ProtocolSpec& spec : get_protocol_specs()) {
+    EXPECT_THAT([&] { Protocol(spec.name).check_provisioning(provisioning); },
+                testing::ThrowsMessage<InputError>(
+                    "budget: battery_wh = 4.4 with reserve = 0.2 allows 146.7 mW for shift_s = "
+                    "86400, but a listening radio draws base_mw + receive_mw = 210 mW; raise "
+                    "battery_wh, or lower shift_s to less than 60342"));
+  }
+  provisioning.budget.shift_s = 60'342;
+  EXPECT_NO_THROW(Protocol("flood").check_provisioning(provisioning));
+}
+
 TEST(Registry, RefusesSettingsThatCannotRun) {
   EXPECT_THAT(get_error("flood", {{"power_index", 4, ""}}), HasSubstr("radio.tx_power_dbm"));
   EXPECT_THAT(get_error("flood", {{"min_window_exponent", 13, ""}}), HasSubstr("exceeds"));

@@ -22,9 +22,13 @@ def select_known_keys(value, expected):
     return value
 
 
-@pytest.mark.parametrize("commit, record_version", [("d20fe9f", 2), ("fe364f0", 3)])
-def test_records_of_a_released_commit_score_as_they_did(tmp_path, commit, record_version):
-    with tarfile.open(FIXTURE_DIRECTORY / f"cluster-{commit}.tar.xz") as archive:
+@pytest.mark.parametrize("name, record_version, options", [
+    ("d20fe9f", 2, []),
+    ("fe364f0", 3, []),
+    ("fe364f0-long-shift", 3, ["--set=budget.shift_s=86400", "--set=duration_s=60"]),
+])
+def test_records_of_a_released_commit_score_as_they_did(tmp_path, name, record_version, options):
+    with tarfile.open(FIXTURE_DIRECTORY / f"cluster-{name}.tar.xz") as archive:
         archive.extractall(tmp_path)
     (record_path,) = (tmp_path / "records").iterdir()
     assert record_path.read_bytes()[VERSION_OFFSET] == record_version
@@ -34,11 +38,12 @@ def test_records_of_a_released_commit_score_as_they_did(tmp_path, commit, record
     subprocess.run(
         [os.environ["RIDGELINE"], "cluster", FIXTURE_DIRECTORY / "scenario.toml", "--score-only",
          "--work-directory", tmp_path, "--report", output_directory / "report.json",
-         "--record", output_directory, "--observers=0,1,2"],
+         "--record", output_directory, "--observers=0,1,2", *options],
         check=True, timeout=300)
 
-    for name in ("views.csv", "frames.csv", "events.csv"):
-        assert (output_directory / name).read_text() == (expected_directory / name).read_text()
+    for file_name in ("views.csv", "frames.csv", "events.csv"):
+        assert (output_directory / file_name).read_text() == (
+            expected_directory / file_name).read_text()
     report = json.loads((output_directory / "report.json").read_text())
     expected_report = json.loads((expected_directory / "report.json").read_text())
     assert select_known_keys(report, expected_report) == expected_report

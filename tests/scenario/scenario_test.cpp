@@ -145,16 +145,6 @@ TEST_F(ScenarioFile, ReadsEveryKey) {
   EXPECT_THAT(scenario.protocol_settings[0].location, testing::EndsWith("s.toml:7"));
 }
 
-TEST_F(ScenarioFile, RefusesAShiftThatTheBatteryCannotLast) {
-  const std::string message =
-      "budget: battery_wh = 4.4 with reserve = 0.2 allows 146.7 mW for shift_s = 86400, but a "
-      "listening radio draws base_mw + receive_mw = 210 mW; raise battery_wh, or lower shift_s to "
-      "less than 60342";
-  expect_error(prefix + std::string("[budget]\nshift_s = 86400\n"), message);
-  expect_error(prefix, message, {"budget.shift_s=86400"});
-  EXPECT_EQ(load_text(prefix, {"budget.shift_s=60342"}).budget.shift_s, 60'342);
-}
-
 TEST_F(ScenarioFile, ListsEveryInputPath) {
   const std::filesystem::path root = directory.get_path();
   EXPECT_THAT(load_text(full_scenario).input_paths,
