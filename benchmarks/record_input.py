@@ -132,6 +132,8 @@ def read_scenario(path: Path) -> Scenario:
     document = tomllib.loads(path.read_text())
     if "tracks" not in document:
         raise ValueError(f"{path}: no `tracks` key; write the tracks with `ridgeline generate`")
+    if document.get("repeater"):
+        raise ValueError(f"{path}: [[repeater]] is not supported")
     limits: dict[str, float] = dict(DEFAULTS)
     for name in ("radio", "channel", "gnss", "motion", "budget"):
         limits.update(document.get(name, {}))

@@ -157,6 +157,24 @@ std::vector<SettingValue> Protocol::list_stored_parameters(const Provisioning& p
   return parameters;
 }
 
+void Protocol::check_scenario(const Scenario& scenario, std::int64_t transmit_lead_us) const {
+  const auto check_radio = [&](std::size_t radio) {
+    Provisioning provisioning = make_provisioning(scenario, static_cast<RadioId>(radio), {}, 0);
+    set_transmit_lead(provisioning, transmit_lead_us);
+    check_provisioning(provisioning);
+  };
+  check_radio(0);
+  for (std::size_t radio = scenario.get_person_count(); radio < scenario.get_radio_count();
+       ++radio) {
+    try {
+      check_radio(radio);
+    } catch (const InputError& error) {
+      throw InputError(
+          fmt::format("repeater \"{}\": {}", scenario.find_repeater(radio)->name, error.what()));
+    }
+  }
+}
+
 void Protocol::check_provisioning(const Provisioning& provisioning) const {
   check_energy_budget(provisioning.budget);
   const std::string_view error = spec_->find_configuration_error(provisioning, settings_);

@@ -54,6 +54,8 @@ class Protocol {
       const Provisioning& provisioning) const;
   /// Throws `InputError` if the protocol cannot run with `provisioning`.
   void check_provisioning(const Provisioning& provisioning) const;
+  /// Calls `check_provisioning` for the people and for each repeater.
+  void check_scenario(const Scenario& scenario, std::int64_t transmit_lead_us = 0) const;
   /// Calls `check_provisioning`, then creates a node. `platform` must outlive the node.
   [[nodiscard]] std::unique_ptr<Node> create_node(const Provisioning& provisioning,
                                                   Platform& platform) const;

@@ -99,9 +99,7 @@ int run_cluster_command(ClusterOptions options) {
   const Protocol protocol(options.protocol_name, scenario.protocol_settings);
   // Records stay valid if a later release refuses to run their settings.
   if (!options.is_score_only) {
-    Provisioning provisioning = make_provisioning(scenario, 0, {}, 0);
-    set_transmit_lead(provisioning, to_microseconds(options.host.medium.transmit_lead_ms / 1000));
-    protocol.check_provisioning(provisioning);
+    protocol.check_scenario(scenario, to_microseconds(options.host.medium.transmit_lead_ms / 1000));
   }
   prepare_outputs(options.report, scenario, options.host.key_path);
   const WorkDirectory work_directory(options.launch.work_directory);

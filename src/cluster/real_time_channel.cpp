@@ -44,7 +44,7 @@ RealTimeChannel::RealTimeChannel(const Scenario& scenario, const Deployment& dep
   for (const RadioId radio :
        deployment.list_radios(deployment.host_index, scenario.get_radio_count())) {
     const RadioCondition& condition = timeline_.get_condition(radio);
-    radios_.push_back({radio, Transceiver(scenario.radio, scenario.budget),
+    radios_.push_back({radio, Transceiver(scenario.radio, scenario.get_budget(radio)),
                        GnssReceiver(scenario, radio), std::nullopt, condition.has_emergency});
     if (!condition.is_crashed && !has_ended()) {
       boots.changes.push_back({radio, RadioEvent::boot});
@@ -133,8 +133,9 @@ bool RealTimeChannel::accept_peer_frame(const TransmitRequest& request) {
 
 void RealTimeChannel::reserve_transceiver(const TransmitRequest& request) {
   find_local_radio(request.radio_id)
-      ->transceiver.queue_transmission(request.start_time_us, get_end_us(request),
-                                       scenario_.radio.tx_power_dbm.at(request.power_index));
+      ->transceiver.queue_transmission(
+          request.start_time_us, get_end_us(request),
+          scenario_.get_tx_power_dbm(request.radio_id, request.power_index));
 }
 
 void RealTimeChannel::handle_local_frame(TransmitRequest request) {
@@ -200,8 +201,8 @@ bool RealTimeChannel::expects_carrier(const ConditionalRequest& request) const {
       return false;
     }
     const float margin_db = timeline_.get_links().get_margin_db(other.radio_id, request.radio_id);
-    const auto& powers_dbm = scenario_.radio.tx_power_dbm;
-    return margin_db + powers_dbm.at(other.power_index) >= powers_dbm[0];
+    return margin_db + scenario_.get_tx_power_dbm(other.radio_id, other.power_index) >=
+           scenario_.radio.tx_power_dbm[0];
   };
   return std::ranges::any_of(queued_frames_,
                              [&](const auto& entry) { return is_carrier(entry.second); }) ||
@@ -323,7 +324,7 @@ void RealTimeChannel::start_next_frame() {
   if (!timeline_.get_condition(request.radio_id).is_running()) {
     return;
   }
-  const double power_dbm = scenario_.radio.tx_power_dbm.at(request.power_index);
+  const double power_dbm = scenario_.get_tx_power_dbm(request.radio_id, request.power_index);
   const auto payload_bytes = static_cast<std::uint32_t>(request.payload.size());
   const FrameRecord record{{request.radio_id, request.start_time_us, payload_bytes, power_dbm,
                             request.is_relayed, request.purpose_bytes}};

@@ -40,18 +40,32 @@ void add_path_margins(std::span<const float> squared_distances_m2, float margin_
 
 }  // namespace
 
+PathMargin::PathMargin(const ChannelParameters& channel)
+    : at_1m_db(static_cast<float>(10 * channel.path_loss_exponent * std::log10(channel.range_m))),
+      slope_db(static_cast<float>(5 * channel.path_loss_exponent * std::numbers::log10e)) {}
+
+double MedianLinkModel::compute_margin_db(const Antenna& first, const Antenna& second) const {
+  const auto distance_m = static_cast<float>(get_length(second.position_m - first.position_m));
+  const float squared_distance_m2 = distance_m * distance_m;
+  float margin_db = 0;
+  add_path_margins({&squared_distance_m2, 1}, path_margin_.at_1m_db, path_margin_.slope_db,
+                   {&margin_db, 1});
+  return margin_db - terrain_model_.compute_loss_db(first, second);
+}
+
 LinkModel::LinkModel(const Scenario& scenario)
     : channel_(scenario.channel),
-      margin_at_1m_db_(
-          static_cast<float>(10 * channel_.path_loss_exponent * std::log10(channel_.range_m))),
-      slope_db_(static_cast<float>(5 * channel_.path_loss_exponent * std::numbers::log10e)),
+      path_margin_(channel_),
       shadowing_(scenario.seed, scenario.channel, scenario.get_radio_count()),
       partition_groups_(scenario.get_radio_count()),
       fault_losses_(scenario.get_radio_count(), -1) {
   for (std::size_t radio = 0; radio < scenario.get_radio_count(); ++radio) {
     positions_m_.push_back(scenario.get_track_state(radio, 0).position_m);
+    if (!scenario.repeaters.empty()) {
+      power_offsets_db_.push_back(static_cast<float>(scenario.get_power_offset_db(radio)));
+    }
   }
-  if (scenario.terrain.grid) {
+  if (scenario.terrain.grid || !scenario.repeaters.empty()) {
     terrain_losses_.emplace(scenario);
     terrain_losses_->move_radios(positions_m_, run_serially);
   }
@@ -94,13 +108,23 @@ void LinkModel::fill_margins(RadioId sender, std::span<const RadioId> receivers,
         margins_db[begin + index] = -infinity;
       }
     }
-    add_path_margins(std::span(squared_distances_m2).first(count), margin_at_1m_db_, slope_db_,
-                     margins_db.subspan(begin));
+    add_path_margins(std::span(squared_distances_m2).first(count), path_margin_.at_1m_db,
+                     path_margin_.slope_db, margins_db.subspan(begin));
   }
   if (terrain_losses_) {
     const std::span<const float> losses_db = terrain_losses_->get_losses_db(sender);
     for (std::size_t index = 0; index < receivers.size(); ++index) {
       margins_db[index] -= losses_db[receivers[index]];
+    }
+  }
+}
+
+void LinkModel::fill_two_way_margins(RadioId radio, std::span<const RadioId> others,
+                                     std::span<float> margins_db) const {
+  fill_margins(radio, others, margins_db);
+  if (!power_offsets_db_.empty()) {
+    for (std::size_t index = 0; index < others.size(); ++index) {
+      margins_db[index] += std::min(power_offsets_db_[radio], power_offsets_db_[others[index]]);
     }
   }
 }

@@ -49,20 +49,31 @@ TerrainLossModel::DistanceTerms TerrainLossModel::interpolate_terms(double dista
           std::lerp(lower.max_gain_db, upper.max_gain_db, fraction)};
 }
 
-double TerrainLossModel::compute_loss_db(Vector2 first_m, Vector2 second_m) const {
-  const double distance_m = get_length(second_m - first_m);
-  if (distance_m < 1) {
-    return 0;
+std::span<const float> TerrainLossModel::sample_profile(Vector2 first_m, Vector2 second_m,
+                                                        std::span<float> buffer_m) const {
+  if (!terrain_.grid) {
+    std::ranges::fill(buffer_m, 0.0F);
+    return buffer_m;
   }
   const ElevationGrid& grid = *terrain_.grid;
   const double max_step_m = std::min(grid.cell_size_m.east, grid.cell_size_m.north);
-  const auto step_count = static_cast<int>(
-      std::clamp<double>(std::ceil(distance_m / max_step_m), 2, max_profile_step_count));
-  std::array<float, max_profile_step_count + 1> profile_buffer_m;
-  const std::span<float> profile_m = std::span(profile_buffer_m).first(step_count + 1);
+  const auto step_count = static_cast<int>(std::clamp<double>(
+      std::ceil(get_length(second_m - first_m) / max_step_m), 2, max_profile_step_count));
+  const std::span<float> profile_m = buffer_m.first(step_count + 1);
   grid.fill_profile(first_m, (second_m - first_m) / step_count, profile_m);
-  const RadioPath path{profile_m, distance_m, terrain_.antenna_height_m, terrain_.antenna_height_m,
-                       terrain_.frequency_mhz};
+  return profile_m;
+}
+
+double TerrainLossModel::compute_loss_db(const Antenna& first, const Antenna& second) const {
+  const double distance_m = get_length(second.position_m - first.position_m);
+  const bool is_reference_path = !terrain_.grid && first.height_m == reference_antenna_height_m &&
+                                 second.height_m == reference_antenna_height_m;
+  if (distance_m < 1 || is_reference_path) {
+    return 0;
+  }
+  std::array<float, max_profile_step_count + 1> profile_buffer_m;
+  const RadioPath path{sample_profile(first.position_m, second.position_m, profile_buffer_m),
+                       distance_m, first.height_m, second.height_m, terrain_.frequency_mhz};
   if (terrain_.model == TerrainModel::pessimistic) {
     const double level_ground_loss_db = compute_level_bullington_loss_db(
         distance_m, terrain_.antenna_height_m, terrain_.frequency_mhz);
@@ -76,7 +87,11 @@ double TerrainLossModel::compute_loss_db(Vector2 first_m, Vector2 second_m) cons
 TerrainLosses::TerrainLosses(const Scenario& scenario)
     : model_(scenario),
       positions_m_(scenario.get_radio_count(), {infinity, infinity}),
-      losses_db_(positions_m_.size() * positions_m_.size()) {}
+      losses_db_(positions_m_.size() * positions_m_.size()) {
+  for (std::size_t radio = 0; radio < positions_m_.size(); ++radio) {
+    antenna_heights_m_.push_back(scenario.get_antenna_height_m(radio));
+  }
+}
 
 void TerrainLosses::move_radios(std::span<const Vector2> positions_m, const TaskRunner& run_parts) {
   const std::size_t radio_count = positions_m_.size();
@@ -94,7 +109,9 @@ void TerrainLosses::move_radios(std::span<const Vector2> positions_m, const Task
       for (const std::size_t moved : moved_radios) {
         if (!has_moved[other] || other < moved) {
           losses_db_[moved * radio_count + other] = losses_db_[other * radio_count + moved] =
-              static_cast<float>(model_.compute_loss_db(positions_m_[moved], positions_m_[other]));
+              static_cast<float>(
+                  model_.compute_loss_db({positions_m_[moved], antenna_heights_m_[moved]},
+                                         {positions_m_[other], antenna_heights_m_[other]}));
         }
       }
     }

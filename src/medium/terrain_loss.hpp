@@ -9,15 +9,21 @@
 
 namespace ridgeline {
 
+struct Antenna {
+  Vector2 position_m;
+  /// Above the ground.
+  double height_m = 0;
+};
+
 /// The loss that a scenario's terrain adds to the log-distance path loss. That loss describes level
 /// ground, so it already includes the diffraction loss of level ground. Thread-safe.
 class TerrainLossModel {
  public:
-  /// Requires a grid.
+  /// Without a grid, the ground is level.
   explicit TerrainLossModel(const Scenario& scenario);
 
   /// With `TerrainModel::delta_bullington`, the result is negative where height gives a gain.
-  [[nodiscard]] double compute_loss_db(Vector2 first_m, Vector2 second_m) const;
+  [[nodiscard]] double compute_loss_db(const Antenna& first, const Antenna& second) const;
 
  private:
   /// The terms that depend only on the distance.
@@ -28,6 +34,9 @@ class TerrainLossModel {
     double max_gain_db = 0;
   };
 
+  /// Returns the part of `buffer_m` that holds the ground elevations from `first_m` to `second_m`.
+  [[nodiscard]] std::span<const float> sample_profile(Vector2 first_m, Vector2 second_m,
+                                                      std::span<float> buffer_m) const;
   [[nodiscard]] DistanceTerms interpolate_terms(double distance_m) const;
 
   Terrain terrain_;
@@ -41,7 +50,7 @@ class TerrainLosses {
  public:
   static constexpr double update_distance_m = 25;
 
-  /// Requires a grid. The losses are 0 until the first `move_radios`.
+  /// The losses are 0 until the first `move_radios`.
   explicit TerrainLosses(const Scenario& scenario);
 
   void move_radios(std::span<const Vector2> positions_m, const TaskRunner& run_parts);
@@ -54,6 +63,7 @@ class TerrainLosses {
   TerrainLossModel model_;
   /// The positions for which `losses_db_` holds.
   std::vector<Vector2> positions_m_;
+  std::vector<double> antenna_heights_m_;
   std::vector<float> losses_db_;
 };
 

@@ -11,7 +11,7 @@
 namespace ridgeline {
 namespace {
 
-enum Column : std::uint8_t { radio_column, name_column, crew_column, role_column };
+enum Column : std::uint8_t { radio_column, name_column, crew_column, role_column, division_column };
 
 std::string get_display_text(const CsvBlock& block, Column column) {
   const std::string_view text = block.get_text(column);
@@ -29,7 +29,8 @@ std::string get_display_text(const CsvBlock& block, Column column) {
 
 Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
                    std::vector<std::string>& warnings) {
-  CsvReader reader(path, {{"radio"}, {"name"}, {"crew", false}, {"role", false}});
+  CsvReader reader(path,
+                   {{"radio"}, {"name"}, {"crew", false}, {"role", false}, {"division", false}});
   Roster roster(radio_count);
   std::vector<std::size_t> line_numbers(radio_count);
   while (auto block = reader.read_block()) {
@@ -41,9 +42,9 @@ Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
         continue;
       }
       const std::size_t radio_id = block->get_index(radio_column, radio_count);
-      const RosterEntry entry{get_display_text(*block, name_column),
-                              get_display_text(*block, crew_column),
-                              get_display_text(*block, role_column)};
+      const RosterEntry entry{
+          get_display_text(*block, name_column), get_display_text(*block, crew_column),
+          get_display_text(*block, role_column), get_display_text(*block, division_column)};
       if (line_numbers[radio_id] != 0 && entry != roster[radio_id]) {
         block->throw_cell_error(radio_column, fmt::format("line {} lists this radio differently",
                                                           line_numbers[radio_id]));
@@ -55,13 +56,13 @@ Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
   return roster;
 }
 
-void write_roster(const Roster& roster, const std::filesystem::path& path) {
+void write_roster(std::span<const RosterEntry> roster, const std::filesystem::path& path) {
   write_text_file(path, [&](std::ostream& stream) {
-    stream << "radio,name,crew,role\n";
+    stream << "radio,name,crew,role,division\n";
     for (std::size_t radio_id = 0; radio_id < roster.size(); ++radio_id) {
       const RosterEntry& entry = roster[radio_id];
       stream << radio_id;
-      for (const std::string& text : {entry.name, entry.crew, entry.role}) {
+      for (const std::string& text : {entry.name, entry.crew, entry.role, entry.division}) {
         // A leading space, which the reader trims, stops a spreadsheet from evaluating the text.
         const bool is_formula = text.find_first_of("=+-@") == 0;
         stream << ',' << std::quoted(is_formula ? ' ' + text : text, '"', '"');

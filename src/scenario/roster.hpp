@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <filesystem>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -15,17 +16,20 @@ struct RosterEntry {
   std::string name;
   std::string crew;
   std::string role;
+  /// The part of the incident that the person is assigned to.
+  std::string division{};
   friend bool operator==(const RosterEntry&, const RosterEntry&) = default;
 };
 
 /// Indexed by `RadioId`.
 using Roster = std::vector<RosterEntry>;
 
-/// Reads a CSV file with the columns `radio` and `name`, and optionally `crew` and `role`.
+/// Reads a CSV file with the columns `radio` and `name`, and optionally `crew`, `role` and
+/// `division`.
 /// Returns `radio_count` entries; those of unlisted radios are empty. Skips each row without a
 /// radio, and appends a message about it to `warnings`. Throws `InputError`.
 Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
                    std::vector<std::string>& warnings);
-void write_roster(const Roster& roster, const std::filesystem::path& path);
+void write_roster(std::span<const RosterEntry> roster, const std::filesystem::path& path);
 
 }  // namespace ridgeline

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -12,6 +14,7 @@
 #include "protocol/provisioning.hpp"
 #include "scenario/fault.hpp"
 #include "scenario/geodesy.hpp"
+#include "scenario/repeater.hpp"
 #include "scenario/roster.hpp"
 #include "scenario/terrain.hpp"
 #include "scenario/tracks.hpp"
@@ -98,15 +101,38 @@ struct Scenario {
   std::shared_ptr<const Tracks> tracks;
   /// One entry per radio after `load_scenario`, also without a `roster` key.
   Roster roster;
+  /// The last radios, in order. `append_repeaters` keeps `tracks` and `roster` consistent with it.
+  std::vector<Repeater> repeaters;
+  /// The radio at the command post.
+  std::optional<RadioId> command_post;
 
   [[nodiscard]] std::uint32_t get_radio_count() const {
     return static_cast<std::uint32_t>(tracks->size());
   }
+  /// People have the radio numbers below this count, and repeaters the others.
+  [[nodiscard]] std::uint32_t get_person_count() const {
+    return get_radio_count() - static_cast<std::uint32_t>(repeaters.size());
+  }
+  /// Returns null for a person's radio.
+  [[nodiscard]] const Repeater* find_repeater(std::size_t radio_id) const {
+    return radio_id < get_person_count() ? nullptr : &repeaters.at(radio_id - get_person_count());
+  }
+  [[nodiscard]] double get_antenna_height_m(std::size_t radio_id) const;
+  /// Returns the amount by which each of the radio's power levels exceeds `radio.tx_power_dbm`.
+  [[nodiscard]] double get_power_offset_db(std::size_t radio_id) const;
+  [[nodiscard]] double get_tx_power_dbm(std::size_t radio_id, std::size_t power_index) const {
+    return radio.tx_power_dbm.at(power_index) + get_power_offset_db(radio_id);
+  }
+  [[nodiscard]] Budget get_budget(std::size_t radio_id) const;
   /// Returns the radio's track at `time_s`, without the effect of any fault.
   [[nodiscard]] TrackState get_track_state(std::size_t radio_id, double time_s) const {
     return (*tracks)[radio_id].get_state(time_s);
   }
 };
+
+/// Adds each repeater as a new last radio, with a stationary track and a roster entry. Throws
+/// `InputError` if that exceeds `max_radio_count`.
+void append_repeaters(Scenario& scenario, std::span<const Repeater> repeaters);
 
 /// Loads a scenario and the files that it names. Throws `InputError`.
 ///
@@ -116,7 +142,7 @@ Scenario load_scenario(const std::filesystem::path& path,
                        const std::vector<std::string>& overrides = {});
 
 /// Loads a scenario for a real radio, which must not see ground truth: the result has no faults and
-/// `radio_count` empty tracks.
+/// `radio_count` tracks, of which only the repeaters' have a row.
 Scenario load_scenario_without_tracks(const std::filesystem::path& path,
                                       const std::vector<std::string>& overrides,
                                       std::uint32_t radio_count);

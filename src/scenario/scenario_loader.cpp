@@ -10,6 +10,7 @@
 #include "scenario/generator/generator.hpp"
 #include "scenario/link_budget.hpp"
 #include "scenario/number_keys.hpp"
+#include "scenario/repeater_table.hpp"
 #include "scenario/scenario.hpp"
 #include "scenario/table_reader.hpp"
 #include "scenario/terrain_table.hpp"
@@ -156,7 +157,8 @@ Scenario read_settings(TableReader& root, const std::filesystem::path& path) {
   if (auto table = root.find_table("protocol")) {
     scenario.protocol_settings = read_protocol_settings(*table);
   }
-  for (const std::string_view key : {"tracks", "generator", "roster", "fault"}) {
+  for (const std::string_view key :
+       {"tracks", "generator", "roster", "fault", "repeater", "command_post"}) {
     root.find_node(key);
   }
   root.reject_unknown_keys();
@@ -171,6 +173,13 @@ void read_roster_file(TableReader& root, Scenario& scenario) {
   }
 }
 
+void read_command_post(TableReader& root, Scenario& scenario) {
+  if (root.find_node("command_post") != nullptr) {
+    root.read_number("command_post", scenario.command_post.emplace(),
+                     {0, scenario.get_radio_count() - 1.0});
+  }
+}
+
 }  // namespace
 
 Scenario load_scenario_without_tracks(const std::filesystem::path& path,
@@ -179,8 +188,15 @@ Scenario load_scenario_without_tracks(const std::filesystem::path& path,
   const toml::table document = parse_toml_file(path.string(), overrides);
   TableReader root(document, "");
   Scenario scenario = read_settings(root, path);
-  scenario.tracks = std::make_shared<Tracks>(radio_count);
+  const std::vector<Repeater> repeaters = read_repeaters(root, scenario);
+  if (!repeaters.empty() && repeaters.size() >= radio_count) {
+    root.throw_key_error("repeater", fmt::format("the radio count {} must include the people and "
+                                                 "the {} repeaters",
+                                                 radio_count, repeaters.size()));
+  }
+  scenario.tracks = std::make_shared<Tracks>(radio_count - repeaters.size());
   read_roster_file(root, scenario);
+  append_repeaters(scenario, repeaters);
   read_terrain_grid(root, scenario, read_map_grid);
   return scenario;
 }
@@ -191,10 +207,12 @@ Scenario load_scenario(const std::filesystem::path& path,
   TableReader root(document, "");
   Scenario scenario = read_settings(root, path);
   read_movement(root, scenario);
+  read_roster_file(root, scenario);
+  append_repeaters(scenario, read_repeaters(root, scenario));
+  read_command_post(root, scenario);
   for (TableReader& table : root.find_tables("fault")) {
     scenario.faults.push_back(read_fault(table, scenario.get_radio_count()));
   }
-  read_roster_file(root, scenario);
   read_terrain_grid(root, scenario, read_link_grid);
   return scenario;
 }

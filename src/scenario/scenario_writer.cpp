@@ -40,6 +40,9 @@ std::string format_scenario(const Scenario& scenario, bool has_roster) {
   std::string text =
       fmt::format("seed = {}\nduration_s = {}\ntracks = \"tracks.csv\"\n{}", scenario.seed,
                   scenario.duration_s, has_roster ? "roster = \"roster.csv\"\n" : "");
+  if (scenario.command_post) {
+    text += fmt::format("command_post = {}\n", *scenario.command_post);
+  }
   for (const std::string_view name : parameter_table_names) {
     if (name != "terrain" || scenario.terrain.grid) {
       text += format_parameter_table(scenario, name);
@@ -51,6 +54,9 @@ std::string format_scenario(const Scenario& scenario, bool has_roster) {
   }
   for (const ProtocolSetting& setting : scenario.protocol_settings) {
     text += fmt::format("{} = {}\n", setting.name, setting.value);
+  }
+  for (const Repeater& repeater : scenario.repeaters) {
+    text.append("\n").append(format_repeater(repeater));
   }
   for (const Fault& fault : scenario.faults) {
     text.append("\n").append(format_fault(fault));
@@ -68,11 +74,14 @@ std::filesystem::path write_scenario(const Scenario& scenario,
     throw InputError(fmt::format("{}: cannot create the directory: {}", output_directory.string(),
                                  error.message()));
   }
-  write_tracks(*scenario.tracks, output_directory / "tracks.csv");
-  const bool has_roster = std::any_of(scenario.roster.begin(), scenario.roster.end(),
-                                      [](const auto& entry) { return entry != RosterEntry{}; });
+  write_tracks(std::span(*scenario.tracks).first(scenario.get_person_count()),
+               output_directory / "tracks.csv");
+  const auto people =
+      std::span(scenario.roster).first(scenario.roster.size() - scenario.repeaters.size());
+  const bool has_roster =
+      std::ranges::any_of(people, [](const auto& entry) { return entry != RosterEntry{}; });
   if (has_roster) {
-    write_roster(scenario.roster, output_directory / "roster.csv");
+    write_roster(people, output_directory / "roster.csv");
   }
   if (scenario.terrain.grid) {
     write_elevation_grid(*scenario.terrain.grid, output_directory / "terrain.asc");

@@ -7,6 +7,12 @@
 
 namespace ridgeline {
 
+Vector2 ElevationGrid::get_center_m(std::size_t cell) const {
+  const std::size_t row = cell / column_count;
+  return southwest_m + Vector2{static_cast<double>(cell % column_count) * cell_size_m.east,
+                               static_cast<double>(row) * cell_size_m.north};
+}
+
 Bounds ElevationGrid::get_bounds() const {
   const Vector2 corner_m = southwest_m - cell_size_m / 2;
   return {corner_m, corner_m + Vector2{static_cast<double>(column_count) * cell_size_m.east,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <filesystem>
 #include <span>
 #include <vector>
@@ -22,7 +23,13 @@ struct ElevationGrid {
   Vector2 southwest_m;
   /// Row-major, with rows from south to north. In a loaded scenario, every value is valid.
   std::vector<float> elevations_m;
+  /// Per cell, 0 if it is outside the source file and its elevation is extrapolated. May be empty.
+  std::vector<std::uint8_t> outline_flags{};
 
+  [[nodiscard]] Vector2 get_center_m(std::size_t cell) const;
+  [[nodiscard]] bool is_within_outline(std::size_t cell) const {
+    return outline_flags.empty() || outline_flags[cell] != 0;
+  }
   /// Returns the outer edges of the cells.
   [[nodiscard]] Bounds get_bounds() const;
   /// Interpolates bilinearly. Outside the grid, returns the elevation of the nearest edge.

@@ -61,13 +61,6 @@ void visit_track_rows(const Tracks& tracks, Visitor visit) {
   }
 }
 
-Bounds get_track_bounds(const Tracks& tracks) {
-  Bounds bounds;
-  visit_track_rows(
-      tracks, [&](std::size_t /*radio_id*/, const auto& row) { bounds.include(row.position_m); });
-  return bounds;
-}
-
 bool is_covered(const GridResponse& response, const Bounds& bounds, Vector2 position_m) {
   if (!bounds.contains(position_m) || response.coverage.empty()) {
     return bounds.contains(position_m);
@@ -78,6 +71,12 @@ bool is_covered(const GridResponse& response, const Bounds& bounds, Vector2 posi
   const auto row = static_cast<std::size_t>(offset_m.north / grid.cell_size_m.north);
   return response.coverage[std::min(row, grid.row_count - 1) * grid.column_count +
                            std::min(column, grid.column_count - 1)] != 0;
+}
+
+std::string describe_radio(const Scenario& scenario, std::size_t radio_id) {
+  const Repeater* repeater = scenario.find_repeater(radio_id);
+  return repeater != nullptr ? fmt::format("repeater \"{}\"", repeater->name)
+                             : fmt::format("radio {}", radio_id);
 }
 
 std::string describe_remedy(const GridResponse& response) {
@@ -103,11 +102,12 @@ ElevationGrid read_link_grid(TableReader& table, const std::filesystem::path& pa
   visit_track_rows(*scenario.tracks, [&](std::size_t radio_id, const auto& row) {
     if (!is_covered(response, grid_bounds, row.position_m)) {
       table.throw_key_error(
-          "grid", fmt::format("radio {} is at ({}, {}) at time_s = {}, outside the grid{}",
-                              radio_id, row.position_m.east, row.position_m.north, row.time_s,
-                              describe_remedy(response)));
+          "grid", fmt::format("{} is at ({}, {}) at time_s = {}, outside the grid{}",
+                              describe_radio(scenario, radio_id), row.position_m.east,
+                              row.position_m.north, row.time_s, describe_remedy(response)));
     }
   });
+  response.grid.outline_flags = std::move(response.coverage);
   return std::move(response.grid);
 }
 

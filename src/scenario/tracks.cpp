@@ -89,4 +89,14 @@ TrackState Track::get_state(double time_s) const {
   return {start.position_m + velocity_mps * (time_s - start.time_s), velocity_mps, start.is_aboard};
 }
 
+Bounds get_track_bounds(const Tracks& tracks) {
+  Bounds bounds;
+  for (const Track& track : tracks) {
+    for (std::size_t index = 0; index < track.get_row_count(); ++index) {
+      bounds.include(track.get_row(index).position_m);
+    }
+  }
+  return bounds;
+}
+
 }  // namespace ridgeline

@@ -3,9 +3,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <span>
 #include <vector>
 
 #include "protocol/provisioning.hpp"
+#include "scenario/bounds.hpp"
 #include "scenario/vector2.hpp"
 
 namespace ridgeline {
@@ -64,10 +66,12 @@ class Track {
 /// All radios' tracks, indexed by `RadioId`.
 using Tracks = std::vector<Track>;
 
+Bounds get_track_bounds(const Tracks& tracks);
+
 /// Reads a tracks CSV file. Throws `InputError` for a malformed row or a broken motion limit.
 Tracks read_tracks(const std::filesystem::path& path, const MotionLimits& limits);
 /// Writes a CSV file from which `read_tracks` returns equal tracks.
-void write_tracks(const Tracks& tracks, const std::filesystem::path& path);
+void write_tracks(std::span<const Track> tracks, const std::filesystem::path& path);
 /// Applies the checks of `read_tracks` to tracks that were built in memory.
 void validate_tracks(const Tracks& tracks, const MotionLimits& limits);
 

@@ -138,7 +138,7 @@ Tracks read_tracks(const std::filesystem::path& path, const MotionLimits& limits
   return builder.take_tracks();
 }
 
-void write_tracks(const Tracks& tracks, const std::filesystem::path& path) {
+void write_tracks(std::span<const Track> tracks, const std::filesystem::path& path) {
   write_text_file(path, [&](std::ostream& stream) {
     stream << "time_s,radio,east_m,north_m,aboard\n";
     for (std::size_t radio_id = 0; radio_id < tracks.size(); ++radio_id) {

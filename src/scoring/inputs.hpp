@@ -33,6 +33,15 @@ struct ScoringSetup {
   std::vector<RadioId> recorded_observers;
   /// Roster names, indexed by radio. Names may be empty or missing.
   std::vector<std::string> radio_names;
+  /// One for each repeater. Repeaters are the last radios.
+  std::vector<Budget> repeater_budgets;
+
+  [[nodiscard]] std::uint32_t get_person_count() const {
+    return radio_count - static_cast<std::uint32_t>(repeater_budgets.size());
+  }
+  [[nodiscard]] const Budget& get_budget(RadioId radio_id) const {
+    return radio_id < get_person_count() ? budget : repeater_budgets[radio_id - get_person_count()];
+  }
 };
 
 struct TruePosition {
@@ -40,9 +49,11 @@ struct TruePosition {
   double north_m = 0;
 };
 
+inline constexpr double min_scored_margin_db = 3;
+
 /// Returns true if a link with these values at full power can be part of a scored pair's path.
 constexpr bool is_scored_link(double margin_db, double loss, double max_loss = 0.30) {
-  return margin_db >= 3 && loss <= max_loss;
+  return margin_db >= min_scored_margin_db && loss <= max_loss;
 }
 
 /// The state of the world at one whole second. Spans are indexed by radio, and are copied.

@@ -73,14 +73,15 @@ Accuracy build_accuracy(const Tally& tally, const LiveCount& entries) {
           .age_p99_s = tally.age_ds.get_percentile(99) / 10};
 }
 
-std::vector<ContractRow> build_contract(const Report& report, const ContractSettings& contract) {
+std::vector<ContractRow> build_contract(const Report& report, const ScoringSetup& setup) {
+  const ContractSettings& contract = setup.contract;
   struct Limits {
     std::string_view key;
     double value = 0;
     bool is_minimum = false;
     std::array<double, accuracy_column_names.size()> by_column{};
   };
-  const bool is_small = report.radio_count <= small_roster_size;
+  const bool is_small = setup.get_person_count() <= small_roster_size;
   const AccuracyColumn column =
       contract.accuracy.value_or(is_small ? AccuracyColumn::standard : AccuracyColumn::large);
   const double max_bytes = contract.max_bytes_per_radio_minute.value_or(is_small ? 120 : 70);
@@ -224,7 +225,7 @@ Report build_report(const ScoringSetup& setup, const Tally& tally) {
   report.violations = tally.violations;
   report.recovered_regressions = tally.recovered_regression_count;
   report.accuracy = build_accuracy(tally, totals.entries);
-  report.contract = build_contract(report, setup.contract);
+  report.contract = build_contract(report, setup);
   report.recovery = {summarize_durations(tally.cold_start_s), summarize_durations(tally.restart_s),
                      summarize_durations(tally.partition_heal_s),
                      summarize_durations(tally.connected_stale_s), tally.unrecovered.count};

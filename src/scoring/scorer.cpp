@@ -66,7 +66,7 @@ struct Scorer::State {
         airtime_windows(setup.radio_count),
         pending_frames(setup.radio_count),
         emergencies(setup.radio_count),
-        visibility(setup.radio_count),
+        visibility(setup.get_person_count()),
         thread_tallies(std::size_t{setup.radio_count}) {
     for (ObserverHistory& history : histories) {
       history.pairs.resize(setup.radio_count);
@@ -196,7 +196,8 @@ void Scorer::begin_second(GroundTruth truth) {
   state.process_pending_frames();
   for (RadioId radio = 0; radio < state.world.get_radio_count(); ++radio) {
     const double battery_share = truth.battery_shares[radio];
-    check_energy(state.setup.budget, truth.time_s, radio, battery_share, state.total.violations);
+    check_energy(state.setup.get_budget(radio), truth.time_s, radio, battery_share,
+                 state.total.violations);
     minute.lowest_battery_share = std::min(minute.lowest_battery_share, battery_share);
   }
   state.world.begin_second(std::move(truth));

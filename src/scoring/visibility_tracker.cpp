@@ -11,13 +11,16 @@ void VisibilityTracker::apply_event(std::int64_t time_us, RadioId radio, RadioEv
     return flag.radio == radio && flag.is_raised;
   });
   if (event == RadioEvent::emergency_raise && raised_flag == flags_.end()) {
-    flags_.push_back({radio, time_us, std::vector<Delivery>(radio_count_)});
+    flags_.push_back({radio, time_us, std::vector<Delivery>(person_count_)});
   } else if (event == RadioEvent::emergency_clear && raised_flag != flags_.end()) {
     raised_flag->is_raised = false;
   }
 }
 
 void VisibilityTracker::add_view(const ObserverView& view, Tally& tally) {
+  if (view.observer >= person_count_) {
+    return;
+  }
   for (Flag& flag : flags_) {
     Delivery& delivery = flag.deliveries[view.observer];
     if (flag.is_raised && flag.radio != view.observer && delivery != Delivery::shown) {
@@ -27,7 +30,7 @@ void VisibilityTracker::add_view(const ObserverView& view, Tally& tally) {
   if (view.time_us < settling_s * microseconds_per_second) {
     return;
   }
-  for (std::size_t subject = 0; subject < view.entries.size(); ++subject) {
+  for (std::size_t subject = 0; subject < person_count_; ++subject) {
     if (subject != view.observer) {
       tally.radios[subject].on_all_maps.add_entries(
           1, view.entries[subject].status == EntryStatus::live ? 1 : 0);

@@ -8,10 +8,11 @@
 
 namespace ridgeline {
 
-/// Measures which people and emergency flags the other maps show, connected or not.
+/// Measures which people and emergency flags the other maps show, connected or not. The maps
+/// and entries of repeaters, whose numbers start at `person_count`, do not count.
 class VisibilityTracker {
  public:
-  explicit VisibilityTracker(std::size_t radio_count) : radio_count_(radio_count) {}
+  explicit VisibilityTracker(std::size_t person_count) : person_count_(person_count) {}
 
   void apply_event(std::int64_t time_us, RadioId radio, RadioEvent event);
   /// May run in parallel for distinct observers.
@@ -29,7 +30,7 @@ class VisibilityTracker {
     bool is_raised = true;
   };
 
-  std::size_t radio_count_;
+  std::size_t person_count_;
   std::vector<Flag> flags_;
 };
 

@@ -149,7 +149,7 @@ bool World::is_rebuild_due(RadioId observer) const {
       std::upper_bound(boot_times_us.begin(), boot_times_us.end(), boot_us + simultaneity_us) -
       std::lower_bound(boot_times_us.begin(), boot_times_us.end(), boot_us - simultaneity_us);
   const bool is_mass_restart =
-      setup.radio_count > small_roster_size && boot_count > max_simultaneous_boot_count;
+      setup.get_person_count() > small_roster_size && boot_count > max_simultaneous_boot_count;
   return get_time_us() - boot_us >= (is_mass_restart ? 300 : 120) * microseconds_per_second;
 }
 

@@ -17,7 +17,7 @@ RIDGELINE_VECTOR_CLONES
 std::uint64_t test_scored_links(const LinkModel& links, RadioId sender,
                                 std::span<const RadioId> receivers) {
   std::array<float, bits_per_word> margins_db;
-  links.fill_margins(sender, receivers, margins_db);
+  links.fill_two_way_margins(sender, receivers, margins_db);
   const double max_loss = links.get_max_scored_loss();
   std::uint64_t word = 0;
   if (links.has_loss_fault() || links.get_loss(sender, sender) > max_loss) {
@@ -61,6 +61,9 @@ ScoringSetup make_scoring_setup(const Scenario& scenario, std::string protocol_n
   setup.gnss = scenario.gnss;
   setup.budget = scenario.budget;
   setup.contract = scenario.contract;
+  for (std::size_t radio = scenario.get_person_count(); radio < setup.radio_count; ++radio) {
+    setup.repeater_budgets.push_back(scenario.get_budget(radio));
+  }
   setup.predictor = predictor;
   for (const RosterEntry& person : scenario.roster) {
     setup.radio_names.push_back(to_single_line(person.name));

@@ -29,7 +29,7 @@ SimulatedRadio::SimulatedRadio(RadioEnvironment& environment, std::size_t receiv
     : radio_id_(environment.channel.get_receivers()[receiver_index]),
       environment_(&environment),
       receiver_index_(receiver_index),
-      transceiver_(environment.scenario.radio, environment.scenario.budget),
+      transceiver_(environment.scenario.radio, environment.scenario.get_budget(radio_id_)),
       random_(RandomGenerator(environment.scenario.seed, RandomStream::node).derive(radio_id_)),
       gnss_(environment.scenario, radio_id_) {}
 
@@ -215,7 +215,8 @@ void SimulatedRadio::transmit(const Transmission& transmission) {
   const TrueTimeUs start_us =
       std::max({clock_.to_true(transmission.start_us), transceiver_.get_queue_end_us(),
                 now_us_ + get_lookahead_us(radio) + environment_->transmit_lead_us});
-  const double power_dbm = radio.tx_power_dbm.at(transmission.power_index);
+  const double power_dbm =
+      environment_->scenario.get_tx_power_dbm(radio_id_, transmission.power_index);
   QueuedFrame queued{
       .frame = {radio_id_, start_us, start_us + airtime_us, power_dbm,
                 std::vector(transmission.payload.begin(), transmission.payload.end())},

@@ -158,7 +158,7 @@ class Simulation {
       next_geometry_ = geometry_;
       scored_links_ = BitMatrix(radio_count_);
     };
-    // Without terrain, a part of `move_radios` accesses only its own radios.
+    // Without terrain losses, a part of `move_radios` accesses only its own radios.
     const auto move_part = [this](std::size_t index, std::size_t count) {
       next_geometry_->move_radios(faults_, *next_time_s_,
                                   [=](const PartTask& task) { task(index, count); });
@@ -179,9 +179,10 @@ class Simulation {
   }
 
   /// Lets idle threads prepare `move_radios(time_s)`, unless a fault step changes the links first
-  /// or the scenario has terrain, whose losses are too large to copy.
+  /// or the links have terrain losses, which are too large to copy.
   void start_geometry_job(IncidentTimeS time_s) {
-    if (faults_.get_next_time_us() > time_s * microseconds_per_second && !scenario_.terrain.grid) {
+    if (faults_.get_next_time_us() > time_s * microseconds_per_second &&
+        !geometry_.links.has_terrain_losses()) {
       next_time_s_ = time_s;
       geometry_job_.restart();
     }
@@ -285,6 +286,7 @@ Report run_simulation(const Scenario& scenario, const SimulatedProtocol& protoco
 
 Report run_simulation(const Scenario& scenario, const Protocol& protocol,
                       const SimulationOptions& options) {
+  protocol.check_scenario(scenario, options.transmit_lead_us);
   const auto create_node = [&protocol](const Provisioning& provisioning, Platform& platform) {
     return protocol.create_node(provisioning, platform);
   };

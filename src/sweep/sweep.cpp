@@ -51,8 +51,7 @@ Sweep::Sweep(SweepPlan plan) : plan_(std::move(plan)) {
     append_distinct(input_paths_, scenario.input_paths);
     append_distinct(warnings_, scenario.warnings);
     for (const std::string& name : plan_.protocol_names) {
-      Protocol(name, scenario.protocol_settings)
-          .check_provisioning(make_provisioning(scenario, 0, {}, simulated_start_unix_s));
+      Protocol(name, scenario.protocol_settings).check_scenario(scenario);
     }
   }
 }

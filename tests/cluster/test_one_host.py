@@ -61,3 +61,17 @@ def test_empty_battery_ends_the_radio_process_and_violates_the_energy_promise(in
     crashed_radios = [
         int(row["radio"]) for row in incident.read_rows("events.csv") if row["event"] == "crash"]
     assert sorted(crashed_radios) == list(range(RADIO_COUNT))
+
+
+def test_repeater_is_a_process_with_its_own_power(incident):
+    incident.write_scenario(duration_s=30)
+    with incident.scenario_path.open("a") as file:
+        file.write("[[repeater]]\nlatitude_deg = 39.51\nlongitude_deg = -121\ntx_power_dbm = 33\n")
+    exit_status, output = incident.run_command(
+        "--report=report.json", "--record=record", "--observers=0", "--transmit-lead-ms=20")
+    assert exit_status == 0, output
+    assert incident.read_report()["cluster"]["radios"]["process_count"] == RADIO_COUNT + 1
+    powers_dbm = {
+        float(row["power_dbm"])
+        for row in incident.read_rows("frames.csv") if int(row["radio"]) == RADIO_COUNT}
+    assert powers_dbm and powers_dbm <= {33, 23, 13, 3}

@@ -29,7 +29,8 @@ Terrain make_ridge(double height_m) {
 double compute_terrain_loss_db(const Terrain& terrain, Vector2 first_m, Vector2 second_m) {
   Scenario scenario;
   scenario.terrain = terrain;
-  return TerrainLossModel(scenario).compute_loss_db(first_m, second_m);
+  return TerrainLossModel(scenario).compute_loss_db({first_m, terrain.antenna_height_m},
+                                                    {second_m, terrain.antenna_height_m});
 }
 
 /// Returns the margin between default radios at `east_m` = 0 and `distance_m`, under the default

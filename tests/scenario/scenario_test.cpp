@@ -99,7 +99,8 @@ void expect_full_parameters(const Scenario& scenario) {
   EXPECT_EQ(scenario.terrain.antenna_height_m, 2);
   EXPECT_EQ(scenario.terrain.model, TerrainModel::pessimistic);
   EXPECT_THAT(*scenario.terrain.grid,
-              FieldsAre(1, 1, Vector2{100, 100}, Vector2{0, -10}, ElementsAre(321.5)));
+              FieldsAre(1, 1, Vector2{100, 100}, Vector2{0, -10}, ElementsAre(321.5),
+                        testing::IsEmpty()));
   EXPECT_EQ(scenario.roster, (Roster{{}, {"Ada", "", ""}}));
 }
 

@@ -99,6 +99,14 @@ std::vector<std::uint64_t> hash_traces(const Scenario& scenario, std::uint32_t t
   return hashes;
 }
 
+TEST(Determinism, MastOverLevelGroundGivesEqualTracesForAnyThreadCount) {
+  Scenario scenario = make_busy_scenario(1);
+  scenario.tracks = std::make_shared<Tracks>(scenario.tracks->begin(), scenario.tracks->end() - 1);
+  const Repeater repeater{"", scenario.origin, 10, 33, 100};
+  append_repeaters(scenario, {&repeater, 1});
+  EXPECT_EQ(hash_traces(scenario, 1), hash_traces(scenario, 4));
+}
+
 TEST(Determinism, EveryNodeObservesTheSameTraceAtAnyThreadCount) {
   // No turnaround, the default, and one that spans several frames.
   for (const double turnaround_ms : {0.0, 1.0, 20.0}) {
