@@ -19,6 +19,7 @@ void add_generate_command(CLI::App& app);
 void add_import_command(CLI::App& app);
 void add_compare_command(CLI::App& app, int& exit_status);
 void add_sweep_command(CLI::App& app, int& exit_status);
+void add_plan_command(CLI::App& app, int& exit_status);
 void add_radio_command(CLI::App& app, int& exit_status);
 void add_keygen_command(CLI::App& app, int& exit_status);
 void add_medium_command(CLI::App& app);

@@ -15,8 +15,11 @@ struct OutputOptions {
 
 /// `options` must outlive `command`.
 void add_output_options(CLI::App& command, OutputOptions& options);
-/// Writes the scenario and prints its path. Throws `InputError` rather than replace a file, unless
-/// `may_replace_files` is set.
+/// Throws `InputError` if the output directory has the file `name`, unless `may_replace_files`.
+void check_output_file(const OutputOptions& options, std::string_view name);
+/// Calls `check_output_file` for each file of a scenario.
+void check_scenario_outputs(const OutputOptions& options);
+/// Calls `check_scenario_outputs`, writes the scenario and prints its path.
 void publish_scenario(const Scenario& scenario, const OutputOptions& options);
 
 }  // namespace ridgeline

@@ -1,23 +1,13 @@
 #include "cli/sweep_options.hpp"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include <utility>
 
 #include "cli/commands.hpp"
+#include "cli/status_line.hpp"
 
 namespace ridgeline {
-namespace {
-
-/// Replaces the current line of standard error, if that is a terminal.
-void show_status(std::string_view text) {
-  if (isatty(STDERR_FILENO) != 0) {
-    fmt::print(stderr, "\r\x1b[K{}", text);
-  }
-}
-
-}  // namespace
 
 void add_sweep_options(CLI::App& command, SweepOptions& options) {
   add_scenario_options(command, options.scenario);

@@ -1,6 +1,5 @@
 find_package(date REQUIRED)
 find_package(nlohmann_json REQUIRED)
-find_package(pugixml REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
 find_package(PkgConfig REQUIRED)
@@ -12,5 +11,5 @@ add_library(ridgeline_daemon STATIC ${sources})
 target_link_libraries(
   ridgeline_daemon
   PUBLIC ridgeline_baselines ridgeline_link ridgeline_scenario Threads::Threads
-  PRIVATE ridgeline_web_assets date::date nlohmann_json::nlohmann_json pugixml::pugixml
+  PRIVATE ridgeline_web_assets date::date nlohmann_json::nlohmann_json ridgeline_xml
           spdlog::spdlog PkgConfig::httplib PkgConfig::libgps)

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "daemon/view_formats.hpp"
-#include "daemon/xml.hpp"
 #include "protocol/reach.hpp"
+#include "xml/xml.hpp"
 
 namespace ridgeline {
 namespace {

@@ -7,7 +7,7 @@
 #include <iterator>
 #include <nlohmann/json.hpp>
 
-#include "daemon/xml.hpp"
+#include "xml/xml.hpp"
 
 namespace ridgeline {
 namespace {
@@ -104,10 +104,7 @@ std::string dump_with_array(const Json& object, std::string_view key, std::size_
 void append_waypoint(pugi::xml_node gpx, const IncidentInfo& incident, std::size_t radio_id,
                      const MapEntry& entry) {
   const GeodeticPosition position = incident.to_geodetic(entry.estimate);
-  const pugi::xml_node waypoint =
-      append_element(gpx, "wpt",
-                     {{"lat", fmt::format("{:.7f}", position.latitude_deg)},
-                      {"lon", fmt::format("{:.7f}", position.longitude_deg)}});
+  const pugi::xml_node waypoint = append_gpx_waypoint(gpx, position);
   const RosterEntry& person = incident.roster.at(radio_id);
   const char* separator = person.crew.empty() || person.role.empty() ? "" : ", ";
   // The GPX 1.1 schema fixes this order.
@@ -195,10 +192,7 @@ std::string format_view_geojson(const IncidentInfo& incident, const ViewSnapshot
 
 std::string format_view_gpx(const IncidentInfo& incident, const ViewSnapshot& view) {
   pugi::xml_document document;
-  const pugi::xml_node gpx = append_element(document.root(), "gpx",
-                                            {{"version", "1.1"},
-                                             {"creator", "Ridgeline"},
-                                             {"xmlns", "http://www.topografix.com/GPX/1/1"}});
+  const pugi::xml_node gpx = append_gpx_root(document);
   const pugi::xml_node metadata = append_element(gpx, "metadata");
   append_element(metadata, "name", {}, "View of " + incident.get_name(view.observer));
   append_element(metadata, "desc", {}, describe_unknown_entries(incident, view));

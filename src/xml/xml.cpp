@@ -1,4 +1,6 @@
-#include "daemon/xml.hpp"
+#include "xml/xml.hpp"
+
+#include <fmt/format.h>
 
 #include <sstream>
 
@@ -29,6 +31,19 @@ pugi::xml_node append_element(pugi::xml_node parent, const char* name, XmlAttrib
     element.text() = replace_invalid_characters(text).c_str();
   }
   return element;
+}
+
+pugi::xml_node append_gpx_root(pugi::xml_document& document) {
+  return append_element(document.root(), "gpx",
+                        {{"version", "1.1"},
+                         {"creator", "Ridgeline"},
+                         {"xmlns", "http://www.topografix.com/GPX/1/1"}});
+}
+
+pugi::xml_node append_gpx_waypoint(pugi::xml_node gpx, GeodeticPosition position) {
+  return append_element(gpx, "wpt",
+                        {{"lat", fmt::format("{:.7f}", position.latitude_deg)},
+                         {"lon", fmt::format("{:.7f}", position.longitude_deg)}});
 }
 
 std::string serialize_xml(const pugi::xml_document& document, unsigned int flags) {

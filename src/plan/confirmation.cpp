@@ -1,0 +1,116 @@
+#include "plan/confirmation.hpp"
+
+#include <tbb/task_arena.h>
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "scoring/connectivity.hpp"
+#include "simulator/simulation.hpp"
+
+namespace ridgeline {
+namespace {
+
+/// Counts the seconds for which the command post's map shows each radio as live.
+class CommandPostObserver final : public SimulationObserver {
+ public:
+  CommandPostObserver(const Scenario& scenario, StageProgress& progress)
+      : command_post_(scenario.command_post),
+        live_counts_(scenario.get_radio_count()),
+        progress_(progress) {}
+
+  void handle_view(const ObserverView& view) override {
+    if (view.observer == command_post_ && view.time_us >= settling_s * microseconds_per_second) {
+      ++view_count_;
+      for (std::size_t radio = 0; radio < live_counts_.size(); ++radio) {
+        live_counts_[radio] += view.entries[radio].status == EntryStatus::live ? 1 : 0;
+      }
+    }
+  }
+  void end_second(IncidentTimeS /*time_s*/) override { progress_.finish_step(); }
+
+  [[nodiscard]] double compute_live_share(const Division& division) const {
+    double live_count = 0;
+    for (const RadioId radio : division.members) {
+      live_count += live_counts_[radio];
+    }
+    return live_count /
+           static_cast<double>(std::max<std::size_t>(view_count_, 1) * division.members.size());
+  }
+
+ private:
+  std::optional<RadioId> command_post_;
+  std::vector<std::uint32_t> live_counts_;
+  std::size_t view_count_ = 0;
+  StageProgress& progress_;
+};
+
+void simulate_run(const Plan& plan, const Protocol& protocol, std::uint32_t thread_count,
+                  StageProgress& progress, ConfirmationRun& run) {
+  Scenario scenario = plan.scenario;
+  const double second_count = run.duration_s + 1;
+  // The seconds in which an average pair can be scored.
+  double scorable_s = second_count - settling_s;
+  scenario.seed = run.seed;
+  scenario.duration_s = run.duration_s;
+  if (run.lost_repeater) {
+    Fault& fault = scenario.faults.emplace_back();
+    fault.kind = FaultKind::crash;
+    fault.at_s = std::floor(run.duration_s / 3.0);
+    fault.duration_s = std::numeric_limits<double>::infinity();
+    fault.radios = {*run.lost_repeater};
+    const double lost_s = second_count - std::max<double>(fault.at_s, settling_s);
+    scorable_s -= lost_s * 2 / scenario.get_radio_count();
+  }
+  CommandPostObserver observer(scenario, progress);
+  SimulationOptions options;
+  options.thread_count = thread_count;
+  options.observers = {&observer};
+  const Report report = run_simulation(scenario, protocol, options);
+  run.connected_share = report.scored_share * second_count / scorable_s;
+  run.live_share = report.everyone.live_share;
+  for (const DivisionResult& result : plan.divisions) {
+    run.division_live_shares.push_back(observer.compute_live_share(result.division));
+  }
+  for (std::size_t index = 0; index < promise_count; ++index) {
+    if (report.violations.counts.at(index) != 0) {
+      run.violation_keys.emplace_back(check_names.at(index));
+    }
+  }
+  for (const ContractRow& row : report.contract) {
+    if (!row.is_met) {
+      run.missed_contract_keys.push_back(row.key);
+    }
+  }
+}
+
+}  // namespace
+
+bool ConfirmationRun::is_confirmed() const {
+  const auto is_enough = [](double share) { return share >= min_confirmed_live_share; };
+  return violation_keys.empty() && is_enough(live_share) &&
+         std::ranges::all_of(division_live_shares, is_enough);
+}
+
+std::vector<ConfirmationRun> confirm_plan(const Plan& plan, const ConfirmationSettings& settings,
+                                          const ProgressHandler& handle_progress) {
+  const IncidentTimeS duration_s = std::min(plan.scenario.duration_s, settings.max_duration_s);
+  std::vector<ConfirmationRun> runs;
+  for (std::size_t index = 0; index < settings.seed_count; ++index) {
+    runs.push_back({plan.scenario.seed + index, duration_s});
+  }
+  if (!runs.empty() && settings.tests_loss && plan.critical_repeater) {
+    runs.push_back({plan.scenario.seed, duration_s, plan.critical_repeater});
+  }
+  const Protocol protocol(settings.protocol_name, plan.scenario.protocol_settings);
+  StageProgress progress(handle_progress, "Simulation", runs.size() * (duration_s + 1));
+  const std::size_t thread_count = tbb::this_task_arena::max_concurrency();
+  tbb::parallel_for(std::size_t{0}, runs.size(), [&](std::size_t index) {
+    simulate_run(plan, protocol, std::max<std::size_t>(1, thread_count / runs.size()), progress,
+                 runs[index]);
+  });
+  return runs;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "plan/plan.hpp"
+
+namespace ridgeline {
+
+/// The least live share over everyone, and of each division at the command post.
+inline constexpr double min_confirmed_live_share = 0.98;
+
+struct ConfirmationSettings {
+  std::string protocol_name;
+  /// Consecutive seeds from the scenario's. They change the channel and the radios, not the tracks.
+  std::size_t seed_count = 3;
+  /// Adds a run in which `Plan::critical_repeater` stops after a third of the time.
+  bool tests_loss = false;
+  /// A longer scenario is simulated only up to this time.
+  IncidentTimeS max_duration_s = 1800;
+};
+
+/// The results of one simulation. All shares leave out the first `settling_s`.
+struct ConfirmationRun {
+  std::uint64_t seed = 0;
+  IncidentTimeS duration_s = 0;
+  std::optional<RadioId> lost_repeater{};
+  /// The share of all pairs of radios that were scored, which does not depend on the protocol.
+  /// The pairs of `lost_repeater` count only until it stops.
+  double connected_share = 0;
+  /// Over all pairs of people, connected or not.
+  double live_share = 0;
+  /// The live share on the command post's map, in the order of `Plan::divisions`.
+  std::vector<double> division_live_shares{};
+  /// The keys of the report's `violations` that are not 0.
+  std::vector<std::string> violation_keys{};
+  /// The keys of the accuracy contract that the run missed.
+  std::vector<std::string> missed_contract_keys{};
+
+  [[nodiscard]] bool is_confirmed() const;
+};
+
+/// Simulates `plan.scenario`, with the runs in parallel.
+std::vector<ConfirmationRun> confirm_plan(const Plan& plan, const ConfirmationSettings& settings,
+                                          const ProgressHandler& handle_progress);
+
+}  // namespace ridgeline

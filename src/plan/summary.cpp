@@ -1,0 +1,114 @@
+#include "plan/summary.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+namespace ridgeline {
+namespace {
+
+/// Rounds down, so that a share below a limit never reads as the limit.
+std::string format_share(double share) {
+  return fmt::format("{:.1f}%", std::floor(share * 1000 + share_tolerance) / 10);
+}
+
+std::string format_sites(const Plan& plan) {
+  std::string text = fmt::format("\n  {:<24} {:>5} {:>10} {:>11} {:>9}  {}\n", "repeater", "radio",
+                                 "latitude", "longitude", "elevation", "status");
+  for (const RepeaterSite& site : plan.list_sites()) {
+    text += fmt::format(
+        "  {:<24} {:>5} {:>10.5f} {:>11.5f} {:>9}  {}\n", site.repeater.name, site.radio,
+        site.repeater.position.latitude_deg, site.repeater.position.longitude_deg,
+        site.elevation_m ? fmt::format("{:.0f} m", *site.elevation_m) : "-", site.status);
+  }
+  return plan.scenario.repeaters.empty() ? "" : text;
+}
+
+std::string format_divisions(const Plan& plan) {
+  constexpr std::string_view row = "  {:<24} {:>6} {:>8} {:>8} {:>18}\n";
+  std::string text =
+      "\nShare of the time with a path to the command post\n" +
+      fmt::format(row, "division", "people", "before", "planned", "one repeater lost");
+  for (const DivisionResult& result : plan.divisions) {
+    text += fmt::format(row, result.division.name, result.division.members.size(),
+                        format_share(result.initial_share), format_share(result.planned_share),
+                        format_share(result.worst_loss_share));
+  }
+  return text;
+}
+
+std::string describe_verdict(std::span<const ConfirmationRun> runs) {
+  if (std::ranges::all_of(runs, &ConfirmationRun::is_confirmed)) {
+    return "Confirmed: in every run, no promise was violated, and everyone and each division was "
+           "live at least " +
+           format_share(min_confirmed_live_share) + " of the time.\n";
+  }
+  const bool is_connected = std::ranges::all_of(runs, [](const ConfirmationRun& run) {
+    return run.is_confirmed() || run.connected_share >= min_confirmed_live_share;
+  });
+  return fmt::format(
+      "NOT CONFIRMED: a run violated a promise, or has a live share below {}.\n{}\n",
+      format_share(min_confirmed_live_share),
+      is_connected ? "The radios were connected, so the cause is the protocol or the channel's "
+                     "capacity, not the terrain."
+                   : "Too few pairs were connected: raise --margin-db or --target-share, and check "
+                     "the scenario's faults.");
+}
+
+}  // namespace
+
+std::string format_plan_summary(const Plan& plan, const PlanSettings& settings) {
+  const auto get_area_share = [&](Coverage coverage) {
+    return static_cast<double>(std::ranges::count(plan.coverage, coverage)) /
+           static_cast<double>(plan.coverage.size());
+  };
+  const Vector2 size_m = plan.raster.get_area().high - plan.raster.get_area().low;
+  const std::string target = fmt::format(
+      "each division has a path for {} of the time{}", format_share(settings.goal.target_share),
+      settings.goal.survives_loss ? ", without any one repeater too" : "");
+  return fmt::format(
+      "Proposed repeaters: {} of {} candidate sites, with {} m masts and a link margin of {:.1f} "
+      "dB\nDead zones: {} of {:.1f} km x {:.1f} km before, {} with the plan\n{}{}\n{}\n",
+      plan.proposed_count, plan.candidate_count, settings.equipment.mast_height_m,
+      settings.min_margin_db, format_share(1 - get_area_share(Coverage::existing)),
+      size_m.east / 1000, size_m.north / 1000, format_share(get_area_share(Coverage::dead_zone)),
+      format_sites(plan), format_divisions(plan),
+      plan.is_target_met
+          ? fmt::format("Target met: {}.", target)
+          : fmt::format("TARGET MISSED: no plan was found in which {}.\nRaise --max-repeaters or "
+                        "--mast-height-m, or lower --target-share.",
+                        target));
+}
+
+std::string format_confirmation_summary(const Plan& plan, std::span<const ConfirmationRun> runs) {
+  if (runs.empty()) {
+    return "The plan was not simulated.\n";
+  }
+  constexpr std::string_view row = "  {:<30} {:>15} {:>13} {:>10}  {}\n";
+  std::string text = fmt::format("\nSimulation of {} of {} s\n", runs.front().duration_s,
+                                 plan.scenario.duration_s) +
+                     fmt::format(row, "seed", "pairs connected", "everyone live", "violated",
+                                 "least live division at the command post");
+  std::set<std::string> missed_keys;
+  for (const ConfirmationRun& run : runs) {
+    const std::string loss =
+        run.lost_repeater ? ", losing " + plan.scenario.roster[*run.lost_repeater].name : "";
+    const auto worst = std::ranges::min_element(run.division_live_shares);
+    text += fmt::format(
+        row, std::to_string(run.seed) + loss, format_share(run.connected_share),
+        format_share(run.live_share),
+        run.violation_keys.empty() ? "none" : fmt::format("{}", fmt::join(run.violation_keys, ",")),
+        fmt::format("{} ({})", format_share(*worst),
+                    plan.divisions.at(worst - run.division_live_shares.begin()).division.name));
+    missed_keys.insert(run.missed_contract_keys.begin(), run.missed_contract_keys.end());
+  }
+  if (!missed_keys.empty()) {
+    text += fmt::format("Missed accuracy limits, which do not change the verdict: {}\n",
+                        fmt::join(missed_keys, ", "));
+  }
+  return text + "\n" + describe_verdict(runs);
+}
+
+}  // namespace ridgeline

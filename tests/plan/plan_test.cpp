@@ -1,0 +1,140 @@
+#include "plan/plan.hpp"
+
+#include <gmock/gmock.h>
+
+#include "medium/test_scenario.hpp"
+#include "plan/candidate_sites.hpp"
+#include "support/input_error_matcher.hpp"
+
+namespace ridgeline {
+namespace {
+
+using testing::ElementsAre;
+
+void ignore_progress(std::string_view /*stage*/, double /*share*/) {}
+
+/// Radio 0 is the command post, and each other radio is a division. The ground is level.
+Scenario make_incident(const std::vector<Vector2>& positions_m) {
+  Scenario scenario = make_static_scenario(positions_m);
+  scenario.command_post = 0;
+  for (std::size_t radio = 0; radio < positions_m.size(); ++radio) {
+    scenario.roster.push_back({"", "", "", "Division " + std::to_string(radio)});
+  }
+  return scenario;
+}
+
+/// Adds ridges 200 m high at `east_m` = -1000 and 1000, on a strip 400 m wide.
+void add_ridges(Scenario& scenario) {
+  ElevationGrid grid{41, 4, {100, 100}, {-2000, -150}, {}};
+  for (int cell = 0; cell < 41 * 4; ++cell) {
+    const int steps_from_crest = std::abs(std::abs(cell % 41 - 20) - 10);
+    grid.elevations_m.push_back(static_cast<float>(200 - 20 * steps_from_crest));
+  }
+  scenario.terrain.grid = std::make_shared<ElevationGrid>(grid);
+}
+
+/// With these masts and this margin, each link on level ground reaches 2,500 m.
+PlanSettings make_settings(SearchGoal goal = {}, double min_margin_db = 0) {
+  return {goal, {"", {}, 1.5, 30, 100}, min_margin_db};
+}
+
+/// Searches `sites_m` on level ground, and returns the selected indices in ascending order.
+SiteList search_sites(const std::vector<Vector2>& people_m, const std::vector<Vector2>& sites_m,
+                      const SearchGoal& goal = {}, std::size_t existing_count = 0) {
+  const Scenario scenario = make_incident(people_m);
+  std::vector<Station> stations;
+  stations.reserve(sites_m.size());
+  for (const Vector2 site_m : sites_m) {
+    stations.push_back({{site_m, 1.5}});
+  }
+  const LinkGraph graph(scenario, LinkCriterion(scenario, 0), list_divisions(scenario), stations,
+                        ignore_progress);
+  SiteList sites = select_sites(graph, existing_count, goal, ignore_progress);
+  std::ranges::sort(sites);
+  return sites;
+}
+
+TEST(Plan, MedianMarginEqualsTheSimulatorsWithoutShadowing) {
+  Scenario scenario = make_incident({{-1900, 0}, {-200, 100}, {1500, -50}});
+  add_ridges(scenario);
+  const Repeater repeater{"", LocalProjection(scenario.origin).to_geodetic({900, 0}), 12, 30, 100};
+  append_repeaters(scenario, {&repeater, 1});
+  const LinkModel links(scenario);
+  const MedianLinkModel model(scenario);
+  for (RadioId first = 0; first < 4; ++first) {
+    for (RadioId second = 0; second < first; ++second) {
+      EXPECT_NEAR(model.compute_margin_db(get_station(scenario, first, 0).antenna,
+                                          get_station(scenario, second, 0).antenna),
+                  links.get_margin_db(first, second), 0.001);
+    }
+  }
+}
+
+TEST(SiteSearch, PeopleWhoRelayForEachOtherNeedNoRepeater) {
+  EXPECT_THAT(search_sites({{0, 0}, {2400, 0}, {4800, 0}}, {{2400, 100}}), ElementsAre());
+}
+
+TEST(SiteSearch, DistantDivisionGetsTheShortestChain) {
+  const std::vector<Vector2> sites_m = {{1200, 0}, {2400, 0}, {3600, 0}, {4800, 0},
+                                        {6000, 0}, {7200, 0}, {8400, 0}};
+  EXPECT_THAT(search_sites({{0, 0}, {9600, 0}}, sites_m), ElementsAre(1, 3, 5));
+  EXPECT_THAT(search_sites({{0, 0}, {9600, 0}}, sites_m, {.max_repeater_count = 2}), ElementsAre());
+}
+
+TEST(SiteSearch, ExistingRepeaterIsKeptAndUsed) {
+  EXPECT_THAT(search_sites({{0, 0}, {7200, 0}}, {{2400, 100}, {2400, 0}, {4800, 0}}, {}, 1),
+              ElementsAre(0, 2));
+}
+
+TEST(SiteSearch, SiteThatLaterOnesMakeRedundantIsRemoved) {
+  // Site 0 connects four of the six people, and each other site connects three.
+  const std::vector<Vector2> people_m = {{0, 0},        {3500, 1300},  {3500, 1310}, {3500, -1300},
+                                         {3500, -1310}, {1200, 3900}, {1200, -3900}};
+  EXPECT_THAT(search_sites(people_m, {{2200, 0}, {1700, 1700}, {1700, -1700}}), ElementsAre(1, 2));
+}
+
+TEST(SiteSearch, SurvivingALossDoublesAChain) {
+  const std::vector<Vector2> sites_m = {{2400, 0}, {4800, 0}, {2400, 300}, {4800, 300}, {0, 2000}};
+  EXPECT_THAT(search_sites({{0, 0}, {7200, 0}}, sites_m, {.survives_loss = true}),
+              ElementsAre(0, 1, 2, 3));
+}
+
+TEST(Plan, EachRidgeGetsOneRepeaterOnItsCrest) {
+  Scenario scenario = make_incident({{0, 0}, {-2000, 0}, {2000, 0}});
+  add_ridges(scenario);
+  const Plan plan = plan_repeaters(scenario, make_settings({}, 10), ignore_progress);
+  ASSERT_EQ(plan.proposed_count, 2);
+  EXPECT_TRUE(plan.is_target_met);
+  for (const RepeaterSite& site : plan.list_sites()) {
+    EXPECT_NEAR(site.elevation_m.value_or(0), 200, 0.1);
+  }
+  for (const DivisionResult& result : plan.divisions) {
+    EXPECT_THAT(result, testing::FieldsAre(testing::_, 0, 1, 0));
+  }
+  EXPECT_EQ(plan.coverage[plan.raster.find_cell({100, 0})], Coverage::existing);
+  EXPECT_EQ(plan.coverage[plan.raster.find_cell({1900, 0})], Coverage::proposed);
+
+  const Plan limited =
+      plan_repeaters(scenario, make_settings({.max_repeater_count = 0}, 10), ignore_progress);
+  EXPECT_FALSE(limited.is_target_met);
+  EXPECT_EQ(limited.coverage[limited.raster.find_cell({1900, 0})], Coverage::dead_zone);
+}
+
+TEST(Plan, NoCandidateIsOutsideTheOutlineOfTheElevationFile) {
+  Terrain terrain;
+  terrain.grid =
+      std::make_shared<ElevationGrid>(ElevationGrid{3, 1, {10, 30}, {0, 0}, {1, 2, 3}, {1, 1, 0}});
+  EXPECT_THAT(list_candidate_sites(terrain, terrain.grid->get_bounds(), 1),
+              ElementsAre(Vector2{10, 0}));
+}
+
+TEST(Plan, NeedsACommandPostAndTwoPeople) {
+  Scenario scenario = make_incident({{0, 0}});
+  const auto make_plan = [&] { plan_repeaters(scenario, make_settings(), ignore_progress); };
+  EXPECT_THAT(make_plan, throws_input_error("at least two people"));
+  scenario.command_post.reset();
+  EXPECT_THAT(make_plan, throws_input_error("--set command_post=0"));
+}
+
+}  // namespace
+}  // namespace ridgeline
