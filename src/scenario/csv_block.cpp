@@ -19,6 +19,17 @@ std::string normalize_column_name(std::string_view name) {
   return result;
 }
 
+/// `headings` are normalized.
+auto find_heading(const std::vector<std::string>& headings, const CsvColumn& column) {
+  auto heading = std::ranges::find(headings, normalize_column_name(column.name));
+  for (const std::string_view alias : column.aliases) {
+    if (heading == headings.end()) {
+      heading = std::ranges::find(headings, normalize_column_name(alias));
+    }
+  }
+  return heading;
+}
+
 std::vector<std::string_view> split_text(std::string_view text, char separator) {
   std::vector<std::string_view> parts;
   for (std::size_t start = 0; start <= text.size(); start += parts.back().size() + 1) {
@@ -116,17 +127,17 @@ std::optional<std::vector<std::optional<std::size_t>>> CsvBlock::match_header() 
   std::transform(cells_.begin(), cells_.end(), names.begin(), normalize_column_name);
   std::vector<std::optional<std::size_t>> cell_indices;
   for (const CsvColumn& column : layout_->columns) {
-    const auto name = std::find(names.begin(), names.end(), normalize_column_name(column.name));
+    const auto name = find_heading(names, column);
     if (name == names.end()) {
       if (column.is_required) {
         return std::nullopt;
       }
       cell_indices.emplace_back();
-    } else if (std::count(name, names.end(), *name) > 1) {
+    } else if (std::ranges::count(names, *name) > 1) {
       throw InputError(fmt::format("{}:{}: the header has more than one {} column", layout_->path,
                                    line_number_, column.name));
     } else {
-      cell_indices.emplace_back(name - names.begin());
+      cell_indices.emplace_back(name - names.cbegin());
     }
   }
   return cell_indices;

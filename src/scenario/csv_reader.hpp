@@ -17,6 +17,8 @@ struct CsvColumn {
   /// In lower case with underscores. The header cell `Time (s)` matches `time_s`.
   std::string_view name;
   bool is_required = true;
+  /// Other headings, in order of precedence, for a header without `name`.
+  std::vector<std::string_view> aliases{};
 };
 
 /// What the start of a file says about all its rows.

@@ -13,19 +13,19 @@ namespace {
 
 enum Column : std::uint8_t { radio_column, name_column, crew_column, role_column, division_column };
 
-std::string get_display_text(const CsvBlock& block, Column column) {
-  const std::string_view text = block.get_text(column);
+}  // namespace
+
+std::string read_roster_text(const CsvBlock& block, std::size_t column_index) {
+  const std::string_view text = block.get_text(column_index);
   if (!is_valid_utf8(text)) {
-    block.throw_cell_error(column, "not UTF-8");
+    block.throw_cell_error(column_index, "not UTF-8");
   }
   if (text.size() > max_roster_text_bytes) {
-    block.throw_cell_error(column,
+    block.throw_cell_error(column_index,
                            fmt::format("exceeds the limit of {} bytes", max_roster_text_bytes));
   }
   return to_single_line(text);
 }
-
-}  // namespace
 
 Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
                    std::vector<std::string>& warnings) {
@@ -43,8 +43,8 @@ Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
       }
       const std::size_t radio_id = block->get_index(radio_column, radio_count);
       const RosterEntry entry{
-          get_display_text(*block, name_column), get_display_text(*block, crew_column),
-          get_display_text(*block, role_column), get_display_text(*block, division_column)};
+          read_roster_text(*block, name_column), read_roster_text(*block, crew_column),
+          read_roster_text(*block, role_column), read_roster_text(*block, division_column)};
       if (line_numbers[radio_id] != 0 && entry != roster[radio_id]) {
         block->throw_cell_error(radio_column, fmt::format("line {} lists this radio differently",
                                                           line_numbers[radio_id]));

@@ -8,6 +8,8 @@
 
 namespace ridgeline {
 
+class CsvBlock;
+
 inline constexpr std::size_t max_roster_text_bytes = 256;
 
 /// Display text for one radio, as valid UTF-8. Any field may be empty. It is the user's text: each
@@ -23,6 +25,9 @@ struct RosterEntry {
 
 /// Indexed by `RadioId`.
 using Roster = std::vector<RosterEntry>;
+
+/// Returns a cell as one line. Throws `InputError` unless it is UTF-8 within the size limit.
+std::string read_roster_text(const CsvBlock& block, std::size_t column_index);
 
 /// Reads a CSV file with the columns `radio` and `name`, and optionally `crew`, `role` and
 /// `division`.

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <limits>
 #include <set>
@@ -8,6 +9,8 @@
 #include "scenario/contract_table.hpp"
 #include "scenario/fault_table.hpp"
 #include "scenario/generator/generator.hpp"
+#include "scenario/incident/incident_movement.hpp"
+#include "scenario/input_path.hpp"
 #include "scenario/link_budget.hpp"
 #include "scenario/number_keys.hpp"
 #include "scenario/repeater_table.hpp"
@@ -19,22 +22,6 @@ namespace ridgeline {
 namespace {
 
 constexpr auto max_seed = static_cast<double>(std::numeric_limits<std::int64_t>::max());
-
-/// Returns the file that `key` names, relative to the scenario file's directory, or an empty path.
-/// Adds the file to `scenario.input_paths`.
-std::filesystem::path find_path(TableReader& table, std::string_view key, Scenario& scenario) {
-  const auto name = table.find_string(key);
-  if (!name) {
-    return {};
-  }
-  std::filesystem::path path = scenario.path.parent_path() / *name;
-  std::error_code error;
-  if (!std::filesystem::exists(std::filesystem::status(path, error))) {
-    table.throw_key_error(key, fmt::format("cannot read {}: {}", path.string(), error.message()));
-  }
-  scenario.input_paths.push_back(path);
-  return path;
-}
 
 void read_power_levels(TableReader& table, RadioParameters& radio) {
   if (const auto numbers = table.find_numbers("tx_power_dbm", {-100, 60}, false)) {
@@ -110,13 +97,22 @@ std::vector<ProtocolSetting> read_protocol_settings(TableReader& table) {
   return settings;
 }
 
+bool has_origin(TableReader& root) { return root.find_node("origin") != nullptr; }
+
 void read_movement(TableReader& root, Scenario& scenario) {
-  const std::filesystem::path tracks_path = find_path(root, "tracks", scenario);
+  const std::filesystem::path tracks_path = find_input_path(root, "tracks", scenario);
   auto generator_table = root.find_table("generator");
-  if (tracks_path.empty() != generator_table.has_value()) {
-    root.throw_key_error("tracks", "a scenario needs exactly one of tracks and [generator]");
+  auto incident_table = root.find_table("incident");
+  const std::array sources = {!tracks_path.empty(), generator_table.has_value(),
+                              incident_table.has_value()};
+  if (std::ranges::count(sources, true) != 1) {
+    root.throw_key_error("tracks",
+                         "a scenario needs exactly one of tracks, [generator] and [incident]");
   }
-  if (generator_table) {
+  if (incident_table) {
+    generate_incident_movement(read_incident(*incident_table, has_origin(root), scenario),
+                               scenario);
+  } else if (generator_table) {
     generate_movement(read_generator_settings(*generator_table, scenario.duration_s), scenario);
   } else {
     scenario.tracks = std::make_shared<Tracks>(read_tracks(tracks_path, scenario.motion));
@@ -134,7 +130,7 @@ void read_terrain_grid(TableReader& root, Scenario& scenario, decltype(read_link
         std::make_shared<ElevationGrid>(generate_grid(*table, *generator_table, *scenario.tracks));
   } else {
     table->require_key("grid");
-    const std::filesystem::path path = find_path(*table, "grid", scenario);
+    const std::filesystem::path path = find_input_path(*table, "grid", scenario);
     scenario.terrain.grid = std::make_shared<ElevationGrid>(read_grid(*table, path, scenario));
   }
 }
@@ -158,7 +154,7 @@ Scenario read_settings(TableReader& root, const std::filesystem::path& path) {
     scenario.protocol_settings = read_protocol_settings(*table);
   }
   for (const std::string_view key :
-       {"tracks", "generator", "roster", "fault", "repeater", "command_post"}) {
+       {"tracks", "generator", "incident", "roster", "fault", "repeater", "command_post"}) {
     root.find_node(key);
   }
   root.reject_unknown_keys();
@@ -168,7 +164,7 @@ Scenario read_settings(TableReader& root, const std::filesystem::path& path) {
 
 void read_roster_file(TableReader& root, Scenario& scenario) {
   scenario.roster.resize(scenario.get_radio_count());
-  if (const std::filesystem::path path = find_path(root, "roster", scenario); !path.empty()) {
+  if (const std::filesystem::path path = find_input_path(root, "roster", scenario); !path.empty()) {
     scenario.roster = read_roster(path, scenario.get_radio_count(), scenario.warnings);
   }
 }
@@ -188,6 +184,10 @@ Scenario load_scenario_without_tracks(const std::filesystem::path& path,
   const toml::table document = parse_toml_file(path.string(), overrides);
   TableReader root(document, "");
   Scenario scenario = read_settings(root, path);
+  if (auto table = root.find_table("incident"); table && !has_origin(root)) {
+    // The default origin depends on the incident's files.
+    read_incident(*table, false, scenario);
+  }
   const std::vector<Repeater> repeaters = read_repeaters(root, scenario);
   if (!repeaters.empty() && repeaters.size() >= radio_count) {
     root.throw_key_error("repeater", fmt::format("the radio count {} must include the people and "

@@ -152,6 +152,20 @@ std::string to_lowercase(std::string_view text) {
   return result;
 }
 
+std::string normalize_name(std::string_view name) {
+  std::string key = to_lowercase(name);
+  for (const std::string_view separator : {"\u00A0", "\u2013"}) {
+    for (std::size_t offset = 0; (offset = key.find(separator, offset)) != std::string::npos;) {
+      key.erase(offset, separator.size());
+    }
+  }
+  std::erase_if(key, [](char character) {
+    return std::ispunct(character, std::locale::classic()) ||
+           std::isspace(character, std::locale::classic());
+  });
+  return key;
+}
+
 std::string quote_text(std::string_view text) {
   constexpr std::size_t max_size = 60;
   return fmt::format("{:?}{}", text.substr(0, max_size), text.size() > max_size ? "..." : "");

@@ -37,6 +37,9 @@ std::size_t get_line_number(std::string_view text, std::size_t offset);
 std::string to_single_line(std::string_view text);
 /// Converts ASCII letters only.
 std::string to_lowercase(std::string_view text);
+/// Returns a key under which `DP-1` equals `dp 1`: in lower case, without ASCII punctuation and
+/// whitespace, no-break spaces and en dashes.
+std::string normalize_name(std::string_view name);
 /// Returns `text` in quotes for an error message: shortened, with control characters escaped.
 std::string quote_text(std::string_view text);
 /// Returns the value if all of `text` is one finite number with a decimal point.

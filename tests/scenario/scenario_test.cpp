@@ -98,9 +98,8 @@ void expect_full_parameters(const Scenario& scenario) {
                                                       FieldsAre("full_fix", 1, testing::_)));
   EXPECT_EQ(scenario.terrain.antenna_height_m, 2);
   EXPECT_EQ(scenario.terrain.model, TerrainModel::pessimistic);
-  EXPECT_THAT(*scenario.terrain.grid,
-              FieldsAre(1, 1, Vector2{100, 100}, Vector2{0, -10}, ElementsAre(321.5),
-                        testing::IsEmpty()));
+  EXPECT_THAT(*scenario.terrain.grid, FieldsAre(1, 1, Vector2{100, 100}, Vector2{0, -10},
+                                                ElementsAre(321.5), testing::IsEmpty()));
   EXPECT_EQ(scenario.roster, (Roster{{}, {"Ada", "", ""}}));
 }
 
@@ -193,8 +192,8 @@ TEST_F(ScenarioFile, NamesFileLineAndKeyOfEachError) {
   expect_error("tracks = \"tracks.csv\"", "s.toml:1: duration_s: this key is required");
   expect_error("duration_s = 1.5", "s.toml:1: duration_s = 1.5: expected an integer");
   expect_error("duration_s = 604801", "from 1 to 604800");
-  expect_error("duration_s = 1", "exactly one of tracks and [generator]");
-  expect_error(prefix + "[generator]", "exactly one of tracks and [generator]");
+  expect_error("duration_s = 1", "exactly one of tracks, [generator] and [incident]");
+  expect_error(prefix + "[generator]", "exactly one of tracks, [generator] and [incident]");
   expect_error("duration_s = 1\ntracks = \"x.csv\"", "s.toml:2: tracks = \"x.csv\": cannot read");
   expect_error("duration_s = 1\ntracks = \".\"", "Is a directory");
   expect_error(prefix + "sed = 1", "s.toml:3: sed = 1: unknown key");

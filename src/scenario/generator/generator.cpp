@@ -5,7 +5,6 @@
 
 #include <array>
 
-#include "scenario/generator/layout.hpp"
 #include "scenario/generator/unit_motion.hpp"
 
 namespace ridgeline {
@@ -21,19 +20,30 @@ constexpr std::array<UnitLabels, 4> unit_labels = {{{"Crew", "Crew boss"},
                                                     {"Supervisor", "Line supervisor"},
                                                     {"Lookout", "Lookout"}}};
 
-RosterEntry make_roster_entry(const Unit& unit, std::size_t unit_number, std::size_t member_index) {
+RosterEntry make_roster_entry(const Unit& unit, std::size_t member_index) {
   const UnitLabels& labels = unit_labels.at(static_cast<std::size_t>(unit.kind));
-  const std::string crew = fmt::format("{} {}", labels.unit, unit_number);
-  return {unit.member_count == 1 ? crew : fmt::format("{} #{}", crew, member_index + 1), crew,
-          std::string(member_index == 0 ? labels.leader_role : "Firefighter")};
+  return {unit.member_count == 1 ? unit.name : fmt::format("{} #{}", unit.name, member_index + 1),
+          unit.name, std::string(member_index == 0 ? labels.leader_role : "Firefighter"),
+          unit.division};
 }
 
 }  // namespace
 
 void generate_movement(const GeneratorSettings& settings, Scenario& scenario) {
+  RandomGenerator layout_random(scenario.seed, RandomStream::movement);
+  std::vector<Unit> units = plan_units(settings, layout_random);
+  std::array<std::size_t, unit_labels.size()> unit_counts{};
+  for (Unit& unit : units) {
+    const auto kind_index = static_cast<std::size_t>(unit.kind);
+    unit.name = fmt::format("{} {}", unit_labels.at(kind_index).unit, ++unit_counts.at(kind_index));
+  }
+  generate_unit_movement(units, settings, layout_random, scenario);
+}
+
+std::vector<RadioId> generate_unit_movement(const std::vector<Unit>& units,
+                                            const GeneratorSettings& settings,
+                                            RandomGenerator& layout_random, Scenario& scenario) {
   const RandomGenerator root_random(scenario.seed, RandomStream::movement);
-  RandomGenerator layout_random = root_random;
-  const std::vector<Unit> units = plan_units(settings, layout_random);
   std::vector<Tracks> unit_tracks(units.size());
   tbb::parallel_for(std::size_t{0}, units.size(), [&](std::size_t index) {
     unit_tracks[index] = generate_unit_tracks(units[index], settings, scenario.motion,
@@ -44,17 +54,18 @@ void generate_movement(const GeneratorSettings& settings, Scenario& scenario) {
   std::vector<std::uint32_t> free_radio_ids = draw_permutation(layout_random, settings.radio_count);
   Tracks tracks(settings.radio_count);
   scenario.roster.assign(settings.radio_count, {});
-  std::array<std::size_t, unit_labels.size()> unit_counts{};
+  std::vector<RadioId> leader_radio_ids;
   for (std::size_t unit_index = 0; unit_index < units.size(); ++unit_index) {
     const Unit& unit = units[unit_index];
-    const std::size_t unit_number = ++unit_counts.at(static_cast<std::size_t>(unit.kind));
+    leader_radio_ids.push_back(static_cast<RadioId>(free_radio_ids.back()));
     for (std::size_t member_index = 0; member_index < unit.member_count; ++member_index) {
       tracks[free_radio_ids.back()] = std::move(unit_tracks[unit_index][member_index]);
-      scenario.roster[free_radio_ids.back()] = make_roster_entry(unit, unit_number, member_index);
+      scenario.roster[free_radio_ids.back()] = make_roster_entry(unit, member_index);
       free_radio_ids.pop_back();
     }
   }
   scenario.tracks = std::make_shared<Tracks>(std::move(tracks));
+  return leader_radio_ids;
 }
 
 }  // namespace ridgeline

@@ -16,14 +16,6 @@ constexpr double camp_radius_m = 120;
 constexpr std::array<ActivityWeights, 4> default_activity_weights = {
     {{0.55, 0.2, 0.2, 0.05}, {0.45, 0.15, 0.05, 0.35}, {0.15, 0.2, 0.2, 0.45}, {0, 1, 0, 0}}};
 
-Unit make_unit(UnitKind kind, std::uint32_t member_count) {
-  Unit unit;
-  unit.kind = kind;
-  unit.member_count = member_count;
-  unit.activity_weights = default_activity_weights.at(static_cast<std::size_t>(kind));
-  return unit;
-}
-
 /// Returns crews, engines and singles in turn. The last crew or engine may be incomplete.
 std::vector<Unit> divide_into_units(std::uint32_t radio_count, std::uint32_t crew_size) {
   const std::array<std::uint32_t, 3> sizes = {crew_size, engine_size, 1};
@@ -126,6 +118,19 @@ void assign_driving(std::vector<Unit>& units, const GeneratorSettings& settings,
 
 }  // namespace
 
+Unit make_unit(UnitKind kind, std::uint32_t member_count) {
+  Unit unit;
+  unit.kind = kind;
+  unit.member_count = member_count;
+  unit.activity_weights = default_activity_weights.at(static_cast<std::size_t>(kind));
+  return unit;
+}
+
+void assign_camp(Unit& unit, Vector2 center_m, RandomGenerator& random) {
+  assign_disk(unit, center_m, camp_radius_m, random);
+  forbid_driving(unit);
+}
+
 std::vector<std::uint32_t> draw_permutation(RandomGenerator& random, std::size_t count) {
   std::vector<std::uint32_t> numbers(count);
   std::iota(numbers.begin(), numbers.end(), 0);
@@ -149,8 +154,7 @@ std::vector<Unit> plan_units(const GeneratorSettings& settings, RandomGenerator&
                                     ? Vector2{-settings.length_m / 2, 0}
                                     : Vector2{0, -settings.width_m / 2};
   for (Unit& unit : divide_into_units(camp_count, settings.crew_size)) {
-    assign_disk(unit, camp_center_m, camp_radius_m, random);
-    forbid_driving(unit);
+    assign_camp(unit, camp_center_m, random);
     units.push_back(std::move(unit));
   }
   for (std::uint32_t index = 0; index < lookout_count; ++index) {

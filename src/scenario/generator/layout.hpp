@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <functional>
 #include <limits>
+#include <string>
 #include <vector>
 
 #include "scenario/generator/settings.hpp"
@@ -20,6 +21,9 @@ using ActivityWeights = std::array<double, 4>;
 /// People who move together.
 struct Unit {
   UnitKind kind = UnitKind::single;
+  /// The roster's crew and division.
+  std::string name;
+  std::string division;
   std::uint32_t member_count = 1;
   Vector2 start_m;
   /// Radius over which the members spread at the start and while they work.
@@ -32,6 +36,11 @@ struct Unit {
   /// At this time the unit interrupts its activity on foot and drives off.
   double departure_s = std::numeric_limits<double>::infinity();
 };
+
+/// Returns a unit with the default activities of `kind`, and without a region.
+Unit make_unit(UnitKind kind, std::uint32_t member_count);
+/// Keeps `unit` on foot around `center_m`.
+void assign_camp(Unit& unit, Vector2 center_m, RandomGenerator& random);
 
 /// Divides the radios into units and assigns each its region and its activities.
 std::vector<Unit> plan_units(const GeneratorSettings& settings, RandomGenerator& random);

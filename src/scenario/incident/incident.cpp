@@ -1,0 +1,77 @@
+#include "scenario/incident/incident.hpp"
+
+#include <fmt/format.h>
+
+#include "scenario/geodata_client.hpp"
+#include "scenario/incident/perimeter.hpp"
+#include "scenario/input_error.hpp"
+#include "scenario/input_path.hpp"
+
+namespace ridgeline {
+namespace {
+
+/// Returns the result of `read`, and reports its `InputError` as an error of `key`.
+template <typename Read>
+auto read_for_key(const TableReader& table, std::string_view key, Read read) {
+  try {
+    return read();
+  } catch (const InputError& error) {
+    table.throw_key_error(key, error.what());
+  }
+}
+
+/// Returns no features for an absent key.
+std::vector<Feature> read_feature_file(TableReader& table, const std::string& key,
+                                       Scenario& scenario) {
+  const FeatureRequest request{.path = find_input_path(table, key, scenario),
+                               .crs = table.find_string(key + "_crs").value_or(""),
+                               .crs_key = fmt::format("incident.{}_crs", key),
+                               .name_field = table.find_string(key + "_name_field").value_or("")};
+  if (request.path.empty()) {
+    return {};
+  }
+  return read_for_key(table, key, [&] { return run_feature_reader(request); });
+}
+
+std::vector<Feature> read_perimeter(TableReader& table, Scenario& scenario) {
+  const std::string name = table.find_string("perimeter_name").value_or("");
+  std::vector<Feature> features = read_feature_file(table, "perimeter", scenario);
+  features =
+      read_for_key(table, "perimeter", [&] { return select_perimeter(std::move(features), name); });
+  if (const auto names = list_feature_names(features); name.empty() && names.size() > 1) {
+    scenario.warnings.push_back(
+        fmt::format("{}: the perimeter consists of {}; set incident.perimeter_name to select one",
+                    table.get_location("perimeter"), fmt::join(names, ", ")));
+  }
+  return features;
+}
+
+}  // namespace
+
+Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario) {
+  for (const std::string_view key :
+       {"perimeter", "perimeter_crs", "perimeter_name", "perimeter_name_field", "points",
+        "points_crs", "points_name_field", "crews", "command_post"}) {
+    table.find_node(key);
+  }
+  table.reject_unknown_keys();
+  for (const std::string_view key : {"perimeter", "crews", "command_post"}) {
+    table.require_key(key);
+  }
+  const std::vector<Feature> perimeter = read_perimeter(table, scenario);
+  if (!has_origin) {
+    scenario.origin = get_perimeter_center(perimeter);
+  }
+  const Locator locator(scenario.origin, read_feature_file(table, "points", scenario));
+  const std::string command_post = table.find_string("command_post").value_or("");
+  Incident incident;
+  incident.perimeter_m =
+      read_for_key(table, "perimeter", [&] { return sample_perimeter_m(perimeter, locator); });
+  incident.command_post_m =
+      read_for_key(table, "command_post", [&] { return locator.locate_m(command_post); });
+  incident.crews = read_crew_table(find_input_path(table, "crews", scenario), locator,
+                                   incident.command_post_m, scenario.warnings);
+  return incident;
+}
+
+}  // namespace ridgeline

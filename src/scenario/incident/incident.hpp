@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "scenario/incident/crew_table.hpp"
+#include "scenario/scenario.hpp"
+#include "scenario/table_reader.hpp"
+
+namespace ridgeline {
+
+/// The content of the files that an `[incident]` table names, in the incident's plane.
+struct Incident {
+  /// Points at equal distances.
+  std::vector<Vector2> perimeter_m;
+  Vector2 command_post_m;
+  std::vector<Crew> crews;
+};
+
+/// Reads the `[incident]` table. Unless `has_origin`, sets `scenario.origin` to the center of the
+/// perimeter. Appends to `scenario.input_paths` and `scenario.warnings`. Throws `InputError`.
+Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario);
+
+}  // namespace ridgeline

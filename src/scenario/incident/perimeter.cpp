@@ -1,0 +1,85 @@
+#include "scenario/incident/perimeter.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "scenario/bounds.hpp"
+#include "scenario/input_error.hpp"
+#include "scenario/text_file.hpp"
+
+namespace ridgeline {
+
+std::vector<Feature> select_perimeter(std::vector<Feature> features, std::string_view name) {
+  std::erase_if(features,
+                [](const Feature& feature) { return feature.kind == GeometryKind::point; });
+  if (features.empty()) {
+    throw InputError("the file has no polygon, line or track");
+  }
+  if (!name.empty()) {
+    const std::vector<std::string> names = list_feature_names(features);
+    std::erase_if(features, [key = normalize_name(name)](const Feature& feature) {
+      return normalize_name(feature.name) != key && normalize_name(feature.layer) != key;
+    });
+    if (features.empty()) {
+      throw InputError(fmt::format("no feature or layer matches perimeter_name = {}; found {}",
+                                   quote_text(name), fmt::join(names, ", ")));
+    }
+  }
+  const auto is_line = [](const Feature& feature) { return feature.kind == GeometryKind::line; };
+  if (!std::ranges::all_of(features, is_line)) {
+    std::erase_if(features, is_line);
+  }
+  return features;
+}
+
+std::vector<std::string> list_feature_names(const std::vector<Feature>& features) {
+  std::set<std::string> names;
+  for (const Feature& feature : features) {
+    names.insert(quote_text(feature.name.empty() ? feature.layer : feature.name));
+  }
+  return {names.begin(), names.end()};
+}
+
+GeodeticPosition get_perimeter_center(const std::vector<Feature>& perimeter) {
+  // A box in a local plane is also valid across the antimeridian.
+  const LocalProjection projection(perimeter.front().vertices.front());
+  Bounds bounds;
+  for (const Feature& part : perimeter) {
+    for (const GeodeticPosition vertex : part.vertices) {
+      bounds.include(projection.to_local(vertex));
+    }
+  }
+  const GeodeticPosition center = projection.to_geodetic((bounds.low + bounds.high) / 2);
+  return {std::round(center.latitude_deg * 100) / 100,
+          std::round(center.longitude_deg * 100) / 100};
+}
+
+std::vector<Vector2> sample_perimeter_m(const std::vector<Feature>& perimeter,
+                                        const Locator& locator) {
+  constexpr double spacing_m = 50;
+  std::vector<Vector2> samples_m;
+  for (const Feature& part : perimeter) {
+    Vector2 start_m = locator.project_m(part.vertices.front());
+    // From `start_m` to the next sample.
+    double offset_m = 0;
+    for (const GeodeticPosition vertex : part.vertices) {
+      const Vector2 end_m = locator.project_m(vertex);
+      const double length_m = get_length(end_m - start_m);
+      while (offset_m < length_m) {
+        samples_m.push_back(start_m + (end_m - start_m) * (offset_m / length_m));
+        offset_m += spacing_m;
+      }
+      offset_m -= length_m;
+      start_m = end_m;
+    }
+  }
+  if (samples_m.empty()) {
+    throw InputError("the perimeter has a length of 0 m");
+  }
+  return samples_m;
+}
+
+}  // namespace ridgeline
