@@ -33,6 +33,7 @@ struct PlanOptions {
   double battery_wh = 100;
   std::optional<double> tx_power_dbm;
   std::optional<double> margin_db;
+  std::size_t max_hop_count = default_max_hop_count;
   int thread_count = tbb::task_arena::automatic;
 };
 
@@ -53,7 +54,8 @@ PlanSettings make_settings(const PlanOptions& options, const Scenario& scenario)
            .mast_height_m = options.mast_height_m,
            .tx_power_dbm = options.tx_power_dbm.value_or(scenario.radio.tx_power_dbm[0]),
            .battery_wh = options.battery_wh},
-          options.margin_db.value_or(get_default_margin_db(scenario))};
+          options.margin_db.value_or(get_default_margin_db(scenario)),
+          options.max_hop_count};
 }
 
 /// Reports what would otherwise fail only after the search.
@@ -116,6 +118,10 @@ void add_search_options(CLI::App& command, PlanOptions& options) {
       .add_option("--target-share", options.goal.target_share,
                   "Share of the time for which each division needs a path to the command post")
       ->check(make_range_validator(0.0, 1.0))
+      ->capture_default_str();
+  command
+      .add_option("--max-hops", options.max_hop_count, "Most links on a path to the command post")
+      ->check(CLI::Range(1, 100))
       ->capture_default_str();
   command.add_option("--max-repeaters", options.goal.max_repeater_count, "Most sites to propose")
       ->check(CLI::Range(0, 100))

@@ -10,50 +10,19 @@ namespace {
 
 constexpr std::size_t sample_count = 60;
 
-/// Returns the connected components of `stations`, as lists of indices.
-std::vector<std::vector<std::size_t>> find_islands(const LinkCriterion& criterion,
-                                                   std::span<const Station> stations) {
-  std::vector<std::size_t> unvisited(stations.size());
-  std::iota(unvisited.begin(), unvisited.end(), 0);
-  std::vector<std::vector<std::size_t>> islands;
-  while (!unvisited.empty()) {
-    std::vector<std::size_t>& island = islands.emplace_back(1, unvisited.back());
-    unvisited.pop_back();
-    for (std::size_t index = 0; index < island.size(); ++index) {
-      const auto neighbors =
-          std::partition(unvisited.begin(), unvisited.end(), [&](std::size_t other) {
-            return !criterion.has_link(stations[island[index]], stations[other]);
-          });
-      island.insert(island.end(), neighbors, unvisited.end());
-      unvisited.erase(neighbors, unvisited.end());
-    }
-  }
-  return islands;
-}
-
-/// Omits each member that is so near an earlier one that their terrain losses count as equal.
-std::vector<Station> select_distinct_stations(std::span<const Station> stations,
-                                              std::span<const std::size_t> members) {
-  std::vector<Station> distinct;
-  for (const std::size_t member : members) {
-    const Antenna& antenna = stations[member].antenna;
-    if (std::ranges::none_of(distinct, [&](const Station& other) {
-          return other.antenna.height_m == antenna.height_m &&
-                 get_length(other.antenna.position_m - antenna.position_m) <
-                     TerrainLosses::update_distance_m;
-        })) {
-      distinct.push_back(stations[member]);
-    }
-  }
-  return distinct;
+void unite_sets(std::span<std::uint64_t> set, std::span<const std::uint64_t> other) {
+  std::transform(set.begin(), set.end(), other.begin(), set.begin(), std::bit_or<>());
 }
 
 }  // namespace
 
 LinkGraph::LinkGraph(const Scenario& scenario, const LinkCriterion& criterion,
                      std::span<const Division> divisions, std::vector<Station> sites,
-                     const ProgressHandler& handle_progress)
-    : sites_(std::move(sites)), site_links_(sites_.size()), samples_(sample_count) {
+                     std::size_t max_hop_count, const ProgressHandler& handle_progress)
+    : max_hop_count_(max_hop_count),
+      sites_(std::move(sites)),
+      site_links_(sites_.size()),
+      samples_(sample_count) {
   for (const Division& division : divisions) {
     sample_counts_.push_back(static_cast<double>(division.members.size() * sample_count));
   }
@@ -67,96 +36,133 @@ LinkGraph::LinkGraph(const Scenario& scenario, const LinkCriterion& criterion,
   mirror_lower_triangle(site_links_, sites_.size());
   run_stage(handle_progress, "Links to people", sample_count, [&](std::size_t index) {
     const double time_s = scenario.duration_s * static_cast<double>(index) / (sample_count - 1);
-    samples_[index] = build_sample(scenario, criterion, divisions, time_s);
+    samples_[index] = build_sample(list_nodes(scenario, divisions, time_s), criterion);
   });
 }
 
-LinkGraph::Sample LinkGraph::build_sample(const Scenario& scenario, const LinkCriterion& criterion,
-                                          std::span<const Division> divisions,
-                                          double time_s) const {
-  // Station 0 is the command post, which may be a repeater. It belongs to no division.
-  std::vector<Station> stations = {get_station(scenario, scenario.command_post.value(), time_s)};
-  std::vector<std::size_t> division_indices(1);
+std::vector<LinkGraph::Node> LinkGraph::list_nodes(const Scenario& scenario,
+                                                   std::span<const Division> divisions,
+                                                   double time_s) {
+  std::vector<Node> nodes = {{get_station(scenario, scenario.command_post.value_or(0), time_s)}};
   for (std::size_t division = 0; division < divisions.size(); ++division) {
     for (const RadioId radio : divisions[division].members) {
-      stations.push_back(get_station(scenario, radio, time_s));
-      division_indices.push_back(division);
-    }
-  }
-  const auto islands = find_islands(criterion, stations);
-  Sample sample;
-  sample.word_count = get_word_count(islands.size());
-  sample.member_counts.resize(islands.size() * divisions.size());
-  sample.site_islands.resize(sites_.size() * sample.word_count);
-  for (std::size_t island = 0; island < islands.size(); ++island) {
-    for (const std::size_t member : islands[island]) {
-      if (member == 0) {
-        sample.command_post_island = island;
+      const Station station = get_station(scenario, radio, time_s);
+      const auto node = std::find_if(nodes.begin() + 1, nodes.end(), [&](const Node& other) {
+        return other.division == division &&
+               get_length(other.station.antenna.position_m - station.antenna.position_m) <
+                   TerrainLosses::update_distance_m;
+      });
+      if (node == nodes.end()) {
+        nodes.push_back({station, division, 1});
       } else {
-        ++sample.member_counts[island * divisions.size() + division_indices[member]];
-      }
-    }
-    const std::vector<Station> members = select_distinct_stations(stations, islands[island]);
-    for (std::size_t site = 0; site < sites_.size(); ++site) {
-      if (std::ranges::any_of(members, [&](const Station& member) {
-            return criterion.has_link(sites_[site], member);
-          })) {
-        set_bit(std::span(sample.site_islands).subspan(site * sample.word_count), island);
+        ++node->member_count;
       }
     }
   }
-  return sample;
+  return nodes;
 }
 
-bool LinkGraph::is_adjacent(const Sample& sample, const Component& component,
-                            std::size_t site) const {
-  const std::span<const std::uint64_t> islands = sample.get_islands(site);
-  return std::inner_product(islands.begin(), islands.end(), component.islands.begin(),
+LinkGraph::Sample LinkGraph::build_sample(std::vector<Node> nodes,
+                                          const LinkCriterion& criterion) const {
+  BitMatrix node_links(nodes.size());
+  std::vector<NodeSet> site_nodes(sites_.size(), NodeSet(get_word_count(nodes.size())));
+  for (std::size_t node = 0; node < nodes.size(); ++node) {
+    for (std::size_t other = 0; other < node; ++other) {
+      if (criterion.has_link(nodes[node].station, nodes[other].station)) {
+        node_links.set_cell(node, other);
+      }
+    }
+    for (std::size_t site = 0; site < sites_.size(); ++site) {
+      if (criterion.has_link(nodes[node].station, sites_[site])) {
+        set_bit(site_nodes[site], node);
+      }
+    }
+  }
+  mirror_lower_triangle(node_links, nodes.size());
+  return {std::move(nodes), std::move(node_links), std::move(site_nodes)};
+}
+
+bool LinkGraph::is_adjacent(const Sample& sample, std::size_t site, const NodeSet& nodes,
+                            std::span<const std::size_t> other_sites) const {
+  return std::inner_product(nodes.begin(), nodes.end(), sample.site_nodes[site].begin(),
                             std::uint64_t{0}, std::bit_or<>(), std::bit_and<>()) != 0 ||
-         std::ranges::any_of(component.sites,
+         std::ranges::any_of(other_sites,
                              [&](std::size_t other) { return site_links_.test_cell(other, site); });
 }
 
-void LinkGraph::find_component(const Sample& sample, const SiteList& sites,
-                               Component& component) const {
-  component.islands.assign(sample.word_count, 0);
-  set_bit(component.islands, sample.command_post_island);
-  component.sites.clear();
-  for (bool has_grown = true; has_grown && component.sites.size() < sites.size();) {
-    has_grown = false;
-    for (const std::size_t site : sites) {
-      if (std::ranges::count(component.sites, site) == 0 && is_adjacent(sample, component, site)) {
-        component.sites.push_back(site);
-        std::ranges::transform(component.islands, sample.get_islands(site),
-                               component.islands.begin(), std::bit_or<>());
-        has_grown = true;
-      }
+void LinkGraph::run_search(const Sample& sample, const SiteList& sites, std::size_t hop_count,
+                           Search& search) const {
+  search.frontier_nodes.assign(get_word_count(sample.nodes.size()), 0);
+  set_bit(search.frontier_nodes, 0);
+  search.next_nodes = search.reached_nodes = search.frontier_nodes;
+  search.sites = sites;
+  search.reached_site_count = 0;
+  std::span<const std::size_t> frontier_sites;
+  for (std::size_t hop = 0; hop < hop_count; ++hop) {
+    visit_set_bits(search.frontier_nodes, [&](std::size_t node) {
+      unite_sets(search.next_nodes, sample.node_links.get_row(node));
+    });
+    for (const std::size_t site : frontier_sites) {
+      unite_sets(search.next_nodes, sample.site_nodes[site]);
     }
+    const auto unreached_sites = std::span(search.sites).subspan(search.reached_site_count);
+    const auto end =
+        std::partition(unreached_sites.begin(), unreached_sites.end(), [&](std::size_t site) {
+          return is_adjacent(sample, site, search.frontier_nodes, frontier_sites);
+        });
+    frontier_sites = {unreached_sites.begin(), end};
+    search.reached_site_count += frontier_sites.size();
+    if (frontier_sites.empty() && search.next_nodes == search.reached_nodes) {
+      break;
+    }
+    std::ranges::transform(search.next_nodes, search.reached_nodes, search.frontier_nodes.begin(),
+                           std::bit_xor<>());
+    search.reached_nodes = search.next_nodes;
   }
 }
 
+void LinkGraph::subtract_unreached(const Sample& sample, const SiteList& sites, Search& search,
+                                   std::vector<double>& shares) const {
+  run_search(sample, sites, max_hop_count_, search);
+  std::ranges::transform(search.reached_nodes, search.next_nodes.begin(), std::bit_not<>());
+  visit_set_bits(search.next_nodes, [&](std::size_t index) {
+    if (index < sample.nodes.size()) {
+      const Node& node = sample.nodes[index];
+      shares[node.division] -= node.member_count / sample_counts_[node.division];
+    }
+  });
+}
+
 std::vector<double> LinkGraph::compute_connected_shares(const SiteList& sites) const {
-  std::vector<double> shares(get_division_count());
-  Component component;
+  std::vector<double> shares(sample_counts_.size(), 1);
+  Search search;
   for (const Sample& sample : samples_) {
-    find_component(sample, sites, component);
-    visit_set_bits(component.islands, [&](std::size_t island) {
-      for (std::size_t division = 0; division < shares.size(); ++division) {
-        shares[division] += sample.member_counts[island * shares.size() + division];
-      }
+    subtract_unreached(sample, sites, search, shares);
+  }
+  return shares;
+}
+
+double LinkGraph::compute_deficit(const SiteList& sites, double target_share, double limit) const {
+  std::vector<double> shares(sample_counts_.size(), 1);
+  Search search;
+  double deficit = 0;
+  for (std::size_t index = 0; index < sample_count && deficit <= limit; ++index) {
+    subtract_unreached(samples_[index], sites, search, shares);
+    deficit = std::accumulate(shares.begin(), shares.end(), 0.0, [&](double sum, double share) {
+      return sum + std::max(0.0, target_share - share);
     });
   }
-  std::ranges::transform(shares, sample_counts_, shares.begin(), std::divides<>());
-  return shares;
+  return deficit;
 }
 
 std::vector<double> LinkGraph::compute_site_shares(const SiteList& sites) const {
   std::vector<double> shares(sites_.size());
-  Component component;
+  Search search;
   for (const Sample& sample : samples_) {
-    find_component(sample, sites, component);
+    run_search(sample, sites, max_hop_count_ - 1, search);
+    const auto reached_sites = std::span(search.sites).first(search.reached_site_count);
     for (std::size_t site = 0; site < sites_.size(); ++site) {
-      shares[site] += is_adjacent(sample, component, site) ? 1 : 0;
+      shares[site] += is_adjacent(sample, site, search.reached_nodes, reached_sites) ? 1 : 0;
     }
   }
   for (double& share : shares) {

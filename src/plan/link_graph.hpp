@@ -15,55 +15,70 @@ namespace ridgeline {
 /// Indices into `LinkGraph::get_sites`.
 using SiteList = std::vector<std::size_t>;
 
-/// The links between people and sites at sample times throughout a scenario. At each time, the
-/// people who are connected without any repeater are merged into one *island*, so that testing a
-/// set of sites evaluates no terrain profile. Const methods are thread-safe.
+/// The links between people and sites at sample times throughout a scenario, as bit sets, so that
+/// testing a set of sites evaluates no terrain profile. A *path* has at most `max_hop_count` links.
+/// Const methods are thread-safe.
 class LinkGraph {
  public:
   /// Requires `scenario.command_post`.
   LinkGraph(const Scenario& scenario, const LinkCriterion& criterion,
             std::span<const Division> divisions, std::vector<Station> sites,
-            const ProgressHandler& handle_progress);
+            std::size_t max_hop_count, const ProgressHandler& handle_progress);
 
   [[nodiscard]] const std::vector<Station>& get_sites() const { return sites_; }
-  [[nodiscard]] std::size_t get_division_count() const { return sample_counts_.size(); }
   [[nodiscard]] const BitMatrix& get_site_links() const { return site_links_; }
   /// Returns, for each division, the share of its members and sample times with a path to the
   /// command post if `sites` have repeaters.
   [[nodiscard]] std::vector<double> compute_connected_shares(const SiteList& sites) const;
+  /// Returns the sum over the divisions of the amount by which each misses `target_share`. If that
+  /// exceeds `limit`, returns any value above `limit`.
+  [[nodiscard]] double compute_deficit(const SiteList& sites, double target_share,
+                                       double limit) const;
   /// Returns, for each site of the graph, the share of the sample times at which one more repeater
   /// there would have a path to the command post if `sites` have repeaters.
   [[nodiscard]] std::vector<double> compute_site_shares(const SiteList& sites) const;
 
  private:
-  using IslandSet = std::vector<std::uint64_t>;
+  using NodeSet = std::vector<std::uint64_t>;
+
+  /// People of one division who are so near each other that their terrain losses count as equal.
+  struct Node {
+    Station station;
+    std::size_t division = 0;
+    std::uint32_t member_count = 0;
+  };
 
   struct Sample {
-    std::size_t command_post_island = 0;
-    std::size_t word_count = 0;
-    /// Indexed by `island * get_division_count() + division`.
-    std::vector<std::uint32_t> member_counts;
-    /// For each site, `word_count` words with a bit for each island that it has a link to.
-    std::vector<std::uint64_t> site_islands;
-
-    [[nodiscard]] std::span<const std::uint64_t> get_islands(std::size_t site) const {
-      return std::span(site_islands).subspan(site * word_count, word_count);
-    }
+    /// Node 0 is the command post, which has no members and may be a repeater.
+    std::vector<Node> nodes;
+    BitMatrix node_links;
+    /// For each site, the nodes that it has a link to.
+    std::vector<NodeSet> site_nodes;
   };
 
-  /// The islands and sites that have a path to the command post.
-  struct Component {
-    IslandSet islands;
+  /// The state of a breadth-first search from the command post. Searches reuse its memory.
+  struct Search {
+    NodeSet reached_nodes;
+    NodeSet frontier_nodes;
+    NodeSet next_nodes;
+    /// The reached sites by ascending depth, and then the others.
     SiteList sites;
+    std::size_t reached_site_count = 0;
   };
 
-  [[nodiscard]] Sample build_sample(const Scenario& scenario, const LinkCriterion& criterion,
-                                    std::span<const Division> divisions, double time_s) const;
-  [[nodiscard]] bool is_adjacent(const Sample& sample, const Component& component,
-                                 std::size_t site) const;
-  /// Reuses the memory of `component`.
-  void find_component(const Sample& sample, const SiteList& sites, Component& component) const;
+  static std::vector<Node> list_nodes(const Scenario& scenario, std::span<const Division> divisions,
+                                      double time_s);
+  [[nodiscard]] Sample build_sample(std::vector<Node> nodes, const LinkCriterion& criterion) const;
+  /// Returns true if `site` has a link to one of `nodes` or `other_sites`.
+  [[nodiscard]] bool is_adjacent(const Sample& sample, std::size_t site, const NodeSet& nodes,
+                                 std::span<const std::size_t> other_sites) const;
+  void run_search(const Sample& sample, const SiteList& sites, std::size_t hop_count,
+                  Search& search) const;
+  /// Subtracts the people without a path in `sample` from the `shares` of their divisions.
+  void subtract_unreached(const Sample& sample, const SiteList& sites, Search& search,
+                          std::vector<double>& shares) const;
 
+  std::size_t max_hop_count_;
   std::vector<Station> sites_;
   BitMatrix site_links_;
   std::vector<Sample> samples_;

@@ -164,7 +164,8 @@ Plan plan_repeaters(const Scenario& scenario, const PlanSettings& settings,
     stations.push_back({{site_m, settings.equipment.mast_height_m},
                         settings.equipment.tx_power_dbm - scenario.radio.tx_power_dbm[0]});
   }
-  const LinkGraph graph(scenario, criterion, divisions, stations, handle_progress);
+  const LinkGraph graph(scenario, criterion, divisions, stations, settings.max_hop_count,
+                        handle_progress);
   const SiteList sites = select_sites(graph, existing_sites.size(), settings.goal, handle_progress);
 
   Plan plan{.scenario = scenario,

@@ -10,12 +10,18 @@
 
 namespace ridgeline {
 
+/// A scored pair has at most 10 links with 3 dB of margin. Links with the default margin are shorter,
+/// so a path may have more of them. See journal/repeater-planning.md.
+inline constexpr std::size_t default_max_hop_count = 13;
+
 struct PlanSettings {
   SearchGoal goal;
   /// The mast, power and battery of each proposed repeater.
   Repeater equipment;
   /// The least median margin of a link.
   double min_margin_db = 0;
+  /// The most links on a path to the command post.
+  std::size_t max_hop_count = default_max_hop_count;
 };
 
 /// Returns the scorer's 3 dB plus the shadowing that 95% of the links stay within.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <map>
 #include <numeric>
 
 namespace ridgeline {
@@ -42,25 +43,30 @@ class SiteSearch {
   }
 
  private:
-  /// Returns the sum over the divisions of the amount by which each misses `target_share`.
-  [[nodiscard]] double compute_deficit(const SiteList& sites, double target_share) const {
+  /// Returns the deficit of `sites` or, with `survives_loss`, the highest without any one of them.
+  /// If that exceeds `limit`, returns any value above `limit`.
+  [[nodiscard]] double compute_worst_deficit(const SiteList& sites, bool survives_loss,
+                                             double target_share, double limit) const {
+    if (!survives_loss || sites.empty()) {
+      return graph_.compute_deficit(sites, target_share, limit);
+    }
     double deficit = 0;
-    for (const double share : graph_.compute_connected_shares(sites)) {
-      deficit += std::max(0.0, target_share - share);
+    for (std::size_t index = 0; index < sites.size() && deficit <= limit; ++index) {
+      deficit = std::max(
+          deficit, graph_.compute_deficit(remove_site(sites, sites[index]), target_share, limit));
     }
     return deficit;
   }
 
-  /// Returns the highest deficit with all `sites` or, with `survives_loss`, with all but any one.
-  /// Stops at the first that exceeds `limit`.
-  [[nodiscard]] double compute_worst_deficit(const SiteList& sites, bool survives_loss,
-                                             double target_share, double limit) const {
-    double deficit = compute_deficit(sites, target_share);
-    for (std::size_t index = 0; survives_loss && index < sites.size() && deficit <= limit;
-         ++index) {
-      deficit = std::max(deficit, compute_deficit(remove_site(sites, sites[index]), target_share));
+  /// Puts the site whose loss is worst first, so that `compute_worst_deficit` stops early.
+  [[nodiscard]] SiteList sort_by_importance(SiteList sites) const {
+    std::map<std::size_t, double> deficits;
+    for (const std::size_t site : sites) {
+      deficits[site] = graph_.compute_deficit(remove_site(sites, site), 1, infinity);
     }
-    return deficit;
+    std::ranges::stable_sort(sites, std::greater<>(),
+                             [&](std::size_t site) { return deficits[site]; });
+    return sites;
   }
 
   /// Returns the site outside `sites_` with the lowest cost, and of equal ones the first.
@@ -85,8 +91,9 @@ class SiteSearch {
       shares[site] = -1;
     }
     SiteList queue;
+    const double min_share = shares.empty() ? 0 : std::ranges::max(shares) / 2;
     for (std::size_t site = 0; site < shares.size(); ++site) {
-      if (shares[site] >= std::ranges::max(shares) / 2 && shares[site] > 0) {
+      if (shares[site] >= min_share && shares[site] > 0) {
         queue.push_back(site);
       }
     }
@@ -114,7 +121,7 @@ class SiteSearch {
     for (bool has_grown = true; has_grown;) {
       handle_progress_(fmt::format("Adding to {} sites", sites_.size() - existing_count_), 0);
       const SiteList active_sites = lost_site ? remove_site(sites_, *lost_site) : sites_;
-      const double deficit = compute_deficit(active_sites, goal_.target_share);
+      const double deficit = graph_.compute_deficit(active_sites, goal_.target_share, infinity);
       const std::vector<SiteList> chains = find_chains(active_sites);
       const auto get_cost = [&](const SiteList& additions) {
         if (additions.empty() ||
@@ -123,7 +130,7 @@ class SiteSearch {
         }
         SiteList sites = active_sites;
         sites.insert(sites.end(), additions.begin(), additions.end());
-        return (compute_deficit(sites, goal_.target_share) - deficit) /
+        return (graph_.compute_deficit(sites, goal_.target_share, infinity) - deficit) /
                static_cast<double>(additions.size());
       };
       const Choice single = find_best_site([&](std::size_t site) { return get_cost({site}); });
@@ -154,8 +161,9 @@ class SiteSearch {
     for (std::size_t first = existing_count_; first < sites_.size(); ++first) {
       for (std::size_t second = first + 1; second < sites_.size(); ++second) {
         const SiteList others = remove_site(remove_site(sites_, sites_[first]), sites_[second]);
-        const Choice choice =
-            find_best_site([&](std::size_t site) { return get_deficit(add_site(others, site)); });
+        const SiteList sorted_others = sort_by_importance(others);
+        const Choice choice = find_best_site(
+            [&](std::size_t site) { return get_deficit(add_site(sorted_others, site)); });
         if (choice.cost <= limit) {
           sites_ = add_site(others, choice.site);
           return true;
@@ -170,12 +178,14 @@ class SiteSearch {
   /// deficit stays within `limit`. Returns true if any moved.
   bool try_relocation(bool survives_loss, double limit) {
     bool has_moved = false;
+    const std::size_t count = sites_.size() - existing_count_;
+    StageProgress progress(handle_progress_, fmt::format("Moving {} sites", count), count);
     for (std::size_t index = existing_count_; index < sites_.size(); ++index) {
       const double max_cost =
           compute_worst_deficit(sites_, survives_loss, 1, infinity) - share_tolerance;
+      const SiteList others = sort_by_importance(remove_site(sites_, sites_[index]));
       const Choice choice = find_best_site([&](std::size_t site) {
-        SiteList sites = sites_;
-        sites[index] = site;
+        const SiteList sites = add_site(others, site);
         const double cost = compute_worst_deficit(sites, survives_loss, 1, max_cost);
         return cost <= max_cost && compute_worst_deficit(sites, survives_loss, goal_.target_share,
                                                          limit) <= limit
@@ -186,6 +196,7 @@ class SiteSearch {
         sites_[index] = choice.site;
         has_moved = true;
       }
+      progress.finish_step();
     }
     return has_moved;
   }

@@ -11,7 +11,7 @@ namespace {
 
 /// Rounds down, so that a share below a limit never reads as the limit.
 std::string format_share(double share) {
-  return fmt::format("{:.1f}%", std::floor(share * 1000 + share_tolerance) / 10);
+  return fmt::format("{:.1f}%", std::floor((share + share_tolerance) * 1000) / 10);
 }
 
 std::string format_sites(const Plan& plan) {
@@ -53,7 +53,8 @@ std::string describe_verdict(std::span<const ConfirmationRun> runs) {
       format_share(min_confirmed_live_share),
       is_connected ? "The radios were connected, so the cause is the protocol or the channel's "
                      "capacity, not the terrain."
-                   : "Too few pairs were connected: raise --margin-db or --target-share, and check "
+                   : "Too few pairs were connected: raise --margin-db or --target-share, lower "
+                     "--max-hops, or check "
                      "the scenario's faults.");
 }
 
@@ -65,9 +66,10 @@ std::string format_plan_summary(const Plan& plan, const PlanSettings& settings) 
            static_cast<double>(plan.coverage.size());
   };
   const Vector2 size_m = plan.raster.get_area().high - plan.raster.get_area().low;
-  const std::string target = fmt::format(
-      "each division has a path for {} of the time{}", format_share(settings.goal.target_share),
-      settings.goal.survives_loss ? ", without any one repeater too" : "");
+  const std::string target =
+      fmt::format("each division has a path of at most {} hops for {} of the time{}",
+                  settings.max_hop_count, format_share(settings.goal.target_share),
+                  settings.goal.survives_loss ? ", without any one repeater too" : "");
   return fmt::format(
       "Proposed repeaters: {} of {} candidate sites, with {} m masts and a link margin of {:.1f} "
       "dB\nDead zones: {} of {:.1f} km x {:.1f} km before, {} with the plan\n{}{}\n{}\n",
@@ -75,11 +77,11 @@ std::string format_plan_summary(const Plan& plan, const PlanSettings& settings) 
       settings.min_margin_db, format_share(1 - get_area_share(Coverage::existing)),
       size_m.east / 1000, size_m.north / 1000, format_share(get_area_share(Coverage::dead_zone)),
       format_sites(plan), format_divisions(plan),
-      plan.is_target_met
-          ? fmt::format("Target met: {}.", target)
-          : fmt::format("TARGET MISSED: no plan was found in which {}.\nRaise --max-repeaters or "
-                        "--mast-height-m, or lower --target-share.",
-                        target));
+      plan.is_target_met ? fmt::format("Target met: {}.", target)
+                         : fmt::format("TARGET MISSED: no plan was found in which {}.\nRaise "
+                                       "--max-repeaters, --max-hops or "
+                                       "--mast-height-m, or lower --target-share.",
+                                       target));
 }
 
 std::string format_confirmation_summary(const Plan& plan, std::span<const ConfirmationRun> runs) {

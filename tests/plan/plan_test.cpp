@@ -9,6 +9,7 @@
 namespace ridgeline {
 namespace {
 
+using testing::DoubleNear;
 using testing::ElementsAre;
 
 void ignore_progress(std::string_view /*stage*/, double /*share*/) {}
@@ -40,7 +41,8 @@ PlanSettings make_settings(SearchGoal goal = {}, double min_margin_db = 0) {
 
 /// Searches `sites_m` on level ground, and returns the selected indices in ascending order.
 SiteList search_sites(const std::vector<Vector2>& people_m, const std::vector<Vector2>& sites_m,
-                      const SearchGoal& goal = {}, std::size_t existing_count = 0) {
+                      const SearchGoal& goal = {}, std::size_t existing_count = 0,
+                      std::size_t max_hop_count = 10) {
   const Scenario scenario = make_incident(people_m);
   std::vector<Station> stations;
   stations.reserve(sites_m.size());
@@ -48,7 +50,7 @@ SiteList search_sites(const std::vector<Vector2>& people_m, const std::vector<Ve
     stations.push_back({{site_m, 1.5}});
   }
   const LinkGraph graph(scenario, LinkCriterion(scenario, 0), list_divisions(scenario), stations,
-                        ignore_progress);
+                        max_hop_count, ignore_progress);
   SiteList sites = select_sites(graph, existing_count, goal, ignore_progress);
   std::ranges::sort(sites);
   return sites;
@@ -74,6 +76,12 @@ TEST(SiteSearch, PeopleWhoRelayForEachOtherNeedNoRepeater) {
   EXPECT_THAT(search_sites({{0, 0}, {2400, 0}, {4800, 0}}, {{2400, 100}}), ElementsAre());
 }
 
+TEST(SiteSearch, PathWithTooManyHopsGetsAShortcut) {
+  const std::vector<Vector2> people_m = {{0, 0}, {1000, 2200}, {3400, 2200}, {4400, 0}};
+  EXPECT_THAT(search_sites(people_m, {{2200, 0}}, {}, 0, 3), ElementsAre());
+  EXPECT_THAT(search_sites(people_m, {{2200, 0}}, {}, 0, 2), ElementsAre(0));
+}
+
 TEST(SiteSearch, DistantDivisionGetsTheShortestChain) {
   const std::vector<Vector2> sites_m = {{1200, 0}, {2400, 0}, {3600, 0}, {4800, 0},
                                         {6000, 0}, {7200, 0}, {8400, 0}};
@@ -88,7 +96,7 @@ TEST(SiteSearch, ExistingRepeaterIsKeptAndUsed) {
 
 TEST(SiteSearch, SiteThatLaterOnesMakeRedundantIsRemoved) {
   // Site 0 connects four of the six people, and each other site connects three.
-  const std::vector<Vector2> people_m = {{0, 0},        {3500, 1300},  {3500, 1310}, {3500, -1300},
+  const std::vector<Vector2> people_m = {{0, 0},        {3500, 1300}, {3500, 1310}, {3500, -1300},
                                          {3500, -1310}, {1200, 3900}, {1200, -3900}};
   EXPECT_THAT(search_sites(people_m, {{2200, 0}, {1700, 1700}, {1700, -1700}}), ElementsAre(1, 2));
 }
@@ -109,7 +117,8 @@ TEST(Plan, EachRidgeGetsOneRepeaterOnItsCrest) {
     EXPECT_NEAR(site.elevation_m.value_or(0), 200, 0.1);
   }
   for (const DivisionResult& result : plan.divisions) {
-    EXPECT_THAT(result, testing::FieldsAre(testing::_, 0, 1, 0));
+    EXPECT_THAT(result,
+                testing::FieldsAre(testing::_, DoubleNear(0, 1e-9), 1, DoubleNear(0, 1e-9)));
   }
   EXPECT_EQ(plan.coverage[plan.raster.find_cell({100, 0})], Coverage::existing);
   EXPECT_EQ(plan.coverage[plan.raster.find_cell({1900, 0})], Coverage::proposed);
