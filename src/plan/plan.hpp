@@ -10,8 +10,8 @@
 
 namespace ridgeline {
 
-/// A scored pair has at most 10 links with 3 dB of margin. Links with the default margin are shorter,
-/// so a path may have more of them. See journal/repeater-planning.md.
+/// A scored pair has at most 10 links with 3 dB of margin. Links with the default margin are
+/// shorter, so a path may have more of them. See journal/repeater-planning.md.
 inline constexpr std::size_t default_max_hop_count = 13;
 
 struct PlanSettings {
