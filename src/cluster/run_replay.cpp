@@ -260,8 +260,15 @@ class RunReplay {
     for (RadioId radio = 0; radio < radio_count_; ++radio) {
       aboard_flags[radio] = scenario_.get_track_state(radio, time_s).is_aboard ? 1 : 0;
     }
+    std::optional<LinksInRange> links_in_range;
+    if (setup_.command_post &&
+        (!cut_begin_times_us_.empty() ||
+         has_link_fault(scenario_.channel, timeline_.get_faults().get_conditions()))) {
+      links_in_range = find_links_in_range(timeline_.get_links(), radio_count_);
+    }
     scorer_.begin_second({time_s, get_true_positions(time_s), aboard_flags,
-                          update_battery_shares(seconds), find_scored_links()});
+                          update_battery_shares(seconds), find_scored_links(),
+                          std::move(links_in_range)});
   }
 
   /// Returns each observer's views of this second. A late response can add a second one.

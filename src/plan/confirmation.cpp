@@ -12,37 +12,13 @@
 namespace ridgeline {
 namespace {
 
-/// Counts the seconds for which the command post's map shows each radio as live.
-class CommandPostObserver final : public SimulationObserver {
+class ProgressObserver final : public SimulationObserver {
  public:
-  CommandPostObserver(const Scenario& scenario, StageProgress& progress)
-      : command_post_(scenario.command_post),
-        live_counts_(scenario.get_radio_count()),
-        progress_(progress) {}
+  explicit ProgressObserver(StageProgress& progress) : progress_(progress) {}
 
-  void handle_view(const ObserverView& view) override {
-    if (view.observer == command_post_ && view.time_us >= settling_s * microseconds_per_second) {
-      ++view_count_;
-      for (std::size_t radio = 0; radio < live_counts_.size(); ++radio) {
-        live_counts_[radio] += view.entries[radio].status == EntryStatus::live ? 1 : 0;
-      }
-    }
-  }
   void end_second(IncidentTimeS /*time_s*/) override { progress_.finish_step(); }
 
-  [[nodiscard]] double compute_live_share(const Division& division) const {
-    double live_count = 0;
-    for (const RadioId radio : division.members) {
-      live_count += live_counts_[radio];
-    }
-    return live_count /
-           static_cast<double>(std::max<std::size_t>(view_count_, 1) * division.members.size());
-  }
-
  private:
-  std::optional<RadioId> command_post_;
-  std::vector<std::uint32_t> live_counts_;
-  std::size_t view_count_ = 0;
   StageProgress& progress_;
 };
 
@@ -63,15 +39,15 @@ void simulate_run(const Plan& plan, const Protocol& protocol, std::uint32_t thre
     const double lost_s = second_count - std::max<double>(fault.at_s, settling_s);
     scorable_s -= lost_s * 2 / scenario.get_radio_count();
   }
-  CommandPostObserver observer(scenario, progress);
+  ProgressObserver observer(progress);
   SimulationOptions options;
   options.thread_count = thread_count;
   options.observers = {&observer};
   const Report report = run_simulation(scenario, protocol, options);
   run.connected_share = report.scored_share * second_count / scorable_s;
   run.live_share = report.everyone.live_share;
-  for (const DivisionResult& result : plan.divisions) {
-    run.division_live_shares.push_back(observer.compute_live_share(result.division));
+  for (const DivisionVisibility& division : report.command_post.value().divisions) {
+    run.division_live_shares.push_back(division.total.get_live_share());
   }
   for (std::size_t index = 0; index < promise_count; ++index) {
     if (report.violations.counts.at(index) != 0) {

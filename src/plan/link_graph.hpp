@@ -5,9 +5,9 @@
 #include <span>
 #include <vector>
 
-#include "plan/divisions.hpp"
 #include "plan/progress.hpp"
 #include "plan/stations.hpp"
+#include "scenario/divisions.hpp"
 #include "scoring/bit_matrix.hpp"
 
 namespace ridgeline {

@@ -4,9 +4,9 @@
 #include <utility>
 #include <vector>
 
-#include "plan/divisions.hpp"
 #include "plan/raster.hpp"
 #include "plan/site_search.hpp"
+#include "scenario/divisions.hpp"
 
 namespace ridgeline {
 

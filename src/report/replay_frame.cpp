@@ -9,6 +9,8 @@
 #include <initializer_list>
 #include <stdexcept>
 
+#include "scoring/islands.hpp"
+
 namespace ridgeline {
 namespace {
 
@@ -78,9 +80,17 @@ std::string compress_bytes(const std::string& bytes) {
 
 }  // namespace
 
-ReplayFrame::ReplayFrame(const SecondSnapshot& snapshot) : views_(snapshot.positions.size()) {
+ReplayFrame::ReplayFrame(const SecondSnapshot& snapshot, RadioId first_root)
+    : positions_(snapshot.positions.begin(), snapshot.positions.end()),
+      links_(snapshot.links),
+      running_radios_(get_word_count(positions_.size())),
+      first_root_(first_root),
+      views_(positions_.size()) {
   for (std::size_t radio = 0; radio < snapshot.positions.size(); ++radio) {
     const RadioCondition& condition = snapshot.conditions[radio];
+    if (condition.is_running()) {
+      set_bit(running_radios_, radio);
+    }
     radios_.push_back(
         {.east_m = static_cast<std::int32_t>(std::lround(snapshot.positions[radio].east_m)),
          .north_m = static_cast<std::int32_t>(std::lround(snapshot.positions[radio].north_m)),
@@ -109,16 +119,19 @@ std::vector<ReplayEntry> ReplayFrame::get_shown_entries(std::size_t subject) con
 }
 
 std::string ReplayFrame::encode() const {
-  std::array<std::string, 4> subject_columns;
+  std::array<std::string, 5> subject_columns;
   std::array<std::string, 5> palette_columns;
   std::string indices;
   Radio previous;
+  const std::vector<RadioId> parents =
+      find_link_parents(links_, running_radios_, positions_, first_root_);
   for (std::size_t subject = 0; subject < radios_.size(); ++subject) {
     const Radio& truth = radios_[subject];
     const std::vector<ReplayEntry> entries = get_shown_entries(subject);
     const std::vector<ReplayEntry> palette = build_palette(entries);
-    append_row(subject_columns, {truth.flags, truth.east_m - previous.east_m,
-                                 truth.north_m - previous.north_m, std::ssize(palette)});
+    append_row(subject_columns,
+               {truth.flags, truth.east_m - previous.east_m, truth.north_m - previous.north_m,
+                parents[subject] - static_cast<std::int64_t>(subject), std::ssize(palette)});
     for (const ReplayEntry& entry : palette) {
       append_row(palette_columns, {entry.flags, entry.east_m - truth.east_m,
                                    entry.north_m - truth.north_m, entry.age_s, entry.radius_m});

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/types.hpp"
+#include "scoring/connectivity.hpp"
 #include "simulator/simulation.hpp"
 
 namespace ridgeline {
@@ -25,7 +26,8 @@ struct ReplayEntry {
 /// The ground truth and all observers' maps at one second.
 class ReplayFrame {
  public:
-  explicit ReplayFrame(const SecondSnapshot& snapshot);
+  /// The tree of links that contains `first_root` has that radio as its root.
+  ReplayFrame(const SecondSnapshot& snapshot, RadioId first_root);
 
   /// Required for each running radio. May run concurrently for distinct observers.
   void add_view(const ObserverView& view);
@@ -33,7 +35,7 @@ class ReplayFrame {
   /// Returns a zlib stream of zigzag varints, which web/report/replay_frame.js decodes:
   ///
   /// 1. For all radios, column by column: flags; true east and north, as differences from the
-  ///    previous radio.
+  ///    previous radio; the result of `find_link_parents`, as a difference from the radio.
   /// 2. For each subject, the size of its palette: the distinct entries that any observer shows.
   /// 3. For all palette entries, column by column: flags; east and north, as differences from the
   ///    truth; age; radius.
@@ -52,6 +54,10 @@ class ReplayFrame {
   [[nodiscard]] std::vector<ReplayEntry> get_shown_entries(std::size_t subject) const;
 
   std::vector<Radio> radios_;
+  std::vector<TruePosition> positions_;
+  BitMatrix links_;
+  RadioSet running_radios_;
+  RadioId first_root_;
   /// Indexed by observer and subject. Empty for an observer that is not running.
   std::vector<std::vector<ReplayEntry>> views_;
 };

@@ -34,7 +34,9 @@ std::size_t get_total_bytes(const std::vector<EncodedFrame>& frames) {
 }  // namespace
 
 ReplayRecorder::ReplayRecorder(const Scenario& scenario, std::size_t limit_bytes)
-    : duration_s_(scenario.duration_s), limit_bytes_(limit_bytes) {
+    : duration_s_(scenario.duration_s),
+      first_root_(scenario.command_post.value_or(0)),
+      limit_bytes_(limit_bytes) {
   replay_.step_s = select_initial_step_s(scenario);
 }
 
@@ -55,7 +57,7 @@ void ReplayRecorder::begin_second(const SecondSnapshot& snapshot) {
   }
   // Collecting a frame can double the step.
   if (is_sampled(snapshot.time_s)) {
-    current_frame_.emplace(snapshot);
+    current_frame_.emplace(snapshot, first_root_);
   }
 }
 

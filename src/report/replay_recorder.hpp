@@ -56,6 +56,7 @@ class ReplayRecorder final : public SimulationObserver {
   void collect_encoded_frame();
 
   IncidentTimeS duration_s_;
+  RadioId first_root_;
   std::size_t limit_bytes_;
   Replay replay_;
   std::optional<ReplayFrame> current_frame_;

@@ -6,6 +6,15 @@
 #include <cmath>
 
 namespace ridgeline {
+namespace {
+
+/// Returns the share of the battery that the `energy` promise allows to be used by `time_s`.
+double get_allowed_use(const Budget& budget, IncidentTimeS time_s) {
+  return (1 - budget.reserve) * time_s / budget.shift_s +
+         (time_s < budget.shift_s ? Budget::lead_share : 0);
+}
+
+}  // namespace
 
 std::int64_t AirtimeWindow::add_frame(std::int64_t start_ns, std::int64_t duration_ns) {
   frames_.push_back({start_ns, start_ns + duration_ns});
@@ -35,12 +44,18 @@ void check_airtime(const ScoringSetup& setup, const SentFrame& frame, AirtimeWin
   }
 }
 
+bool is_energy_limited(const Budget& budget, IncidentTimeS time_s, double battery_share) {
+  constexpr double tolerance_share = 0.001;
+  const double min_share =
+      std::max(Budget::lead_share, budget.initial_charge - get_allowed_use(budget, time_s));
+  return battery_share < min_share + tolerance_share;
+}
+
 void check_energy(const Budget& budget, IncidentTimeS time_s, RadioId radio, double battery_share,
                   ViolationLog& violations) {
   // Keeps the limit inclusive under floating-point rounding.
   constexpr double rounding_share = 1e-12;
-  const double allowed_share = (1 - budget.reserve) * time_s / budget.shift_s +
-                               (time_s < budget.shift_s ? Budget::lead_share : 0);
+  const double allowed_share = get_allowed_use(budget, time_s);
   const double used_share = budget.initial_charge - battery_share;
   const bool is_empty = battery_share <= rounding_share;
   if (is_empty || used_share > allowed_share + rounding_share) {

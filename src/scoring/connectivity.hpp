@@ -41,6 +41,8 @@ class Connectivity {
   /// Returns the radios with a direct link to `radio` in each of the last `second_count` seconds,
   /// or in the whole window if that is shorter.
   [[nodiscard]] RadioSet get_constant_neighbors(RadioId radio, std::size_t second_count) const;
+  /// Returns the links of the last `add_second`.
+  [[nodiscard]] const BitMatrix& get_links() const { return link_history_.back(); }
 
  private:
   /// Consecutive seconds with the same pairs.

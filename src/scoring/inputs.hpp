@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -18,6 +20,16 @@ namespace ridgeline {
 /// Rosters up to this size have the stricter rebuild limit and default contract.
 inline constexpr std::uint32_t small_roster_size = 400;
 
+struct CrewSetup {
+  std::string name;
+  std::vector<RadioId> members;
+};
+
+struct DivisionSetup {
+  std::string name;
+  std::vector<CrewSetup> crews;
+};
+
 struct ScoringSetup {
   std::string protocol_name;
   std::uint64_t seed = 0;
@@ -33,6 +45,10 @@ struct ScoringSetup {
   std::vector<RadioId> recorded_observers;
   /// Roster names, indexed by radio. Names may be empty or missing.
   std::vector<std::string> radio_names;
+  std::optional<RadioId> command_post;
+  /// All people except the command post. Empty without `command_post`.
+  std::vector<DivisionSetup> divisions;
+  bool has_terrain = false;
   /// One for each repeater. Repeaters are the last radios.
   std::vector<Budget> repeater_budgets;
 
@@ -56,6 +72,14 @@ constexpr bool is_scored_link(double margin_db, double loss, double max_loss = 0
   return margin_db >= min_scored_margin_db && loss <= max_loss;
 }
 
+/// The links that geometry alone allows, at a second in which a partition or loss may remove some.
+struct LinksInRange {
+  /// A superset of `GroundTruth::links`.
+  BitMatrix links;
+  /// Returns true if a link's loss is too high for `is_scored_link`. Valid in `begin_second`.
+  std::function<bool(RadioId, RadioId)> is_lossy;
+};
+
 /// The state of the world at one whole second. Spans are indexed by radio, and are copied.
 struct GroundTruth {
   IncidentTimeS time_s = 0;
@@ -67,6 +91,8 @@ struct GroundTruth {
   /// Symmetric: cell (a, b) is set if `is_scored_link` holds and no partition separates a and b.
   /// The state of the two radios does not matter.
   BitMatrix links;
+  /// May be empty if it equals `links`, or without `ScoringSetup::command_post`.
+  std::optional<LinksInRange> links_in_range{};
 };
 
 /// One observer's map, as returned by `Node::get_view`.

@@ -212,6 +212,9 @@ Report build_report(const ScoringSetup& setup, const Tally& tally) {
   report.protocol_name = setup.protocol_name;
   report.radio_names = setup.radio_names;
   report.everyone = build_visibility(tally);
+  if (setup.command_post) {
+    report.command_post = build_command_post_report(setup, tally.command_post);
+  }
   report.seed = setup.seed;
   report.radio_count = setup.radio_count;
   report.duration_s = setup.duration_s;

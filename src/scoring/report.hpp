@@ -3,9 +3,11 @@
 #include <cstdint>
 #include <map>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 #include <vector>
 
+#include "scoring/command_post_report.hpp"
 #include "scoring/inputs.hpp"
 #include "scoring/tally.hpp"
 
@@ -113,6 +115,7 @@ struct Report {
 
   std::vector<std::string> radio_names;
   Visibility everyone;
+  std::optional<CommandPostReport> command_post;
   std::string protocol_name;
   std::uint64_t seed = 0;
   std::uint32_t radio_count = 0;
@@ -150,6 +153,9 @@ Report build_report(const ScoringSetup& setup, const Tally& tally);
 
 /// Returns the document of docs/report-format.md. A host may add keys of its own.
 nlohmann::ordered_json convert_report_to_json(const Report& report);
+
+/// Returns the value of the key `command_post`.
+nlohmann::ordered_json convert_command_post_to_json(const Report& report);
 
 /// Returns the terminal summary, with the earliest violations. It ends with a newline.
 std::string format_summary(const Report& report);

@@ -122,6 +122,7 @@ Json convert_report_to_json(const Report& report) {
           {"radio_count", report.radio_count},
           {"duration_s", report.duration_s},
           {"everyone", convert_visibility(report)},
+          {"command_post", convert_command_post_to_json(report)},
           {"bytes_per_radio_minute", report.bytes_per_radio_minute},
           {"busiest_radio_bytes_per_minute", report.busiest_radio_bytes_per_minute},
           {"relayed_bytes_per_radio_minute", report.relayed_bytes_per_radio_minute},

@@ -12,6 +12,7 @@
 
 #include "protocol/prefetch.hpp"
 #include "scoring/budget_checks.hpp"
+#include "scoring/command_post_tracker.hpp"
 #include "scoring/emergency_tracker.hpp"
 #include "scoring/observer_history.hpp"
 #include "scoring/recorder.hpp"
@@ -77,6 +78,9 @@ struct Scorer::State {
     if (!setup.record_directory.empty()) {
       recorder.emplace(setup);
     }
+    if (setup.command_post) {
+      command_post.emplace(world);
+    }
   }
 
   /// The instant at which the run ends belongs to the last minute.
@@ -138,6 +142,7 @@ struct Scorer::State {
   std::vector<std::vector<SentFrame>> pending_frames;
   EmergencyTracker emergencies;
   VisibilityTracker visibility;
+  std::optional<CommandPostTracker> command_post;
   std::optional<Recorder> recorder;
   tbb::enumerable_thread_specific<ThreadTally> thread_tallies;
   Tally total;
@@ -200,7 +205,12 @@ void Scorer::begin_second(GroundTruth truth) {
                  state.total.violations);
     minute.lowest_battery_share = std::min(minute.lowest_battery_share, battery_share);
   }
+  const std::span<const double> battery_shares = truth.battery_shares;
+  const std::optional<LinksInRange> links_in_range = std::move(truth.links_in_range);
   state.world.begin_second(std::move(truth));
+  if (state.command_post) {
+    state.command_post->begin_second(battery_shares, links_in_range);
+  }
 }
 
 void Scorer::prefetch_history(RadioId observer) const {
@@ -223,6 +233,9 @@ void Scorer::check_view(const ObserverView& view) {
   check_entries(state.world, view, scored_subjects, history, thread.caches, thread.tally);
   history.update_recovery_timers(state.world, view.observer, scored_subjects, thread.tally);
   state.visibility.add_view(view, thread.tally);
+  if (view.observer == state.setup.command_post) {
+    state.command_post->add_view(view);
+  }
   state.emergencies.check_view(view, scored_subjects, thread.tally);
   if (state.recorder) {
     state.recorder->buffer_view(view, scored_subjects);
@@ -235,10 +248,15 @@ void Scorer::end_second() {
     resolve_neighbor_queries(state.world, observer, state.histories, state.total);
   }
   state.emergencies.end_second(state.world.get_time_us());
+  if (state.command_post) {
+    state.command_post->end_second();
+  }
   if (state.recorder) {
     state.recorder->write_views();
   }
 }
+
+const BitMatrix& Scorer::get_links() const { return state_->world.connectivity.get_links(); }
 
 std::uint64_t Scorer::get_violation_count() const {
   std::uint64_t count = state_->total.violations.get_total_count();
@@ -261,6 +279,9 @@ Tally Scorer::get_tally() {
   }
   state.emergencies.tally_pending_deliveries(tally);
   tally.undelivered_flags = state.visibility.list_undelivered_flags();
+  if (state.command_post) {
+    tally.command_post = state.command_post->get_tally();
+  }
   return tally;
 }
 

@@ -44,6 +44,8 @@ class Scorer {
   void prefetch_history(RadioId observer) const;
   void end_second();
 
+  /// Returns `GroundTruth::links` of the last `begin_second`, valid until the next one.
+  [[nodiscard]] const BitMatrix& get_links() const;
   /// Returns the number of violations so far. Not during steps 2 to 4.
   [[nodiscard]] std::uint64_t get_violation_count() const;
   /// Returns the results so far and flushes the records. Not during steps 2 to 4.

@@ -56,6 +56,63 @@ std::string format_visibility(const Report& report) {
   return text;
 }
 
+/// Returns the causes of `visibility`'s gaps with their shares, the largest first.
+std::string format_causes(const GroupVisibility& visibility) {
+  constexpr std::size_t max_listed_cause_count = 3;
+  std::vector<std::string> parts;
+  for (const GapCause cause : rank_causes(visibility.gap_seconds)) {
+    if (parts.size() < max_listed_cause_count) {
+      parts.push_back(
+          fmt::format("{} {:.2f}%", get_cause_name(cause), 100 * visibility.get_gap_share(cause)));
+    }
+  }
+  return parts.empty() ? "" : fmt::format("; gaps: {}", fmt::join(parts, ", "));
+}
+
+std::string format_group(const GroupVisibility& visibility) {
+  return fmt::format("live {}{}", format_share(visibility.get_live_share()),
+                     format_causes(visibility));
+}
+
+std::string format_command_post(const Report& report) {
+  constexpr std::size_t max_listed_division_count = 12;
+  if (!report.command_post) {
+    return report.everyone.cut_off_people.empty()
+               ? ""
+               : "  Set command_post in the scenario for the causes, by division and crew\n";
+  }
+  const CommandPostReport& post = *report.command_post;
+  const std::string heading =
+      fmt::format("\nFrom the command post ({}): ", report.get_name(post.radio));
+  if (std::isnan(post.total.get_live_share())) {
+    return heading + "not measured\n";
+  }
+  std::string text = heading + format_group(post.total) + "\n";
+  // A single division would repeat the heading.
+  const std::size_t division_count = post.divisions.size() > 1 ? post.divisions.size() : 0;
+  for (std::size_t index = 0; index < std::min(division_count, max_listed_division_count);
+       ++index) {
+    text += format_row(post.divisions[index].name + " ", format_group(post.divisions[index].total));
+  }
+  if (division_count > max_listed_division_count) {
+    text += fmt::format("  and {} more divisions; --report lists all\n",
+                        division_count - max_listed_division_count);
+  }
+  const Silence& silence = post.total.longest_silence;
+  text += format_row(
+      "longest silence",
+      fmt::format("{} s, {}, until {} s{}", silence.duration_s, report.get_name(silence.radio),
+                  silence.end_s,
+                  silence.cause ? fmt::format(" ({})", get_cause_name(*silence.cause)) : ""));
+  if (!post.islands.islands.empty()) {
+    text +=
+        format_row("islands", fmt::format("{}, with {} of {} people, at {} s",
+                                          post.islands.islands.size(), post.islands.person_count,
+                                          post.total.person_count, post.islands.time_s));
+  }
+  return text;
+}
+
 std::string format_promises(const Report& report) {
   const ViolationLog& violations = report.violations;
   std::vector<std::string> counts;
@@ -136,11 +193,11 @@ std::string format_recovery(const Report& report) {
 }  // namespace
 
 std::string format_summary(const Report& report) {
-  return fmt::format("Protocol {}, {} {}, {} s, seed {}\n\n{}\n{}\n{}\n{}{}", report.protocol_name,
-                     report.radio_count, report.radio_count == 1 ? "radio" : "radios",
-                     report.duration_s, report.seed, format_visibility(report),
-                     format_promises(report), format_accuracy(report), format_traffic(report),
-                     format_recovery(report));
+  return fmt::format(
+      "Protocol {}, {} {}, {} s, seed {}\n\n{}\n{}\n{}\n{}{}", report.protocol_name,
+      report.radio_count, report.radio_count == 1 ? "radio" : "radios", report.duration_s,
+      report.seed, format_visibility(report) + format_command_post(report), format_promises(report),
+      format_accuracy(report), format_traffic(report), format_recovery(report));
 }
 
 }  // namespace ridgeline

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/node.hpp"
+#include "scoring/command_post_tally.hpp"
 #include "scoring/histogram.hpp"
 #include "scoring/violation.hpp"
 
@@ -110,6 +111,7 @@ struct Tally {
 
   /// Set by `Scorer::get_tally`, and not merged.
   std::vector<UndeliveredFlag> undelivered_flags;
+  CommandPostTally command_post;
 
   // Filled by the host, by reason. Merging adds the counts.
   std::map<std::string, std::uint64_t> dropped_frames;

@@ -32,6 +32,7 @@ struct TrueRadioState {
   std::optional<IncidentTimeS> first_sample_s;
   IncidentTimeS last_sample_s = 0;
 
+  [[nodiscard]] bool is_executing() const { return is_running && !is_paused; }
   /// Returns true if the radio was running, unpaused and outside an outage since `time_us`.
   [[nodiscard]] bool is_active_since(std::int64_t time_us) const {
     return is_running && !is_paused && !is_in_outage && active_since_us <= time_us;

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <numeric>
 #include <utility>
 
 #include "medium/vector_clones.hpp"
 
+#include "scenario/divisions.hpp"
 #include "scenario/text_file.hpp"
 
 namespace ridgeline {
@@ -48,6 +50,20 @@ void transpose_block(BitBlock& block) {
   }
 }
 
+DivisionSetup make_division_setup(const Division& division, const Roster& roster) {
+  DivisionSetup setup{to_single_line(division.name), {}};
+  std::map<std::string, std::size_t> crew_indices;
+  for (const RadioId radio : division.members) {
+    const std::string& crew = roster.at(radio).crew;
+    const auto [entry, is_new] = crew_indices.try_emplace(crew, setup.crews.size());
+    if (is_new) {
+      setup.crews.push_back({crew.empty() ? "No crew" : to_single_line(crew), {}});
+    }
+    setup.crews[entry->second].members.push_back(radio);
+  }
+  return setup;
+}
+
 }  // namespace
 
 ScoringSetup make_scoring_setup(const Scenario& scenario, std::string protocol_name,
@@ -67,6 +83,13 @@ ScoringSetup make_scoring_setup(const Scenario& scenario, std::string protocol_n
   setup.predictor = predictor;
   for (const RosterEntry& person : scenario.roster) {
     setup.radio_names.push_back(to_single_line(person.name));
+  }
+  setup.has_terrain = scenario.terrain.grid != nullptr;
+  setup.command_post = scenario.command_post;
+  if (scenario.command_post) {
+    for (const Division& division : list_divisions(scenario)) {
+      setup.divisions.push_back(make_division_setup(division, scenario.roster));
+    }
   }
   return setup;
 }
@@ -148,6 +171,27 @@ void fill_scored_links(const LinkModel& links, std::size_t radio_count, BitMatri
     fill_lower_triangle(links, radio_count, matrix, part_index, part_count);
   });
   mirror_lower_triangle(matrix, radio_count);
+}
+
+bool has_link_fault(const ChannelParameters& channel, std::span<const RadioCondition> conditions) {
+  const double max_loss = channel.max_scored_loss;
+  return channel.loss > max_loss ||
+         std::ranges::any_of(conditions, [&](const RadioCondition& condition) {
+           return condition.partition_group != 0 || condition.loss > max_loss;
+         });
+}
+
+LinksInRange find_links_in_range(const LinkModel& links, std::size_t radio_count,
+                                 const TaskRunner& run_parts) {
+  LinkModel intact_links = links;
+  RadioCondition lossless;
+  lossless.loss = 0;
+  intact_links.set_conditions(std::vector(radio_count, lossless));
+  BitMatrix matrix(radio_count);
+  fill_scored_links(intact_links, radio_count, matrix, run_parts);
+  return {std::move(matrix), [&links](RadioId first, RadioId second) {
+            return links.get_loss(first, second) > links.get_max_scored_loss();
+          }};
 }
 
 void add_drop_counts(Tally& tally, const DropCounts& counts) {

@@ -3,6 +3,8 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -32,6 +34,12 @@ void fill_scored_links(const LinkModel& links, std::size_t radio_count, BitMatri
 void fill_lower_triangle(const LinkModel& links, std::size_t radio_count, BitMatrix& matrix,
                          std::size_t part_index, std::size_t part_count);
 void mirror_lower_triangle(BitMatrix& matrix, std::size_t row_count);
+
+/// True if a partition or a loss may remove a link that has sufficient margin.
+bool has_link_fault(const ChannelParameters& channel, std::span<const RadioCondition> conditions);
+/// Returns `GroundTruth::links_in_range`. `links` must outlive the result.
+LinksInRange find_links_in_range(const LinkModel& links, std::size_t radio_count,
+                                 const TaskRunner& run_parts = run_serially);
 
 struct DropCounts {
   std::array<std::uint64_t, outcome_names.size()> outcomes{};

@@ -224,11 +224,17 @@ class Simulation {
   }
 
   void begin_scoring(IncidentTimeS time_s) {
+    std::optional<LinksInRange> links_in_range;
+    if (scenario_.command_post && has_link_fault(scenario_.channel, faults_.get_conditions())) {
+      links_in_range =
+          find_links_in_range(geometry_.links, radio_count_, event_loop_.get_task_runner());
+    }
     scorer_.begin_second({time_s, geometry_.scored_positions, geometry_.aboard_flags,
-                          battery_shares_, std::move(scored_links_)});
+                          battery_shares_, std::move(scored_links_), std::move(links_in_range)});
     for (SimulationObserver* observer : observers_) {
       observer->begin_second({time_s, geometry_.scored_positions, geometry_.aboard_flags,
-                              relay_flags_, battery_shares_, faults_.get_conditions()});
+                              relay_flags_, battery_shares_, faults_.get_conditions(),
+                              scorer_.get_links()});
     }
     scored_time_s_ = time_s;
     view_task_ = [this, time_s](RadioId radio, std::span<MapEntry> entries) {

@@ -44,6 +44,8 @@ struct SecondSnapshot {
   std::span<const std::uint8_t> is_relay;
   std::span<const double> battery_shares;
   std::span<const RadioCondition> conditions;
+  /// See `GroundTruth::links`.
+  const BitMatrix& links;
 };
 
 /// Watches a simulation. Calls are in time order and from one thread, except for `handle_view`.

@@ -101,6 +101,19 @@ TEST_F(RunReplayTest, CutOffHostsAreNotScoredButAWrongAnswerStillCounts) {
               ElementsAre(HostOutage{OutageKind::cut_off, 0, 1, 50 * second_us, 150 * second_us}));
 }
 
+TEST_F(RunReplayTest, CommandPostReportsCutOffHostsAsAPartitionAndSkipsMissingViews) {
+  scenario.command_post = 0;
+  scenario.roster.resize(2);
+  join_host(0, 0);
+  join_host(1, 0);
+  run_host(0, 0, 139);
+  run_host(0, 140, 150, PeerState::agreeing, false);
+  run_host(1, 0, 150, PeerState::unreachable);
+  const GroupVisibility total = score_records().report.command_post.value().total;
+  EXPECT_EQ(total.second_count, 20U);
+  EXPECT_EQ(total.get_gap_share(GapCause::partition), 1);
+}
+
 TEST_F(RunReplayTest, GapsBecomePausesAndCrashes) {
   join_host(0, 0);
   run_host(0, 0, 150);

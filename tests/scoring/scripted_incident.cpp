@@ -23,8 +23,10 @@ std::vector<TruePosition> get_true_positions(std::size_t radio_count, double tim
   return positions;
 }
 
-ScoringSetup make_setup(std::uint32_t radio_count, double duration_s,
-                        const std::filesystem::path& record_directory) {
+}  // namespace
+
+ScoringSetup make_scripted_setup(std::uint32_t radio_count, double duration_s,
+                                 const std::filesystem::path& record_directory) {
   ScoringSetup setup;
   setup.protocol_name = "scripted";
   setup.seed = 9;
@@ -35,8 +37,6 @@ ScoringSetup make_setup(std::uint32_t radio_count, double duration_s,
   setup.recorded_observers = {0};
   return setup;
 }
-
-}  // namespace
 
 ViolationCounts get_violation_counts(const Report& report) {
   ViolationCounts counts;
@@ -50,15 +50,18 @@ ViolationCounts get_violation_counts(const Report& report) {
 
 ScriptedIncident::ScriptedIncident(RadioId radio_count, double duration_s,
                                    const std::filesystem::path& record_directory)
-    : is_aboard(radio_count),
-      battery_shares(radio_count, 1),
-      radio_count_(radio_count),
-      setup_(make_setup(radio_count, duration_s, record_directory)),
+    : ScriptedIncident(make_scripted_setup(radio_count, duration_s, record_directory)) {}
+
+ScriptedIncident::ScriptedIncident(const ScoringSetup& setup)
+    : is_aboard(setup.radio_count),
+      battery_shares(setup.radio_count, 1),
+      radio_count_(setup.radio_count),
+      setup_(setup),
       scorer_(setup_),
-      is_running_(radio_count),
-      has_gnss_(radio_count, true),
-      fix_times_s_(radio_count) {
-  for (RadioId radio = 0; radio < radio_count; ++radio) {
+      is_running_(setup.radio_count),
+      has_gnss_(setup.radio_count, true),
+      fix_times_s_(setup.radio_count) {
+  for (RadioId radio = 0; radio < radio_count_; ++radio) {
     apply_event(radio, RadioEvent::boot);
   }
 }

@@ -17,6 +17,10 @@ using ViolationCounts = std::map<std::string, std::uint64_t>;
 /// Returns the checks that fired, by name.
 ViolationCounts get_violation_counts(const Report& report);
 
+/// Returns the setup that a `ScriptedIncident` has by default.
+ScoringSetup make_scripted_setup(std::uint32_t radio_count, double duration_s,
+                                 const std::filesystem::path& record_directory = {});
+
 /// Feeds a `Scorer` with a perfect protocol, whose inputs a test then falsifies.
 ///
 /// Radio r walks east at 1 m/s from (0, 100 r). It logs a fix with an error of 3 m at each multiple
@@ -27,6 +31,7 @@ class ScriptedIncident {
 
   explicit ScriptedIncident(RadioId radio_count, double duration_s = 600,
                             const std::filesystem::path& record_directory = {});
+  explicit ScriptedIncident(const ScoringSetup& setup);
 
   /// Runs the seconds before `end_s`, and passes each entry through `edit_entry`.
   void run_until(IncidentTimeS end_s, const EntryEditor& edit_entry = {});

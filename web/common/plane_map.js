@@ -7,6 +7,7 @@ import { renderHillshade } from "./terrain.js";
 
 /** @typedef {import("./geodesy.js").PlanePosition} PlanePosition */
 /** @typedef {import("./scene.js").Marker} Marker */
+/** @typedef {(context: CanvasRenderingContext2D, viewport: import("./scene.js").Viewport) => void} Overlay */
 
 /** @param {L.LatLng} point */
 function convertToPosition(point) {
@@ -31,6 +32,8 @@ export class PlaneMap {
   #markers = [];
   /** @type {{terrain: import("./terrain.js").Terrain, image: HTMLCanvasElement} | undefined} */
   #relief;
+  /** @type {Overlay | undefined} */
+  #drawOverlay;
   #isDrawScheduled = false;
   /** @type {{viewport: import("./scene.js").Viewport, scene: import("./hit_test.js").DrawnScene} | undefined} */
   #frame;
@@ -94,6 +97,12 @@ export class PlaneMap {
   /** @param {import("./terrain.js").Terrain} terrain */
   setTerrain(terrain) {
     this.#relief = { terrain, image: renderHillshade(terrain) };
+    this.#scheduleDraw();
+  }
+
+  /** @param {Overlay | undefined} drawOverlay Draws above the terrain and below the markers. */
+  setOverlay(drawOverlay) {
+    this.#drawOverlay = drawOverlay;
     this.#scheduleDraw();
   }
 
@@ -245,6 +254,7 @@ export class PlaneMap {
       const end = projectPosition(viewport, { eastM: terrain.east_m, northM: terrain.south_m });
       context.drawImage(image, start.x, start.y, end.x - start.x, end.y - start.y);
     }
+    this.#drawOverlay?.(context, viewport);
     this.#frame = { viewport, scene: drawScene(context, viewport, this.#markers) };
   }
 }

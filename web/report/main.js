@@ -1,6 +1,7 @@
 import { getElement, setText } from "../common/dom.js";
 import { formatCount } from "../common/format.js";
 import { insertLegendSymbols } from "../common/symbols.js";
+import { showCommandPost } from "./command_post.js";
 import { formatExactDuration } from "./figures.js";
 import { showPlots } from "./plots.js";
 import { ReplayPanel } from "./replay_panel.js";
@@ -30,6 +31,7 @@ function showInReplay(target) {
   getElement("replay").scrollIntoView({ behavior: "smooth", block: "nearest" });
 }
 
+showCommandPost(data, showInReplay);
 showPlots(data, (timeS) => showInReplay({ timeS }));
 showTables(data, showInReplay);
 await replay.seekTarget({ timeS: report.duration_s / 2 });

@@ -7,6 +7,7 @@
  * @property {import("../common/geodesy.js").PlanePosition} position
  * @property {boolean} isRunning
  * @property {boolean} isRelay
+ * @property {number} parent The next radio on a shortest path to the root, or this radio.
  * @property {string[]} conditions The effects of the active faults.
  */
 
@@ -72,10 +73,12 @@ export class ReplayFrame {
     const readSums = () => getPrefixSums(reader.readColumn(roster.length));
     const flags = reader.readColumn(roster.length);
     const [eastM, northM] = [readSums(), readSums()];
+    const parentOffsets = reader.readColumn(roster.length);
     this.radios = roster.map((_, radio) => ({
       position: { eastM: eastM[radio], northM: northM[radio] },
       isRunning: (flags[radio] & RADIO_FLAGS.stopped) === 0,
       isRelay: (flags[radio] & RADIO_FLAGS.relay) !== 0,
+      parent: radio + parentOffsets[radio],
       conditions: Object.entries(CONDITION_FLAGS)
         .filter(([, flag]) => flags[radio] & flag)
         .map(([name]) => name),

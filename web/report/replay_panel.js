@@ -2,10 +2,12 @@ import { createElement, getElement, getTypedElement, setText } from "../common/d
 import { PlaneMap } from "../common/plane_map.js";
 import { sortRoster } from "../common/roster.js";
 import { describeFault, formatClockTime, formatExactDuration } from "./figures.js";
+import { createLinkOverlay, findComponents } from "./link_overlay.js";
 import { decodeFrame } from "./replay_frame.js";
 import {
   createReplayMarkers,
   showFrameSummary,
+  showIslandSummary,
   showLargestErrors,
   showSubject,
 } from "./replay_view.js";
@@ -26,6 +28,7 @@ export class ReplayPanel {
   #slider = getTypedElement("time", HTMLInputElement);
   #observerSelect = getTypedElement("observer", HTMLSelectElement);
   #subjectSelect = getTypedElement("subject", HTMLSelectElement);
+  #linkCheckbox = getTypedElement("show-links", HTMLInputElement);
   /** @type {{index: number, frame: import("./replay_frame.js").ReplayFrame} | undefined} */
   #decoded;
   #isDecoding = false;
@@ -43,10 +46,11 @@ export class ReplayPanel {
     for (const select of [this.#observerSelect, this.#subjectSelect]) {
       select.append(...sortRoster(data.roster).map(createOption));
     }
-    this.#observerSelect.value = "0";
+    this.#observerSelect.value = String(data.report.command_post?.radio ?? 0);
     this.#slider.max = String(data.replay.frames.length - 1);
     this.#slider.addEventListener("input", () => this.#refresh());
     this.#observerSelect.addEventListener("change", () => this.#refresh());
+    this.#linkCheckbox.addEventListener("change", () => this.#refresh());
     this.#subjectSelect.addEventListener("change", () => this.#showSubjectPosition());
     getElement("error-list").addEventListener("click", ({ target }) => {
       if (!(target instanceof HTMLButtonElement)) return;
@@ -145,6 +149,11 @@ export class ReplayPanel {
     this.#map.setMarkers(createReplayMarkers(frame.radios, entries, { observer, selected }));
     if (isFirstFrame) this.#map.fitMarkers();
     showFrameSummary(frame.radios, entries, this.#data.faults, timeS);
+    const components = findComponents(frame.radios, observer);
+    this.#map.setOverlay(
+      this.#linkCheckbox.checked ? createLinkOverlay(frame.radios, components) : undefined,
+    );
+    showIslandSummary(components);
     showLargestErrors(frame.radios, entries);
     getElement("largest-errors").hidden = selected !== undefined;
     getElement("subject-details").hidden = selected === undefined;

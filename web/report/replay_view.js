@@ -74,6 +74,16 @@ export function showFrameSummary(radios, entries, faults, timeS) {
   );
 }
 
+/** @param {import("./link_overlay.js").Components} components */
+export function showIslandSummary({ islands }) {
+  setText(
+    getElement("island-summary"),
+    islands.length === 0
+      ? "Every running radio has a path to this one."
+      : `No path to ${formatCount(islands.flat().length, "radio")} on ${formatCount(islands.length, "island")}.`,
+  );
+}
+
 /**
  * Lists the people whom the observer shows farthest from their true positions.
  * @param {RadioState[]} radios

@@ -9,6 +9,7 @@ import { getElement } from "../common/dom.js";
  * @property {number} radio_count
  * @property {number} duration_s
  * @property {{live_share: number | null, cut_off_people: CutOffPerson[], undelivered_flags: UndeliveredFlag[]}} everyone
+ * @property {CommandPost | null} command_post
  * @property {number} bytes_per_radio_minute
  * @property {number} lowest_battery_share
  * @property {number | null} scored_share
@@ -30,6 +31,22 @@ import { getElement } from "../common/dom.js";
  * @typedef {{check: string, time_s: number, observer: number, subject: number, detail: string}} Violation
  * @typedef {{count: number, p50_s: number | null, p99_s: number | null, worst_s: number | null}} Durations
  * @typedef {Record<string, number | null> & {bytes_by_purpose: Record<string, number>}} Minute
+ */
+
+/**
+ * @typedef {object} GroupVisibility
+ * @property {string} name
+ * @property {number} person_count
+ * @property {number | null} live_share
+ * @property {number} gap_count
+ * @property {Record<string, number>} gap_shares By cause, the largest first.
+ * @property {{duration_s: number, end_s: number, radio: number, name: string} | null} longest_silence
+ *
+ * @typedef {GroupVisibility & {radios: number[]}} CrewVisibility
+ * @typedef {GroupVisibility & {crews: CrewVisibility[]}} DivisionVisibility
+ * @typedef {{radio: number, start_s: number, duration_s: number, is_open: boolean, cause: string, cause_radio: number | null}} Gap
+ * @typedef {{radios: number[], nearest_radio: number, nearest_connected_radio: number, nearest_distance_m: number}} Island
+ * @typedef {GroupVisibility & {radio: number, divisions: DivisionVisibility[], worst_split: {time_s: number, islands: Island[]} | null, gaps: Gap[]}} CommandPost
  */
 
 /**

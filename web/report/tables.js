@@ -13,7 +13,7 @@ import {
 /** @typedef {import("./report_data.js").ReportData} ReportData */
 /** @typedef {(target: import("./replay_panel.js").ReplayTarget) => void} SeekHandler */
 
-const MAX_NAMED_RADIO_COUNT = 5;
+const MAX_LISTED_NAME_COUNT = 5;
 /** @type {Record<string, string>} */
 const DURATION_LABELS = {
   cold_start: "First GNSS fix to full map, at the start",
@@ -28,11 +28,11 @@ const DURATION_LABELS = {
  * @param {string} id
  * @param {(Node | string)[][]} rows
  */
-function fillTable(id, rows) {
+export function fillTable(id, rows) {
   getElement(id).hidden = rows.length === 0;
   getElement(id)
     .querySelector("tbody")
-    ?.append(
+    ?.replaceChildren(
       ...rows.map((cells) =>
         createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell))),
       ),
@@ -51,10 +51,22 @@ function createResult(isPassed, text) {
  * @param {import("./replay_panel.js").ReplayTarget} target
  * @param {SeekHandler} handleSeek
  */
-function createSeekButton(target, handleSeek) {
+export function createSeekButton(target, handleSeek) {
   const button = createElement("button", "link", formatClockTime(target.timeS));
   button.addEventListener("click", () => handleSeek(target));
   return button;
+}
+
+/**
+ * Returns the first few of `names`, and the count of the others.
+ * @param {string[]} names
+ */
+export function formatNames(names) {
+  const otherCount = names.length - MAX_LISTED_NAME_COUNT;
+  return (
+    names.slice(0, MAX_LISTED_NAME_COUNT).join(", ") +
+    (otherCount > 0 ? ` and ${otherCount} more` : "")
+  );
 }
 
 /** @param {Report} report */
@@ -88,16 +100,12 @@ function getDurationRows(report) {
  * @param {SeekHandler} handleSeek
  */
 function getFaultRows({ faults, roster }, handleSeek) {
-  return faults.map((fault) => {
-    const names = fault.radios.slice(0, MAX_NAMED_RADIO_COUNT).map((radio) => roster[radio].name);
-    const otherCount = fault.radios.length - names.length;
-    return [
-      createSeekButton({ timeS: fault.start_s, subject: fault.radios[0] }, handleSeek),
-      fault.end_s === null ? "to the end" : formatExactDuration(fault.end_s - fault.start_s),
-      describeFault(fault),
-      names.join(", ") + (otherCount > 0 ? ` and ${otherCount} more` : ""),
-    ];
-  });
+  return faults.map((fault) => [
+    createSeekButton({ timeS: fault.start_s, subject: fault.radios[0] }, handleSeek),
+    fault.end_s === null ? "to the end" : formatExactDuration(fault.end_s - fault.start_s),
+    describeFault(fault),
+    formatNames(fault.radios.map((radio) => roster[radio].name)),
+  ]);
 }
 
 /**

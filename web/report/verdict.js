@@ -1,5 +1,6 @@
 import { createElement, getElement, setText } from "../common/dom.js";
 import { formatCount, formatRadius } from "../common/format.js";
+import { describeCommandPost } from "./command_post.js";
 import {
   CONTRACT_LABELS,
   PROMISE_TEXTS,
@@ -153,6 +154,7 @@ export function showVerdict({ report, roster }) {
   const { level, headline } = selectVerdict(report);
   const sentences = [
     ...describeEveryone(report),
+    ...describeCommandPost(report.command_post),
     describePromises(report),
     ...describeOtherErrors(report),
     describeCoverage(report),

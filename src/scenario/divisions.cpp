@@ -1,4 +1,4 @@
-#include "plan/divisions.hpp"
+#include "scenario/divisions.hpp"
 
 #include <map>
 

@@ -1,0 +1,199 @@
+import { createElement, getElement, getTypedElement, setText } from "../common/dom.js";
+import { formatCount, formatDistance } from "../common/format.js";
+import { formatExactDuration, formatShare } from "./figures.js";
+import { GAP_CAUSES } from "./gap_causes.js";
+import { createSeekButton, fillTable, formatNames } from "./tables.js";
+
+/** @typedef {import("./report_data.js").CommandPost} CommandPost */
+/** @typedef {import("./report_data.js").GroupVisibility} GroupVisibility */
+/** @typedef {import("../common/roster.js").Person} Person */
+/** @typedef {import("./tables.js").SeekHandler} SeekHandler */
+
+const MAX_LISTED_GAP_COUNT = 200;
+
+/** @param {number} share */
+function formatGapShare(share) {
+  return share < 0.001 ? "under 0.1%" : formatShare(share, 1);
+}
+
+/** @param {string} cause */
+function createSwatch(cause) {
+  const swatch = createElement("span", "swatch");
+  swatch.style.background = GAP_CAUSES[cause].color;
+  return swatch;
+}
+
+/**
+ * Returns a bar whose segments are the live share and the share of each cause.
+ * @param {GroupVisibility} group
+ */
+function createShareBar(group) {
+  const segments = Object.entries(group.gap_shares).map(([cause, share]) => {
+    const segment = createElement("span", "");
+    segment.style.background = GAP_CAUSES[cause].color;
+    segment.style.width = `${100 * share}%`;
+    return segment;
+  });
+  const bar = createElement("span", "share-bar", ...segments);
+  bar.ariaHidden = "true";
+  return bar;
+}
+
+/**
+ * Returns the sentence for the verdict, if the command post's map was measured.
+ * @param {CommandPost | null} post
+ */
+export function describeCommandPost(post) {
+  if (!post?.longest_silence) return [];
+  const { name, duration_s: durationS } = post.longest_silence;
+  const [cause] = Object.keys(post.gap_shares);
+  return [
+    `The command post showed people as live ${formatShare(post.live_share)} of the time. ` +
+      (cause ? `Main cause of its gaps: ${GAP_CAUSES[cause].label}. ` : "") +
+      `Longest silence: ${formatExactDuration(durationS)} (${name}).`,
+  ];
+}
+
+/** The tables of what the command post saw, and why it missed the rest. */
+class CommandPostPanel {
+  #post;
+  #roster;
+  #handleSeek;
+
+  /**
+   * @param {CommandPost} post
+   * @param {Person[]} roster
+   * @param {SeekHandler} handleSeek
+   */
+  constructor(post, roster, handleSeek) {
+    this.#post = post;
+    this.#roster = roster;
+    this.#handleSeek = handleSeek;
+  }
+
+  showTables() {
+    const post = this.#post;
+    const crews = post.divisions
+      .flatMap((division) => division.crews.map((crew) => ({ ...crew, division: division.name })))
+      .sort((first, second) => Number(first.live_share) - Number(second.live_share));
+    getElement("gap-causes").append(
+      ...Object.entries(post.gap_shares).map(([cause, share]) =>
+        createElement(
+          "li",
+          "",
+          createSwatch(cause),
+          createElement("b", "", `${GAP_CAUSES[cause].label}, ${formatGapShare(share)}`),
+          `: ${GAP_CAUSES[cause].explanation}.`,
+        ),
+      ),
+    );
+    fillTable(
+      "divisions",
+      post.divisions.map((division) => [division.name, ...this.#getGroupCells(division)]),
+    );
+    fillTable(
+      "crews",
+      crews.map((crew) => [crew.name, crew.division, ...this.#getGroupCells(crew)]),
+    );
+    fillTable("islands", this.#getIslandRows());
+    const select = getTypedElement("gap-crew", HTMLSelectElement);
+    const crewsWithGaps = crews.filter((crew) => crew.gap_count > 0);
+    select.append(...crewsWithGaps.map((crew) => new Option(`${crew.name} (${crew.division})`)));
+    select.addEventListener("change", () =>
+      this.#showGaps(crewsWithGaps[select.selectedIndex - 1]),
+    );
+    this.#showGaps(undefined);
+  }
+
+  /**
+   * @param {number} timeS
+   * @param {number} subject
+   */
+  #createSeekButton(timeS, subject) {
+    return createSeekButton({ timeS, observer: this.#post.radio, subject }, this.#handleSeek);
+  }
+
+  /** @param {GroupVisibility} group */
+  #getGroupCells(group) {
+    const causes = Object.entries(group.gap_shares).map(
+      ([cause, share]) => `${GAP_CAUSES[cause].label} ${formatGapShare(share)}`,
+    );
+    const silence = group.longest_silence;
+    return [
+      String(group.person_count),
+      createElement("span", "live-share", createShareBar(group), formatShare(group.live_share, 1)),
+      causes.join(", ") || "No gap",
+      silence
+        ? createElement(
+            "span",
+            "",
+            `${formatExactDuration(silence.duration_s)}, ${silence.name}, until `,
+            this.#createSeekButton(silence.end_s, silence.radio),
+          )
+        : "",
+    ];
+  }
+
+  #getIslandRows() {
+    const split = this.#post.worst_split;
+    if (!split) return [];
+    const roster = this.#roster;
+    return split.islands.map((island) => [
+      this.#createSeekButton(split.time_s, island.nearest_radio),
+      String(island.radios.length),
+      formatNames([
+        ...new Set(island.radios.map((radio) => roster[radio].crew || roster[radio].name)),
+      ]),
+      `${formatDistance(island.nearest_distance_m)}, from ${roster[island.nearest_radio].name} ` +
+        `to ${roster[island.nearest_connected_radio].name}`,
+    ]);
+  }
+
+  /** @param {import("./report_data.js").CrewVisibility | undefined} crew Undefined selects all. */
+  #showGaps(crew) {
+    const gaps = this.#post.gaps
+      .filter((gap) => crew?.radios.includes(gap.radio) ?? true)
+      .slice(0, MAX_LISTED_GAP_COUNT);
+    const totalCount = (crew ?? this.#post).gap_count;
+    setText(
+      getElement("gap-count"),
+      (gaps.length < totalCount ? `The longest ${gaps.length} of ` : "") +
+        formatCount(totalCount, "gap"),
+    );
+    fillTable(
+      "gaps",
+      gaps.map((gap) => [
+        this.#createSeekButton(gap.start_s, gap.radio),
+        formatExactDuration(gap.duration_s) + (gap.is_open ? ", to the end" : ""),
+        this.#roster[gap.radio].name,
+        this.#roster[gap.radio].crew,
+        createElement("span", "", createSwatch(gap.cause), this.#describeCause(gap)),
+      ]),
+    );
+    // The selector must stay visible for a crew whose gaps are all too short to be in the report.
+    getElement("gaps").hidden = totalCount === 0;
+  }
+
+  /** @param {import("./report_data.js").Gap} gap */
+  #describeCause({ radio, cause, cause_radio: causeRadio }) {
+    const { label } = GAP_CAUSES[cause];
+    if (causeRadio === null) return label;
+    if (causeRadio === radio) return `${label}: own radio`;
+    if (causeRadio === this.#post.radio) return `${label}: the command post`;
+    return `${label}: ${this.#roster[causeRadio].name}, on the path`;
+  }
+}
+
+/**
+ * @param {import("./report_data.js").ReportData} data
+ * @param {SeekHandler} handleSeek
+ */
+export function showCommandPost({ report, roster }, handleSeek) {
+  const post = report.command_post;
+  getElement("command-post-hint").hidden =
+    post !== null || report.everyone.cut_off_people.length === 0;
+  if (!post?.longest_silence) return;
+  getElement("command-post").hidden = false;
+  setText(getElement("command-post-name"), post.name);
+  new CommandPostPanel(post, roster, handleSeek).showTables();
+}
