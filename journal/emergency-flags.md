@@ -42,7 +42,7 @@ raise their flags before their first fix: notices accompany anchors, and grew ab
 
 The first guess, that the flag frames caused these violations, was wrong. Lineage in clears without the limit was not run.
 
-Rapid requests now get times that lead the clock, which costs 0.1 bit per notice. Reusing a time that had not been
+Rapid requests got times that led the clock, at 0.1 bit per notice, [until a sequence number replaced that](emergency-order.md). Reusing a time that had not been
 transmitted was rejected on paper: a crash can leave one flag under that time in storage and the other on air.
 
 ## Frames without time

@@ -128,12 +128,14 @@ bool FlagExchange::receive_frame(LocalTimeUs now_us, std::span<const std::uint8_
 
 void FlagExchange::receive_own_message(const FlagMessage& message) {
   const bool is_fresh = message.kind == FlagMessageKind::echo && message.challenge == challenge_;
+  // The final time comes first, so that the echo of a provisional time acknowledges nothing: an
+  // older notice with a later time may exist elsewhere.
+  if (is_fresh && message.verified_time_s > 0) {
+    own_.handle_verified_time(message.verified_time_s);
+  }
   own_.receive_notice(message.notice, is_fresh);
   if (is_fresh && own_.is_notice_echoed()) {
     announcement_us_ = no_timeout;
-  }
-  if (is_fresh && message.verified_time_s > 0) {
-    own_.handle_verified_time(message.verified_time_s);
   }
 }
 

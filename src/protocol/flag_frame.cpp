@@ -29,11 +29,12 @@ FlagFrame FlagFrameCodec::seal_message(const FlagMessage& message, std::uint64_t
   store_little_endian(std::uint64_t{message.subject} |
                           std::uint64_t{static_cast<std::uint8_t>(message.kind)} << 13U |
                           (message.notice.is_raised ? 1ULL : 0) << 15U |
-                          std::uint64_t{message.notice.lineage} << 16U |
+                          std::uint64_t{message.notice.sequence} << 16U |
                           pack_time(message.notice.time_s) << 32U,
                       std::span(plaintext).first(8));
   store_little_endian(message.challenge | pack_time(message.verified_time_s) << 32U,
-                      std::span(plaintext).last(8));
+                      std::span(plaintext).subspan(8, 8));
+  store_little_endian(message.notice.lineage, std::span(plaintext).last(4));
   FlagFrame frame{};
   store_little_endian(nonce, std::span(frame).first(nonce_bytes));
   cipher_.seal(make_frame_context(nonce), plaintext, std::span(frame).subspan(nonce_bytes));
@@ -48,12 +49,13 @@ std::optional<FlagMessage> FlagFrameCodec::open_message(std::span<const std::uin
     return std::nullopt;
   }
   const std::uint64_t first_word = load_little_endian(std::span(plaintext).first(8));
-  const std::uint64_t second_word = load_little_endian(std::span(plaintext).last(8));
+  const std::uint64_t second_word = load_little_endian(std::span(plaintext).subspan(8, 8));
   const FlagMessage message{
       .kind = static_cast<FlagMessageKind>(first_word >> 13U & 3U),
       .subject = static_cast<RadioId>(first_word % max_radio_count),
       .notice = {static_cast<IncidentTimeS>(first_word >> 32U), (first_word >> 15U & 1U) != 0,
-                 static_cast<std::uint16_t>(first_word >> 16U)},
+                 static_cast<std::uint16_t>(first_word >> 16U),
+                 static_cast<std::uint32_t>(load_little_endian(std::span(plaintext).last(4)))},
       .challenge = static_cast<std::uint32_t>(second_word),
       .verified_time_s = static_cast<IncidentTimeS>(second_word >> 32U)};
   const bool is_valid = message.kind <= FlagMessageKind::forward &&

@@ -33,7 +33,7 @@ struct FlagMessage {
   friend bool operator==(const FlagMessage&, const FlagMessage&) = default;
 };
 
-inline constexpr std::size_t flag_frame_bytes = 28;
+inline constexpr std::size_t flag_frame_bytes = 32;
 using FlagFrame = std::array<std::uint8_t, flag_frame_bytes>;
 
 /// Encrypts and authenticates flag frames, under a key of their own and a random nonce.

@@ -1,24 +1,28 @@
 #include "protocol/own_emergency.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace ridgeline::core {
 namespace {
 
 /// A lineage is `series * generation_count + generation`. The series is random and not 0, and the
-/// generation counts the provisional raises.
-constexpr int generation_count = 32;
-constexpr int series_count = 2048;
+/// generation counts the provisional raises of one boot.
+constexpr std::uint32_t generation_count = 32;
+constexpr std::uint32_t series_count = UINT32_MAX / generation_count;
 
-std::uint16_t advance_lineage(const Context& context, std::uint16_t lineage) {
-  const bool has_next = lineage != 0 && (lineage + 1) % generation_count != 0;
-  return static_cast<std::uint16_t>(
-      has_next ? lineage + 1 : (1 + context.draw_index(series_count - 1)) * generation_count);
+/// Starts a new series if `lineage` is 0 or has the last generation.
+std::uint32_t advance_lineage(Platform& platform, std::uint32_t lineage) {
+  if (lineage != 0 && (lineage + 1) % generation_count != 0) {
+    return lineage + 1;
+  }
+  return static_cast<std::uint32_t>(1 + platform.get_random() % series_count) * generation_count;
 }
 
-bool is_descendant(std::uint16_t lineage, std::uint16_t ancestor) {
-  return lineage / generation_count == ancestor / generation_count && lineage >= ancestor;
+bool is_descendant(std::uint32_t lineage, std::uint32_t ancestor) {
+  return ancestor != 0 && lineage / generation_count == ancestor / generation_count &&
+         lineage >= ancestor;
 }
 
 }  // namespace
@@ -33,30 +37,33 @@ void OwnEmergency::handle_request(bool is_raised, std::optional<IncidentTimeS> n
     return;
   }
   get_notice_state().is_provisional = !now_s;
-  const std::uint16_t lineage = get_notice().lineage;
+  Notice previous = get_notice();
+  if (is_raised && !now_s) {
+    previous.lineage = boot_lineage_ = advance_lineage(context_.platform, boot_lineage_);
+  }
   request_ = {request_.number + 1, is_raised};
   delivery_ = EmergencyDelivery::pending;
-  issue_notice(now_s ? *now_s : find_newest_report_time_s(),
-               is_raised && !now_s ? advance_lineage(context_, lineage) : lineage);
+  issue_notice(previous, now_s ? *now_s : find_newest_report_time_s());
 }
 
 void OwnEmergency::handle_verified_time(IncidentTimeS now_s) {
   if (has_request() && std::exchange(get_notice_state().is_provisional, false)) {
-    issue_notice(now_s, get_notice().lineage);
+    issue_notice(get_notice(), now_s);
   }
 }
 
 void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
+  Notice with_own_lineage = notice;
+  with_own_lineage.lineage = get_notice().lineage;
   if (should_supersede(notice)) {
     if (notice.is_raised != request_.is_raised) {
       delivery_ = std::min(delivery_, EmergencyDelivery::sent);
     }
-    issue_notice(notice.time_s + 1, get_notice().lineage);
+    issue_notice(with_own_lineage, notice.time_s);
     return;
   }
   // A received raise has no lineage, and leaves open whether a provisional raise is outdated.
-  const std::uint16_t lineage = notice.is_raised ? get_notice().lineage : notice.lineage;
-  if (table_.merge_notice(context_.get_own_id(), {notice.time_s, notice.is_raised, lineage})) {
+  if (table_.merge_notice(context_.get_own_id(), notice.is_raised ? with_own_lineage : notice)) {
     get_notice_state().is_provisional &= request_.is_raised && notice.is_raised;
     request_ = acknowledged_ = {0, notice.is_raised};
     delivery_ = EmergencyDelivery::sent;
@@ -71,7 +78,8 @@ void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
 
 bool OwnEmergency::should_supersede(const Notice& notice) const {
   const NoticeState& own = table_.get_notice(context_.get_own_id());
-  if (notice == own.notice || notice.time_s < own.notice.time_s) {
+  if (notice == own.notice ||
+      std::tie(notice.time_s, notice.sequence) < std::tie(own.notice.time_s, own.notice.sequence)) {
     return false;
   }
   // The lineages cannot tell which of two unrelated requests is newer, so a raise wins.
@@ -90,10 +98,10 @@ IncidentTimeS OwnEmergency::find_newest_report_time_s() const {
   return time_s;
 }
 
-void OwnEmergency::issue_notice(IncidentTimeS min_time_s, std::uint16_t lineage) {
-  const IncidentTimeS time_s = std::max(min_time_s, get_notice().time_s + 1);
-  table_.merge_notice(context_.get_own_id(),
-                      {std::min(time_s, max_notice_time_s), request_.is_raised, lineage});
+void OwnEmergency::issue_notice(const Notice& previous, IncidentTimeS min_time_s) {
+  Notice notice = previous.make_successor(request_.is_raised, min_time_s);
+  notice.lineage = previous.lineage;
+  table_.merge_notice(context_.get_own_id(), notice);
 }
 
 void OwnEmergency::record_transmission() {

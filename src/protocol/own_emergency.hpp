@@ -15,7 +15,7 @@ namespace ridgeline::core {
 /// supersedes each one that it meets. A stored notice may be outdated, and keeps its time.
 /// The exception is a stored *provisional* raise, made without a verified clock, whose time may
 /// be too low after a storage loss. It supersedes a clear whose lineage does not include it.
-/// See journal/emergency-flags.md.
+/// See journal/emergency-flags.md and journal/emergency-order.md.
 class OwnEmergency {
  public:
   OwnEmergency(const Context& context, SubjectTable& table) : context_(context), table_(table) {}
@@ -57,8 +57,9 @@ class OwnEmergency {
   [[nodiscard]] bool has_request() const { return request_.number > 0; }
   [[nodiscard]] bool should_supersede(const Notice& notice) const;
   [[nodiscard]] IncidentTimeS find_newest_report_time_s() const;
-  /// Replaces the own notice with one for `request_`, whose time is at least `min_time_s`.
-  void issue_notice(IncidentTimeS min_time_s, std::uint16_t lineage);
+  /// Replaces the own notice with one for `request_` that follows `previous`, has its lineage,
+  /// and has a time of at least `min_time_s`.
+  void issue_notice(const Notice& previous, IncidentTimeS min_time_s);
   NoticeState& get_notice_state() { return table_.get_notice(context_.get_own_id()); }
 
   const Context& context_;
@@ -68,6 +69,9 @@ class OwnEmergency {
   std::optional<Request> syncing_;
   EmergencyDelivery delivery_ = EmergencyDelivery::none;
   Notice echoed_notice_;
+  /// The lineage of the last provisional raise since the boot, or 0. A stored series is never
+  /// continued: storage may have missed later generations, whose clears other radios still hold.
+  std::uint32_t boot_lineage_ = 0;
 };
 
 }  // namespace ridgeline::core

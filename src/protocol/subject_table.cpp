@@ -131,13 +131,13 @@ void SubjectTable::continue_track(RadioId subject, const Track& track) {
   }
 }
 
-/// Stands in for a missed notice. The least time that wins cannot override a later change.
+/// Stands in for a missed notice. The least clock value that wins cannot override a later change.
 void SubjectTable::adopt_flag(RadioId subject) {
   const Track& track = subjects_[subject].track;
   Notice& notice = notices_[subject].notice;
   if (notice.is_raised != track.attributes.has_emergency &&
       notice.time_s < track.confirmed_time_s && subject != context_.get_own_id()) {
-    notice = {notice.time_s + 1, track.attributes.has_emergency, notice.lineage};
+    notice = notice.make_successor(track.attributes.has_emergency);
     has_notices_ = true;
   }
 }

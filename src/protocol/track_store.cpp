@@ -41,9 +41,11 @@ Words pack_record(const StoredRecord& record) {
 
   return {storage_format_version | std::uint64_t{track.motion} << 8U |
               std::uint64_t{track.attributes.slack_level} << 16U |
+              std::uint64_t{record.notice.lineage >> 16U} << 24U |
               std::uint64_t{track.attributes.sparseness} << 40U |
               (track.attributes.has_emergency ? 1ULL : 0) << 42U |
-              std::uint64_t{track.attributes.gnss_level} << 44U,
+              std::uint64_t{track.attributes.gnss_level} << 44U |
+              std::uint64_t{record.notice.sequence} << 48U,
           pack_time(track.fix_time_s) | pack_time(track.confirmed_time_s) << 32U,
           pack_cell(track.cell) | pack_cell(track.drift) << 32U,
           pack_time(record.notice.time_s) | (record.notice.is_raised ? 1ULL : 0) << 32U |
@@ -63,7 +65,8 @@ std::optional<StoredRecord> unpack_record(const Words& words, IncidentTimeS dura
       {static_cast<std::uint8_t>(words[0] >> 16U), static_cast<std::uint8_t>(words[0] >> 40U),
        (words[0] >> 42U & 1U) != 0, static_cast<std::uint8_t>(words[0] >> 44U)}};
   const Notice notice{static_cast<IncidentTimeS>(words[3]), (words[3] >> 32U & 1U) != 0,
-                      static_cast<std::uint16_t>(words[3] >> 48U)};
+                      static_cast<std::uint16_t>(words[0] >> 48U),
+                      static_cast<std::uint32_t>(words[0] >> 24U << 16U | words[3] >> 48U)};
   const bool has_valid_times = track.fix_time_s >= 0 &&
                                track.fix_time_s <= track.confirmed_time_s &&
                                track.confirmed_time_s <= duration_s;
@@ -131,10 +134,8 @@ StoredRecord TrackStore::load(RadioId subject) {
     const bool is_intact = words.back() == compute_checksum(checksum_seed_, subject, words) ||
                            words.back() == compute_checksum(legacy_checksum_seed_, subject, words);
     if (record && is_intact &&
-        std::tuple(record->track.confirmed_time_s, record->notice.time_s,
-                   record->notice.is_raised) > std::tuple(newest.track.confirmed_time_s,
-                                                          newest.notice.time_s,
-                                                          newest.notice.is_raised)) {
+        std::tuple(record->track.confirmed_time_s, record->notice.get_order_key()) >
+            std::tuple(newest.track.confirmed_time_s, newest.notice.get_order_key())) {
       newest = *record;
       if (error_bound_m_ > 0) {
         widen_slack(words, error_bound_m_, newest.track);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/emergency_fixture.hpp"
+#include "protocol/harness/frame_codec.hpp"
 
 namespace ridgeline::harness {
 namespace {
@@ -109,6 +110,80 @@ TEST_F(EmergencyRequestTest, ProvisionalRaiseAfterAStorageLossSurvivesARestart) 
     run_for(45);
     expect_stable_flag(true);
   }
+}
+
+TEST_F(EmergencyRequestTest, ProvisionalRaiseSupersedesAClearThatStorageMissed) {
+  warm_up_mesh();
+  make_provisional_requests({}, {true, false});
+  subject_radio.is_view_checked = false;
+  subject_radio.is_isolated = false;
+  subject_radio.platform.is_sync_failing = true;
+  set_flag_and_expect_delivery(true, 45);
+  set_flag_and_expect_delivery(false, 45);
+  subject_radio.platform.is_sync_failing = false;
+  make_provisional_requests({}, {true});
+  restart_radio(subject, 1);
+  reconnect_subject();
+  run_for(45);
+  expect_stable_flag(true);
+}
+
+TEST_F(EmergencyRequestTest, VerifiedRaiseAfterAStorageLossSupersedesRapidRequests) {
+  warm_up_mesh();
+  for (int request_index = 0; request_index < 600; ++request_index) {
+    mesh.set_emergency(subject, request_index % 2 == 0);
+  }
+  run_for(30);
+  restart_radio(subject, 1, Bytes{});
+  subject_radio.is_view_checked = false;
+  const FrameCodec codec(subject_radio.provisioning);
+  // Uplinks verify the clock of the subject without stating its last clear.
+  mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
+    const std::optional<core::Slot> slot = codec.get_schedule().find_slot(frame.start_us, 0);
+    return receiver != subject || (slot && slot->kind == core::SlotKind::uplink);
+  };
+  run_for(60);
+  subject_radio.is_isolated = true;
+  mesh.filter_frame = {};
+  mesh.set_emergency(subject, true);
+  run_for(5);
+  restart_radio(subject, 1);
+  subject_radio.is_isolated = false;
+  run_for(45);
+  expect_stable_flag(true);
+}
+
+TEST_F(EmergencyRequestTest, EchoedRaiseSupersedesAnUndeliveredClearFromOldStorage) {
+  warm_up_mesh();
+  subject_radio.is_isolated = true;
+  mesh.set_emergency(subject, true);
+  mesh.set_emergency(subject, false);
+  run_for(5);
+  const Bytes old_storage = subject_radio.platform.get_durable_storage();
+  make_provisional_requests(Bytes{}, {true});
+  subject_radio.is_isolated = false;
+  const double deadline_s = mesh.get_time_s() + 60;
+  while (mesh.get_status(subject).emergency_delivery != EmergencyDelivery::echoed) {
+    ASSERT_LT(mesh.get_time_s(), deadline_s);
+    run_for(0.1);
+  }
+  restart_radio(subject, 1, old_storage);
+  reconnect_subject();
+  run_for(45);
+  expect_stable_flag(true);
+}
+
+TEST_F(EmergencyRequestTest, OldProvisionalRaiseYieldsToTheClearOfALaterRaiseOfItsBoot) {
+  warm_up_mesh();
+  make_provisional_requests({}, {true});
+  const Bytes old_storage = subject_radio.platform.get_durable_storage();
+  for (const bool is_raised : {false, true, false}) {
+    mesh.set_emergency(subject, is_raised);
+  }
+  reconnect_subject();
+  run_for(60);
+  restart_radio(subject, 1, old_storage);
+  expect_stable_flag(false);
 }
 
 /// The parameter is the flag of the newest request.

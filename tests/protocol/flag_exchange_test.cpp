@@ -236,12 +236,12 @@ TEST(FlagFrameTest, OnlyAnUnchangedFrameOfTheSameIncidentOpens) {
   core::FlagFrameCodec codec(provisioning);
   const FlagMessage message{FlagMessageKind::echo,
                             max_radio_count - 1,
-                            {core::max_notice_time_s, true, 0xfedc},
+                            {core::max_notice_time_s, true, 0xba98, 0xfedc'7654},
                             0xffff'fffe,
                             50'400};
   const core::FlagFrame frame = codec.seal_message(message, 0xf123'4567'89ab'cdef);
   EXPECT_EQ(codec.open_message(frame), message);
-  EXPECT_EQ(codec.open_message(frame).value().notice.lineage, 0xfedc);
+  EXPECT_EQ(codec.open_message(frame).value().notice.lineage, 0xfedc'7654);
   for (std::size_t bit = 0; bit < 8 * frame.size(); ++bit) {
     core::FlagFrame changed = frame;
     changed.at(bit / 8) ^= 1U << (bit % 8);
