@@ -63,10 +63,9 @@ void simulate_run(const Plan& plan, const Protocol& protocol, std::uint32_t thre
 
 }  // namespace
 
-bool ConfirmationRun::is_confirmed() const {
+bool ConfirmationRun::has_enough_live_entries() const {
   const auto is_enough = [](double share) { return share >= min_confirmed_live_share; };
-  return violation_keys.empty() && is_enough(live_share) &&
-         std::ranges::all_of(division_live_shares, is_enough);
+  return is_enough(live_share) && std::ranges::all_of(division_live_shares, is_enough);
 }
 
 std::vector<ConfirmationRun> confirm_plan(const Plan& plan, const ConfirmationSettings& settings,

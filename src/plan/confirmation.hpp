@@ -39,7 +39,10 @@ struct ConfirmationRun {
   /// The keys of the accuracy contract that the run missed.
   std::vector<std::string> missed_contract_keys{};
 
-  [[nodiscard]] bool is_confirmed() const;
+  [[nodiscard]] bool has_enough_live_entries() const;
+  [[nodiscard]] bool is_confirmed() const {
+    return violation_keys.empty() && has_enough_live_entries();
+  }
 };
 
 /// Simulates `plan.scenario`, with the runs in parallel.

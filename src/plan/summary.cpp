@@ -45,17 +45,26 @@ std::string describe_verdict(std::span<const ConfirmationRun> runs) {
            "live at least " +
            format_share(min_confirmed_live_share) + " of the time.\n";
   }
-  const bool is_connected = std::ranges::all_of(runs, [](const ConfirmationRun& run) {
-    return run.is_confirmed() || run.connected_share >= min_confirmed_live_share;
-  });
-  return fmt::format(
-      "NOT CONFIRMED: a run violated a promise, or has a live share below {}.\n{}\n",
-      format_share(min_confirmed_live_share),
-      is_connected ? "The radios were connected, so the cause is the protocol or the channel's "
-                     "capacity, not the terrain."
-                   : "Too few pairs were connected: raise --margin-db or --target-share, lower "
-                     "--max-hops, or check "
-                     "the scenario's faults.");
+  std::set<std::string_view> causes;
+  for (const ConfirmationRun& run : runs) {
+    const bool is_connected = run.connected_share >= min_confirmed_live_share;
+    if (!run.violation_keys.empty()) {
+      causes.insert(
+          "A promise was violated: `ridgeline simulate` with that seed lists the entries.");
+    }
+    if (!run.has_enough_live_entries() && !is_connected) {
+      causes.insert(
+          "Too few pairs were connected: raise --margin-db or --target-share, lower --max-hops, or "
+          "check the faults.");
+    }
+    if (!run.has_enough_live_entries() && (is_connected || run.live_share < run.connected_share)) {
+      causes.insert(
+          "Connected radios were not live: the cause is the protocol or the channel's capacity, "
+          "not the terrain.");
+    }
+  }
+  return fmt::format("NOT CONFIRMED: each run must keep the promises and live shares of {}.\n{}\n",
+                     format_share(min_confirmed_live_share), fmt::join(causes, "\n"));
 }
 
 }  // namespace
