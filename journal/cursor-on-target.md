@@ -31,8 +31,31 @@ The cost: a client that follows the schema greys a marker for 2.7 s after one lo
 
 Withholding an alert without a position would lose an emergency, so it is sent, labelled, at the
 origin. The TAK Server source that was read (`DistributedRepeaterManager.addMessage`) replaces a
-repeated alert by uid. For a server that keeps the first one, the alert is cancelled and raised once,
-at its first position. Doing so at each move would show a cancellation toast in ATAK each time.
+repeated alert by uid; a separate uid for the placeholder also suits a server that keeps the first one.
 
 A normal `close` leaves the send queue to the kernel, which delivered old positions after the next
 connection's. `SO_LINGER` 0 discards it, and `SIOCOUTQ` limits it to one view.
+
+## A stalled reader
+
+Resetting after three periods without progress still reordered events: a server that stalled for 40 s
+read 133 old events from the first connection's receive buffer after newer ones from the second. No
+sender can discard that buffer, so the connection now stays open while the peer's host responds.
+`TCP_USER_TIMEOUT` also expires on a zero window. Never resetting would leave a network outage to the
+retransmission backoff, which delays an alert by up to 120 s. So `TCP_INFO` decides. The cost: a
+server that never reads again, and never closes, gets no second connection.
+
+## A restart of the sender
+
+A restarted radio holds its flags at once, but withholds stored positions. The placeholder then
+overwrote the alert's true position for 40 s, or about 120 s for a dead radio.
+
+| option | verdict |
+|---|---|
+| Delay the placeholder after a boot | Delays an emergency that really has no position. |
+| Store the sent alerts | Does nothing for empty storage, and restored storage moves an alert back. |
+| A separate uid for the placeholder (chosen) | Needs no state. A client shows two alerts until the first position. |
+
+Alerts that were cleared during the restart were cancelled only for live entries, within 60 periods:
+four remained after 230 to 370 s. Notices accompany anchors, so any position without a flag now
+cancels at once. Cancelling `unknown` entries too would remove every active alert after a storage loss.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 
 #include "daemon/view_formats.hpp"
 #include "protocol/reach.hpp"
@@ -14,7 +15,12 @@ namespace {
 /// CoT's value for an unknown height or error.
 constexpr std::string_view unknown_value = "9999999.0";
 constexpr std::string_view person_type = "a-f-G-U-C";
-/// An alert from before this process started is cancelled within this many views.
+/// Appended to a person's uid. The placeholder for an emergency without a position has its own uid,
+/// so it cannot overwrite a position that a client received before this process started.
+constexpr std::string_view located_alert_suffix = "-9-1-1";
+constexpr std::string_view placeholder_alert_suffix = "-unlocated-9-1-1";
+/// The cancellation of an alert that only an earlier process can have sent repeats at this
+/// interval.
 constexpr std::size_t cancellation_cycle_view_count = 60;
 
 /// One map entry at the time of the view.
@@ -93,11 +99,13 @@ std::string encode_position(const Subject& subject, std::uint32_t validity_ms) {
 }
 
 /// Returns the alert if `is_raised`, and otherwise its cancellation.
-std::string encode_alert(const Subject& subject, bool is_raised, std::uint32_t validity_ms) {
+std::string encode_alert(const Subject& subject, std::string_view uid_suffix, bool is_raised,
+                         std::uint32_t validity_ms) {
   const std::string name = subject.incident.get_name(subject.radio_id);
   pugi::xml_document document;
-  const pugi::xml_node detail = append_event(document, subject, subject.get_uid() + "-9-1-1",
-                                             is_raised ? "b-a-o-tbl" : "b-a-o-can", validity_ms);
+  const pugi::xml_node detail =
+      append_event(document, subject, subject.get_uid().append(uid_suffix),
+                   is_raised ? "b-a-o-tbl" : "b-a-o-can", validity_ms);
   if (is_raised) {
     append_element(detail, "emergency", {{"type", "911 Alert"}}, name);
     append_element(detail, "link",
@@ -128,38 +136,45 @@ CotEncoder::CotEncoder(const IncidentInfo& incident, std::uint32_t validity_ms)
     : incident_(incident), validity_ms_(validity_ms), alert_states_(incident.roster.size()) {}
 
 std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
-  const auto get_subject = [&](std::size_t radio_id) {
-    return Subject{incident_, radio_id, view.entries[radio_id], view.host_unix_time_us / 1000};
-  };
-  std::vector<std::string> events;
+  ++view_count_;
+  std::vector<std::string> alerts;
+  std::vector<std::string> positions;
+  std::vector<std::string> precautionary_cancellations;
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
-    AlertState& state = alert_states_.at(radio_id);
     const MapEntry& entry = view.entries[radio_id];
+    const Subject subject{incident_, radio_id, entry, view.host_unix_time_us / 1000};
     const bool has_position = entry.status != EntryStatus::unknown;
-    if (entry.has_emergency) {
-      if (has_position && state == AlertState::raised_without_position) {
-        // Removes the placeholder from a server that repeats the first alert of a uid.
-        events.push_back(encode_alert(get_subject(radio_id), false, validity_ms_));
+    const bool is_repetition_due = (view_count_ + radio_id) % cancellation_cycle_view_count == 0;
+    const auto cancel_alert = [&](AlertState& state, std::string_view uid_suffix) {
+      if (state == AlertState::raised) {
+        alerts.push_back(encode_alert(subject, uid_suffix, false, validity_ms_));
+      } else if (has_position && (state == AlertState::unknown || is_repetition_due)) {
+        // Notices accompany positions. Without one, an absent flag is no evidence of a clear.
+        precautionary_cancellations.push_back(
+            encode_alert(subject, uid_suffix, false, validity_ms_));
+        state = AlertState::cancelled_as_precaution;
       }
-      state = has_position ? AlertState::raised_with_position : AlertState::raised_without_position;
+    };
+    auto& [located_state, placeholder_state] = alert_states_.at(radio_id);
+    if (!entry.has_emergency) {
+      cancel_alert(located_state, located_alert_suffix);
+      cancel_alert(placeholder_state, placeholder_alert_suffix);
+    } else if (has_position) {
+      alerts.push_back(encode_alert(subject, located_alert_suffix, true, validity_ms_));
+      located_state = AlertState::raised;
+      cancel_alert(placeholder_state, placeholder_alert_suffix);
+    } else {
+      alerts.push_back(encode_alert(subject, placeholder_alert_suffix, true, validity_ms_));
+      // An earlier process may have sent the located alert of the same emergency.
+      located_state = placeholder_state = AlertState::raised;
     }
-    if (state != AlertState::never_raised) {
-      events.push_back(encode_alert(get_subject(radio_id), entry.has_emergency, validity_ms_));
+    if (has_position) {
+      positions.push_back(encode_position(subject, validity_ms_));
     }
   }
-  for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
-    if (view.entries[radio_id].status != EntryStatus::unknown) {
-      events.push_back(encode_position(get_subject(radio_id), validity_ms_));
-    }
-  }
-  for (std::size_t radio_id = ++view_count_ % cancellation_cycle_view_count;
-       radio_id < view.entries.size(); radio_id += cancellation_cycle_view_count) {
-    // Only a live entry is evidence that the flag is clear.
-    if (alert_states_[radio_id] == AlertState::never_raised &&
-        view.entries[radio_id].status == EntryStatus::live) {
-      events.push_back(encode_alert(get_subject(radio_id), false, validity_ms_));
-    }
-  }
+  std::vector<std::string> events = std::move(alerts);
+  std::ranges::move(positions, std::back_inserter(events));
+  std::ranges::move(precautionary_cancellations, std::back_inserter(events));
   return events;
 }
 

@@ -23,16 +23,18 @@ class CotEncoder {
   std::vector<std::string> encode_view(const ViewSnapshot& view);
 
  private:
-  enum class AlertState : std::uint8_t {
-    never_raised,
-    raised_without_position,
-    raised_with_position
+  /// What this process knows about one alert uid in the clients. `raised` is final: the alert's
+  /// cancellation is then part of every view in which the alert does not apply.
+  enum class AlertState : std::uint8_t { unknown, cancelled_as_precaution, raised };
+  struct SubjectAlertStates {
+    AlertState located = AlertState::unknown;
+    AlertState placeholder = AlertState::unknown;
   };
 
   const IncidentInfo& incident_;
   std::uint32_t validity_ms_;
-  /// For each radio, the last alert that was encoded. A cancellation does not change it.
-  std::vector<AlertState> alert_states_;
+  /// Indexed by radio.
+  std::vector<SubjectAlertStates> alert_states_;
   std::size_t view_count_ = 0;
 };
 

@@ -1,14 +1,14 @@
 #include "daemon/cot_sender.hpp"
 
 #include <fmt/format.h>
-#include <linux/sockios.h>
 #include <spdlog/spdlog.h>
-#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <asio/post.hpp>
 #include <asio/write.hpp>
+#include <utility>
 
+#include "daemon/tcp_status.hpp"
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {
@@ -17,7 +17,7 @@ namespace {
 /// A client's socket buffer holds about a hundred events, so a view is sent in short bursts.
 constexpr std::size_t burst_datagram_count = 16;
 constexpr std::chrono::milliseconds max_burst_interval{10};
-/// A connection attempt or a write that takes this many periods is abandoned.
+/// A connection that is busy for this many periods is reported, and reset if its peer is silent.
 constexpr int max_busy_period_count = 3;
 
 /// An event outlasts the loss of its successor.
@@ -63,10 +63,12 @@ void CotSender::handle_period() {
     send_burst(0);
   } else if (stream_state_ == StreamState::closed) {
     connect_stream();
-  } else if (stream_state_ == StreamState::idle && !has_unacknowledged_output()) {
+  } else if (stream_state_ == StreamState::idle &&
+             !has_unacknowledged_output(stream_.native_handle())) {
+    // A completed write is only in the kernel's send queue, where views must not accumulate.
     write_stream(fmt::to_string(fmt::join(encoder_.encode_view(radio_.get_view()), "")));
   } else if (++busy_period_count_ >= max_busy_period_count) {
-    close_stream(asio::error::timed_out);
+    handle_stream_timeout();
   }
   period_timer_.expires_after(period_);
   period_timer_.async_wait([this](const asio::error_code& /*error*/) { handle_period(); });
@@ -94,6 +96,17 @@ void CotSender::send_burst(std::size_t event_index) {
   });
 }
 
+// A peer that stopped reading still holds events, and would process them after those of a second
+// connection. So the connection stays open for as long as the peer's host responds.
+void CotSender::handle_stream_timeout() {
+  if (is_tcp_peer_silent(stream_.native_handle(), period_ * max_busy_period_count)) {
+    close_stream(asio::error::timed_out);
+  } else if (!std::exchange(has_failed_, true)) {
+    spdlog::warn("Cursor on Target to {} is blocked: the server reads too slowly; skipping views",
+                 format_network_address(destination_.address));
+  }
+}
+
 void CotSender::connect_stream() {
   stream_state_ = StreamState::busy;
   busy_period_count_ = 0;
@@ -110,12 +123,6 @@ void CotSender::connect_stream() {
                           stream_.set_option(asio::socket_base::linger(true, 0), ignored_error);
                           write_stream(encode_cot_ping(incident_, radio_.get_view()));
                         });
-}
-
-// A completed write is only in the kernel's send queue, where views must not accumulate.
-bool CotSender::has_unacknowledged_output() {
-  int byte_count = 0;
-  return ioctl(stream_.native_handle(), SIOCOUTQ, &byte_count) != 0 || byte_count > 0;
 }
 
 void CotSender::write_stream(std::string output) {

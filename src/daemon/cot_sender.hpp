@@ -38,7 +38,7 @@ class CotSender {
   void handle_period();
   void send_burst(std::size_t event_index);
   void connect_stream();
-  [[nodiscard]] bool has_unacknowledged_output();
+  void handle_stream_timeout();
   void write_stream(std::string output);
   void discard_stream_input();
   void close_stream(const asio::error_code& error);

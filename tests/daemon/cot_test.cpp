@@ -1,5 +1,9 @@
+#include <linux/filter.h>
+#include <sys/socket.h>
+
 #include <asio/read.hpp>
 #include <asio/read_until.hpp>
+#include <map>
 #include <pugixml.hpp>
 
 #include "daemon/cot_events.hpp"
@@ -9,7 +13,9 @@
 namespace ridgeline {
 namespace {
 
+using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::IsEmpty;
 
 std::string select_value(const std::string& event, const char* xpath) {
   pugi::xml_document document;
@@ -24,9 +30,34 @@ class CotEncoderTest : public testing::Test {
   CotEncoder encoder{incident, 11'000};
 };
 
+/// Applies views to a model of a TAK client, which holds one alert per uid until its cancellation.
+class CotAlertTest : public CotEncoderTest {
+ public:
+  void send_view(CotEncoder& sender) {
+    for (const std::string& event : sender.encode_view(view)) {
+      const std::string type = select_value(event, "event/@type");
+      if (type == "b-a-o-tbl") {
+        alert_latitudes[select_value(event, "event/@uid")] =
+            select_value(event, "event/point/@lat");
+      } else if (type == "b-a-o-can") {
+        alert_latitudes.erase(select_value(event, "event/@uid"));
+      }
+    }
+  }
+
+  CotEncoder restarted_encoder{incident, 11'000};
+  /// The client's alerts, by uid.
+  std::map<std::string, std::string> alert_latitudes;
+  const std::pair<const std::string, std::string> located_alert{"ridgeline-1818223200-2-9-1-1",
+                                                                "39.5090070"};
+  const std::pair<const std::string, std::string> placeholder_alert{
+      "ridgeline-1818223200-2-unlocated-9-1-1", "39.5000000"};
+};
+
 TEST_F(CotEncoderTest, CircularErrorOfALiveEntryHoldsUntilItsStaleTime) {
   const std::vector<std::string> events = encoder.encode_view(view);
-  ASSERT_EQ(events.size(), 3U);
+  // Three positions, each with the precautionary cancellations of two alert uids.
+  ASSERT_EQ(events.size(), 9U);
   EXPECT_EQ(select_value(events[0], "event/@uid"), "ridgeline-1818223200-0");
   EXPECT_EQ(select_value(events[0], "event/@start"), "2027-08-14T06:16:40.000Z");
   EXPECT_EQ(select_value(events[0], "event/@time"), "2027-08-14T06:16:40.000Z");
@@ -84,33 +115,76 @@ TEST_F(CotEncoderTest, AnAlertOutlivesTheEntryAndIsCancelledInEveryLaterView) {
   }
 }
 
-TEST_F(CotEncoderTest, CancelsAlertsFromBeforeARestartOnlyForLiveEntries) {
+TEST_F(CotEncoderTest, RepeatsPrecautionaryCancellationsOnceInSixtyViews) {
+  encoder.encode_view(view);
   std::vector<std::string> uids;
   for (int count = 0; count < 60; ++count) {
     for (const std::string& event : encoder.encode_view(view)) {
       if (select_value(event, "event/@type") == "b-a-o-can") {
-        uids.push_back(select_value(event, "event/@uid"));
+        uids.push_back(select_value(event, "substring-after(event/@uid, '1818223200-')"));
       }
     }
   }
-  EXPECT_THAT(uids, testing::ElementsAre("ridgeline-1818223200-0-9-1-1"));
+  EXPECT_THAT(uids,
+              testing::UnorderedElementsAre("0-9-1-1", "0-unlocated-9-1-1", "2-9-1-1",
+                                            "2-unlocated-9-1-1", "3-9-1-1", "3-unlocated-9-1-1"));
 }
 
-TEST_F(CotEncoderTest, APlaceholderAlertIsLabelledAndReplacedByTheFirstPosition) {
-  view.entries[1].has_emergency = true;
-  const std::string alert = encoder.encode_view(view)[0];
-  EXPECT_EQ(select_value(alert, "event/point/@lat"), "39.5000000");
-  EXPECT_THAT(select_value(alert, "event/detail/contact/@callsign"), HasSubstr("POSITION UNKNOWN"));
-  view.entries[1].status = EntryStatus::live;
-  const std::vector<std::string> events = encoder.encode_view(view);
-  EXPECT_EQ(select_value(events[0], "event/@type"), "b-a-o-can");
-  EXPECT_EQ(select_value(events[1], "event/detail/contact/@callsign"), "Radio 1-Alert");
-  EXPECT_EQ(select_value(encoder.encode_view(view)[0], "event/@type"), "b-a-o-tbl");
+TEST_F(CotAlertTest, APlaceholderIsRaisedAtOnceAndReplacedByTheFirstPosition) {
+  view.entries[2].has_emergency = true;
+  view.entries[2].status = EntryStatus::unknown;
+  send_view(encoder);
+  EXPECT_THAT(alert_latitudes, ElementsAre(placeholder_alert));
+  view.entries[2].status = EntryStatus::live;
+  send_view(encoder);
+  EXPECT_THAT(alert_latitudes, ElementsAre(located_alert));
+}
+
+TEST_F(CotAlertTest, ARestartDoesNotMoveOrCancelAnActiveAlert) {
+  view.entries[2].has_emergency = true;
+  send_view(encoder);
+  // Empty storage: neither the flag nor the position is known.
+  view.entries[2] = {};
+  for (int count = 0; count < 60; ++count) {
+    send_view(restarted_encoder);
+  }
+  EXPECT_THAT(alert_latitudes, ElementsAre(located_alert));
+  view.entries[2].has_emergency = true;
+  send_view(restarted_encoder);
+  EXPECT_THAT(alert_latitudes, ElementsAre(located_alert, placeholder_alert));
+  view.entries[2] = make_view().entries[3];
+  view.entries[2].has_emergency = true;
+  send_view(restarted_encoder);
+  EXPECT_THAT(alert_latitudes, ElementsAre(located_alert));
+}
+
+TEST_F(CotAlertTest, AClearWithoutAPositionCancelsTheAlertFromBeforeARestart) {
+  view.entries[2].has_emergency = true;
+  send_view(encoder);
+  view.entries[2].status = EntryStatus::unknown;
+  send_view(restarted_encoder);
+  view.entries[2].has_emergency = false;
+  send_view(restarted_encoder);
+  EXPECT_THAT(alert_latitudes, IsEmpty());
+}
+
+TEST_F(CotAlertTest, TheFirstPositionCancelsAlertsThatWereClearedDuringARestart) {
+  for (const EntryStatus status : {EntryStatus::live, EntryStatus::stale, EntryStatus::recovered}) {
+    alert_latitudes = {located_alert, placeholder_alert};
+    CotEncoder sender(incident, 11'000);
+    view.entries[2].status = EntryStatus::unknown;
+    send_view(sender);
+    view.entries[2].status = status;
+    send_view(sender);
+    EXPECT_THAT(alert_latitudes, IsEmpty());
+  }
 }
 
 TEST_F(CotEncoderTest, AnAlertWithoutAPositionClaimsNone) {
   view.entries[1].has_emergency = true;
-  EXPECT_EQ(select_value(encoder.encode_view(view)[0], "event/point/@ce"), "9999999.0");
+  const std::string alert = encoder.encode_view(view)[0];
+  EXPECT_EQ(select_value(alert, "event/point/@ce"), "9999999.0");
+  EXPECT_THAT(select_value(alert, "event/detail/contact/@callsign"), HasSubstr("POSITION UNKNOWN"));
 }
 
 class CotSenderTest : public testing::Test {
@@ -154,21 +228,62 @@ TEST_F(CotSenderTest, ReconnectsAndStartsEachConnectionWithAWholeEvent) {
   }
 }
 
-TEST_F(CotSenderTest, ATimedOutConnectionDiscardsItsQueuedEvents) {
+TEST_F(CotSenderTest, AStalledReaderKeepsItsConnectionAndGetsNoBacklog) {
+  /// Takes each view one second after the previous one.
+  struct CountingRadio : FakeRadio {
+    ViewSnapshot get_view() override {
+      ++view_count;
+      view.host_unix_time_us += microseconds_per_second;
+      return view;
+    }
+    std::atomic<int> view_count = 0;
+  } counting_radio;
   incident.roster.resize(400);
-  radio.view.entries.assign(400, radio.view.entries[0]);
+  counting_radio.view.entries.assign(400, radio.view.entries[0]);
   asio::ip::tcp::acceptor acceptor(io_context, {loopback, 0});
-  acceptor.set_option(asio::socket_base::receive_buffer_size(4096));
-  const CotSender sender({true, {"127.0.0.1", acceptor.local_endpoint().port()}},
-                         std::chrono::milliseconds(100), incident, radio);
-  asio::ip::tcp::socket stalled_stream = acceptor.accept();
-  const asio::ip::tcp::socket next_stream = acceptor.accept();
+  acceptor.set_option(asio::socket_base::receive_buffer_size(32'768));
+  constexpr std::chrono::milliseconds period(200);
+  const CotSender sender({true, {"127.0.0.1", acceptor.local_endpoint().port()}}, period, incident,
+                         counting_radio);
+  asio::ip::tcp::socket stream = acceptor.accept();
+  // The ping and the first view, which exceeds the receive buffer.
+  ASSERT_TRUE(wait_until([&] { return counting_radio.view_count >= 2; }));
+  std::this_thread::sleep_for(period * 10);
+  EXPECT_EQ(counting_radio.view_count, 2);
+
   std::string text;
   asio::error_code error;
-  asio::read(stalled_stream, asio::dynamic_buffer(text), error);
+  asio::read_until(stream, asio::dynamic_buffer(text), "time=\"2027-08-14T06:16:43.000Z\"", error);
+  EXPECT_FALSE(error) << error.message();
+  acceptor.non_blocking(true);
+  const asio::ip::tcp::socket second_stream = acceptor.accept(error);
+  EXPECT_EQ(error, asio::error::would_block);
+}
+
+TEST_F(CotSenderTest, AnUnreachablePeerIsResetAndItsQueuedEventsAreDiscarded) {
+  asio::ip::tcp::acceptor acceptor(io_context, {loopback, 0});
+  const CotSender sender({true, {"127.0.0.1", acceptor.local_endpoint().port()}},
+                         std::chrono::milliseconds(100), incident, radio);
+  asio::ip::tcp::socket stream = acceptor.accept();
+  // Simulates a network outage: this socket drops every segment before TCP acknowledges it.
+  sock_filter drop_instruction{BPF_RET | BPF_K, 0, 0, 0};
+  const sock_fprog filter{1, &drop_instruction};
+  ASSERT_EQ(
+      setsockopt(stream.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof(filter)), 0);
+  acceptor.non_blocking(true);
+  asio::ip::tcp::socket next_stream(io_context);
+  asio::error_code error;
+  ASSERT_TRUE(wait_until([&] { return !acceptor.accept(next_stream, error); }));
+
+  const std::size_t received_byte_count = stream.available();
+  ASSERT_EQ(
+      setsockopt(stream.native_handle(), SOL_SOCKET, SO_DETACH_FILTER, &filter, sizeof(filter)), 0);
+  // The filter dropped the reset too. The sender's host answers this byte with another one.
+  stream.send(asio::buffer("\n", 1));
+  std::string text;
+  asio::read(stream, asio::dynamic_buffer(text), error);
   EXPECT_EQ(error, asio::error::connection_reset);
-  ASSERT_LT(text.size(), 16'384U);
-  EXPECT_THAT(text, HasSubstr("a-f-G-U-C"));
+  EXPECT_EQ(text.size(), received_byte_count);
 }
 
 }  // namespace

@@ -81,7 +81,8 @@ def test_emergency_reaches_json_geojson_and_tak_and_survives_a_kill(incident):
         def wait_for_event(event_type):
             def receive_event():
                 event = ElementTree.fromstring(tak.recv(1500))
-                return event.get("type") == event_type and [event]
+                is_subject_alert = event.get("uid").endswith("-1-9-1-1")
+                return is_subject_alert and event.get("type") == event_type and [event]
 
             return wait_until(receive_event)[0]
 

@@ -1,0 +1,30 @@
+#include "daemon/tcp_status.hpp"
+
+// The `tcp_info` of <netinet/tcp.h>, which Asio includes, lacks `tcpi_snd_wnd`.
+#include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+namespace ridgeline {
+
+bool has_unacknowledged_output(int descriptor) {
+  int byte_count = 0;
+  return ioctl(descriptor, SIOCOUTQ, &byte_count) != 0 || byte_count > 0;
+}
+
+bool is_tcp_peer_silent(int descriptor, std::chrono::milliseconds timeout) {
+  // `TCP_ESTABLISHED` of <netinet/tcp.h>, which conflicts with <linux/tcp.h>.
+  constexpr int established_state = 1;
+  tcp_info info{};
+  socklen_t info_size = sizeof(info);
+  if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size) != 0 ||
+      info.tcpi_state != established_state) {
+    return true;
+  }
+  return info.tcpi_unacked > 0 && info.tcpi_snd_wnd > 0 &&
+         std::chrono::milliseconds(info.tcpi_last_ack_recv) >= timeout;
+}
+
+}  // namespace ridgeline
