@@ -52,7 +52,19 @@ A step once had to end 60 s after every used time, and needed 20 s without a fra
 
 With the last design, 400 radios took 47, 64 and 57 s (one phase), and a chain of seven single links
 took 0, 64 and 59 s. With the reset of the relay role, that chain took up to 300 s after a forward step.
-An 18 s correction costs 24 s of silence, because the radio must not repeat a time.
+
+An 18 s correction cost 24 s without reports, 5 s of them because the radios kept using the old time
+until the fifth sample. They now stop at the second. The last second with an entry that was not live,
+for 400 radios in a line of 10.5 km with 15% loss:
+
+| frames stop at | phases tried | range | phases over 60 s | entries not live at 60 s, of 159,600 |
+|---|---|---|---|---|
+| The fifth sample | 6 | 55 to 68 | 5 | up to 392 |
+| The first sample | 6 | 0 to 59 | 0 | 0 |
+| The second sample | 15 | 0 to 72 | 4 | up to 74 |
+
+The first sample was rejected, because one wrong sample or a frozen time would then cut a radio off.
+What remains is the time that repairs take after all radios have missed a report.
 
 Ignoring the neighbors for forward steps was wrong: one receiver that jumps ahead left the mesh, and its
 map showed estimates for the wrong second. Receivers lack leap seconds but never have too many, so only
@@ -62,3 +74,28 @@ authentic under the new time.
 Not built: keeping the mesh's time and relabelling the samples. It would keep a corrected radio visible
 among uncorrected ones, but a mesh would stay on the wrong time after all receivers had corrected
 themselves, and no restarted radio could join it.
+
+## A shared error above 20 s
+
+Radios that shared a time E seconds ahead cannot be live within 60 s of its correction. For E seconds
+the true time repeats times that are in their nonces, in recorded frames and in stored tracks.
+
+| option | why not |
+|---|---|
+| Step at once, with a random salt in each nonce | Recorded frames become authentic again, and tracks merge by time, so the old ones would win for E seconds. |
+| An epoch in the nonce and in each track | All radios must agree on it, including those that never had the error or lost their storage. A fix's time would still decrease, which the `ordering` promise forbids. |
+| Keep the mesh's time | See above: it never ends. |
+
+So the lockout stays, and ends 1 s after the last used time. With E = 300 s, all maps were live after
+333 to 360 s with 16 radios, and after 355 to 379 s with 400 (six phases each, 15% loss). Testing its
+edges found four faults:
+
+- A contradicted radio still sent its emergency notice in slots. Each such frame postponed the step of
+  its sender and its receivers. It now sends flag frames only.
+- The check against the stored time applied only to a boot's first accepted sample. A radio that booted
+  with the wrong time and corrected it before it was verified stepped into the earlier boot's nonces.
+- A restart forgot the step, and understated the ages of stored tracks by it. The radio's own record now holds it.
+- A forwarded track from before the step had too small an age at radios that did not make the step. Such
+  tracks are now withheld. Shifting their time instead is unsafe: a later renewal would apply to the
+  shifted fix, and give another estimate than the subject's. An age offset in the anchor would deliver
+  them, at the cost of a wire format change.

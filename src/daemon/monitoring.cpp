@@ -139,7 +139,13 @@ std::vector<std::string> find_health_problems(const RadioStatistics& statistics)
                                    statistics.gnss_error.empty() ? "" : ": ",
                                    statistics.gnss_error));
   }
-  if (statistics.visibility_fault != VisibilityFault::none) {
+  if (statistics.visibility_fault == VisibilityFault::gnss_time_refused &&
+      statistics.lockout_remaining_s > 0) {
+    problems.push_back(fmt::format(
+        "other radios cannot see this radio, because its GNSS time went back and it must not reuse "
+        "a time: if the new time is right, it sends only emergency flags for at least {} s more",
+        statistics.lockout_remaining_s));
+  } else if (statistics.visibility_fault != VisibilityFault::none) {
     problems.push_back(fmt::format(
         "other radios cannot see this radio, because {}",
         visibility_fault_causes.at(static_cast<std::size_t>(statistics.visibility_fault))));

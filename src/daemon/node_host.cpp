@@ -110,7 +110,9 @@ ViewSnapshot NodeHost::get_view() {
 RadioStatistics NodeHost::get_statistics() {
   const std::scoped_lock lock(mutex_);
   statistics_.uptime_us = get_local_time_us();
-  statistics_.visibility_fault = node_->get_status(statistics_.uptime_us).visibility_fault;
+  const NodeStatus status = node_->get_status(statistics_.uptime_us);
+  statistics_.visibility_fault = status.visibility_fault;
+  statistics_.lockout_remaining_s = status.lockout_remaining_s;
   return statistics_;
 }
 

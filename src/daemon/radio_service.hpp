@@ -40,6 +40,7 @@ struct RadioStatistics {
   std::int64_t timeout_delay_sum_us = 0;
   double battery_share = 1;
   VisibilityFault visibility_fault = VisibilityFault::none;
+  IncidentTimeS lockout_remaining_s = 0;
 
   std::optional<LocalTimeUs> last_gnss_sample_us;
   std::optional<LocalTimeUs> last_medium_reply_us;

@@ -49,8 +49,10 @@ std::optional<std::size_t> FrameLink::get_capacity(LocalTimeUs now_us, const Slo
       now_us + context_.schedule.get_turnaround_us() + context_.provisioning.transmit_lead_us;
   const std::int64_t margin_us = get_margin_us(slot);
   const std::int64_t error_us = clock_.get_error_us(clock_.get_local_time_us(slot.start_us));
-  const bool is_timed = (error_us <= margin_us && !clock_.is_contradicted()) ||
-                        (is_emergency && clock_.has_recent_frame(now_us));
+  // A frame under a contradicted clock would postpone a backward step. Flag frames use no time.
+  const bool is_timed =
+      !clock_.is_contradicted() && !clock_.is_abandoned(now_us) &&
+      (error_us <= margin_us || (is_emergency && clock_.has_recent_frame(now_us)));
   const std::size_t framing_bytes = get_clear_bytes(slot) + tag_bytes;
   const std::size_t slot_bytes = context_.schedule.get_capacity_bytes(slot, margin_us);
   if (!is_timed ||
@@ -227,7 +229,7 @@ std::optional<OpenedFrame> FrameLink::open(LocalTimeUs now_us, const ReceivedFra
     context_.platform.count_refusal(reason, 1);
     return std::nullopt;
   };
-  if (!clock_.has_time() || clock_.is_abandoned()) {
+  if (!clock_.has_time() || clock_.is_abandoned(now_us)) {
     return refuse(Refusal::no_time);
   }
   if (frame.start_us > now_us) {

@@ -9,6 +9,8 @@ namespace {
 
 constexpr int lasting_shift_sample_count = 5;
 constexpr std::int64_t recent_frame_us = 20 * microseconds_per_second;
+/// Without further samples, a pending leap-second correction stops blocking frames after this.
+constexpr std::int64_t candidate_timeout_us = 5 * microseconds_per_second;
 /// Slot time follows received frames once the clock's error bound exceeds its minimum by this.
 constexpr std::int64_t holdover_threshold_us = 1000;
 /// A clock step must end at least this far after every time that the clock has used.
@@ -32,6 +34,7 @@ GnssClock::GnssClock(const Provisioning& provisioning)
 
 GnssClock::Update GnssClock::update(const GnssSample& sample) {
   last_input_us_ = sample.local_time_us;
+  lockout_remaining_s_ = 0;
   if (sample.unix_time_s < incident_start_unix_s_ ||
       sample.unix_time_s > incident_start_unix_s_ + incident_duration_s_) {
     return Update::refused;
@@ -39,11 +42,11 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
   const IncidentTimeUs time_us =
       (sample.unix_time_s - incident_start_unix_s_) * microseconds_per_second;
   const Mapping mapping{time_us - sample.local_time_us, sample.local_time_us};
-  if (!current_ && time_us < stored_time_us_) {
-    // The receiver is behind. The earlier boot may have transmitted after the stored time.
+  if (!last_verified_ && time_us < stored_time_us_) {
+    // The earlier boot may have transmitted after the stored time.
     earliest_step_us_ = stored_time_us_ + stale_age_us;
   }
-  if (!current_ && time_us < earliest_step_us_) {
+  if (!current_ && !check_step_time(mapping)) {
     return Update::refused;
   }
   Update result = Update::stepped;
@@ -71,6 +74,14 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
   return result;
 }
 
+bool GnssClock::check_step_time(const Mapping& sample) {
+  const std::int64_t remaining_us =
+      std::max<std::int64_t>(0, earliest_step_us_ - sample.sampled_us - sample.offset_us);
+  lockout_remaining_s_ = static_cast<IncidentTimeS>((remaining_us + microseconds_per_second - 1) /
+                                                    microseconds_per_second);
+  return remaining_us == 0;
+}
+
 bool GnssClock::accept_shift(const Mapping& sample) {
   if (last_verified_ && is_consistent(*last_verified_, sample)) {
     candidate_count_ = 0;
@@ -81,8 +92,7 @@ bool GnssClock::accept_shift(const Mapping& sample) {
   candidate_count_ = is_next_sample ? candidate_count_ + 1 : 1;
   is_candidate_confirmed_ = is_candidate_confirmed_ && is_next_sample && candidate_count_ > 1;
   candidate_ = sample;
-  return is_contradicted() && sample.sampled_us + sample.offset_us >= earliest_step_us_ &&
-         !has_recent_frame(sample.sampled_us);
+  return is_contradicted() && check_step_time(sample) && !has_recent_frame(sample.sampled_us);
 }
 
 void GnssClock::record_step(const Mapping& sample) {
@@ -92,11 +102,19 @@ void GnssClock::record_step(const Mapping& sample) {
     backward_step_.size_us += last_verified_->offset_us - sample.offset_us;
     backward_step_.time_s = static_cast<IncidentTimeS>((sample.sampled_us + sample.offset_us) /
                                                        microseconds_per_second);
+  } else if (!last_verified_ && sample.offset_us + get_error_us(sample, 0) < stored_time_us_) {
+    // This boot began before a stored report's time, so an earlier boot's clock was ahead. The time
+    // between the boots is unknown, so only the incident's start bounds the error.
+    backward_step_ = {static_cast<IncidentTimeS>(stored_time_us_ / microseconds_per_second) + 1,
+                      std::max(backward_step_.size_us, stored_time_us_)};
   }
 }
 
-bool GnssClock::is_abandoned() const {
-  return is_contradicted() && (is_candidate_confirmed_ || is_leap_correction(candidate_));
+bool GnssClock::is_abandoned(LocalTimeUs now_us) const {
+  // The second sample rules out an isolated wrong time and a frozen one.
+  const bool is_leap_pending = candidate_count_ > 1 && is_leap_correction(candidate_) &&
+                               now_us - candidate_.sampled_us < candidate_timeout_us;
+  return is_leap_pending || (is_contradicted() && is_candidate_confirmed_);
 }
 
 bool GnssClock::is_leap_correction(const Mapping& sample) const {
@@ -114,6 +132,11 @@ void GnssClock::record_stored_time(IncidentTimeS time_s) {
   stored_time_us_ = std::max(stored_time_us_, time_s * microseconds_per_second);
 }
 
+void GnssClock::restore_backward_step(BackwardStep step) {
+  backward_step_ = verified_backward_step_ = step;
+  record_stored_time(step.time_s);
+}
+
 void GnssClock::verify(LocalTimeUs now_us, std::int64_t lateness_us) {
   is_verified_ = true;
   last_verified_ = current_;
@@ -127,7 +150,7 @@ void GnssClock::verify(LocalTimeUs now_us, std::int64_t lateness_us) {
 }
 
 bool GnssClock::has_recent_frame(LocalTimeUs now_us) const {
-  return has_frame_since(now_us - recent_frame_us) && !is_abandoned();
+  return has_frame_since(now_us - recent_frame_us) && !is_abandoned(now_us);
 }
 
 std::int64_t GnssClock::get_error_us(const Mapping& mapping, LocalTimeUs local_us) const {

@@ -12,6 +12,7 @@ namespace ridgeline::core {
 struct BackwardStep {
   IncidentTimeS time_s = 0;
   std::int64_t size_us = 0;
+  friend bool operator==(const BackwardStep&, const BackwardStep&) = default;
 };
 
 /// Maps the local clock to incident time, with an error bound, and refuses implausible GNSS times.
@@ -30,6 +31,8 @@ class GnssClock {
   void record_use(IncidentTimeUs time_us);
   /// Records a time from storage that an earlier boot has reached.
   void record_stored_time(IncidentTimeS time_s);
+  /// Adopts the steps of earlier boots. Call before the first sample.
+  void restore_backward_step(BackwardStep step);
 
   /// True while the receiver persistently states another time than the mapping's.
   [[nodiscard]] bool is_contradicted() const;
@@ -50,10 +53,12 @@ class GnssClock {
   }
   /// Records that another radio's frame is authentic under `get_receiver_time_us`.
   void confirm_receiver_time() { is_candidate_confirmed_ = true; }
-  /// True once the clock will step to the receiver's time, whatever it hears under the current one.
-  /// The radio must then accept no frame, because each use of the old time postpones a backward
-  /// step.
-  [[nodiscard]] bool is_abandoned() const;
+  /// True while the receiver states a time that the clock will step to, whatever it hears under the
+  /// current one. The radio must then neither send nor accept a slotted frame, because each use of
+  /// the old time postpones a backward step.
+  [[nodiscard]] bool is_abandoned(LocalTimeUs now_us) const;
+  /// Returns the time until the receiver's time passes all used times, if it is refused for that.
+  [[nodiscard]] IncidentTimeS get_lockout_remaining_s() const { return lockout_remaining_s_; }
   [[nodiscard]] BackwardStep get_backward_step() const { return backward_step_; }
   [[nodiscard]] bool has_time() const { return current_.has_value(); }
   [[nodiscard]] bool is_verified() const { return is_verified_; }
@@ -88,6 +93,8 @@ class GnssClock {
   /// Returns by how much the offsets differ more than the provisioned limits allow.
   [[nodiscard]] std::int64_t get_excess_us(const Mapping& mapping, const Mapping& sample) const;
   [[nodiscard]] bool is_leap_correction(const Mapping& sample) const;
+  /// Updates `lockout_remaining_s_`, and returns true if a new mapping may start at `sample`.
+  bool check_step_time(const Mapping& sample);
   bool accept_shift(const Mapping& sample);
   void record_step(const Mapping& sample);
 
@@ -103,6 +110,7 @@ class GnssClock {
   /// A new mapping must start at or after this time.
   IncidentTimeUs earliest_step_us_ = 0;
   IncidentTimeUs stored_time_us_ = 0;
+  IncidentTimeS lockout_remaining_s_ = 0;
   /// The steps up to `current_`, and those up to `last_verified_`.
   BackwardStep backward_step_;
   BackwardStep verified_backward_step_;

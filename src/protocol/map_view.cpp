@@ -16,6 +16,20 @@ constexpr std::uint32_t max_live_age_ms = stale_age_ms - 10;
 /// Copying this many cached entries takes longer than a cache miss.
 constexpr std::size_t prefetch_distance = 160;
 
+/// A radio's own record has no position, so its cell and drift hold the clock's `BackwardStep`.
+constexpr std::int64_t cell_radix = 1 << 15;
+
+Cell encode_seconds(std::int64_t duration_us) {
+  const std::int64_t seconds =
+      (duration_us + microseconds_per_second - 1) / microseconds_per_second;
+  return {static_cast<std::int16_t>(seconds % cell_radix),
+          static_cast<std::int16_t>(seconds / cell_radix)};
+}
+
+IncidentTimeS decode_seconds(Cell cell) {
+  return static_cast<IncidentTimeS>(cell.column + cell.row * cell_radix);
+}
+
 }  // namespace
 
 MapView::MapView(const Context& context, const GnssClock& clock, SubjectTable& table)
@@ -47,13 +61,25 @@ void MapView::load_storage() {
   table_.get_changed().clear();
 }
 
+BackwardStep MapView::load_backward_step() {
+  const Track track = store_.load(context_.get_own_id()).track;
+  return {decode_seconds(track.drift), decode_seconds(track.cell) * microseconds_per_second};
+}
+
+void MapView::store_backward_step() {
+  own_version_s_ = std::min(own_version_s_ + 1, context_.provisioning.incident_duration_s);
+  table_.mark_changed(context_.get_own_id());
+}
+
 void MapView::start_commit() {
   written_.swap(table_.get_changed());
   for (const RadioId subject : written_) {
     table_.prefetch(subject);
   }
   // A radio starts a new chain after each boot, so its own record's times only order the copies.
-  const Track own_track{own_version_s_, own_version_s_};
+  const BackwardStep step = clock_.get_backward_step();
+  const Track own_track{own_version_s_, own_version_s_, encode_seconds(step.size_us),
+                        encode_seconds(step.time_s * microseconds_per_second)};
   const NoticeState no_notice;
   for (const RadioId subject : written_) {
     table_[subject].is_changed = false;

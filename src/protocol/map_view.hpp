@@ -20,6 +20,10 @@ class MapView {
 
   /// Loads the stored records into the table. They are last known positions, not fixes.
   void load_storage();
+  /// Returns the steps of earlier boots, which the stored tracks' ages must include.
+  BackwardStep load_backward_step();
+  /// Adds the clock's changed `BackwardStep` to the next commit.
+  void store_backward_step();
   /// Writes the table's changes and starts a sync. Requires that no sync is in progress.
   void start_commit();
   void finish_commit(bool is_durable);

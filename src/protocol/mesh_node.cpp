@@ -37,6 +37,7 @@ MeshNode::MeshNode(const Provisioning& provisioning, const Settings& settings, P
 void MeshNode::handle_boot(LocalTimeUs now_us) {
   state_.context.platform.set_listening(true);
   state_.view.load_storage();
+  state_.clock.restore_backward_step(state_.view.load_backward_step());
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
     state_.clock.record_stored_time(state_.table[subject].track.confirmed_time_s);
   }
@@ -47,6 +48,7 @@ void MeshNode::handle_boot(LocalTimeUs now_us) {
 void MeshNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, bool is_aboard) {
   const Context& context = state_.context;
 
+  const BackwardStep previous_step = state_.clock.get_backward_step();
   const GnssClock::Update update = sample.local_time_us < earliest_sample_us
                                        ? GnssClock::Update::refused
                                        : state_.clock.update(sample);
@@ -55,6 +57,9 @@ void MeshNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, 
     return;
   }
   last_sample_us_ = now_us;
+  if (state_.clock.get_backward_step() != previous_step) {
+    state_.view.store_backward_step();
+  }
   if (update == GnssClock::Update::stepped) {
     state_.view.reset_own_entry();
   }
@@ -180,6 +185,7 @@ void MeshNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
 NodeStatus MeshNode::get_status(LocalTimeUs now_us) const {
   NodeStatus status;
   status.visibility_fault = find_visibility_fault(state_, filter_.get_observation(), now_us);
+  status.lockout_remaining_s = state_.clock.get_lockout_remaining_s();
   state_.emergency.fill_status(status);
   status.is_battery_low = state_.budget.get_energy().is_low();
   status.battery_runtime_s = state_.budget.get_energy().get_runtime_s();

@@ -120,6 +120,8 @@ inline constexpr std::array<std::string_view, 6> visibility_fault_names = {
 /// What a radio tells its own user about itself.
 struct NodeStatus {
   VisibilityFault visibility_fault = VisibilityFault::none;
+  /// If not 0, the last GNSS time was refused because it is this far before the first unused time.
+  IncidentTimeS lockout_remaining_s = 0;
   /// The flag of the last request. The radio's own map entry has the acknowledged flag.
   bool is_emergency_requested = false;
   /// True once the last request is synced or echoed.

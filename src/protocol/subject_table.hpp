@@ -115,11 +115,10 @@ class SubjectTable {
   /// Tracks from before `time_s` have too late a time; see `BackwardStep`.
   void set_backward_step_time(IncidentTimeS time_s) { backward_step_time_s_ = time_s; }
   /// True if the subject has a track that may be sent at `time_s`. One from before a backward clock
-  /// step must first be stale, because a receiver would show it live with too small a radius.
+  /// step may not, because a receiver that did not make the step would understate its age.
   [[nodiscard]] bool has_sendable_track(const Subject& subject, IncidentTimeS time_s) const {
     const IncidentTimeS held_s = subject.track.confirmed_time_s;
-    const std::int64_t min_age_ms = held_s < backward_step_time_s_ ? stale_age_ms : 0;
-    return held_s != no_time && (time_s - held_s) * 1000LL >= min_age_ms;
+    return held_s >= backward_step_time_s_ && held_s <= time_s;
   }
 
   /// Returns the bit of the step at `time_s`, or 0 if that time is outside the subject's log.

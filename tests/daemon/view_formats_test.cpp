@@ -142,5 +142,14 @@ TEST(HealthTest, NamesEachProblem) {
                           HasSubstr("a sync has taken")));
 }
 
+TEST(HealthTest, NamesTheRemainingLockoutAfterATimeCorrection) {
+  RadioStatistics statistics;
+  statistics.last_gnss_sample_us = statistics.last_medium_reply_us = 0;
+  statistics.visibility_fault = VisibilityFault::gnss_time_refused;
+  statistics.lockout_remaining_s = 297;
+  EXPECT_THAT(find_health_problems(statistics),
+              ElementsAre(testing::AllOf(HasSubstr("time went back"), HasSubstr("297 s more"))));
+}
+
 }  // namespace
 }  // namespace ridgeline

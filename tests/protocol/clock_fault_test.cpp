@@ -174,12 +174,12 @@ TEST_F(NonceTest, NeighborsAreLiveWithinAMinuteAfterAllReceiversCorrectALeapSeco
       return sample;
     };
   }
-  mesh.run_until(correction_s + 6);
-  EXPECT_EQ(get_subject_fault(), VisibilityFault::gnss_time_refused);
+  mesh.run_until(correction_s + 3.5);
+  EXPECT_EQ(subject_radio.platform.get_refusal_count(Refusal::gnss_time), 4U);
   // The age of a silent radio must not decrease at the backward step.
   mesh.crash_radio(observer);
   const std::uint32_t first_age_ms = mesh.get_entry(1, observer).age_ms;
-  mesh.run_until(correction_s + 36);
+  mesh.run_until(correction_s + 33.5);
   EXPECT_GE(mesh.get_entry(1, observer).age_ms, first_age_ms + 29'999);
   mesh.run_until(correction_s + 60);
   EXPECT_EQ(mesh.get_entry(neighbor, subject).status, EntryStatus::live);
