@@ -1,0 +1,58 @@
+# Repeaters and their planning
+
+## Problem
+
+On the suite's three ridge sites only 28 to 53% of the pairs are connected under the pessimistic terrain
+model, and the product could not say where a repeater should go.
+
+## Repeaters
+
+A repeater is an ordinary radio with a stationary track, appended after the people, so the protocol,
+the faults and the cluster needed no new concept. Three things did change:
+
+- Unequal power makes links asymmetric. `LinkModel` stays symmetric at the scenario's power, the channel
+  adds each frame's own power as before, and the scorer takes the weaker direction.
+- Frames carry a power index, and receivers use the steps between levels. So a repeater has one
+  `tx_power_dbm` that shifts all levels, not a list of its own.
+- A mast on flat ground needs the terrain loss without a grid. The simulator's background job assumed
+  that no grid means no terrain losses, which would have been a data race. Reading the code found it, not a
+  test. It now asks the link model.
+
+400 people and one repeater would have got the large roster's looser limits, so the scorer chooses them by
+the number of people. The protocol's `is_large_roster` still counts radios.
+
+## Search
+
+The problem contains set cover and Steiner tree. The search is greedy by gain per repeater, with chains
+from a breadth-first search over the candidates, since no single site helps a distant division. Moves,
+removals and two-for-one exchanges follow. No exact solver was tried, so the gap to the minimum is unknown.
+
+**First design: islands.** People connected without a repeater were merged into one node. That took 5 to
+8 s on six threads, but could not count hops. Only 95.4 to 98.6% of the pairs were connected at a and b.
+Scoring the same links without the 10-link limit gave 98.7 and 99.1%, so the limit was the cause.
+
+**Second design: a hop-limited search over bit sets,** which stops as soon as the deficit exceeds the
+limit. Pessimistic model, radio 0 as the command post, pairs of people connected on seeds 1 and 3:
+
+| hop limit | repeaters a / b / c | a | b | c | time |
+|---|---|---|---|---|---|
+| none (islands) | 14 / 14 / 13 | 95.3, 98.0% | 95.7, 97.5% | 99.3% | 5 to 8 s |
+| 15 | 14 / 15 / 15 | 96.2% | 97.3, 98.3% | 99.6% | 6 to 13 s |
+| **13** | 15 / 15 / 15 | 98.4, 98.6% | 99.3, 99.4% | 99.1, 99.2% | 7 s |
+| 10 | 29 / 30 / 30, target missed | 97.4, 99.9% | 99.4, 99.8% | 99.8, 99.9% | 33 to 46 s |
+
+The first guess was the scorer's 10. It is too strict, because a link with 9.6 dB of margin reaches 1,330 m
+and a scored one 2,050 m. 15 hops cover the same distance as 10 scored links, but bound only the path to
+the command post, not that between two people. **13 was tuned on these cases.** With radio 200 as the
+command post and seed 7, which were not tuned on, it gives 99.3, 98.7 and 99.7%. Seed 2 at a gives 97.6%, and
+the 20 km square 97.7%: the default does not guarantee 98%.
+
+## What it does not solve
+
+docs/planning.md has the results. With 15 repeaters, 98 to 99% of the pairs are connected and only 83 to 98%
+are live, and every run violates `rebuild`. More sites are not the remedy for that; the dissemination is.
+The default terrain model needs 0 to 2 repeaters where the pessimistic one needs 15, so the choice of the
+model matters more than the search. Neither was compared with field measurements.
+
+One simulated hour of 400 radios on ridges takes about 110 s of CPU time, hence the default limit of
+1,800 s for each confirmation. It misses what happens later, such as the suite's mass departure.
