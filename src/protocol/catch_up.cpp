@@ -194,20 +194,20 @@ bool CatchUp::may_show(RadioId subject) const {
   // equally old storage.
   if (has_seen_overload_ && state.track.confirmed_time_s != no_time) {
     const Evidence& evidence = evidence_[subject];
-    return !state.has_gap() &&
+    // A subject that has fallen silent sends no anchor that could close its gap.
+    const IncidentTimeS silence_s =
+        schedule.get_report_time_s(state_.neighborhood.get_cycle()) - state.log_time_s;
+    return !(state.has_gap() && silence_s <= request_depth * schedule.get_round_s()) &&
            (evidence.is_updated || (evidence.is_matched && evidence.score >= showing_score));
   }
   // In a large roster one peer answers, and its track may be stale while others hold a newer one.
   if (evidence_[subject].is_answered() && !(state_.context.is_large() && state.has_gap())) {
     return true;
   }
-  // Reports that the relays keep forwarding outweigh unanswered queries, unless they lack the base
+  // A report that the relays have forwarded outweighs unanswered queries, unless they lack its base
   // too.
-  const IncidentTimeS silence_s =
-      schedule.get_report_time_s(state_.neighborhood.get_cycle()) - state.log_time_s;
   return evidence_[subject].score >= showing_score &&
-         !(state.has_gap() && state.is_relayed && !state.is_lacked_by_relay &&
-           silence_s <= request_depth * schedule.get_round_s());
+         !(state.has_gap() && state.is_relayed && !state.is_lacked_by_relay);
 }
 
 void CatchUp::update_view(LocalTimeUs now_us) {

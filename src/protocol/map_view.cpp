@@ -87,7 +87,7 @@ void MapView::start_commit() {
     const NoticeState& notice =
         is_own || table_.has_notices() ? table_.get_notice(subject) : no_notice;
     store_.write(subject, {is_own ? own_track : table_[subject].track, notice.notice,
-                           notice.is_provisional, is_incomplete_ && is_own});
+                           notice.is_provisional, is_incomplete_ && is_own && !is_first_run_});
   }
   is_committing_ = true;
   context_.platform.start_sync();
@@ -129,10 +129,21 @@ bool MapView::is_confirmed_since_boot(const Track& track) const {
 }
 
 void MapView::check_storage_age() {
+  is_first_run_ = stored_time_s_ == no_time && clock_.get_time_us(0) < microseconds_per_second;
   if (stored_time_s_ == no_time ||
       clock_.get_time_us(0) / microseconds_per_second - stored_time_s_ > max_storage_age_s) {
     set_incomplete(true);
   }
+}
+
+void MapView::show_recovered(RadioId subject) {
+  ShownTrack& shown = shown_[subject];
+  // Old storage must not stand in for a newer track whose sync is pending or has failed.
+  if (is_incomplete_ && !shown.is_recovered && !shown.is_fix &&
+      shown.fix_time_s < table_[subject].track.fix_time_s) {
+    shown = {};
+  }
+  shown.is_recovered = true;
 }
 
 void MapView::set_incomplete(bool is_incomplete) {

@@ -39,7 +39,7 @@ class MapView {
   void check_storage_age();
   void mark_complete() { set_incomplete(false); }
   /// Shows the subject's last known position from now on, once there is one.
-  void show_recovered(RadioId subject) { shown_[subject].is_recovered = true; }
+  void show_recovered(RadioId subject);
   [[nodiscard]] bool is_recovered(RadioId subject) const { return shown_[subject].is_recovered; }
   /// Forgets this radio's own entry, whose time is wrong after a clock step.
   void reset_own_entry();
@@ -62,6 +62,9 @@ class MapView {
   bool is_committing_ = false;
 
   bool is_incomplete_ = false;
+  /// The radio booted empty at the incident's start, so it has shown nothing that it has lost, and
+  /// `is_incomplete_` is not stored.
+  bool is_first_run_ = false;
   IncidentTimeS own_version_s_ = no_time;
   IncidentTimeS stored_time_s_ = no_time;
 };

@@ -170,6 +170,36 @@ TEST_F(StorageTest, UncheckedPositionFromOldStorageIsWithheldAcrossASecondRestar
   EXPECT_EQ(mesh.count_entries_not_live(), 0);
 }
 
+TEST_F(StorageTest, OldStorageDoesNotStandInForATrackWhoseSyncFails) {
+  warm_up_mesh();
+  const Bytes old_storage = observer_radio.platform.get_durable_storage();
+  mesh.run_until(400);
+  mesh.crash_radio(subject);
+  mesh.run_until(420);
+  const IncidentTimeS newest_fix_s = get_subject_entry().fix_time_s;
+  observer_radio.is_view_checked = false;
+  restart_radio(observer, 1, old_storage);
+  observer_radio.platform.is_sync_failing = true;
+  mesh.run_until(700, [&] { ASSERT_EQ(get_subject_entry().status, EntryStatus::unknown); });
+  observer_radio.platform.is_sync_failing = false;
+  mesh.run_until(705);
+  EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
+  EXPECT_EQ(get_subject_entry().fix_time_s, newest_fix_s);
+}
+
+TEST_F(StorageTest, OnlyALaterBootWithoutStorageIsStoredAsALoss) {
+  const auto has_stored_loss = [&] {
+    constexpr std::size_t flags_offset = 28;
+    const Bytes storage = observer_radio.platform.get_durable_storage();
+    return ((storage.at(flags_offset) | storage.at(flags_offset + 40)) & 4U) != 0;
+  };
+  mesh.run_until(100);
+  EXPECT_FALSE(has_stored_loss());
+  restart_radio(observer, 1, Bytes{});
+  mesh.run_until(150);
+  EXPECT_TRUE(has_stored_loss());
+}
+
 TEST_F(StorageTest, FirstTrackAfterTheCatchUpWaitsForNewerOnes) {
   warm_up_mesh();
   // Radio 1 keeps an old track of the subject, and is the first to reach the observer again.
