@@ -6,106 +6,41 @@
 namespace ridgeline::core {
 namespace {
 
-/// Last known positions are shown this long after the boot. If that is less than `min_catch_up_us`
-/// after the first fix, they are shown `late_catch_up_us` after it.
+/// Last known positions are shown from this long after the boot. If that is less than
+/// `min_catch_up_us` after the first fix, they are shown from `late_catch_up_us` after it.
 constexpr LocalTimeUs catch_up_end_us = 116 * microseconds_per_second;
 constexpr std::int64_t min_catch_up_us = 45 * microseconds_per_second;
 constexpr std::int64_t late_catch_up_us = 90 * microseconds_per_second;
-constexpr std::int64_t max_catch_up_us = 600 * microseconds_per_second;
 constexpr std::int64_t max_query_delay_us = 35 * microseconds_per_second;
-
-/// What an unanswered query adds to a subject's score: the radio's own or a near neighbor's, or a
-/// distant neighbor's. A cycle without any neighbor counts like the first.
-constexpr int near_query_score = 3;
-constexpr int far_query_score = 1;
-constexpr int max_cycle_score = 6;
-/// The scores from which a track from storage that may be old is offered to others, and is shown.
-constexpr std::uint8_t answering_score = 9;
-constexpr std::uint8_t showing_score = 18;
-/// A cycle with this many replied anchors limits all scores to `answering_score`.
-constexpr int busy_answer_count = 8;
-/// A steady neighbor has had this margin in each uplink, and has been heard within these rounds.
-constexpr int min_steady_margin_db = 3;
-constexpr int steady_timeout_rounds = 3;
-/// See `Evidence::delay_cycles`.
-constexpr std::uint8_t late_track_delay_cycles = 6;
+/// A radio that lacks subjects catches up until it has learned nothing about them for this many
+/// rounds, and at most for `max_catch_up_us`.
+constexpr int quiet_rounds = 2;
+constexpr std::int64_t max_catch_up_us = 600 * microseconds_per_second;
 constexpr std::uint8_t offer_query_cycles = 3;
 
 }  // namespace
 
 void CatchUp::restart_timers(LocalTimeUs now_us) {
-  if (!state_.is_catching_up) {
-    return;
+  if (state_.is_catching_up) {
+    start_us_ = now_us;
   }
-  start_us_ = now_us;
-  cycle_count_ = 0;
-  for (Evidence& evidence : evidence_) {
-    evidence.score = evidence.uplink_count = 0;
-    evidence.has_weak_link = false;
-  }
-  state_.view.check_storage_age();
 }
 
 bool CatchUp::needs_last_known(RadioId subject) const {
-  return ((state_.is_querying && !state_.view.is_recovered(subject)) ||
-          evidence_[subject].query_cycles > 0) &&
-         !state_.view.is_confirmed_since_boot(state_.table[subject].track);
+  return (is_complete_ && state_.versions.is_withheld(subject)) ||
+         (((state_.is_querying && !state_.view.is_recovered(subject)) ||
+           countdowns_[subject].query_cycles > 0) &&
+          !state_.view.is_confirmed_since_boot(state_.table[subject].track));
 }
 
-/// Each step without a base resets the score. A neighbor with the same track then has to say so.
-IncidentTimeS CatchUp::get_query_time_s(RadioId subject) const {
-  const IncidentTimeS held_s = state_.table[subject].track.confirmed_time_s;
-  const Evidence& evidence = evidence_[subject];
-  const bool is_superseded =
-      !evidence.is_answered() && (state_.table[subject].has_gap() ||
-                                  (has_seen_overload_ && evidence.score >= answering_score));
-  return held_s != no_time && state_.view.may_have_lost_storage() && is_superseded ? held_s - 1
-                                                                                   : held_s;
-}
-
-bool CatchUp::may_answer(RadioId subject) const {
-  return is_complete_ || subject == state_.context.get_own_id() ||
-         !state_.view.may_have_lost_storage() || evidence_[subject].is_answered() ||
-         evidence_[subject].score >= answering_score;
-}
-
-ItemMask CatchUp::find_answer(const NeedEntry& need, Cycle cycle) const {
-  return may_answer(need.subject)
-             ? state_.table.find_answer(need, state_.get_due_time_s(need.subject, cycle))
-             : 0;
-}
-
-void CatchUp::record_query(bool is_near) {
-  if (is_complete_ || state_.digest.header.power_index != 0) {
-    return;
+/// The first holder to come into range may not have the newest track.
+void CatchUp::record_news(RadioId subject) {
+  if (is_complete_ && countdowns_[subject].delay_cycles == 0 &&
+      state_.versions.is_withheld(subject)) {
+    countdowns_[subject].delay_cycles =
+        static_cast<std::uint8_t>(answer_window_rounds * state_.context.schedule.get_shard_count());
+    has_countdowns_ = state_.versions.is_collecting = true;
   }
-  for (const NeedEntry& need : state_.digest.needs) {
-    if (need.kind == NeedKind::last_known &&
-        need.held_time_s <= state_.table[need.subject].track.confirmed_time_s) {
-      std::uint8_t& score = evidence_[need.subject].pending_score;
-      score = static_cast<std::uint8_t>(
-          std::min(score + (is_near ? near_query_score : far_query_score), max_cycle_score));
-    }
-  }
-}
-
-void CatchUp::record_news(RadioId subject, bool is_replied_anchor) {
-  const Subject& state = state_.table[subject];
-  Evidence& evidence = evidence_[subject];
-  if (is_complete_) {
-    // The first holder to come into range may not have the newest track.
-    if (!state_.view.is_recovered(subject) && evidence.delay_cycles == 0 &&
-        state.track.confirmed_time_s != no_time &&
-        !state_.view.is_confirmed_since_boot(state.track)) {
-      evidence.query_cycles = evidence.delay_cycles = late_track_delay_cycles;
-      has_countdowns_ = true;
-    }
-    return;
-  }
-  evidence.is_updated = evidence.is_updated || is_replied_anchor || !state.has_gap();
-  // A step without a base suggests that a neighbor has a newer track, unless all have denied it.
-  evidence.score = evidence.score < showing_score ? 0 : evidence.score;
-  answer_count_ += is_replied_anchor && !state_.view.is_confirmed_since_boot(state.track) ? 1 : 0;
 }
 
 /// The radio may have caught up while it was cut off from all holders.
@@ -113,55 +48,17 @@ void CatchUp::record_offer(RadioId subject, IncidentTimeS time_s) {
   const Track& track = state_.table[subject].track;
   if (is_complete_ && time_s > track.confirmed_time_s &&
       !state_.view.is_confirmed_since_boot(track)) {
-    evidence_[subject].query_cycles = offer_query_cycles;
+    countdowns_[subject].query_cycles = offer_query_cycles;
     has_countdowns_ = true;
-  }
-}
-
-void CatchUp::record_uplink(RadioId sender, int margin_db) {
-  if (!is_complete_) {
-    Evidence& evidence = evidence_[sender];
-    evidence.uplink_count = static_cast<std::uint8_t>(std::min(evidence.uplink_count + 1, 255));
-    evidence.has_weak_link = evidence.has_weak_link || margin_db < min_steady_margin_db;
-  }
-}
-
-bool CatchUp::has_steady_neighbor() const {
-  const Neighborhood& neighborhood = state_.neighborhood;
-  const int shard_count = state_.context.schedule.get_shard_count();
-  for (RadioId radio = 0; !neighborhood.is_lossy() && radio < state_.table.get_size(); ++radio) {
-    const Evidence& evidence = evidence_[radio];
-    if (!evidence.has_weak_link && 2 * evidence.uplink_count >= cycle_count_ / shard_count &&
-        neighborhood.get_cycle() - neighborhood.get_neighbor(radio).heard_cycle <=
-            steady_timeout_rounds * shard_count) {
-      return true;
-    }
-  }
-  return false;
-}
-
-/// While replies keep arriving, the answer to a query may still be queued behind them.
-void CatchUp::update_evidence() {
-  has_seen_overload_ |=
-      state_.is_gossiping() && state_.gossip.get_level(state_.neighborhood.get_cycle()) > 0;
-  const int max_score =
-      std::exchange(answer_count_, 0) >= busy_answer_count ? answering_score : showing_score;
-  const int silence_score = state_.neighborhood.count_neighbors().total == 0 ? near_query_score : 0;
-  for (Evidence& evidence : evidence_) {
-    const int score = evidence.score + std::exchange(evidence.pending_score, 0) + silence_score;
-    evidence.score = static_cast<std::uint8_t>(std::min(score, max_score));
   }
 }
 
 void CatchUp::update_countdowns() {
   has_countdowns_ = false;
-  for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
-    Evidence& evidence = evidence_[subject];
-    evidence.query_cycles -= evidence.query_cycles > 0 ? 1 : 0;
-    if (evidence.delay_cycles > 0 && --evidence.delay_cycles == 0) {
-      state_.view.show_recovered(subject);
-    }
-    has_countdowns_ |= evidence.query_cycles > 0 || evidence.delay_cycles > 0;
+  for (Countdowns& countdowns : countdowns_) {
+    countdowns.query_cycles -= countdowns.query_cycles > 0 ? 1 : 0;
+    countdowns.delay_cycles -= countdowns.delay_cycles > 0 ? 1 : 0;
+    has_countdowns_ |= countdowns.query_cycles > 0 || countdowns.delay_cycles > 0;
   }
 }
 
@@ -172,8 +69,6 @@ void CatchUp::start_cycle(LocalTimeUs now_us) {
   if (is_complete_) {
     return;
   }
-  ++cycle_count_;
-  update_evidence();
   if (state_.is_catching_up && now_us != start_us_) {
     state_.is_catching_up = false;
     for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
@@ -187,53 +82,52 @@ void CatchUp::start_cycle(LocalTimeUs now_us) {
   state_.is_querying = now_us - start_us_ >= query_delay_us;
 }
 
-bool CatchUp::may_show(RadioId subject) const {
-  const Subject& state = state_.table[subject];
+bool CatchUp::is_expecting_tracks(LocalTimeUs now_us) {
   const Schedule& schedule = state_.context.schedule;
-  // Under overload, a query or its answer may have been lost each time, and a match may come from
-  // equally old storage.
-  if (has_seen_overload_ && state.track.confirmed_time_s != no_time) {
-    const Evidence& evidence = evidence_[subject];
-    return !state.has_gap() &&
-           (evidence.is_updated || (evidence.is_matched && evidence.score >= showing_score));
+  const IncidentTimeS now_s = schedule.get_report_time_s(state_.neighborhood.get_cycle());
+  int missing_count = 0;
+  for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
+    if (const Subject& held = state_.table[subject]; held.track.confirmed_time_s == no_time) {
+      ++missing_count;
+      progress_time_s_ = std::max(progress_time_s_, held.log_time_s);
+    }
   }
-  // In a large roster one peer answers, and its track may be stale while others hold a newer one.
-  if (evidence_[subject].is_answered() && !(state_.context.is_large() && state.has_gap())) {
-    return true;
+  progress_time_s_ =
+      std::exchange(missing_count_, missing_count) > missing_count ? now_s : progress_time_s_;
+  return missing_count > 0 && progress_time_s_ != no_time &&
+         now_s - progress_time_s_ <= quiet_rounds * schedule.get_round_s() &&
+         now_us - start_us_ <= max_catch_up_us;
+}
+
+bool CatchUp::release_tracks() {
+  VersionExchange& versions = state_.versions;
+  const Cycle cycle = state_.neighborhood.get_cycle();
+  versions.evidence.update_neighbors(cycle);
+  bool is_all_released = true;
+  for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
+    if (!versions.is_withheld(subject)) {
+      continue;
+    }
+    if (countdowns_[subject].delay_cycles == 0 && state_.view.is_synced(subject) &&
+        versions.evidence.is_newest({subject, state_.table[subject].track.confirmed_time_s})) {
+      state_.view.show_recovered(subject);
+    } else {
+      is_all_released = false;
+    }
   }
-  // Reports that the relays keep forwarding outweigh unanswered queries, unless they lack the base
-  // too.
-  const IncidentTimeS silence_s =
-      schedule.get_report_time_s(state_.neighborhood.get_cycle()) - state.log_time_s;
-  return evidence_[subject].score >= showing_score &&
-         !(state.has_gap() && state.is_relayed && !state.is_lacked_by_relay &&
-           silence_s <= request_depth * schedule.get_round_s());
+  return is_all_released;
 }
 
 void CatchUp::update_view(LocalTimeUs now_us) {
-  const bool is_fix_late = start_us_ + min_catch_up_us > catch_up_end_us;
-  if (is_complete_ || now_us < (is_fix_late ? start_us_ + late_catch_up_us : catch_up_end_us)) {
+  if (!state_.versions.is_collecting) {
     return;
   }
-
-  const bool has_lost_storage = state_.view.may_have_lost_storage();
-  const bool is_final =
-      !has_lost_storage || now_us - start_us_ > max_catch_up_us || !has_steady_neighbor();
-  is_complete_ = true;
-  for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
-    if (state_.view.is_recovered(subject)) {
-      continue;
-    }
-    const Track& track = state_.table[subject].track;
-    if (!is_final && subject != state_.context.get_own_id() && !may_show(subject)) {
-      is_complete_ = is_complete_ && state_.view.is_confirmed_since_boot(track);
-    } else if (!has_lost_storage || track.confirmed_time_s != no_time) {
-      state_.view.show_recovered(subject);
-    }
-  }
-  if (is_complete_) {
-    state_.is_catching_up = state_.is_querying = false;
-    state_.view.mark_complete();
+  const bool is_expecting = !is_complete_ && is_expecting_tracks(now_us);
+  const bool is_fix_late = start_us_ + min_catch_up_us > catch_up_end_us;
+  if (now_us >= (is_fix_late ? start_us_ + late_catch_up_us : catch_up_end_us) &&
+      release_tracks() && !is_expecting) {
+    is_complete_ = true;
+    state_.is_catching_up = state_.is_querying = state_.versions.is_collecting = false;
   }
 }
 

@@ -8,11 +8,11 @@
 namespace ridgeline::core {
 
 /// Takes a radio from its boot to a complete map. It first waits for new reports, then asks its
-/// neighbors for the last known positions of the silent subjects, and finally shows those. A radio
-/// that may have lost storage shows them only when its neighbors have had the chance to answer.
+/// neighbors for the last known positions of the silent subjects, and shows each of those once
+/// `LastKnownEvidence` allows it.
 class CatchUp {
  public:
-  explicit CatchUp(NodeState& state) : state_(state), evidence_(state.table.get_size()) {}
+  explicit CatchUp(NodeState& state) : state_(state), countdowns_(state.table.get_size()) {}
 
   /// The clock has been set or has stepped, or a pause has ended.
   void restart_timers(LocalTimeUs now_us);
@@ -22,60 +22,32 @@ class CatchUp {
 
   /// True if the radio's requests should ask for any newer track of the subject.
   [[nodiscard]] bool needs_last_known(RadioId subject) const;
-  /// Returns the time after which a track answers this radio's query.
-  [[nodiscard]] IncidentTimeS get_query_time_s(RadioId subject) const;
-  /// False while the subject's track is from storage that may be old.
-  [[nodiscard]] bool may_answer(RadioId subject) const;
-  /// Returns the items that satisfy a neighbor's `need` of `cycle`, if the radio may answer.
-  [[nodiscard]] ItemMask find_answer(const NeedEntry& need, Cycle cycle) const;
-  /// Call for each sent or received request in `NodeState::digest`.
-  void record_query(bool is_near);
   /// A new step or anchor of the subject has been merged.
-  void record_news(RadioId subject, bool is_replied_anchor);
+  void record_news(RadioId subject);
   /// A relay's need shows that it holds the subject's track of `time_s`.
   void record_offer(RadioId subject, IncidentTimeS time_s);
-  /// Call for each received uplink.
-  void record_uplink(RadioId sender, int margin_db);
-  /// A reply or a gossip frame has had the same track as this radio holds.
-  void record_match(RadioId subject) { evidence_[subject].is_matched = true; }
 
  private:
-  /// The evidence that no neighbor holds a newer track of a subject.
-  struct Evidence {
-    [[nodiscard]] bool is_answered() const { return is_updated || is_matched; }
-
-    /// Grows with each query that has brought nothing newer.
-    std::uint8_t score = 0;
-    /// The score of this cycle's queries, whose answers may be on their way.
-    std::uint8_t pending_score = 0;
-    /// After the catch-up, the cycles in which the radio asks for a newer last known position.
+  /// What remains to do for a subject after the catch-up.
+  struct Countdowns {
+    /// The cycles in which the radio asks for a newer last known position than it shows.
     std::uint8_t query_cycles = 0;
-    /// For a first track that arrived after the catch-up, the cycles until it is shown.
+    /// For a first track, the cycles in which the neighbors can state a newer one.
     std::uint8_t delay_cycles = 0;
-    /// The uplinks that this radio has heard from the subject, and whether one of them was weak.
-    std::uint8_t uplink_count = 0;
-    bool has_weak_link : 1 = false;
-    /// Another radio has replaced the stored track, or has sent the same one.
-    bool is_updated : 1 = false;
-    bool is_matched : 1 = false;
   };
 
-  void update_evidence();
   void update_countdowns();
-  /// True if a radio has been in range all the time, so that it can be expected to answer.
-  [[nodiscard]] bool has_steady_neighbor() const;
-  /// True if the evidence suffices to show a track after a possible storage loss.
-  [[nodiscard]] bool may_show(RadioId subject) const;
+  /// True while the radio lacks subjects, and first tracks or steps of those keep arriving.
+  bool is_expecting_tracks(LocalTimeUs now_us);
+  /// Shows the withheld tracks that have their evidence. Returns true if none is left.
+  bool release_tracks();
 
   NodeState& state_;
+  std::vector<Countdowns> countdowns_;
   LocalTimeUs start_us_ = 0;
-  /// The number of cycles since `start_us_`.
-  int cycle_count_ = 0;
-  std::vector<Evidence> evidence_;
-  /// The number of anchors that replies have brought in this cycle.
-  int answer_count_ = 0;
-  /// Gossip has had a congestion level during the catch-up.
-  bool has_seen_overload_ = false;
+  /// The number of subjects without a track, and the time of the last news about one.
+  int missing_count_ = 0;
+  IncidentTimeS progress_time_s_ = no_time;
   bool has_countdowns_ = false;
   bool is_complete_ = false;
 };

@@ -15,6 +15,8 @@ constexpr float usual_request_priority = 0.06F;
 /// probability per cycle.
 constexpr Cycle orphaned_notice_cycles = 6;
 constexpr float orphaned_notice_probability = 0.3F;
+/// About this many radios of a neighborhood send a statement in the short slots of a cycle.
+constexpr float mean_statement_count = 6;
 /// Longer frames at full power collide too often with those of radios that cannot hear the sender.
 constexpr std::size_t max_full_power_payload_bytes = 200;
 
@@ -71,6 +73,7 @@ void ContentionSender::send_own_state(LocalTimeUs now_us, const Slot& slot, Item
     }
   } else {
     send_orphaned_notice(now_us, slot);
+    send_statement(now_us, slot);
   }
 }
 
@@ -102,6 +105,23 @@ void ContentionSender::send_orphaned_notice(LocalTimeUs now_us, const Slot& slot
       held.handover_count -= held.handover_count > 0 ? 1 : 0;
     }
     return;
+  }
+}
+
+/// Uplinks often have no room for a statement, and a radio may have no other frame to send.
+void ContentionSender::send_statement(LocalTimeUs now_us, const Slot& slot) {
+  if (!state_.versions.answerer.make_statement(slot.cycle) ||
+      !state_.context.draw_event(
+          mean_statement_count /
+          static_cast<float>(1 + state_.neighborhood.count_neighbors().total))) {
+    return;
+  }
+  const std::optional<std::size_t> capacity = state_.link.get_capacity(now_us, slot, false);
+  state_.start_digest(slot.cycle);
+  if (Body body; capacity && state_.builder.build(slot.cycle, {}, *capacity, body) &&
+                 state_.digest.header.statement) {
+    state_.link.send(slot, body, 0);
+    state_.builder.mark_sent(slot.cycle, false);
   }
 }
 

@@ -47,6 +47,7 @@ class ContentionSender {
   [[nodiscard]] bool is_own_claim_due(Cycle cycle) const;
   bool build_own_digest(Cycle cycle, std::size_t capacity, ItemMask own_items, Body& body);
   void record_sent_own_digest();
+  void send_statement(LocalTimeUs now_us, const Slot& slot);
   void send_orphaned_notice(LocalTimeUs now_us, const Slot& slot);
   bool build_content(Content content, Cycle cycle, std::size_t capacity, Body& body);
   [[nodiscard]] std::uint8_t get_power_index(Content content) const;

@@ -39,10 +39,12 @@ void add_items(QueueLength& length, unsigned items) {
 }  // namespace
 
 DigestBuilder::DigestBuilder(const Context& context, SubjectTable& table,
-                             const GossipQueue& gossip_queue, Digest& digest)
+                             const GossipQueue& gossip_queue, VersionExchange& versions,
+                             Digest& digest)
     : context_(context),
       table_(table),
       gossip_queue_(gossip_queue),
+      versions_(versions),
       digest_(digest),
       chosen_notices_(max_chosen_notice_count) {
   candidates_.reserve(table.get_size());
@@ -234,6 +236,14 @@ std::size_t DigestBuilder::count_reserved_needs() const {
 
 bool DigestBuilder::build(Cycle cycle, std::span<const Queue> queues, std::size_t capacity,
                           Body& body) {
+  versions_.prepare_digest(cycle, digest_);
+  const bool fits = fill_digest(cycle, queues, capacity, body);
+  versions_.record_own_digest(cycle, digest_);
+  return fits;
+}
+
+bool DigestBuilder::fill_digest(Cycle cycle, std::span<const Queue> queues, std::size_t capacity,
+                                Body& body) {
   omitted_weight_ = 0;
   chosen_notices_.clear();
   for (const NoticeEntry& entry : digest_.notices) {
@@ -259,8 +269,8 @@ bool DigestBuilder::build(Cycle cycle, std::span<const Queue> queues, std::size_
                                                     : QueueLength{digest_}.get_weight();
   while (!encode(0)) {
     digest_.header.has_all_claims = digest_.header.has_all_claims && !digest_.needs.empty();
-    if (!drop_some(context_, digest_.needs) && !drop_some(context_, digest_.claims) &&
-        !drop_some(context_, chosen_notices_)) {
+    if (!shorten_statement(digest_.header.statement) && !drop_some(context_, digest_.needs) &&
+        !drop_some(context_, digest_.claims) && !drop_some(context_, chosen_notices_)) {
       return false;
     }
   }
@@ -283,6 +293,7 @@ bool DigestBuilder::build(Cycle cycle, std::span<const Queue> queues, std::size_
 }
 
 void DigestBuilder::mark_sent(Cycle cycle, bool is_busy) {
+  versions_.record_sent_statement(digest_.header.statement);
   if (!digest_.anchors.empty()) {
     first_subject_ = static_cast<RadioId>(context_.draw_index(table_.get_size()));
   }

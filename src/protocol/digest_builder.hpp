@@ -10,6 +10,7 @@
 #include "protocol/gossip_queue.hpp"
 #include "protocol/message.hpp"
 #include "protocol/subject_table.hpp"
+#include "protocol/version_exchange.hpp"
 
 namespace ridgeline::core {
 
@@ -30,7 +31,7 @@ struct QueueLength {
 class DigestBuilder {
  public:
   DigestBuilder(const Context& context, SubjectTable& table, const GossipQueue& gossip_queue,
-                Digest& digest);
+                VersionExchange& versions, Digest& digest);
 
   /// Adds the items of `queues` to the header, claims, notices and needs that the caller has put
   /// into the digest, and encodes it. Returns false if not even the header fits into `capacity`.
@@ -50,6 +51,7 @@ class DigestBuilder {
   [[nodiscard]] QueueLength measure_reply_queue(Queue queue, Cycle cycle);
 
  private:
+  bool fill_digest(Cycle cycle, std::span<const Queue> queues, std::size_t capacity, Body& body);
   /// Returns the sendable items in `queue` that are in none of `earlier_queues`.
   [[nodiscard]] ItemMask get_items(const Subject& subject, Queue queue,
                                    std::span<const Queue> earlier_queues, Cycle cycle) const;
@@ -69,6 +71,7 @@ class DigestBuilder {
   const Context& context_;
   SubjectTable& table_;
   const GossipQueue& gossip_queue_;
+  VersionExchange& versions_;
   Digest& digest_;
   /// The notices that the caller has put into the digest.
   BoundedList<NoticeEntry> chosen_notices_;

@@ -8,6 +8,7 @@
 #include "protocol/gossip_mode.hpp"
 #include "protocol/notice_codec.hpp"
 #include "protocol/report_model.hpp"
+#include "protocol/statement_codec.hpp"
 
 namespace ridgeline::core {
 namespace {
@@ -27,6 +28,9 @@ class DigestCodec {
 
   void code_digest(Digest& digest) {
     code_header(digest.header);
+    if (!digest.header.is_sweep()) {
+      code_versions(digest.header);
+    }
     if (digest.header.is_gossip) {
       const int level = GossipMode::convert_to_level(digest.header.gossip_epochs);
       reports_ = ReportModel::for_gossip(schedule_.get_error_bound_m(), level);
@@ -106,6 +110,16 @@ class DigestCodec {
       }
     }
     coder_.account(Purpose::control);
+  }
+
+  void code_versions(DigestHeader& header) {
+    if (code_presence(coder_, 32, header.query_index)) {
+      code_query_index(coder_, *header.query_index);
+    }
+    if (code_presence(coder_, 16, header.statement)) {
+      code_statement(coder_, schedule_, cycle_, *header.statement);
+    }
+    coder_.account(Purpose::repair);
   }
 
   /// `round_count` limits the cycle age; a first section is expected in one of `period` digests.

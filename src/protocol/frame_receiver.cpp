@@ -36,7 +36,8 @@ void FrameReceiver::receive(const OpenedFrame& frame, float rssi_dbm) {
 void FrameReceiver::receive_uplink(const OpenedFrame& frame, float rssi_dbm) {
   const Schedule& schedule = state_.context.schedule;
   const Cycle cycle = frame.slot.cycle;
-  catch_up_.record_uplink(frame.sender, state_.neighborhood.get_margin_db(rssi_dbm));
+  const std::uint8_t margin_db = state_.neighborhood.get_margin_db(rssi_dbm);
+  state_.versions.evidence.record_neighbor(frame.sender, cycle, margin_db);
   if (frame.is_beacon) {
     state_.neighborhood.record_uplink(
         frame.sender, cycle, rssi_dbm,
@@ -50,12 +51,13 @@ void FrameReceiver::receive_uplink(const OpenedFrame& frame, float rssi_dbm) {
   }
 
   state_.neighborhood.record_uplink(frame.sender, cycle, rssi_dbm, uplink->status);
+  state_.versions.record_statement(frame.sender, cycle, uplink->statement);
 
   relay_.start_uplinks(cycle);
   const bool is_member = state_.team.is_member();
   const Routing routing{.queues_gather = is_member,
                         .queues_spread = is_member,
-                        .is_near = state_.neighborhood.get_margin_db(rssi_dbm) >= deputy_margin_db};
+                        .is_near = margin_db >= deputy_margin_db};
   const IncidentTimeS time_s = schedule.get_report_time_s(cycle);
   if (uplink->previous_step && time_s >= schedule.get_round_s()) {
     receive_step(frame.sender, time_s - schedule.get_round_s(), *uplink->previous_step, routing);
@@ -229,6 +231,7 @@ void FrameReceiver::receive_digest(const OpenedFrame& frame, float rssi_dbm) {
     gossip_.record_reply(cycle);
   }
   receive_items(cycle, routing);
+  state_.versions.record_digest(frame.sender, cycle, digest);
   if (digest.header.peer) {
     if (digest.header.peer == state_.context.get_own_id()) {
       peers_.record_request(cycle);
@@ -244,7 +247,6 @@ void FrameReceiver::receive_digest(const OpenedFrame& frame, float rssi_dbm) {
   contention_.record_frame(frame.slot, frame.sender, frame.body.size());
   if (!is_relayed && !digest.needs.empty()) {
     requester_.record_request(cycle, is_near);
-    catch_up_.record_query(is_near);
   }
 }
 
@@ -291,7 +293,8 @@ void FrameReceiver::route_items(RadioId radio, ItemMask items, bool is_news,
 
 void FrameReceiver::record_news(RadioId subject, ItemMask items, const Routing& routing) {
   state_.table[subject].is_pulled = routing.is_reply;
-  catch_up_.record_news(subject, routing.is_reply && items == anchor_bit);
+  catch_up_.record_news(subject);
+  state_.versions.answerer.record_fix({subject, state_.table[subject].track.fix_time_s});
   if (routing.is_reply) {
     requester_.record_progress();
     peers_.record_progress();
@@ -321,9 +324,6 @@ void FrameReceiver::receive_renewal(const RenewalEntry& entry, const Routing& ro
   } else if (state_.table.merge_renewal(entry.subject, entry.renewal)) {
     route_items(entry.subject, 0, true, routing);
     record_news(entry.subject, 0, routing);
-  } else if (state_.table[entry.subject].track.confirmed_time_s < entry.renewal.base_time_s) {
-    // The sender holds a newer track.
-    catch_up_.record_news(entry.subject, false);
   }
 }
 
@@ -365,9 +365,6 @@ void FrameReceiver::receive_anchor(RadioId subject, const Track& track, const Ro
   }
   if (state.track.confirmed_time_s > held_s) {
     record_news(subject, anchor_bit, routing);
-  } else if ((routing.is_reply || (routing.is_relayed && state_.digest.header.is_gossip)) &&
-             track.confirmed_time_s == held_s) {
-    catch_up_.record_match(subject);
   }
 
   state.get_queued(Queue::repeat) |=

@@ -23,9 +23,8 @@ std::optional<NeedEntry> find_need(const NodeState& state, RadioId subject, Cycl
       state.table.find_need(subject, state.get_due_time_s(subject, cycle));
   // A silent need is answered with a renewal, which requires a recent base.
   if (need && need->kind == NeedKind::silent && !is_current) {
-    need = state.is_querying && state.view.may_have_lost_storage()
-               ? NeedEntry{subject, NeedKind::last_known, 0, held_s}
-               : NeedEntry{subject, NeedKind::anchor};
+    need = state.is_querying ? NeedEntry{subject, NeedKind::last_known, 0, held_s}
+                             : NeedEntry{subject, NeedKind::anchor};
   }
   return need;
 }

@@ -9,8 +9,6 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr IncidentTimeS max_storage_age_s = 120;
-
 /// An age that is displayed to 0.01 s and rounded up stays below `stale_age_ms`.
 constexpr std::uint32_t max_live_age_ms = stale_age_ms - 10;
 /// Copying this many cached entries takes longer than a cache miss.
@@ -34,13 +32,11 @@ void MapView::load_storage() {
     table_.merge_notice(subject, record.notice);
     table_.get_notice(subject).is_provisional = record.is_provisional;
     table_.get_notice(subject).queued_count = 0;
-    is_incomplete_ = is_incomplete_ || record.is_incomplete;
     own_version_s_ =
         subject == context_.get_own_id() ? record.track.confirmed_time_s : own_version_s_;
     if (subject != context_.get_own_id() && table_.merge_anchor(subject, record.track)) {
       show_track(subject, record.track, false);
       has_durable_track_[subject] = true;
-      stored_time_s_ = std::max(stored_time_s_, record.track.confirmed_time_s);
     }
     table_[subject].is_changed = false;
   }
@@ -61,7 +57,7 @@ void MapView::start_commit() {
     const NoticeState& notice =
         is_own || table_.has_notices() ? table_.get_notice(subject) : no_notice;
     store_.write(subject, {is_own ? own_track : table_[subject].track, notice.notice,
-                           notice.is_provisional, is_incomplete_ && is_own});
+                           notice.is_provisional});
   }
   is_committing_ = true;
   context_.platform.start_sync();
@@ -94,27 +90,13 @@ void MapView::finish_commit(bool is_durable) {
   }
   written_.clear();
   is_committing_ = false;
+  has_failed_sync_ = !is_durable;
 }
 
 bool MapView::is_confirmed_since_boot(const Track& track) const {
   return clock_.has_time() && track.confirmed_time_s != no_time &&
          track.confirmed_time_s * microseconds_per_second >=
              clock_.get_time_us(0) + clock_.get_error_us(0);
-}
-
-void MapView::check_storage_age() {
-  if (stored_time_s_ == no_time ||
-      clock_.get_time_us(0) / microseconds_per_second - stored_time_s_ > max_storage_age_s) {
-    set_incomplete(true);
-  }
-}
-
-void MapView::set_incomplete(bool is_incomplete) {
-  if (std::exchange(is_incomplete_, is_incomplete) != is_incomplete) {
-    own_version_s_ = std::min(std::max(own_version_s_, stored_time_s_) + 1,
-                              context_.provisioning.incident_duration_s);
-    table_.mark_changed(context_.get_own_id());
-  }
 }
 
 void MapView::reset_own_entry() {

@@ -27,13 +27,10 @@ class MapView {
 
   /// True if the subject has confirmed its held track since this radio booted.
   [[nodiscard]] bool is_confirmed_since_boot(const Track& track) const;
-  /// True if the radio may have shown newer positions than it holds, because its storage ended
-  /// long before this boot or an earlier one. It is stored, and lasts until `mark_complete`.
-
-  [[nodiscard]] bool may_have_lost_storage() const { return is_incomplete_; }
-  /// Call when the clock has been set.
-  void check_storage_age();
-  void mark_complete() { set_incomplete(false); }
+  /// True if the view has the subject's held fix, or cannot get it because the last sync failed.
+  [[nodiscard]] bool is_synced(RadioId subject) const {
+    return shown_[subject].fix_time_s == table_[subject].track.fix_time_s || has_failed_sync_;
+  }
   /// Shows the subject's last known position from now on, once there is one.
   void show_recovered(RadioId subject) { shown_[subject].is_recovered = true; }
   [[nodiscard]] bool is_recovered(RadioId subject) const { return shown_[subject].is_recovered; }
@@ -42,7 +39,6 @@ class MapView {
   void get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const;
 
  private:
-  void set_incomplete(bool is_incomplete);
   void show_track(RadioId subject, const Track& track, bool is_fix);
   void fill_entry(const ShownTrack& shown, ViewTime time, MapEntry& entry) const;
   void fill_entries(ViewTime time, std::span<MapEntry> entries) const;
@@ -56,10 +52,8 @@ class MapView {
   std::vector<bool> has_durable_track_;
   std::vector<RadioId> written_;
   bool is_committing_ = false;
-
-  bool is_incomplete_ = false;
+  bool has_failed_sync_ = false;
   IncidentTimeS own_version_s_ = no_time;
-  IncidentTimeS stored_time_s_ = no_time;
 };
 
 }  // namespace ridgeline::core

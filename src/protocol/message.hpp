@@ -8,6 +8,7 @@
 #include "protocol/bounded_list.hpp"
 #include "protocol/schedule.hpp"
 #include "protocol/track.hpp"
+#include "protocol/version_statement.hpp"
 
 namespace ridgeline::core {
 
@@ -67,6 +68,7 @@ struct Uplink {
   std::optional<CycleRequest> request;
   /// The sender's own notice, until a relay has repeated it.
   std::optional<Notice> notice;
+  std::optional<VersionStatement> statement;
 
   friend bool operator==(const Uplink&, const Uplink&) = default;
 };
@@ -199,6 +201,10 @@ struct DigestHeader {
   /// In a contention frame of a large roster at low power: the one radio that is to answer its
   /// needs.
   std::optional<RadioId> peer;
+  /// Outside the sweeps: the needs for last known positions are a query; see `QueryId::index`.
+  std::optional<std::uint8_t> query_index;
+  /// Outside the sweeps.
+  std::optional<VersionStatement> statement;
   /// The sender has more to send than its slot holds. Relay frames ignore a small remainder.
   bool has_backlog = false;
   /// In a spread frame: the sender lacks each step of the cycle that the frame lacks.

@@ -27,7 +27,7 @@ void NeedReceiver::receive(Cycle cycle) {
 }
 
 void NeedReceiver::queue_repair(const NeedEntry& need, Cycle cycle) {
-  const ItemMask items = catch_up_.find_answer(need, cycle);
+  const ItemMask items = state_.find_answer(need, cycle);
   if (!state_.is_gossiping()) {
     state_.table[need.subject].get_queued(Queue::repair) |= items;
   } else if (items != 0) {
@@ -50,7 +50,7 @@ bool NeedReceiver::should_answer(const NeedEntry& need, Cycle cycle) {
   const std::uint8_t power_index = state_.digest.header.power_index;
   const std::int64_t age_s =
       context.schedule.get_report_time_s(cycle) - state_.table[need.subject].track.confirmed_time_s;
-  // A query at full power is evidence that no neighbor holds a newer last known position.
+  // Few radios may hold a newer last known position.
   if (!context.is_large() ||
       (need.kind == NeedKind::last_known && power_index == 0 && age_s * 1000 > stale_age_ms)) {
     return true;
@@ -149,7 +149,7 @@ void NeedReceiver::offer_answer(const NeedEntry& need, Cycle cycle) {
                           need.step_mask > (state_.context.is_small() ? 0 : 1);
   const IncidentTimeS due_s = state_.get_due_time_s(need.subject, cycle);
   const ItemMask answer = is_overdue && need.subject != state_.context.get_own_id()
-                              ? catch_up_.find_answer(need, cycle)
+                              ? state_.find_answer(need, cycle)
                               : 0;
   if (answer == 0) {
     return;
@@ -166,7 +166,7 @@ void NeedReceiver::receive_contention_needs(Cycle cycle) {
   const std::uint8_t power_index = state_.digest.header.power_index;
   for (const NeedEntry& need : state_.digest.needs) {
     const bool is_answered = should_answer(need, cycle);
-    responder_.queue_items(need.subject, is_answered ? catch_up_.find_answer(need, cycle) : 0,
+    responder_.queue_items(need.subject, is_answered ? state_.find_answer(need, cycle) : 0,
                            power_index);
     if (power_index == 0 && state_.is_repairer()) {
       queue_repair(need, cycle);

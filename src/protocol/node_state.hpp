@@ -16,6 +16,7 @@
 #include "protocol/relay_election.hpp"
 #include "protocol/subject_table.hpp"
 #include "protocol/team.hpp"
+#include "protocol/version_exchange.hpp"
 
 namespace ridgeline::core {
 
@@ -37,8 +38,9 @@ struct NodeState {
         gossip_access(context, table, neighborhood),
         gossip_queue(context, table),
         congestion(context.schedule.get_shard_count()),
+        versions(context, table, view),
         digest(provisioning.radio_count),
-        builder(context, table, gossip_queue, digest) {}
+        builder(context, table, gossip_queue, versions, digest) {}
 
   /// Empties `digest` for a frame of `cycle`.
   void start_digest(Cycle cycle) {
@@ -64,6 +66,11 @@ struct NodeState {
                                                age_s <= recent_notice_s ||
                                                (notice.is_raised && echoed_notice != notice));
     return matters && !is_echoed ? std::optional(notice) : std::nullopt;
+  }
+
+  /// Returns the held items that satisfy a neighbor's `need` of `cycle`.
+  [[nodiscard]] ItemMask find_answer(const NeedEntry& need, Cycle cycle) const {
+    return table.find_answer(need, get_due_time_s(need.subject, cycle));
   }
 
   /// True from the first relay phase of gossip mode until the first relay phase after it.
@@ -94,6 +101,7 @@ struct NodeState {
   GossipAccess gossip_access;
   GossipQueue gossip_queue;
   CongestionControl congestion;
+  VersionExchange versions;
   /// The one digest that is being decoded or built.
   Digest digest;
   DigestBuilder builder;

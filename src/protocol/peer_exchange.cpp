@@ -98,7 +98,7 @@ std::optional<NeedEntry> PeerExchange::find_need(RadioId subject, Cycle cycle,
     return NeedEntry{subject, NeedKind::last_known};
   }
   return asks_last_known && !held.has_gap() && catch_up_.needs_last_known(subject)
-             ? NeedEntry{subject, NeedKind::last_known, 0, catch_up_.get_query_time_s(subject)}
+             ? NeedEntry{subject, NeedKind::last_known, 0, held_s}
              : NeedEntry{subject, NeedKind::anchor};
 }
 
@@ -295,7 +295,7 @@ void PeerExchange::record_sent_request() {
 
 void PeerExchange::record_request(Cycle cycle) {
   for (const NeedEntry& need : state_.digest.needs) {
-    state_.table.queue_reply(need.subject, Queue::near_reply, catch_up_.find_answer(need, cycle));
+    state_.table.queue_reply(need.subject, Queue::near_reply, state_.find_answer(need, cycle));
   }
   const std::uint8_t power_index = state_.digest.header.power_index;
   reply_power_index_ = std::min(reply_power_index_.value_or(power_index), power_index);

@@ -69,8 +69,7 @@ void RelaySender::start_cycle(Cycle cycle) {
     }
   }
 
-  if (state_.is_repairer() && state_.neighborhood.has_newcomer() &&
-      (!state_.is_catching_up || (state_.is_querying && !state_.view.may_have_lost_storage()))) {
+  if (state_.is_repairer() && state_.neighborhood.has_newcomer() && !state_.is_catching_up) {
     queue_silent_anchors(cycle);
   }
   was_relay_ = is_relay;
@@ -163,8 +162,7 @@ void RelaySender::queue_all_anchors(Cycle cycle) {
   }
   rotation_cycle_ = cycle;
   // After a restart of all radios, the stored tracks are about to be replaced.
-  const bool includes_stored =
-      !state_.is_catching_up || (state_.is_querying && !state_.view.may_have_lost_storage());
+  const bool includes_stored = !state_.is_catching_up;
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
     Subject& state = state_.table[subject];
     if (includes_stored || state_.view.is_confirmed_since_boot(state.track)) {

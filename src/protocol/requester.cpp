@@ -55,7 +55,7 @@ std::uint8_t find_least_power_index(const RadioParameters& radio, int spare_db) 
   return index;
 }
 
-Requester::Requester(NodeState& state, CatchUp& catch_up)
+Requester::Requester(NodeState& state, const CatchUp& catch_up)
     : state_(state), catch_up_(catch_up), weights_(state.table.get_size()) {}
 
 IncidentTimeS Requester::get_overdue_time_s(Cycle cycle, bool is_pulled) const {
@@ -83,7 +83,7 @@ std::optional<NeedEntry> Requester::find_overdue_need(RadioId subject, Cycle cyc
   const IncidentTimeS held_s = state_.table[subject].track.confirmed_time_s;
   const IncidentTimeS due_s = state_.get_due_time_s(subject, cycle);
   return held_s < due_s && catch_up_.needs_last_known(subject)
-             ? NeedEntry{subject, NeedKind::last_known, 0, catch_up_.get_query_time_s(subject)}
+             ? NeedEntry{subject, NeedKind::last_known, 0, held_s}
              : state_.table.find_need(subject, due_s);
 }
 
@@ -123,7 +123,7 @@ std::uint8_t Requester::find_power_index(int failure_count) const {
       best_margin_db - link_margin_db - margin_per_failure_db * failure_count);
 }
 
-/// Only a query at full power shows that no neighbor holds a newer track.
+/// Only a query at full power reaches all neighbors that have to answer it.
 std::uint8_t Requester::select_power_index(Cycle cycle, const NeedCounts& counts) const {
   const bool is_bulk =
       counts.due > max_full_power_need_count && cycle % bulk_full_power_interval_cycles != 0;
@@ -270,11 +270,6 @@ bool Requester::build_request(Cycle cycle, std::size_t capacity, Body& body) {
     return false;
   }
   return true;
-}
-
-void Requester::record_sent_request() {
-  finish_request();
-  catch_up_.record_query(true);
 }
 
 }  // namespace ridgeline::core

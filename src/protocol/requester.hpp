@@ -17,7 +17,7 @@ std::uint8_t find_least_power_index(const RadioParameters& radio, int spare_db);
 /// low power, and then all. A neighbor's request for the same subjects replaces the radio's own.
 class Requester {
  public:
-  Requester(NodeState& state, CatchUp& catch_up);
+  Requester(NodeState& state, const CatchUp& catch_up);
 
   /// Decides whether to send a request before the next call. Call once per cycle, after the relay
   /// phase. Without `is_allowed`, it sends none.
@@ -36,7 +36,7 @@ class Requester {
   /// Encodes the pending request. Returns false if it is obsolete or does not fit.
   bool build_request(Cycle cycle, std::size_t capacity, Body& body);
   /// Call once the request in `NodeState::digest` is known to be sent.
-  void record_sent_request();
+  void record_sent_request() { finish_request(); }
 
  private:
   struct NeedCounts {
@@ -64,7 +64,7 @@ class Requester {
   NeedCounts reset_weights(Cycle cycle);
 
   NodeState& state_;
-  CatchUp& catch_up_;
+  const CatchUp& catch_up_;
   /// Per subject, how much it counts toward a request. Overheard requests reduce it.
   std::vector<std::uint8_t> weights_;
   /// No other radio's track is older. Tracks only advance, so the result of a scan stays valid.

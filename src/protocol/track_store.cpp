@@ -49,7 +49,7 @@ Words pack_record(const StoredRecord& record) {
           pack_time(track.fix_time_s) | pack_time(track.confirmed_time_s) << 32U,
           pack_cell(track.cell) | pack_cell(track.drift) << 32U,
           pack_time(record.notice.time_s) | (record.notice.is_raised ? 1ULL : 0) << 32U |
-              (record.is_provisional ? 1ULL : 0) << 33U | (record.is_incomplete ? 1ULL : 0) << 34U |
+              (record.is_provisional ? 1ULL : 0) << 33U |
               std::uint64_t{record.notice.lineage} << 48U,
           0};
 }
@@ -74,8 +74,7 @@ std::optional<StoredRecord> unpack_record(const Words& words, IncidentTimeS dura
                         (has_valid_times || track == Track{}) && track.motion <= airborne_motion &&
                         (words[0] >> 16U & 0xffU) < slack_level_count && notice.time_s >= 0 &&
                         notice.time_s <= max_notice_time_s;
-  return is_valid ? std::optional(StoredRecord{track, notice, (words[3] >> 33U & 1U) != 0,
-                                               (words[3] >> 34U & 1U) != 0})
+  return is_valid ? std::optional(StoredRecord{track, notice, (words[3] >> 33U & 1U) != 0})
                   : std::nullopt;
 }
 

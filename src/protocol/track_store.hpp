@@ -15,8 +15,6 @@ struct StoredRecord {
   Notice notice;
   /// The radio's own notice has no final time, because its clock was not yet verified.
   bool is_provisional = false;
-  /// In the radio's own record: it may have lost storage, and has not caught up since.
-  bool is_incomplete = false;
   friend bool operator==(const StoredRecord&, const StoredRecord&) = default;
 };
 

@@ -3,6 +3,7 @@
 #include "protocol/field_codec.hpp"
 #include "protocol/notice_codec.hpp"
 #include "protocol/report_model.hpp"
+#include "protocol/statement_codec.hpp"
 
 namespace ridgeline::core {
 namespace {
@@ -50,6 +51,9 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, Uplink& up
   code_report(coder, schedule, cycle, uplink);
   if (code_presence(coder, 32, uplink.request)) {
     code_request(coder, schedule, *uplink.request);
+  }
+  if (code_presence(coder, 64, uplink.statement)) {
+    code_statement(coder, schedule, cycle, *uplink.statement);
   }
   coder.account(Purpose::repair);
   if (code_presence(coder, 256, uplink.notice)) {

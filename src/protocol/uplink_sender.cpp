@@ -57,6 +57,10 @@ void UplinkSender::send(LocalTimeUs now_us, const Slot& slot, const Observation&
     uplink->status = status;
     uplink->request = find_cycle_request(slot.cycle);
     uplink->notice = state_.find_unechoed_notice(slot.cycle);
+    // Statements would make neighboring uplinks overhang their slots, and so collide.
+    if (context.schedule.get_overhang_us(slot) == 0) {
+      uplink->statement = state_.versions.answerer.make_statement(slot.cycle);
+    }
     if (transmit(slot, *uplink, *capacity)) {
       return;
     }
@@ -117,6 +121,9 @@ bool UplinkSender::transmit(const Slot& slot, Uplink& uplink, std::size_t capaci
     part.reset();
     return fits();
   };
+  while (uplink.statement && !fits()) {
+    shorten_statement(uplink.statement);
+  }
   if (!fits() && !drop(uplink.previous_step) && !drop(uplink.request) && !drop(uplink.notice)) {
     uplink.has_report = false;
     uplink.anchor.reset();
@@ -125,6 +132,7 @@ bool UplinkSender::transmit(const Slot& slot, Uplink& uplink, std::size_t capaci
   const bool is_sent = uplink.has_report || fits();
   if (is_sent) {
     state_.link.send(slot, body, 0);
+    state_.versions.record_sent_statement(uplink.statement);
   }
   return is_sent && uplink.has_report;
 }

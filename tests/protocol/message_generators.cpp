@@ -91,8 +91,29 @@ RelayStatus draw_relay_status(const Schedule& schedule) {
   return status;
 }
 
+std::optional<VersionStatement> draw_statement(const Schedule& schedule, Cycle cycle) {
+  VersionStatement statement;
+  for (int count = draw_integer(0, 3); count > 0; --count) {
+    QueryAnswer answer;
+    answer.query.sender = draw_radio(schedule);
+    answer.query.cycle = cycle - draw_integer(0, answer_window_rounds * schedule.get_shard_count());
+    answer.query.index = draw_integer(0, max_queries_per_cycle - 1);
+    for (int bit_count = draw_integer(0, answer_bucket_count - 1); bit_count > 0; --bit_count) {
+      answer.newer_buckets |= BucketMask{1} << draw_integer(0, answer_bucket_count - 1);
+    }
+    statement.answers.append(answer);
+  }
+  const RadioId subject = draw_radio(schedule);
+  const Cycle report_cycle =
+      schedule.get_last_cycle(schedule.get_shard(subject), draw_integer(0, cycle));
+  if (report_cycle >= 0 && draw_flag()) {
+    statement.offer = {subject, schedule.get_report_time_s(report_cycle)};
+  }
+  return draw_flag(4) ? std::optional(statement) : std::nullopt;
+}
+
 /// Sets each field that the drawn kind can carry.
-DigestHeader draw_header(const Schedule& schedule) {
+DigestHeader draw_header(const Schedule& schedule, Cycle cycle) {
   DigestHeader header;
   header.kind = *rc::gen::element(DigestKind::contention, DigestKind::gather, DigestKind::spread,
                                   DigestKind::open);
@@ -102,6 +123,12 @@ DigestHeader draw_header(const Schedule& schedule) {
   header.is_from_relay = header.is_gossip && draw_flag();
   if (header.is_sweep() && draw_flag()) {
     header.principal = draw_radio(schedule);
+  }
+  if (!header.is_sweep()) {
+    header.statement = draw_statement(schedule, cycle);
+  }
+  if (!header.is_sweep() && draw_flag()) {
+    header.query_index = draw_integer(0, max_queries_per_cycle - 1);
   }
   if (header.has_hash()) {
     header.backbone_hash = draw_integer(0, backbone_hash_count - 1);
@@ -176,6 +203,7 @@ Uplink draw_uplink(const Schedule& schedule, Cycle cycle) {
     uplink.request->age_mask = std::uint64_t{1}
                                << draw_integer(0, get_request_window(schedule) - 1);
   }
+  uplink.statement = draw_statement(schedule, cycle);
   return uplink;
 }
 
@@ -184,7 +212,7 @@ Digest draw_digest(const Schedule& schedule, Cycle cycle) {
     return schedule.get_last_cycle(schedule.get_shard(subject), cycle);
   };
   Digest digest(schedule.get_radio_count());
-  digest.header = draw_header(schedule);
+  digest.header = draw_header(schedule, cycle);
   for (int round = 0; round < log_depth; ++round) {
     for (const RadioId subject : draw_subjects(schedule, 60)) {
       const int cycle_age = cycle - get_last_cycle(subject) + round * schedule.get_shard_count();
