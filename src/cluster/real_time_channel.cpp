@@ -195,7 +195,7 @@ TrueTimeUs RealTimeChannel::get_idle_from_us(const ConditionalRequest& request) 
 
 bool RealTimeChannel::expects_carrier(const ConditionalRequest& request) const {
   const auto is_carrier = [&](const TransmitRequest& other) {
-    if (other.start_time_us > request.start_time_us - turnaround_us_ ||
+    if (channel_.get_detection_us(other.start_time_us) > request.start_time_us - turnaround_us_ ||
         get_end_us(other) <= get_idle_from_us(request)) {
       return false;
     }
@@ -346,13 +346,12 @@ std::vector<FrameDelivery> RealTimeChannel::decide_receptions(const CompletedFra
     if (radio == nullptr) {
       continue;
     }
-    const Reception reception = channel_.decide_reception(
-        frame, arrival, radio->transceiver.get_receiver_state(frame.start_us, frame.end_us));
+    const Reception reception = channel_.decide_reception(frame, arrival, radio->transceiver);
     ++counters_.modelled.outcomes.at(static_cast<std::size_t>(reception.outcome));
     if (reception.payload) {
       deliveries.push_back({radio->radio_id,
                             frame.start_us + io_.get_origin_us(),
-                            arrival.rssi_dbm,
+                            reception.rssi_dbm,
                             {reception.payload->begin(), reception.payload->end()}});
     }
   }

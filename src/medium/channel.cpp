@@ -6,6 +6,8 @@
 #include <tuple>
 #include <utility>
 
+#include "medium/normal_distribution.hpp"
+
 namespace ridgeline {
 namespace {
 
@@ -53,10 +55,14 @@ std::span<const float> Channel::Signal::get_power_ratios() {
 Channel::Channel(const Scenario& scenario, std::vector<RadioId> receivers)
     : receivers_(std::move(receivers)),
       radio_(scenario.radio),
+      carrier_sense_us_(std::llround(radio_.carrier_sense_us)),
+      overhead_us_(get_airtime_us(radio_, 0)),
       capture_ratio_(static_cast<float>(std::pow(10, scenario.channel.capture_db / 10))),
       corruption_(scenario.channel.corruption),
       link_loss_(scenario.seed, scenario.channel.loss_burst_s),
-      corruption_random_(scenario.seed, RandomStream::corruption) {}
+      corruption_random_(scenario.seed, RandomStream::corruption),
+      rssi_bias_random_(scenario.seed, RandomStream::rssi_bias),
+      rssi_noise_random_(scenario.seed, RandomStream::rssi_noise) {}
 
 void Channel::add_frame(const Frame& frame, const LinkModel& links) {
   if (free_signals_.empty()) {
@@ -77,7 +83,7 @@ void Channel::add_frame(const Frame& frame, const LinkModel& links) {
       const bool is_bad = link_loss_.is_bad(frame.sender, receiver, frame.start_us,
                                             links.get_loss(frame.sender, receiver));
       signal->arrivals.push_back({index, margin_db + static_cast<float>(radio_.sensitivity_dbm),
-                                  is_bad ? Outcome::link_loss : Outcome::received});
+                                  is_bad ? Outcome::link_loss : Outcome::received, std::nullopt});
     }
   }
   insert_sorted(pending_signals_, signal.get(),
@@ -107,6 +113,9 @@ CompletedFrame Channel::complete_next_frame() {
     if (other.get() != &signal && other->frame.end_us > signal.frame.start_us) {
       remove_interferers(other->frame.start_us);
       add_interferer(signal, *other);
+      if (!radio_.late_capture && other->frame.start_us + overhead_us_ < signal.frame.start_us) {
+        mark_preamble_locks(*other);
+      }
     }
   }
   return {&signal.frame, signal.arrivals};
@@ -148,13 +157,35 @@ void Channel::add_interferer(Signal& signal, Signal& interferer) {
   candidates_.resize(kept_count);
 }
 
+void Channel::mark_preamble_locks(const Signal& earlier) {
+  for (const Candidate& candidate : candidates_) {
+    if (earlier.margins_db[candidate.arrival->receiver_index] >= 0) {
+      candidate.arrival->lock_start_us = earlier.frame.start_us;
+    }
+  }
+}
+
+float Channel::measure_rssi_dbm(const Frame& frame, const Arrival& arrival) const {
+  const RadioId receiver = receivers_[arrival.receiver_index];
+  const double bias_db = rssi_bias_random_.derive(receiver).draw_symmetric(radio_.rssi_bias_db);
+  RandomGenerator random =
+      rssi_noise_random_.derive(frame.sender).derive(frame.start_us).derive(receiver);
+  const double noise_db = draw_normal_vector(random).east * radio_.rssi_noise_db;
+  return arrival.power_dbm + static_cast<float>(bias_db + noise_db);
+}
+
 Reception Channel::decide_reception(const Frame& frame, const Arrival& arrival,
-                                    ReceiverState state) {
+                                    const Transceiver& receiver) {
+  const ReceiverState state = receiver.get_receiver_state(frame.start_us, frame.end_us);
   if (state != ReceiverState::listening) {
     return {state == ReceiverState::asleep ? Outcome::not_listening : Outcome::half_duplex, {}};
   }
+  if (arrival.lock_start_us && receiver.get_receiver_state(*arrival.lock_start_us, frame.end_us) ==
+                                   ReceiverState::listening) {
+    return {Outcome::collision, {}};
+  }
   if (arrival.outcome == Outcome::received) {
-    return {Outcome::received, frame.payload};
+    return {Outcome::received, frame.payload, measure_rssi_dbm(frame, arrival)};
   }
   RandomGenerator random = corruption_random_.derive(frame.sender)
                                .derive(frame.start_us)
@@ -164,13 +195,13 @@ Reception Channel::decide_reception(const Frame& frame, const Arrival& arrival,
   }
   corrupted_payload_ = frame.payload;
   flip_bits(frame.payload, corrupted_payload_, random);
-  return {Outcome::corrupted, corrupted_payload_};
+  return {Outcome::corrupted, corrupted_payload_, measure_rssi_dbm(frame, arrival)};
 }
 
 bool Channel::is_busy(std::size_t receiver_index, TrueTimeUs time_us) {
   float total_ratio = 0;
   for (const std::unique_ptr<Signal>& signal : signals_) {
-    if (signal->frame.start_us <= time_us && time_us < signal->frame.end_us) {
+    if (get_detection_us(signal->frame.start_us) <= time_us && time_us < signal->frame.end_us) {
       total_ratio += signal->get_power_ratios()[receiver_index];
     }
   }
@@ -178,11 +209,11 @@ bool Channel::is_busy(std::size_t receiver_index, TrueTimeUs time_us) {
 }
 
 bool Channel::is_busy_during(std::size_t receiver_index, TrueTimeUs begin_us, TrueTimeUs end_us) {
-  // The total power rises only when a frame starts.
+  // The detected power rises only when a frame becomes detectable.
   return is_busy(receiver_index, begin_us) ||
          std::ranges::any_of(signals_, [&](const std::unique_ptr<Signal>& signal) {
-           const TrueTimeUs start_us = signal->frame.start_us;
-           return begin_us < start_us && start_us <= end_us && is_busy(receiver_index, start_us);
+           const TrueTimeUs time_us = get_detection_us(signal->frame.start_us);
+           return begin_us < time_us && time_us <= end_us && is_busy(receiver_index, time_us);
          });
 }
 

@@ -45,9 +45,14 @@ inline constexpr std::array<std::string_view, 6> outcome_names = {
 struct Arrival {
   /// Index into the channel's receivers.
   std::uint32_t receiver_index = 0;
-  float rssi_dbm = 0;
+  /// The true power, without the receiver's measurement error.
+  float power_dbm = 0;
   /// `received`, `collision` or `link_loss`, for a receiver that listened throughout.
   Outcome outcome = Outcome::received;
+  /// Without `late_capture`: the latest start among the frames above the sensitivity that are past
+  /// their `overhead_bytes` when this one starts. A receiver that listens since then misses this
+  /// one.
+  std::optional<TrueTimeUs> lock_start_us;
 };
 
 /// Valid until the next call of `Channel::discard_frames`.
@@ -60,6 +65,8 @@ struct Reception {
   Outcome outcome = Outcome::received;
   /// For `received` and `corrupted` only. Valid until the channel's next non-const call.
   std::optional<std::span<const std::uint8_t>> payload;
+  /// The signal strength that the receiver measures. Set only with `payload`.
+  float rssi_dbm = 0;
 };
 
 /// The shared radio channel, as seen by a subset of the radios. It gets every transmission and
@@ -77,12 +84,18 @@ class Channel {
   /// that start before then have been added.
   CompletedFrame complete_next_frame();
   /// Combines an arrival with the state of its receiver, and applies corruption.
-  Reception decide_reception(const Frame& frame, const Arrival& arrival, ReceiverState state);
-  /// Carrier sense: true if the total power at the receiver reaches the sensitivity.
+  Reception decide_reception(const Frame& frame, const Arrival& arrival,
+                             const Transceiver& receiver);
+  /// Carrier sense: true if the total power of the frames that have been on air for
+  /// `carrier_sense_us` reaches the sensitivity at the receiver.
   [[nodiscard]] bool is_busy(std::size_t receiver_index, TrueTimeUs time_us);
   /// Returns true if `is_busy` holds at any time from `begin_us` to `end_us`, both included.
   [[nodiscard]] bool is_busy_during(std::size_t receiver_index, TrueTimeUs begin_us,
                                     TrueTimeUs end_us);
+  /// Returns the time from which carrier sense detects a frame that starts at `start_us`.
+  [[nodiscard]] TrueTimeUs get_detection_us(TrueTimeUs start_us) const {
+    return start_us + carrier_sense_us_;
+  }
   /// Frees completed frames. No frame added and no time queried later is before `time_us`.
   void discard_frames(TrueTimeUs time_us);
 
@@ -111,13 +124,20 @@ class Channel {
   void remove_interferers(TrueTimeUs time_us);
   /// Marks and removes the candidates at which `signal` is no longer captured.
   void add_interferer(Signal& signal, Signal& interferer);
+  /// Sets `lock_start_us` for the candidates at which `earlier` is above the sensitivity.
+  void mark_preamble_locks(const Signal& earlier);
+  [[nodiscard]] float measure_rssi_dbm(const Frame& frame, const Arrival& arrival) const;
 
   std::vector<RadioId> receivers_;
   RadioParameters radio_;
+  std::int64_t carrier_sense_us_;
+  std::int64_t overhead_us_;
   float capture_ratio_;
   double corruption_;
   LinkLoss link_loss_;
   RandomGenerator corruption_random_;
+  RandomGenerator rssi_bias_random_;
+  RandomGenerator rssi_noise_random_;
   /// Ordered by start time, then sender.
   std::vector<std::unique_ptr<Signal>> signals_;
   /// The signals not yet completed, ordered by end time, then sender.

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <limits>
 
+#include "medium/normal_distribution.hpp"
+
 namespace ridgeline {
 namespace {
 
@@ -11,17 +13,6 @@ namespace {
 constexpr double rounding_error = 0.0071;
 /// `velocity_accuracy_mps` in standard deviations per axis.
 constexpr double velocity_bound_sigmas = 3;
-
-/// Marsaglia's polar method.
-Vector2 draw_normal_vector(RandomGenerator& random) {
-  for (;;) {
-    const Vector2 point{random.draw_symmetric(1), random.draw_symmetric(1)};
-    const double squared_length = point.east * point.east + point.north * point.north;
-    if (squared_length > 0 && squared_length < 1) {
-      return point * std::sqrt(-2 * std::log(squared_length) / squared_length);
-    }
-  }
-}
 
 /// Shortens `error` so that it is within `bound` after rounding.
 Vector2 clip_error(Vector2 error, double bound) {

@@ -140,7 +140,8 @@ Settings make_default_settings(const Provisioning& provisioning) {
   const double lead_ms = 2e-3 * static_cast<double>(provisioning.transmit_lead_us);
   settings.build_lead_ms = provisioning.has_listen_before_talk ? lead_ms : 0;
   settings.turn_ms =
-      provisioning.radio.turnaround_ms + (lead_ms - settings.build_lead_ms) +
+      provisioning.radio.turnaround_ms + 1e-3 * provisioning.radio.carrier_sense_us +
+      (lead_ms - settings.build_lead_ms) +
       6e-3 * (provisioning.gnss.time_error_us + 1.1 * provisioning.gnss.drift_ppm + 4);
   // The turns of a slot take at most 40 ms.
   settings.deputies =

@@ -27,6 +27,9 @@ void visit_number_keys(ScenarioType& scenario, std::string_view table_name, Visi
     declare("max_payload_bytes", scenario.radio.max_payload_bytes, 1, max_frame_payload_bytes);
     declare("turnaround_ms", scenario.radio.turnaround_ms, 0, 1000);
     declare("sensitivity_dbm", scenario.radio.sensitivity_dbm, -200, 0);
+    declare("carrier_sense_us", scenario.radio.carrier_sense_us, 0, 100'000);
+    declare("rssi_bias_db", scenario.radio.rssi_bias_db, 0, 30);
+    declare("rssi_noise_db", scenario.radio.rssi_noise_db, 0, 30);
   } else if (table_name == "channel") {
     declare("range_m", scenario.channel.range_m, 1, 1e6);
     declare("path_loss_exponent", scenario.channel.path_loss_exponent, 1, 10);

@@ -17,7 +17,9 @@ enum class RandomStream : std::uint8_t {
   node,
   incident_key,
   movement,
-  fault_search
+  fault_search,
+  rssi_bias,
+  rssi_noise
 };
 
 /// The SplitMix64 finalizer: a bijection with full avalanche.

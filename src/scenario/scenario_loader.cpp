@@ -66,6 +66,7 @@ void read_parameter_table(TableReader& table, std::string_view name, Scenario& s
   });
   if (name == "radio") {
     read_power_levels(table, scenario.radio);
+    table.read_boolean("late_capture", scenario.radio.late_capture);
   } else if (name == "terrain") {
     read_terrain_grid(table, scenario);
   }

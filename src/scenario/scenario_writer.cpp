@@ -21,6 +21,7 @@ std::string format_parameter_table(const Scenario& scenario, std::string_view na
     const auto levels =
         std::span(scenario.radio.tx_power_dbm).first(scenario.radio.power_level_count);
     text += fmt::format("tx_power_dbm = [{}]\n", fmt::join(levels, ", "));
+    text += fmt::format("late_capture = {}\n", scenario.radio.late_capture);
   } else if (name == "terrain") {
     text += "grid = \"terrain.asc\"\n";
   }

@@ -147,6 +147,15 @@ std::optional<std::vector<double>> TableReader::find_numbers(std::string_view ke
   return numbers;
 }
 
+void TableReader::read_boolean(std::string_view key, bool& value) {
+  if (const toml::node* node = find_node(key)) {
+    if (!node->is_boolean()) {
+      throw_key_error(key, "expected true or false");
+    }
+    value = node->as_boolean()->get();
+  }
+}
+
 std::optional<std::string> TableReader::find_string(std::string_view key) {
   const toml::node* node = find_node(key);
   if (node != nullptr && !node->is_string()) {

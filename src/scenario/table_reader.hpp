@@ -37,6 +37,8 @@ class TableReader {
     }
   }
 
+  void read_boolean(std::string_view key, bool& value);
+
   /// Reads a string that equals one of `names`, which are in the order of the enumerators.
   template <typename Enum>
   void read_choice(std::string_view key, Enum& value, std::span<const std::string_view> names) {

@@ -102,12 +102,11 @@ void SimulatedRadio::boot(TrueTimeUs time_us) {
 }
 
 void SimulatedRadio::receive_frame(const Frame& frame, const Arrival& arrival) {
-  const Reception reception = environment_->channel.decide_reception(
-      frame, arrival, transceiver_.get_receiver_state(frame.start_us, frame.end_us));
+  const Reception reception = environment_->channel.decide_reception(frame, arrival, transceiver_);
   ++environment_->drop_counts.outcomes[static_cast<std::size_t>(reception.outcome)];
   if (reception.payload) {
     const ReceivedFrame received{clock_.to_local(frame.start_us), *reception.payload,
-                                 arrival.rssi_dbm};
+                                 reception.rssi_dbm};
     call_node(frame.end_us, [&](LocalTimeUs now) { node_->handle_frame(now, received); });
   }
 }

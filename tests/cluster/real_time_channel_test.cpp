@@ -153,8 +153,8 @@ TEST_F(RealTimeChannelTest, CarrierLastsForTheAirtimeWhateverTheLoss) {
   scenario.channel.corruption = 0;
   start_channel();
   channel->handle_peer_frame(make_frame(1, 100'000));
-  EXPECT_FALSE(is_busy_at(0, 99'999));
-  EXPECT_TRUE(is_busy_at(0, 100'000));
+  EXPECT_FALSE(is_busy_at(0, 100'399));
+  EXPECT_TRUE(is_busy_at(0, 100'400));
   EXPECT_TRUE(is_busy_at(0, 104'399));
   EXPECT_FALSE(is_busy_at(0, 104'400));
   EXPECT_EQ(counters.modelled.outcomes[static_cast<std::size_t>(Outcome::link_loss)], 1);
@@ -170,10 +170,10 @@ TEST_F(RealTimeChannelTest, CarrierRespectsPartitionsPowerAndCrashes) {
   for (const auto& frame : {make_frame(1, 100'000), weak_frame, make_frame(3, 300'000)}) {
     channel->handle_peer_frame(frame);
   }
-  EXPECT_TRUE(is_busy_at(0, 100'200));
-  EXPECT_FALSE(is_busy_at(2, 100'200));
-  EXPECT_FALSE(is_busy_at(0, 200'200));
-  EXPECT_FALSE(is_busy_at(0, 300'200));
+  EXPECT_TRUE(is_busy_at(0, 100'600));
+  EXPECT_FALSE(is_busy_at(2, 100'600));
+  EXPECT_FALSE(is_busy_at(0, 200'600));
+  EXPECT_FALSE(is_busy_at(0, 300'600));
 }
 
 TEST_F(RealTimeChannelTest, CarrierQueryCoversFramesThatEndedWithinItsInterval) {
@@ -196,7 +196,7 @@ TEST_F(RealTimeChannelTest, CarrierIsBusyAfterTheDeadlineOrBeyondTheHistory) {
 
 TEST_F(RealTimeChannelTest, NoFrameContradictsAnIdleReply) {
   start_channel();
-  EXPECT_FALSE(is_busy_at(0, 100'200));
+  EXPECT_FALSE(is_busy_at(0, 100'600));
   channel->handle_peer_frame(make_frame(1, 100'000));
   advance_to(200'000);
   EXPECT_TRUE(get_deliveries().empty());
@@ -205,11 +205,11 @@ TEST_F(RealTimeChannelTest, NoFrameContradictsAnIdleReply) {
 
 TEST_F(RealTimeChannelTest, FirstConditionalFrameIsSentAndSilencesTheNextTurns) {
   start_channel();
-  channel->handle_local_conditional_frame(make_conditional_frame(2, origin_us + 101'456));
+  channel->handle_local_conditional_frame(make_conditional_frame(2, origin_us + 101'856));
   channel->handle_peer_conditional_frame(make_conditional_frame(1, 108'000));
   channel->handle_local_conditional_frame(make_conditional_frame(0, origin_us + 100'000));
   advance_to(200'000);
-  EXPECT_THAT(get_results(), ElementsAre(Pair(100'000, true), Pair(101'456, false)));
+  EXPECT_THAT(get_results(), ElementsAre(Pair(100'000, true), Pair(101'856, false)));
   ASSERT_EQ(select_all<TransmitConfirmation>(peer_payloads).size(), 1);
   EXPECT_EQ(select_all<TransmitConfirmation>(peer_payloads)[0].start_time_us, 100'000);
   EXPECT_EQ(select_all<FrameRecord>(records).size(), 1);
@@ -233,22 +233,22 @@ TEST_F(RealTimeChannelTest, ExpectedLoserIsForwardedOnlyIfItIsSentAfterAll) {
   start_channel();
   for (const TrueTimeUs start_us : {100'000, 200'000}) {
     channel->handle_peer_frame(make_frame(1, start_us));
-    channel->handle_local_conditional_frame(make_conditional_frame(0, origin_us + start_us + 1456));
+    channel->handle_local_conditional_frame(make_conditional_frame(0, origin_us + start_us + 1856));
   }
   advance_to(199'000);
   EXPECT_TRUE(peer_payloads.empty());
   advance_to(300'000);
-  EXPECT_THAT(get_results(), ElementsAre(Pair(101'456, false), Pair(201'456, true)));
+  EXPECT_THAT(get_results(), ElementsAre(Pair(101'856, false), Pair(201'856, true)));
   ASSERT_EQ(peer_payloads.size(), 1);
-  EXPECT_EQ(select_all<TransmitRequest>(peer_payloads).at(0).start_time_us, 201'456);
+  EXPECT_EQ(select_all<TransmitRequest>(peer_payloads).at(0).start_time_us, 201'856);
 }
 
 TEST_F(RealTimeChannelTest, PeerFrameIsACarrierAtOnceAndIsDeliveredAfterItsConfirmation) {
   start_channel();
   channel->handle_peer_conditional_frame(make_conditional_frame(1, 100'000));
-  channel->handle_local_conditional_frame(make_conditional_frame(0, origin_us + 101'456));
+  channel->handle_local_conditional_frame(make_conditional_frame(0, origin_us + 101'856));
   advance_to(150'000);
-  EXPECT_THAT(get_results(), ElementsAre(Pair(101'456, false)));
+  EXPECT_THAT(get_results(), ElementsAre(Pair(101'856, false)));
   EXPECT_TRUE(get_deliveries().empty());
   EXPECT_TRUE(select_all<FrameRecord>(records).empty());
   channel->handle_peer_confirmation({1, 100'000});

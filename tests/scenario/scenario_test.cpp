@@ -21,6 +21,10 @@ max_payload_bytes = 200
 turnaround_ms = 2
 tx_power_dbm = [10, 27.5, 10]
 sensitivity_dbm = -110
+carrier_sense_us = 250
+rssi_bias_db = 2
+rssi_noise_db = 1
+late_capture = true
 [channel]
 range_m = 1000
 path_loss_exponent = 3
@@ -83,7 +87,7 @@ void expect_full_parameters(const Scenario& scenario) {
   EXPECT_EQ(scenario.seed, 9223372036854775807U);
   EXPECT_THAT(scenario.origin, FieldsAre(-33.5, 151));
   EXPECT_THAT(scenario.radio, FieldsAre(9600, 8, 200, 2, ElementsAre(27.5, 10, 0, 0, 0, 0, 0, 0), 2,
-                                        -110, 400, 3, 1.5, false));
+                                        -110, 250, 2, 1, true));
   EXPECT_THAT(scenario.channel, FieldsAre(1000, 3, 8, 50, 6, 0.3, 2, 0.5, 0.6));
   EXPECT_THAT(scenario.gnss, FieldsAre(9, 1, 10, 40, 250));
   EXPECT_THAT(scenario.gnss_error, FieldsAre(2, 30, 5));

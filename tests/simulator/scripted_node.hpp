@@ -98,6 +98,8 @@ inline Scenario make_exact_scenario(std::size_t radio_count, IncidentTimeS durat
                                     std::vector<Fault> faults = {}) {
   Scenario scenario = make_static_scenario(make_star_positions(radio_count - 1, 100), duration_s);
   scenario.gnss.drift_ppm = 0;
+  scenario.radio.rssi_bias_db = 0;
+  scenario.radio.rssi_noise_db = 0;
   scenario.faults = std::move(faults);
   return scenario;
 }

@@ -57,8 +57,8 @@ TEST(Throughput, SlottedAlohaMatchesTheClosedForm) {
 }
 
 TEST(Throughput, NonPersistentCarrierSenseMatchesKleinrockAndTobagi) {
-  // The turnaround has the role of their propagation delay.
-  constexpr double delay = 0.1;
+  // The turnaround plus `carrier_sense_us` has the role of their propagation delay.
+  constexpr double delay = 0.14;
   for (const double load : {1.0, 3.0}) {
     const double success = std::exp(-delay * load);
     EXPECT_NEAR(measure_throughput(Access::carrier_sense, load),
