@@ -73,7 +73,7 @@ An independent check found one more violating seed among 48 (910029), and that f
 | `UncheckedPositionFromOldStorage...` | A forwarded report without a base outweighed unanswered queries for only three rounds | It does so until the base or an answer arrives |
 | A vanished entry on seed 1 of `overlapping.toml` | Under overload, the last step of a subject that then crashed blocked an answered track for good | Such a gap blocks for three rounds |
 | Fault search seed 12 | A crash during the first catch-up stored "may have lost storage", although nothing precedes the incident | A boot at the incident's start does not store it |
-| Old storage and failing syncs | The release showed the durable track although a newer one was held | It shows none until the sync |
+| Old storage and failing syncs | The release showed the durable track although a newer one was held | It shows none until the sync, whatever the age of the storage |
 
 On seeds 3001 to 3020 with `duration_s=770`, the first two leave `ordering` at 1 and lower the vanished entries from 5 to 3. The second
 trades in the wrong direction in principle: the track that it releases on seed 1 is older than a neighbor's. Excused regressions rose from 1,286 to 1,302.

@@ -88,7 +88,7 @@ void check_energy_budget(const Budget& budget) {
     throw InputError(fmt::format(
         "budget: battery_wh = {} with reserve = {} allows {:.1f} mW for shift_s = {}, but a "
         "listening radio draws base_mw + receive_mw = {} mW; raise battery_wh, or lower shift_s to "
-        "less than {:.0f}",
+        "well below {:.0f}, which leaves nothing for transmissions",
         budget.battery_wh, budget.reserve, allowed_mw, budget.shift_s, listening_mw,
         std::floor(budget.shift_s * allowed_mw / listening_mw)));
   }

@@ -138,9 +138,8 @@ void MapView::check_storage_age() {
 
 void MapView::show_recovered(RadioId subject) {
   ShownTrack& shown = shown_[subject];
-  // Old storage must not stand in for a newer track whose sync is pending or has failed.
-  if (is_incomplete_ && !shown.is_recovered && !shown.is_fix &&
-      shown.fix_time_s < table_[subject].track.fix_time_s) {
+  // Any storage may be old, so it must not stand in for a newer track that is not synced yet.
+  if (!shown.is_recovered && !shown.is_fix && shown.fix_time_s < table_[subject].track.fix_time_s) {
     shown = {};
   }
   shown.is_recovered = true;

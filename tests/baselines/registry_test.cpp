@@ -60,7 +60,8 @@ TEST(Registry, RefusesAShiftThatTheBatteryCannotLast) {
                 testing::ThrowsMessage<InputError>(
                     "budget: battery_wh = 4.4 with reserve = 0.2 allows 146.7 mW for shift_s = "
                     "86400, but a listening radio draws base_mw + receive_mw = 210 mW; raise "
-                    "battery_wh, or lower shift_s to less than 60342"));
+                    "battery_wh, or lower shift_s to well below 60342, which leaves nothing for "
+                    "transmissions"));
   }
   provisioning.budget.shift_s = 60'342;
   EXPECT_NO_THROW(Protocol("flood").check_provisioning(provisioning));

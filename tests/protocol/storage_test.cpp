@@ -170,8 +170,14 @@ TEST_F(StorageTest, UncheckedPositionFromOldStorageIsWithheldAcrossASecondRestar
   EXPECT_EQ(mesh.count_entries_not_live(), 0);
 }
 
-TEST_F(StorageTest, OldStorageDoesNotStandInForATrackWhoseSyncFails) {
+/// The parameter is the time of the storage's copy, in seconds. The radio restarts at 420 s.
+class OldStorageTest : public StorageTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(CopyTimes, OldStorageTest, testing::Values(200, 350));
+
+TEST_P(OldStorageTest, DoesNotStandInForATrackWhoseSyncFails) {
   warm_up_mesh();
+  mesh.run_until(GetParam());
   const Bytes old_storage = observer_radio.platform.get_durable_storage();
   mesh.run_until(400);
   mesh.crash_radio(subject);
