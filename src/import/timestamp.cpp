@@ -20,7 +20,11 @@ std::optional<Timestamp> parse_timestamp(std::string_view text) {
       parse_number(fmt::format("0{}", text.substr(fraction_start, fraction_end - fraction_start)));
   const std::string rest =
       to_lowercase(text.substr(0, fraction_start)).append(to_lowercase(text.substr(fraction_end)));
-  if (!fraction_s || rest.find('-') != 4) {
+  // `date::parse` converts an uninitialized number if `%T` or `%S` finds no seconds.
+  const std::size_t colon_index = rest.find(':', rest.find(':') + 1);
+  const bool has_seconds = colon_index != std::string::npos && rest[colon_index + 1] >= '0' &&
+                           rest[colon_index + 1] <= '9';
+  if (!fraction_s || rest.find('-') != 4 || !has_seconds) {
     return std::nullopt;
   }
   for (const std::string_view separator : {"t", " "}) {
@@ -28,7 +32,7 @@ std::optional<Timestamp> parse_timestamp(std::string_view text) {
       // The final semicolon makes the parser reject trailing text.
       std::istringstream stream(rest + ';');
       date::sys_seconds time;
-      if (stream >> date::parse(fmt::format("%F{}%T{};", separator, zone), time)) {
+      if (stream >> date::parse(fmt::format("%F{}%H:%M:%S{};", separator, zone), time)) {
         return Timestamp{static_cast<double>(time.time_since_epoch().count()) + *fraction_s,
                          !zone.empty()};
       }

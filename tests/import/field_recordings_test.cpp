@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "import/timestamp.hpp"
 #include "import_support.hpp"
 
 namespace ridgeline {
@@ -133,6 +134,13 @@ TEST(ImportTimes, SinceAndUntilSelectOneSideOfAnOldSegment) {
   EXPECT_EQ(import_window("2027-08-14", "2027-08-14"), 240);
   EXPECT_THAT([&] { import_window("2027-08-15", ""); }, throws_input_error("no file has a point"));
   EXPECT_THAT([&] { import_window("2027-08-15", "2027-08-14"); }, throws_input_error("is later"));
+}
+
+TEST(ImportTimes, RefusesATimestampWithoutSeconds) {
+  for (const char* text : {"2027-08-14", "2027-08-14T", "2027-08-14T10:00",
+                           "2027-08-14T10:00:", "2027-08-14T10:00:Z", "2027-08-14T10:00+02:00"}) {
+    EXPECT_FALSE(parse_timestamp(text)) << text;
+  }
 }
 
 TEST(ImportFile, KeepsTheCompletePointsAtEveryTruncationOffset) {
