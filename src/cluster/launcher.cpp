@@ -280,7 +280,9 @@ bool run_host(const Scenario& scenario, const Deployment& deployment,
     replicator.emplace(deployment, record_directory, file_name, record_file);
     spdlog::info("waiting for the other hosts");
   }
-  const bool has_ended = Launcher(scenario, settings, record_file).run(earlier_run);
+  // An interrupt that arrives while the launcher stops the radios counts too.
+  const bool has_ended =
+      Launcher(scenario, settings, record_file).run(earlier_run) && has_interrupt == 0;
   if (has_ended && replicator) {
     replicator->finish_exchange(std::chrono::seconds(settings.merge_timeout_s));
   }
