@@ -4,9 +4,12 @@ The scorer and the protocol come from one code base, so a shared mistake could p
 model that wrote neither of them listed the promises, and wrote `benchmarks/check_records.py` before
 it read either's source. This is not a human review.
 
-**Result of the fifth round:** with 400 real processes, no report has a violation, also through host
-failures. **2,000 processes violate `rebuild`**, and nothing else. The checker read every radio's views
-and agrees, after the correction of one wrong check.
+**Result of the [sixth round](#sixth-round-at-commit-cbaff92):** 100 real processes under kills, pauses, storage faults
+and partitions had no violation, but lost two of 252 emergency requests together with the sender's storage. In the
+simulator, **7 of 36 seeds with overlapping faults violate `ordering`**. [Other findings](#findings-still-open) are open too.
+
+The fifth round is the latest at full scale. 400 real processes had no violation, also through host failures, and
+**2,000 violated `rebuild`**, and nothing else.
 
 ## Promises and checks
 
@@ -288,6 +291,68 @@ a radio that resumed from a 600 s pause lacked two raised flags for about 150 s;
 
 A model that had not written the correction of `authenticity.estimate_differs` reviewed it. Grouping by the nearest second
 is what the report format states. Views served at exactly x.50 s are now not compared.
+
+## Sixth round, at commit cbaff92
+
+Two models that wrote none of the product ran this round; no person did. The first tested the fixes of known
+wrong answers and lost emergencies as they landed, from 91d8b98 on. The second repeated its main runs at cbaff92.
+
+### Method
+
+The radios were real processes on one shared, loaded host, connected through `ridgeline medium` on loopback. Scripts
+killed and paused them, replaced their state directories, made their writes fail, and fed them from a mock gpsd. They
+checked `/api/view`, `/health` and CoT over UDP and TCP. The scripts are not in the repository.
+
+The 100-radio runs add random faults, two partitions, a GNSS outage for six radios and emergency requests, at a transmit
+lead of 30 ms. A separate checker compares each view and CoT event with the true tracks and the request log: `radius`,
+`authenticity`, `ordering`, `staleness`, `rebuild`, vanished entries and flags. It does not check airtime or energy.
+
+### Results
+
+| commit | run | result |
+|---|---|---|
+| cbaff92 | 100 radios, 780 s: 180 kills, 40 pauses, 252 requests, 6.8 million entries, 77,086 CoT events | No violation and no vanished entry; 99.99% of the scored entries live. Flag latency at most 9.7 s. **Two requests were lost,** a raise and a clear: the sender was killed 0.3 s after each, and its storage replaced. |
+| Earlier | Two such runs: 285 kills, 97 pauses, 372 requests, 12 million entries | No violation. Flag latency at most 7.3 s. **Two requests were lost** in the same way. |
+| cbaff92 | `cluster`, 100 radios, 480 s, 40 restarts; each `fdatasync` takes 150 ms under one shared lock | No violation, and a full view at most 83 s after a restart. **6 vanished entries.** |
+| cbaff92 | Simulator, `overlapping.toml`, 36 seeds | **7 seeds violate `ordering`,** and one `rebuild`. 62 vanished entries in 10 seeds. |
+| 9f8a682, not applied | The same on 104 seeds, with an earlier version of the [rule in 3b638d0](last-known-evidence.md) | **3 seeds violate `ordering`.** About 275 vanished entries per seed. |
+| Earlier | Batteries, differing origins, receivers, the map, the report, elevation grids and input files | Passed, except for the shared time error below. |
+
+Flag latency covers the requests that were echoed within 20 s. Two more checks fired in the 100-radio run at cbaff92:
+
+- After a clear, a raise and a clear within 3 ms, 75 maps showed the flag again for up to 5 s. That is the order of the
+  requests, but no frames were recorded to confirm that the maps showed the new raise.
+- 45 final CoT alert states differed from the map. That check was wrong: it took a placeholder's cancellation for the
+  alert's. Compared by `uid`, all 600 agree.
+
+Real ATAK clients, TAK servers and PPS hardware were not checked.
+
+### Findings fixed
+
+| finding at 91d8b98 | result at cbaff92 |
+|---|---|
+| Without GNSS, an older clear undid an acknowledged raise after write errors or with restored storage. | In four runs, the raise was on all maps at most 17 s after the partition ended. |
+| When a TCP server stopped reading for 40 s, the radio reconnected, and 133 older events followed newer ones. | It keeps the connection. No event was out of order in two runs. |
+| A restart of the CoT sender moved an active alert to the origin for 40 s. | The alert stays at the person's position. The placeholder has its own `uid`, and is cancelled 40 s later. |
+
+### Findings still open
+
+- **A last known position can move back after a storage loss,** as the `overlapping.toml` seeds show (151, 165 and 910023,
+  for example).
+- **Old storage with failing writes** shows a position 60 s older than the one that a connected neighbor holds. Commit 4b05fd3,
+  after cbaff92, withholds that position: the same run then shows `unknown`. With empty storage and failing writes, the entry
+  is `unknown` at cbaff92 too.
+- **On a slow disk, last known positions return late** after a restart with kept storage. A second run had 13 vanished entries,
+  up to 6 s late. Host load is not the cause: no deadline was missed, and a simultaneous run without the delay had none.
+  The median radius on foot was also 463 m, and a radio served no view for up to 20 s.
+- **A synced request is lost** if no other radio has received it before its sender's storage is replaced.
+- **A cleared emergency can return on all maps,** although the contract says that no older request undoes an acknowledged
+  clear. It did when storage with a provisional raise was restored, and when an isolated radio with empty storage cleared
+  its flag and restarted. [The limits](../docs/emergency.md#limits) state both.
+- **A restarted CoT sender shows a stored flag that was cleared while it was down,** as a placeholder alert for 40 s.
+- **A shared GNSS time that was ahead locks its radios out** after the correction. Maps were live 72 s later for an error of
+  60 s, and 312 s later for 300 s; the target is 60 s. `/health` fails meanwhile, and
+  [the manual](../docs/radio.md#time-corrections) states it.
 
 ## What the records cannot show
 
