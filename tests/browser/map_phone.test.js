@@ -1,6 +1,11 @@
 import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
-import { PHONE, hasHorizontalOverflow, launchBrowser } from "./support/browser.js";
+import {
+  PHONE,
+  hasCountOverflow,
+  hasHorizontalOverflow,
+  launchBrowser,
+} from "./support/browser.js";
 import { createCrewEntries, createCrewRoster, createEntryAt } from "./support/crews.js";
 import { MapFixture } from "./support/map_fixture.js";
 import { startRadio } from "./support/ridgeline.js";
@@ -197,4 +202,11 @@ test("the map follows the selected person until it is panned, and again after Fo
   assert.equal(await isCentered(), true);
   await page.tap(".fit-button");
   assert.equal(await page.getAttribute("#details-follow", "aria-pressed"), "false");
+});
+
+test("four-digit counts fit the panel on a phone and on a desktop", async (context) => {
+  for (const { viewport } of [...LAYOUTS, { viewport: { width: 1280, height: 760 } }]) {
+    const map = await openMap(context, createCrewEntries(), viewport);
+    assert.equal(await hasCountOverflow(map.page), false, `width=${viewport.width}`);
+  }
 });

@@ -8,6 +8,7 @@ import { describeIsolatedPeople, selectVerdict } from "../../web/report/verdict.
 import {
   PHONE,
   createPage,
+  hasCountOverflow,
   hasHorizontalOverflow,
   launchBrowser,
   waitForText,
@@ -261,6 +262,12 @@ test("the page fits a phone and carries the libraries' licenses", async (context
     await page.textContent("#notices"),
     /Leaflet.*Redistribution.*Chart\.js.*Permission/s,
   );
+});
+
+test("four-digit counts fit the panel", async (context) => {
+  for (const device of [undefined, PHONE]) {
+    assert.equal(await hasCountOverflow(await openReport(context, "core", device)), false);
+  }
 });
 
 test("an unwritable output path is refused before the simulation", () => {

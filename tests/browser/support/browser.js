@@ -70,3 +70,13 @@ export function hasHorizontalOverflow(page) {
     () => document.documentElement.scrollWidth > document.documentElement.clientWidth,
   );
 }
+
+/** Sets each status count to four digits, and returns true if one then exceeds its box. */
+export function hasCountOverflow(page) {
+  return page.locator(".counts").evaluate((list) => {
+    for (const count of list.querySelectorAll("b")) count.textContent = "2000";
+    return [list.parentElement, list, ...list.children].some(
+      (element) => element.scrollWidth > element.clientWidth,
+    );
+  });
+}
