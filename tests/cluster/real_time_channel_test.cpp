@@ -310,6 +310,15 @@ TEST_F(RealTimeChannelTest, NoFrameContradictsASentConditionalFrame) {
   EXPECT_EQ(counters.get_drop_count(TransportDrop::missed_peer_deadline), 1);
 }
 
+TEST_F(RealTimeChannelTest, NoDetectableFrameContradictsASentConditionalFrame) {
+  start_channel();
+  channel->handle_local_conditional_frame(make_conditional_frame(0, origin_us + 100'000));
+  advance_to(99'500);
+  // Its carrier is detectable 1 us before the decision.
+  channel->handle_peer_frame(make_frame(1, 98'599));
+  EXPECT_EQ(counters.get_drop_count(TransportDrop::missed_peer_deadline), 1);
+}
+
 TEST_F(RealTimeChannelTest, RefusesImpossibleCarrierQueries) {
   start_channel();
   const HostTimeUs time_us = read_clock();

@@ -141,5 +141,14 @@ TEST_F(GridFile, NamesTheCauseOfEachError) {
   expect_error("", "cannot resample the grid");
 }
 
+TEST_F(GridFile, RefusesALocalGridAboveTheCellLimit) {
+  const GDALDatasetUniquePtr raster(get_driver("MEM").Create("", 5001, 5000, 1, GDT_Byte, nullptr));
+  std::array geotransform = {-25'000.0, 10.0, 0.0, 25'000.0, 0.0, -10.0};
+  raster->SetGeoTransform(geotransform.data());
+  save_raster(*raster);
+  EXPECT_THAT([&] { load_grid(); },
+              throws_input_error("5001 by 5000 cells exceed the limit of 25000000"));
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -139,5 +139,34 @@ TEST(DeltaBullingtonTerrain, RidgeReplacesTheLossOfLevelGround) {
       0.1);
 }
 
+TEST(DeltaBullingtonTerrain, TwoRidgesActAsOneAtTheBullingtonPointInBothDirections) {
+  // Rays with slopes 0.1 and 0.025 meet 400 m from the first antenna, 40 m above the line of sight.
+  const Terrain terrain{
+      make_terrain([](double east_m) { return east_m == 200 || east_m == 1200 ? 50 : 0; }).grid,
+      30};
+  const double level_ground_loss_db = 25.48;
+  const double expected_db = get_expected_loss_db(40, 400) - level_ground_loss_db;
+  EXPECT_NEAR(compute_terrain_loss_db(terrain, {}, {2000, 0}), expected_db, 0.03);
+  EXPECT_NEAR(compute_terrain_loss_db(terrain, {2000, 0}, {}), expected_db, 0.03);
+}
+
+TEST(DeltaBullingtonTerrain, RidgeBlocksALinkUntilTheRadioCrossesIt) {
+  std::vector<Vector2> positions_m = {{0, 0}, {2000, 0}, {500, 0}};
+  Scenario scenario = make_static_scenario(positions_m);
+  scenario.terrain = {make_ridge(0).grid, 30};
+  const LinkModel level_links(scenario);
+  scenario.terrain.grid = make_ridge(130).grid;
+  LinkModel links(scenario);
+  EXPECT_NEAR(level_links.get_margin_db(0, 1) - links.get_margin_db(0, 1),
+              get_expected_loss_db(100.059, 1000), 0.01);
+  EXPECT_EQ(links.get_margin_db(1, 0), links.get_margin_db(0, 1));
+  EXPECT_EQ(links.get_margin_db(0, 2), level_links.get_margin_db(0, 2));
+
+  positions_m[1] = {0, 2000};
+  links.move_radios(1, positions_m);
+  EXPECT_EQ(links.get_margin_db(0, 1), level_links.get_margin_db(0, 1));
+  EXPECT_EQ(links.get_margin_db(1, 0), level_links.get_margin_db(0, 1));
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -106,7 +106,7 @@ class ScheduleTest : public testing::TestWithParam<Configuration> {
   const Schedule schedule{provisioning, resolve_settings(provisioning, GetParam().settings)};
 };
 
-// An uplink may overhang only into the other slot of its pair, which `OverhangTest` covers.
+// An uplink may overhang only into the other slot of its pair, which the next test covers.
 TEST_P(ScheduleTest, FullFramesOfConsecutiveSlotsNeverOverlap) {
   for_each_size([&](SweepSize size) {
     for (int turn = 0; turn <= schedule.get_last_turn(); ++turn) {
@@ -127,6 +127,21 @@ TEST_P(ScheduleTest, FullFramesOfConsecutiveSlotsNeverOverlap) {
       }
     }
   });
+}
+
+TEST_P(ScheduleTest, UplinksOfAPairStayInsideItAndOverlapOnlyByTheirOverhangs) {
+  for (int index = 1; index < schedule.get_slot_count(SlotKind::uplink); index += 2) {
+    const Slot first = schedule.get_slot(cycle, SlotKind::uplink, index - 1);
+    const Slot second = schedule.get_slot(cycle, SlotKind::uplink, index);
+    const std::int64_t first_end_us = first.start_us + 2 * schedule.get_guard_us() +
+                                      get_airtime_us(provisioning.radio, get_capacity_bytes(first));
+    const std::int64_t second_start_us =
+        second.start_us + schedule.get_frame_offset_us(second, get_capacity_bytes(second));
+    ASSERT_LE(first_end_us - schedule.get_overhang_us(second), second.start_us)
+        << format_slot(first);
+    ASSERT_LE(first_end_us, second.start_us + second.length_us) << format_slot(first);
+    ASSERT_GE(second_start_us, first.start_us) << format_slot(second);
+  }
 }
 
 TEST_P(ScheduleTest, FindSlotInvertsEachSlotAndTurn) {
