@@ -10,6 +10,7 @@
 #include "baselines/reporter.hpp"
 #include "baselines/settings.hpp"
 #include "protocol/position_parameters.hpp"
+#include "scenario/feasibility.hpp"
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {
@@ -161,7 +162,7 @@ void Protocol::check_scenario(const Scenario& scenario, std::int64_t transmit_le
   const auto check_radio = [&](std::size_t radio) {
     Provisioning provisioning = make_provisioning(scenario, static_cast<RadioId>(radio), {}, 0);
     set_transmit_lead(provisioning, transmit_lead_us);
-    check_provisioning(provisioning);
+    check_provisioning(provisioning, scenario.gnss_error.first_fix_s);
   };
   check_radio(0);
   for (std::size_t radio = scenario.get_person_count(); radio < scenario.get_radio_count();
@@ -175,12 +176,15 @@ void Protocol::check_scenario(const Scenario& scenario, std::int64_t transmit_le
   }
 }
 
-void Protocol::check_provisioning(const Provisioning& provisioning) const {
+void Protocol::check_provisioning(const Provisioning& provisioning, double first_fix_s) const {
   check_energy_budget(provisioning.budget);
   const std::string_view error = spec_->find_configuration_error(provisioning, settings_);
   if (!error.empty()) {
     throw InputError(fmt::format("protocol '{}' cannot run with {} radios: {}", spec_->name,
                                  provisioning.radio_count, error));
+  }
+  if (spec_->create_node == &ridgeline::create_node) {
+    check_feasibility(provisioning, settings_, first_fix_s);
   }
 }
 

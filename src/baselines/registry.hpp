@@ -52,8 +52,9 @@ class Protocol {
   /// Returns the values on which the meaning of the protocol's stored positions depends.
   [[nodiscard]] std::vector<SettingValue> list_stored_parameters(
       const Provisioning& provisioning) const;
-  /// Throws `InputError` if the protocol cannot run with `provisioning`.
-  void check_provisioning(const Provisioning& provisioning) const;
+  /// Throws `InputError` if the protocol cannot run with `provisioning`, on a radio whose first
+  /// GNSS sample comes `first_fix_s` after a boot.
+  void check_provisioning(const Provisioning& provisioning, double first_fix_s = 0) const;
   /// Calls `check_provisioning` for the people and for each repeater.
   void check_scenario(const Scenario& scenario, std::int64_t transmit_lead_us = 0) const;
   /// Calls `check_provisioning`, then creates a node. `platform` must outlive the node.

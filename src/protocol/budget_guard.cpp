@@ -12,6 +12,10 @@ constexpr double airtime_burst_share = 0.25;
 
 }  // namespace
 
+double get_max_burst_s(const Budget& budget) {
+  return budget.airtime * airtime_window_s * airtime_burst_share;
+}
+
 BudgetGuard::BudgetGuard(const Context& context)
     : context_(context),
       energy_(context.provisioning, get_spare_power_mw(context.provisioning, context.settings)) {}
@@ -23,7 +27,7 @@ void BudgetGuard::update_energy(LocalTimeUs now_us, std::optional<double> shift_
 std::size_t BudgetGuard::get_allowed_bytes(LocalTimeUs now_us, bool is_own_report) {
   const RadioParameters& radio = context_.provisioning.radio;
   const double airtime = context_.provisioning.budget.airtime;
-  const double burst_s = airtime * airtime_window_s * airtime_burst_share;
+  const double burst_s = get_max_burst_s(context_.provisioning.budget);
   const double elapsed_s = static_cast<double>(now_us - refilled_us_) / 1e6;
   airtime_tokens_s_ =
       std::min(burst_s, airtime_tokens_s_ + elapsed_s * airtime * airtime_rate_share);

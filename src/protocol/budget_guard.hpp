@@ -9,6 +9,9 @@
 
 namespace ridgeline::core {
 
+/// Returns the airtime that a `BudgetGuard` allows at once, which bounds the length of a frame.
+double get_max_burst_s(const Budget& budget);
+
 /// Has the last word on airtime and energy, whatever the protocol above it asks for.
 class BudgetGuard {
  public:
