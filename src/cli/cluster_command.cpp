@@ -101,6 +101,10 @@ int run_cluster_command(ClusterOptions options) {
   if (!options.is_score_only) {
     protocol.check_scenario(scenario, to_microseconds(options.host.medium.transmit_lead_ms / 1000));
   }
+  if (scenario.storage != StorageParameters{}) {
+    spdlog::warn("storage.sync_ms = {} is ignored: radio processes sync to the real disk",
+                 scenario.storage.sync_ms);
+  }
   prepare_outputs(options.report, scenario, options.host.key_path);
   const WorkDirectory work_directory(options.launch.work_directory);
   options.launch.work_directory = work_directory.get_path();

@@ -31,6 +31,8 @@ class SearchPrinter {
     fault_count_ += result.fault_count;
     checked_entry_count_ += result.checked_entry_count;
     scored_entry_count_ += result.scored_entry_count;
+    RosterTally& roster = roster_tallies_.lower_bound(result.radio_count)->second;
+    ++roster.seed_count;
     print_progress("");
     for (const SearchFailure& failure : result.failures) {
       ++failed_seed_counts_[failure.kind];
@@ -38,6 +40,7 @@ class SearchPrinter {
     }
     if (!result.failures.empty()) {
       ++failed_seed_count_;
+      ++roster.failed_seed_count;
       fmt::print("  {} radios; scenario: {}\n", result.radio_count, result.scenario_path.string());
       std::fflush(stdout);
     }
@@ -53,11 +56,24 @@ class SearchPrinter {
     for (const auto& [kind, count] : failed_seed_counts_) {
       fmt::print("  {}: {} seeds\n", kind, count);
     }
+    std::uint32_t min_count = 2;
+    for (const auto& [max_count, roster] : roster_tallies_) {
+      if (has_failure() && roster.seed_count > 0) {
+        fmt::print("  {} to {} radios: {} of {} seeds failed\n", min_count, max_count,
+                   roster.failed_seed_count, roster.seed_count);
+      }
+      min_count = max_count + 1;
+    }
   }
 
   [[nodiscard]] bool has_failure() const { return failed_seed_count_ > 0; }
 
  private:
+  struct RosterTally {
+    std::uint64_t seed_count = 0;
+    std::uint64_t failed_seed_count = 0;
+  };
+
   /// Replaces the current terminal line.
   static void print_progress(std::string_view text) {
     if (isatty(STDERR_FILENO) != 0) {
@@ -72,6 +88,9 @@ class SearchPrinter {
   std::uint64_t checked_entry_count_ = 0;
   std::uint64_t scored_entry_count_ = 0;
   std::map<std::string, std::uint64_t> failed_seed_counts_;
+  /// The key is the largest radio count of a class.
+  std::map<std::uint32_t, RosterTally> roster_tallies_ = {
+      {60, {}}, {200, {}}, {400, {}}, {1000, {}}, {max_drawn_radio_count, {}}};
 };
 
 int run_fuzz_command(const FuzzOptions& options) {
@@ -102,6 +121,9 @@ void add_fuzz_command(CLI::App& app, int& exit_status) {
       ->check(CLI::Range(std::int64_t{0}, max_seed).description(""));
   command.add_option("--seed-count", search.seed_count, "Number of consecutive seeds")
       ->check(CLI::Range(std::int64_t{1}, max_seed).description(""));
+  command.add_flag_callback(
+      "--wide", [options] { options->search.distribution = ScenarioDistribution::wide; },
+      "Draw up to 2,000 radios, terrain, low batteries and slow storage");
   command.add_option("--protocol", options->protocol_name, "Protocol that the radios run")
       ->check(CLI::IsMember(get_protocol_names()));
   command.add_option("--threads", search.thread_count, "Seeds to run at once; 0 is one per core")

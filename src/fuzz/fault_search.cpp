@@ -7,8 +7,6 @@
 #include <algorithm>
 #include <exception>
 
-#include "fuzz/random_scenario.hpp"
-
 namespace ridgeline {
 namespace {
 
@@ -47,7 +45,7 @@ void minimize_faults(Scenario& scenario, std::vector<SearchFailure>& failures,
 
 SeedResult check_seed(std::uint64_t seed, const SearchOptions& options,
                       const ScenarioRunner& run_scenario) {
-  Scenario scenario = draw_scenario(seed);
+  Scenario scenario = draw_scenario(seed, options.distribution);
   SeedResult result = check_scenario(scenario, run_scenario);
   if (!result.failures.empty() && !options.output_directory.empty()) {
     if (options.should_minimize) {

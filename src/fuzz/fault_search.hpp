@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "fuzz/random_scenario.hpp"
 #include "scenario/scenario.hpp"
 #include "scoring/report.hpp"
 
@@ -38,6 +39,7 @@ struct SeedResult {
 struct SearchOptions {
   std::uint64_t first_seed = 1;
   std::uint64_t seed_count = 1000;
+  ScenarioDistribution distribution = ScenarioDistribution::standard;
   /// 0 selects one thread per processor.
   std::uint32_t thread_count = 0;
   /// Receives the directory `seed-N` for each failing seed. Empty means that nothing is written.

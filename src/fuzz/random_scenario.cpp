@@ -1,10 +1,12 @@
 #include "fuzz/random_scenario.hpp"
 
+#include <algorithm>
 #include <memory>
 
 #include "fuzz/random_choices.hpp"
 #include "fuzz/random_faults.hpp"
 #include "fuzz/random_tracks.hpp"
+#include "scenario/generator/ridges.hpp"
 
 namespace ridgeline {
 namespace {
@@ -19,6 +21,18 @@ std::uint32_t draw_radio_count(RandomGenerator& random) {
     return draw_count(random, 13, 60);
   }
   return quantile < 0.98 ? draw_count(random, 61, 200) : draw_count(random, 201, 400);
+}
+
+std::uint32_t draw_wide_radio_count(RandomGenerator& random) {
+  const double quantile = random.draw_uniform();
+  if (quantile < 0.5) {
+    return quantile < 0.3 ? draw_count(random, 2, 60) : draw_count(random, 61, 200);
+  }
+  if (quantile < 0.8) {
+    return draw_count(random, 201, 400);
+  }
+  return quantile < 0.93 ? draw_count(random, 401, 1000)
+                         : draw_count(random, 1001, max_drawn_radio_count);
 }
 
 ChannelParameters draw_channel(RandomGenerator& random) {
@@ -50,16 +64,49 @@ MotionLimits draw_motion(RandomGenerator& random) {
           .boarding_s = draw_choice(random, {0.0, 0.0, 7.5, 20.0, 45.0})};
 }
 
+Terrain draw_terrain(RandomGenerator& random, const Tracks& tracks) {
+  constexpr double margin_m = 1000;
+  const auto [low_m, high_m] = get_track_bounds(tracks).expand(margin_m);
+  ElevationGrid grid =
+      generate_ridges({.seed = static_cast<std::uint32_t>(random.draw_bits()),
+                       .size_m = std::max(high_m.east - low_m.east, high_m.north - low_m.north),
+                       .relief_m = draw_choice(random, {30.0, 100.0, 280.0, 600.0}),
+                       .ridge_spacing_m = draw_choice(random, {1200.0, 2400.0, 5000.0})});
+  // Whole meters survive the written grid exactly, so a failing seed's scenario reproduces it.
+  const Vector2 center_m = (low_m + high_m) / 2;
+  grid.southwest_m =
+      grid.southwest_m + Vector2{std::round(center_m.east), std::round(center_m.north)};
+  return {.grid = std::make_shared<ElevationGrid>(std::move(grid)),
+          .model = draw_chance(random, 0.25) ? TerrainModel::pessimistic
+                                             : TerrainModel::delta_bullington};
+}
+
+void draw_wide_conditions(RandomGenerator random, Scenario& scenario) {
+  if (draw_chance(random, 0.3)) {
+    // The `energy` promise allows a use of 3% in the longest run, so no battery has to run out.
+    scenario.budget.initial_charge = draw_choice(random, {0.04, 0.1, 0.2, 0.5, 0.8, 0.98});
+  }
+  if (draw_chance(random, 0.3)) {
+    scenario.storage.sync_ms = draw_choice(random, {20.0, 150.0, 500.0, 1000.0, 5000.0});
+  }
+  if (draw_chance(random, 0.3)) {
+    scenario.terrain = draw_terrain(random, *scenario.tracks);
+  }
+}
+
 }  // namespace
 
-Scenario draw_scenario(std::uint64_t seed) {
+Scenario draw_scenario(std::uint64_t seed, ScenarioDistribution distribution) {
+  const bool is_wide = distribution == ScenarioDistribution::wide;
   const RandomGenerator streams(seed, RandomStream::fault_search);
   RandomGenerator random = streams.derive(0);
-  const std::uint32_t radio_count = draw_radio_count(random);
+  const std::uint32_t radio_count =
+      is_wide ? draw_wide_radio_count(random) : draw_radio_count(random);
   const IncidentTimeS fault_phase_s = 60 * draw_choice(random, {3, 5, 7, 10, 10, 15});
   Scenario scenario;
   scenario.seed = seed;
-  scenario.duration_s = fault_phase_s + recovery_phase_s;
+  scenario.duration_s =
+      fault_phase_s + (radio_count > 400 ? large_recovery_phase_s : recovery_phase_s);
   if (draw_chance(random, 0.8)) {
     scenario.channel = draw_channel(random);
   }
@@ -72,6 +119,9 @@ Scenario draw_scenario(std::uint64_t seed) {
   scenario.tracks = std::make_shared<Tracks>(draw_tracks(streams.derive(1), scenario, radio_count));
   scenario.roster.resize(radio_count);
   scenario.faults = draw_faults(streams.derive(2), radio_count, fault_phase_s);
+  if (is_wide) {
+    draw_wide_conditions(streams.derive(3), scenario);
+  }
   return scenario;
 }
 

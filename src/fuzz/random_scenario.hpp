@@ -9,9 +9,22 @@ namespace ridgeline {
 /// A drawn scenario has no fault in its last seconds: 120 s until connected pairs are scored
 /// again, and then one minute in which recovery is required.
 inline constexpr IncidentTimeS recovery_phase_s = 180;
+/// The same for more than 400 radios, which may take 300 s to rebuild after a mass restart.
+inline constexpr IncidentTimeS large_recovery_phase_s = 360;
+
+inline constexpr std::uint32_t max_drawn_radio_count = 2000;
+
+enum class ScenarioDistribution : std::uint8_t {
+  /// Up to 400 radios on level ground, with full batteries and fast storage.
+  standard,
+  /// Adds rosters up to 2,000, terrain, low batteries and slow storage. Not the default, because a
+  /// seed takes far longer; use it for a change to dissemination (journal/fault-search.md).
+  wide
+};
 
 /// Draws the roster size, physics, movement and faults of one seed. The duration is a whole number
 /// of minutes.
-Scenario draw_scenario(std::uint64_t seed);
+Scenario draw_scenario(std::uint64_t seed,
+                       ScenarioDistribution distribution = ScenarioDistribution::standard);
 
 }  // namespace ridgeline

@@ -9,8 +9,6 @@
 
 namespace ridgeline {
 
-inline constexpr std::int64_t sync_duration_us = 5000;
-
 /// A radio's persistent storage. Memory grows with the highest offset written; the caller enforces
 /// `storage_capacity_bytes`.
 class Storage {

@@ -8,8 +8,8 @@
 
 namespace ridgeline {
 
-inline constexpr std::array<std::string_view, 7> parameter_table_names = {
-    "origin", "radio", "channel", "gnss", "motion", "budget", "terrain"};
+inline constexpr std::array<std::string_view, 8> parameter_table_names = {
+    "origin", "radio", "channel", "gnss", "motion", "budget", "storage", "terrain"};
 
 /// Calls `visit(key, member, range)` for each scalar numeric key of the table `table_name`. The
 /// loader and the writer share this list. `ScenarioType` is `Scenario`, optionally const.
@@ -65,6 +65,8 @@ void visit_number_keys(ScenarioType& scenario, std::string_view table_name, Visi
     declare("receive_mw", scenario.budget.receive_mw, 0, 1e6);
     declare("transmit_mw", scenario.budget.transmit_mw, 0, 1e6);
     declare("amplifier_efficiency", scenario.budget.amplifier_efficiency, 0.001, 1);
+  } else if (table_name == "storage") {
+    declare("sync_ms", scenario.storage.sync_ms, 5, 60'000);
   } else if (table_name == "terrain") {
     declare("antenna_height_m", scenario.terrain.antenna_height_m, 0, 1000);
     declare("frequency_mhz", scenario.terrain.frequency_mhz, 30, 10'000);

@@ -49,6 +49,12 @@ struct GnssErrorModel {
   double first_fix_s = 30;
 };
 
+/// The `[storage]` table. Only the simulator uses it: real processes sync to a real disk.
+struct StorageParameters {
+  double sync_ms = 5;
+  friend bool operator==(const StorageParameters&, const StorageParameters&) = default;
+};
+
 enum class TerrainModel : std::uint8_t {
   /// The complete method of ITU-R P.452.
   delta_bullington,
@@ -93,6 +99,7 @@ struct Scenario {
   GnssErrorModel gnss_error;
   MotionLimits motion;
   Budget budget;
+  StorageParameters storage;
   Terrain terrain;
   ContractSettings contract;
   /// In file order.

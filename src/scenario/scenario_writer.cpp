@@ -44,7 +44,9 @@ std::string format_scenario(const Scenario& scenario, bool has_roster) {
     text += fmt::format("command_post = {}\n", *scenario.command_post);
   }
   for (const std::string_view name : parameter_table_names) {
-    if (name != "terrain" || scenario.terrain.grid) {
+    const bool is_omitted = (name == "terrain" && !scenario.terrain.grid) ||
+                            (name == "storage" && scenario.storage == StorageParameters{});
+    if (!is_omitted) {
       text += format_parameter_table(scenario, name);
     }
   }

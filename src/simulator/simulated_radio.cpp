@@ -19,6 +19,10 @@ IncidentKey derive_incident_key(std::uint64_t seed) {
   return key;
 }
 
+std::int64_t get_sync_duration_us(const Scenario& scenario) {
+  return to_microseconds(scenario.storage.sync_ms / 1000);
+}
+
 }  // namespace
 
 std::int64_t get_lookahead_us(const RadioParameters& radio) {
@@ -154,8 +158,8 @@ void SimulatedRadio::apply_fault(const FaultStep& step, const RadioCondition& co
   is_emergency_input_due_ |= before.has_emergency != condition.has_emergency ||
                              (condition.is_crashed && now_us_ < emergency_saved_us_);
   if (is_running() && std::exchange(is_emergency_input_due_, false)) {
-    emergency_saved_us_ =
-        (sync_end_us_ == end_of_time_us ? now_us_ : sync_end_us_) + sync_duration_us;
+    emergency_saved_us_ = (sync_end_us_ == end_of_time_us ? now_us_ : sync_end_us_) +
+                          get_sync_duration_us(environment_->scenario);
     set_access_time(now_us_);
     call_node(now_us_,
               [&](LocalTimeUs now) { node_->handle_emergency(now, condition.has_emergency); });
@@ -327,7 +331,7 @@ void SimulatedRadio::start_sync() {
   if (sync_end_us_ != end_of_time_us) {
     throw_contract_error("start_sync was called during a sync");
   }
-  sync_end_us_ = now_us_ + sync_duration_us;
+  sync_end_us_ = now_us_ + get_sync_duration_us(environment_->scenario);
   transceiver_.charge_sync();
 }
 

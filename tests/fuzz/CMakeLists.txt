@@ -1,1 +1,2 @@
 ridgeline_add_tests(fuzz ridgeline_fuzz)
+ridgeline_use_geodata_reader(fuzz_tests)

@@ -78,6 +78,21 @@ TEST_F(FailureOutputTest, WrittenScenarioReproducesTheFailure) {
             convert_report_to_json(run_scenario(draw_scenario(result.seed))).dump());
 }
 
+TEST_F(FailureOutputTest, WrittenScenarioKeepsTerrainBatteryAndStorage) {
+  SearchOptions& options = get_options();
+  options.distribution = ScenarioDistribution::wide;
+  options.first_seed = 130;
+  const Scenario drawn = draw_scenario(options.first_seed, options.distribution);
+  ASSERT_TRUE(drawn.terrain.grid && drawn.budget.initial_charge < 1 && drawn.storage.sync_ms > 5);
+  const auto run_scenario = [](const Scenario& scenario) {
+    return run_broken_protocol(scenario, shift_estimate);
+  };
+  const Scenario loaded = load_scenario(collect_results(options, run_scenario).at(0).scenario_path);
+  EXPECT_EQ(loaded.terrain.grid->elevations_m, drawn.terrain.grid->elevations_m);
+  EXPECT_EQ(convert_report_to_json(run_scenario(loaded)).dump(),
+            convert_report_to_json(run_scenario(drawn)).dump());
+}
+
 TEST_F(FailureOutputTest, MinimizingKeepsOnlyTheFaultThatCausesAnException) {
   const Fault cause = draw_scenario(get_options().first_seed).faults.at(2);
   get_options().should_minimize = true;

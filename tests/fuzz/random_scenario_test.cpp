@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
+#include <tuple>
 
 namespace ridgeline {
 namespace {
@@ -66,6 +68,31 @@ TEST(RandomScenarioTest, TracksKeepAndReachTheMotionLimits) {
   }
   EXPECT_EQ(reached, (std::set<std::string>{"acceleration in a sub-second segment", "foot speed",
                                             "reversal at vehicle speed"}));
+}
+
+TEST(RandomScenarioTest, StandardSeedsKeepTheirScenarios) {
+  const auto describe_seed = [](std::uint64_t seed) {
+    const Scenario scenario = draw_scenario(seed);
+    return std::tuple(scenario.get_radio_count(), scenario.duration_s, scenario.faults.size());
+  };
+  EXPECT_EQ(describe_seed(131'679), std::tuple(84U, 1080, 18U));
+  EXPECT_EQ(describe_seed(135'527), std::tuple(251U, 600, 13U));
+}
+
+TEST(RandomScenarioTest, WideDistributionHasLargeRostersTerrainLowBatteriesAndSlowStorage) {
+  std::map<std::string, int> counts;
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    const Scenario scenario = draw_scenario(seed, ScenarioDistribution::wide);
+    counts["over 200 radios"] += scenario.get_radio_count() > 200 ? 1 : 0;
+    counts["over 1,000 radios"] += scenario.get_radio_count() > 1000 ? 1 : 0;
+    counts["terrain"] += scenario.terrain.grid ? 1 : 0;
+    counts["low battery"] += scenario.budget.initial_charge < scenario.budget.reserve ? 1 : 0;
+    counts["slow storage"] += scenario.storage.sync_ms > 100 ? 1 : 0;
+  }
+  EXPECT_GE(counts["over 200 radios"], 14);
+  for (const auto& [name, count] : counts) {
+    EXPECT_GT(count, 0) << name;
+  }
 }
 
 }  // namespace

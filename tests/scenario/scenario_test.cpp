@@ -59,6 +59,8 @@ receive_mw = 20
 transmit_mw = 30
 amplifier_efficiency = 0.5
 initial_charge = 0.75
+[storage]
+sync_ms = 150
 [[fault]]
 at_s = 1.5
 kind = "crash"
@@ -94,6 +96,7 @@ void expect_full_parameters(const Scenario& scenario) {
   EXPECT_THAT(scenario.gnss_error, FieldsAre(2, 30, 5));
   EXPECT_THAT(scenario.motion, FieldsAre(4, 30, 2, 0));
   EXPECT_THAT(scenario.budget, FieldsAre(0.2, 5, 0.1, 1000, 10, 20, 30, 0.5, 0.75));
+  EXPECT_EQ(scenario.storage.sync_ms, 150);
   EXPECT_THAT(scenario.protocol_settings, ElementsAre(FieldsAre("flood.period_s", 2.5, testing::_),
                                                       FieldsAre("full_fix", 1, testing::_)));
   EXPECT_EQ(scenario.terrain.antenna_height_m, 2);

@@ -80,6 +80,17 @@ TEST(Platform, OtherBreachesAreErrorsOnAnyThread) {
       "during a sync");
 }
 
+TEST(Platform, SyncTakesSyncMs) {
+  std::vector<LocalTimeUs> times_us;
+  Script script;
+  script.on_boot = [](ScriptedNode& node) { node.platform.start_sync(); };
+  script.on_sync = [&](ScriptedNode& node) { times_us.push_back(node.now_us); };
+  Scenario scenario = make_exact_scenario(2, 3);
+  scenario.storage.sync_ms = 2500;
+  run_script(scenario, script);
+  EXPECT_THAT(times_us, ElementsAre(2'500'000, 2'500'000));
+}
+
 TEST(Platform, FrameArrivesAtItsEndWithItsStartAndStrength) {
   std::vector<LocalTimeUs> times_us;
   Script script;
@@ -101,6 +112,33 @@ TEST(Platform, FrameArrivesAtItsEndWithItsStartAndStrength) {
   const Report report = run_script(make_exact_scenario(2, 2), script);
   EXPECT_THAT(times_us, ElementsAre(995'000, 1'005'000, 1'006'000, 1'026'000));
   EXPECT_DOUBLE_EQ(report.bytes_per_radio_minute, (25 + 50) / 2.0 * 30);
+}
+
+TEST(Platform, NodeReceivesTheRssiWithItsBiasAndNoise) {
+  const auto measure_errors_db = [](double bias_db, double noise_db) {
+    std::vector<double> errors_db;
+    Script script;
+    script.on_boot = [](ScriptedNode& node) {
+      node.platform.set_listening(true);
+      if (node.radio_id == 1) {
+        node.transmit(100'000);
+        node.transmit(200'000);
+      }
+    };
+    script.on_frame = [&](ScriptedNode& /*node*/, const ReceivedFrame& frame) {
+      errors_db.push_back(frame.rssi_dbm + 105 - 35 * std::log10(25));
+    };
+    Scenario scenario = make_exact_scenario(2, 1);
+    scenario.radio.rssi_bias_db = bias_db;
+    scenario.radio.rssi_noise_db = noise_db;
+    run_script(scenario, script);
+    return errors_db;
+  };
+  const std::vector<double> biased_db = measure_errors_db(3, 0);
+  EXPECT_EQ(biased_db.at(0), biased_db.at(1));
+  EXPECT_THAT(std::abs(biased_db.at(0)), testing::AllOf(testing::Gt(0.01), testing::Le(3)));
+  const std::vector<double> noisy_db = measure_errors_db(0, 1.5);
+  EXPECT_GT(std::abs(noisy_db.at(0) - noisy_db.at(1)), 0.01);
 }
 
 TEST(Platform, ConditionalFrameNeedsAnIdleChannelUntilItsTurnaround) {

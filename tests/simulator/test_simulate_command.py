@@ -91,6 +91,25 @@ def test_partial_initial_charge_keeps_the_promises(simulate):
     assert simulate("scenario.toml", "--set", "budget.initial_charge=0.5").returncode == 0
 
 
+@pytest.mark.parametrize("setting, remedy", [
+    ("radio.bitrate_bps=100", "raise radio.bitrate_bps = 100,"),
+    ("gnss.time_error_us=100000", "gnss.time_error_us = 100000"),
+    ("gnss.first_fix_s=106", "lower gnss.first_fix_s to at most 105\n"),
+    ("protocol.shard_count=32", "lower protocol.cycle_s or protocol.shard_count"),
+    ("budget.airtime=0.0001", "raise budget.airtime to at least 0.0011,"),
+    ("budget.airtime=0.001", "raise budget.airtime to at least 0.0011,"),
+])
+def test_setting_that_cannot_work_is_refused_with_its_remedy(simulate, setting, remedy):
+    result = simulate("scenario.toml", "--set", setting)
+    assert result.returncode == 2
+    assert remedy in result.stderr
+
+
+@pytest.mark.parametrize("setting", ["gnss.first_fix_s=105", "budget.airtime=0.0011"])
+def test_value_that_a_remedy_names_is_accepted(simulate, setting):
+    assert simulate("scenario.toml", "--set", setting).returncode in (0, 1)
+
+
 def test_violated_promise_gives_exit_status_1(simulate):
     result = simulate("scenario.toml", "--protocol", "flood", "--set=budget.initial_charge=0.0005")
     assert result.returncode == 1
@@ -147,3 +166,17 @@ def test_output_never_replaces_an_input_or_another_output(simulate, tmp_path, op
     assert process.returncode == 2 and "already uses that file" in process.stderr
     assert (tmp_path / "scenario.toml").read_text() == SCENARIO
     assert (tmp_path / "tracks.csv").read_text() == TRACKS
+
+
+def test_fuzz_runs_the_named_protocol_and_simulate_reproduces_its_failure(simulate, tmp_path):
+    def run_fuzz(*arguments):
+        command = [os.environ["RIDGELINE"], "fuzz", "--first-seed=3", "--seed-count=1", *arguments]
+        return subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
+
+    assert run_fuzz().returncode == 0
+    assert run_fuzz("--protocol=unknown").returncode == 2
+    result = run_fuzz("--protocol=meshtastic")
+    assert result.returncode == 1
+    assert "radios: 1 of 1 seeds failed" in result.stdout
+    reproduced = simulate("fuzz-failures/seed-3/scenario.toml", "--protocol=meshtastic")
+    assert result.stdout.split(" (count=")[0] in reproduced.stdout
