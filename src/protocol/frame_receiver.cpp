@@ -6,6 +6,7 @@
 #include "protocol/digest_codec.hpp"
 #include "protocol/fringe_needs.hpp"
 #include "protocol/need_receiver.hpp"
+#include "protocol/notice_repeater.hpp"
 #include "protocol/prefetch.hpp"
 #include "protocol/uplink_codec.hpp"
 
@@ -375,6 +376,9 @@ void FrameReceiver::receive_anchor(RadioId subject, const Track& track, const Ro
 }
 
 void FrameReceiver::receive_notice(const NoticeEntry& entry, Cycle cycle, Overlap overlap) {
+  const bool is_unrelayed =
+      !state_.is_gossiping() && state_.digest.header.kind == DigestKind::contention &&
+      entry.notice.is_newer_than(state_.table.get_notice(entry.subject).notice);
   if (entry.subject == state_.context.get_own_id()) {
     state_.emergency.receive_notice(entry.notice, true);
   } else {
@@ -382,7 +386,7 @@ void FrameReceiver::receive_notice(const NoticeEntry& entry, Cycle cycle, Overla
   }
   NoticeState& held = state_.table.get_notice(entry.subject);
   if (entry.notice == held.notice) {
-    held.frame_cycle = cycle;
+    held.frame_cycle = cycle - (is_unrelayed ? unrelayed_notice_age_cycles : 0);
     held.handover_count = 0;
   }
   if (entry.subject != state_.context.get_own_id() && !state_.team.is_member() &&
