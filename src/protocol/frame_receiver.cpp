@@ -392,8 +392,7 @@ void FrameReceiver::receive_notice(const NoticeEntry& entry, Cycle cycle, Overla
   if (entry.subject != state_.context.get_own_id() && !state_.team.is_member() &&
       !state_.is_gossiping()) {
     held.queued_count = 0;
-  } else if (overlap != Overlap::low && entry.notice == held.notice && held.queued_count > 0 &&
-             !is_sparse(state_, state_.context.get_own_id())) {
+  } else if (overlap != Overlap::low && entry.notice == held.notice && held.queued_count > 0) {
     held.queued_count = overlap == Overlap::high ? 0 : held.queued_count - 1;
   }
   if (entry.subject == state_.context.get_own_id() && entry.notice == held.notice &&

@@ -32,12 +32,8 @@ std::optional<NeedEntry> find_need(const NodeState& state, RadioId subject, Cycl
 
 }  // namespace
 
-bool is_sparse(const NodeState& state, RadioId radio) {
-  return state.table[radio].track.attributes.sparseness >= min_sparseness;
-}
-
 bool list_fringe_needs(NodeState& state, Cycle cycle) {
-  if (!is_sparse(state, state.context.get_own_id()) ||
+  if (state.table[state.context.get_own_id()].track.attributes.sparseness < min_sparseness ||
       state.neighborhood.count_neighbors().near > max_near_count) {
     return false;
   }
@@ -59,7 +55,7 @@ bool list_fringe_needs(NodeState& state, Cycle cycle) {
 
 bool is_fringe_frame(const NodeState& state, RadioId sender) {
   return state.digest.needs.size() >= state.builder.get_dominant_need_count() &&
-         is_sparse(state, sender);
+         state.table[sender].track.attributes.sparseness >= min_sparseness;
 }
 
 }  // namespace ridgeline::core

@@ -4,9 +4,6 @@
 
 namespace ridgeline::core {
 
-/// True if `radio` has reported that it hears few others well.
-bool is_sparse(const NodeState& state, RadioId radio);
-
 /// A radio at the *fringe* has few near neighbors and lacks many subjects. The neighbors that could
 /// answer hear a crowd's requests instead of its own, so it lists all its needs in its gossip
 /// frames. Replaces the needs of `NodeState::digest` and returns true, if this radio is at the

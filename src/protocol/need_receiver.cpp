@@ -5,8 +5,6 @@
 #include <optional>
 #include <utility>
 
-#include "protocol/notice_repeater.hpp"
-
 namespace ridgeline::core {
 namespace {
 
@@ -18,7 +16,6 @@ constexpr float mean_responder_count = 4;
 
 void NeedReceiver::receive(Cycle cycle) {
   const DigestHeader& header = state_.digest.header;
-  queue_needed_notices(state_, cycle);
   if (header.has_all_steps) {
     receive_absences(cycle);
   }

@@ -1,37 +1,18 @@
 #include "protocol/notice_repeater.hpp"
 
-#include <algorithm>
 #include <utility>
-
-#include "protocol/fringe_needs.hpp"
 
 namespace ridgeline::core {
 namespace {
 
 /// A frame repeats no more notices than this, so that many flags cannot displace the reports.
 constexpr int max_repeated_notice_count = 12;
-/// The same for all notices that are not urgent, while gossip has a backlog. It does not apply to
-/// a sparse radio, which may be its neighbors' only source.
+/// The same for all notices that are not urgent, while gossip has a backlog.
 constexpr std::size_t max_congested_notice_count = 6;
 /// In gossip mode every radio repeats notices, but none that a frame has carried this recently.
 constexpr Cycle gossip_repeat_cycles = 4;
-/// A need that is heard sooner than this after a notice may have been listed before it.
-constexpr Cycle min_need_delay_cycles = 2;
 
 }  // namespace
-
-void queue_needed_notices(NodeState& state, Cycle cycle) {
-  if (!state.table.has_notices() || !state.is_gossiping()) {
-    return;
-  }
-  for (const NeedEntry& need : state.digest.needs) {
-    NoticeState& held = state.table.get_notice(need.subject);
-    if (need.kind != NeedKind::steps && need.subject != state.context.get_own_id() &&
-        held.notice.is_raised && cycle - held.frame_cycle >= min_need_delay_cycles) {
-      held.queued_count = std::max<std::uint8_t>(held.queued_count, 1);
-    }
-  }
-}
 
 bool NoticeRepeater::needs_repetition(RadioId subject, IncidentTimeS age_s, Cycle cycle) const {
   return (!state_.table.is_notice_in_track(subject) || age_s <= recent_notice_s) &&
@@ -46,8 +27,7 @@ bool NoticeRepeater::add_notices(Cycle cycle, bool is_main_frame) {
   const IncidentTimeS now_s = state_.context.schedule.get_report_time_s(cycle + 1);
   const int radio_count = state_.table.get_size();
   const int first = next_notice_subject_;
-  const bool is_congested = state_.is_gossiping() && state_.neighborhood.has_backlog() &&
-                            !is_sparse(state_, state_.context.get_own_id());
+  const bool is_congested = state_.is_gossiping() && state_.neighborhood.has_backlog();
   bool is_full = false;
   bool has_new_notice = false;
   int repeated_count = 0;

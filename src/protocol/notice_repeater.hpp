@@ -9,10 +9,6 @@ inline constexpr Cycle orphaned_notice_cycles = 6;
 /// A new notice from another listener counts as this old, since the relays may lack it too.
 inline constexpr Cycle unrelayed_notice_age_cycles = 4;
 
-/// Queues the raised flag of each subject whose track the sender of `NodeState::digest` lacks.
-/// In gossip mode the track, which states the flag too, can take minutes.
-void queue_needed_notices(NodeState& state, Cycle cycle);
-
 /// Selects the emergency notices for the frames of the relay phase.
 class NoticeRepeater {
  public:
