@@ -44,3 +44,14 @@ seed 1 gave the same table as before the change.
 
 A radio whose battery never had the provisioned charge gets a new lead at each boot. It is then limited by the
 airtime budget, by its unfitness once it is low, and by the last 1% that it keeps for itself.
+
+## Other settings that cannot work
+
+`quick.toml` was run with extreme values of one key at a time.
+
+| setting | result before | now |
+|---|---|---|
+| `bitrate_bps` 100 to 800, `time_error_us` 100,000, `cycle_s` 100, `shard_count` 32, `first_fix_s` 106 or more | 833 to 1,178,450 `rebuild` violations | Refused: the first fix and one round exceed 120 s |
+| `airtime` 0.0001 and 0.0005 | 1,178,450 and 188,597 | Refused: the token bucket cannot hold a flag frame |
+| `airtime` 0.0011 and 0.003 | 106,765 and 5,845 | Run: what relays need depends on the topology |
+| `bitrate_bps` 1,200, `cycle_s` 30 | No violation, 65% live | Run: a round above 60 s misses the accuracy contract, but need not break a promise |

@@ -40,3 +40,16 @@ Two checks demanded the impossible, and were corrected with a test on each side 
 - `ordering` blamed an observer for a position that its neighbor had received 3 s earlier (seed 185),
   and that was not the position which the observer had lost. A neighbor whose entry turned live
   within 30 s now counts with the position that it held before.
+
+## The wide distribution
+
+Ten of the 15 failures among seeds 130001 to 140000 had over 200 radios, although 2% of the seeds do. No seed had more than 400
+radios, terrain, a low battery or slow storage.
+
+- **An option, not the default.** Tests and documents name seeds, and a wide seed has 160 million entries on average, against 2.7 million.
+- **A longer recovery phase above 400 radios.** With 180 s, the 300 s limit of a mass restart would often not be checked, and
+  `recovery` would demand more than the `rebuild` promise.
+- **One charge and one sync time for all radios.** A scenario has no key for either per person, so mixed rosters are not drawn.
+
+Seeds 1 to 100 fail 15 times, against 15 in 10,000: 11 of the 17 above 400 radios, and 3 of the 4 others over terrain. No seed
+broke `radius`, `authenticity`, `staleness` or a budget.
