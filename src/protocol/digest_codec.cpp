@@ -27,6 +27,10 @@ class DigestCodec {
 
   void code_digest(Digest& digest) {
     code_header(digest.header);
+    code_lists(digest);
+  }
+
+  void code_lists(Digest& digest) {
     if (digest.header.is_gossip) {
       const int level = GossipMode::convert_to_level(digest.header.gossip_epochs);
       reports_ = ReportModel::for_gossip(schedule_.get_error_bound_m(), level);
@@ -347,6 +351,14 @@ class DigestCodec {
 };
 
 }  // namespace
+
+void code_digest_lists(RangeEncoder& coder, const Schedule& schedule, Cycle cycle, Digest& digest) {
+  DigestCodec(coder, schedule, cycle).code_lists(digest);
+}
+
+void code_digest_lists(RangeDecoder& coder, const Schedule& schedule, Cycle cycle, Digest& digest) {
+  DigestCodec(coder, schedule, cycle).code_lists(digest);
+}
 
 std::size_t encode_digest(const Schedule& schedule, Cycle cycle, Digest& digest,
                           std::span<std::uint8_t> buffer, PurposeBytes& purpose_bytes) {

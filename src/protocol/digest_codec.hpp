@@ -6,6 +6,7 @@
 
 #include "protocol/message.hpp"
 #include "protocol/node.hpp"
+#include "protocol/range_coder.hpp"
 
 namespace ridgeline::core {
 
@@ -16,5 +17,9 @@ std::size_t encode_digest(const Schedule& schedule, Cycle cycle, Digest& digest,
 /// Returns false if `bytes` are malformed. All times are coded as ages, so none is in the future.
 bool decode_digest(const Schedule& schedule, Cycle cycle, std::span<const std::uint8_t> bytes,
                    Digest& digest);
+
+/// Codes all of `digest` except its header. A decoder appends to the lists.
+void code_digest_lists(RangeEncoder& coder, const Schedule& schedule, Cycle cycle, Digest& digest);
+void code_digest_lists(RangeDecoder& coder, const Schedule& schedule, Cycle cycle, Digest& digest);
 
 }  // namespace ridgeline::core

@@ -1,35 +1,29 @@
 #pragma once
 
-#include "protocol/budget_guard.hpp"
 #include "protocol/congestion.hpp"
-#include "protocol/context.hpp"
 #include "protocol/digest_builder.hpp"
-#include "protocol/frame_link.hpp"
-#include "protocol/gnss_clock.hpp"
 #include "protocol/gossip_access.hpp"
 #include "protocol/gossip_mode.hpp"
 #include "protocol/gossip_queue.hpp"
 #include "protocol/map_progress.hpp"
-#include "protocol/map_view.hpp"
 #include "protocol/neighborhood.hpp"
-#include "protocol/own_emergency.hpp"
+#include "protocol/radio_state.hpp"
 #include "protocol/relay_election.hpp"
-#include "protocol/subject_table.hpp"
 #include "protocol/team.hpp"
 
 namespace ridgeline::core {
 
 /// The components of one node that its three senders (uplink, relay and contention) work on.
 struct NodeState {
-  NodeState(const Provisioning& provisioning, const Settings& settings, Platform& platform)
-      : context(provisioning, settings, platform),
-        clock(provisioning),
-        budget(context),
-        link(context, clock, budget),
+  explicit NodeState(RadioState& radio)
+      : context(radio.context),
+        clock(radio.clock),
+        budget(radio.budget),
+        link(radio.link),
         backbone(context),
-        table(context),
-        emergency(context, table),
-        view(context, clock, table),
+        table(radio.table),
+        emergency(radio.emergency),
+        view(radio.view),
         progress(context, table, view),
         neighborhood(context),
         election(context, backbone, table, neighborhood),
@@ -37,7 +31,7 @@ struct NodeState {
         gossip_access(context, table, neighborhood),
         gossip_queue(context, table),
         congestion(context.schedule.get_shard_count()),
-        digest(provisioning.radio_count),
+        digest(context.provisioning.radio_count),
         builder(context, table, gossip_queue, digest) {}
 
   /// Empties `digest` for a frame of `cycle`.
@@ -78,14 +72,14 @@ struct NodeState {
             table[context.get_own_id()].track.motion != foot_motion, is_catching_up};
   }
 
-  Context context;
-  GnssClock clock;
-  BudgetGuard budget;
-  FrameLink link;
+  Context& context;
+  GnssClock& clock;
+  BudgetGuard& budget;
+  FrameLink& link;
   Backbone backbone;
-  SubjectTable table;
-  OwnEmergency emergency;
-  MapView view;
+  SubjectTable& table;
+  OwnEmergency& emergency;
+  MapView& view;
   MapProgress progress;
   Neighborhood neighborhood;
   RelayElection election;

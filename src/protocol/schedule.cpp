@@ -87,6 +87,12 @@ Schedule::Schedule(const Provisioning& provisioning, const Settings& settings)
       static_cast<std::int64_t>(static_cast<double>(shared_us) * settings.contention_share);
   ticks = {ticks_offset_us, uplinks.length_us,
            static_cast<int>((shared_us - contention_us) / uplinks.length_us)};
+  if (settings.token_walk != 0) {
+    // The relay phase lasts until the end of the cycle.
+    short_slots = long_slots = {cycle_us, ticks.length_us, 0};
+    is_feasible_ = ticks.count >= 4 * min_team_count * count_frame_ticks(min_relay_payload_bytes);
+    return;
+  }
   const std::int64_t short_us = get_length_us(short_payload_bytes);
   short_slots = {
       ticks.get_end_us(), short_us,

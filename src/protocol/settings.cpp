@@ -55,6 +55,8 @@ constexpr auto fields = std::to_array<SettingField>({
      &Settings::keyframe_rounds},
     {{"full_fix", 0, 1, "Send every report as a full fix: no suppression and no deltas"},
      &Settings::full_fix},
+    {{"token_walk", 0, 1, "Disseminate by a token walk instead of sweeps and gossip"},
+     &Settings::token_walk},
     {{"suppression", 0, 1, "Ablation: 0 sends a new fix in every report"}, &Settings::suppression},
     {{"deltas", 0, 1, "Ablation: 0 sends every new fix as an anchor"}, &Settings::deltas},
     {{"aggregation", 0, 1, "Ablation: 0 relays one report per frame"}, &Settings::aggregation},
@@ -154,6 +156,14 @@ Settings make_default_settings(const Provisioning& provisioning) {
   return settings;
 }
 
+/// The defaults of the `token` protocol, which follow continuously from the uplinks' channel time.
+Settings make_token_settings(const Provisioning& provisioning) {
+  Settings settings = make_default_settings(provisioning);
+  settings.contention_share = 0;
+  if (settings.uplink_overhang_bytes == 0) settings.uplink_bytes = 11;
+  return settings;
+}
+
 }  // namespace
 
 bool is_large_roster(const Provisioning& provisioning) {
@@ -167,7 +177,11 @@ std::span<const SettingSpec> list_setting_specs() { return specs; }
 
 Settings resolve_settings(const Provisioning& provisioning,
                           std::span<const SettingValue> overrides) {
-  Settings settings = make_default_settings(provisioning);
+  const bool is_token_walk = std::ranges::any_of(overrides, [](const SettingValue& setting) {
+    return setting.name == "token_walk" && setting.value != 0;
+  });
+  Settings settings =
+      is_token_walk ? make_token_settings(provisioning) : make_default_settings(provisioning);
   for (const SettingValue& setting : overrides) {
     if (const SettingField* field = find_field(setting.name)) {
       settings.*(field->member) = setting.value;

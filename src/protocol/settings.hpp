@@ -64,6 +64,8 @@ struct Settings {
   /// Off: on, it selects the `full-fix` baseline, which needs no anchors and several times the
   /// bytes. Turn it on for comparisons only. See journal/baselines.md.
   double full_fix = 0;
+  /// Off: on, it selects the `token` protocol. See journal/token-walk.md.
+  double token_walk = 0;
   double suppression = 1;
   double deltas = 1;
   double aggregation = 1;

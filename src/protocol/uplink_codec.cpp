@@ -53,13 +53,7 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, Uplink& up
   }
   coder.account(Purpose::repair);
   if (code_presence(coder, 256, uplink.notice)) {
-    const IncidentTimeS latest_s = schedule.get_report_time_s(cycle + 1);
-    code_notice(coder, latest_s, *uplink.notice, [&](IncidentTimeS& time_s) {
-      NumberModel age_model = NumberModel::centered_on(4);
-      IncidentTimeS age_s = latest_s - time_s;
-      code_number(coder, age_model, age_s);
-      time_s = require(coder, age_s < latest_s) ? latest_s - age_s : 0;
-    });
+    code_uplink_notice(coder, schedule.get_report_time_s(cycle + 1), *uplink.notice);
   }
   // An anchor usually follows a boot, when the status is far from its usual value.
   coder.code_flag(uplink.anchor ? 4 : 32, uplink.status.is_relay);

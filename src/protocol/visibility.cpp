@@ -10,7 +10,7 @@ constexpr std::int64_t neighbor_timeout_us = std::int64_t{stale_age_ms} * 1000;
 
 }  // namespace
 
-VisibilityFault find_visibility_fault(const NodeState& state, const Observation& observation,
+VisibilityFault find_visibility_fault(const RadioState& state, const Observation& observation,
                                       LocalTimeUs now_us) {
   const GnssClock& clock = state.clock;
   const LocalTimeUs recent_us = now_us - sample_timeout_s * microseconds_per_second;

@@ -59,7 +59,8 @@ class GossipStateTest : public testing::Test {
 
   Provisioning provisioning = harness::make_provisioning(radio_count);
   harness::MemoryPlatform platform{1};
-  NodeState state{provisioning, resolve_settings(provisioning, {}), platform};
+  RadioState radio{provisioning, resolve_settings(provisioning, {}), platform};
+  NodeState state{radio};
   GossipReporter reporter{state};
 };
 
