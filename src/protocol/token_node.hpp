@@ -28,7 +28,7 @@ class TokenNode final : public RadioNode {
   void start_cycle(LocalTimeUs now_us);
   void send_uplink(LocalTimeUs now_us);
   void start_walk(LocalTimeUs now_us);
-  void start_turn(LocalTimeUs now_us);
+  void start_turn(LocalTimeUs now_us, bool is_retry = false);
   void send_turn_frame(LocalTimeUs now_us);
   void check_handoff(LocalTimeUs now_us);
   void send_request(LocalTimeUs now_us);
@@ -57,6 +57,10 @@ class TokenNode final : public RadioNode {
   Cycle heard_cycle_ = never, request_cycle_ = never;
   std::uint8_t reply_power_ = 0;
   RadioId failed_peer_ = UINT16_MAX;
+  int unvisited_ = 0;
+  int members_ = 0;
+  bool is_short_ = false;
+  bool forward_block_ = false;
   bool is_late_ = false;
 };
 

@@ -36,10 +36,13 @@ bool visit_subjects(const Schedule& schedule, Cycle cycle, Visit visit) {
 ItemMask FrameBuilder::select_items(const FrameHeader& header, const FramePlan& plan,
                                     RadioId subject) const {
   const LedgerEntry& entry = ledger_[subject];
-  const unsigned news_bits =
-      (plan.has_new_steps ? step_bits : 0U) | (plan.has_new_anchors ? anchor_bit : 0U);
-  const unsigned items = (plan.is_solicited ? entry.reply : entry.requested) | (entry.news & news_bits);
-  return header.kind == FrameKind::request ? 0 : static_cast<ItemMask>(items & ~unsigned{entry.in_flight});
+  unsigned items = 0;
+  const IncidentTimeS time_s = context_.schedule.get_report_time_s(plan.cycle);
+  if (header.kind == FrameKind::reply) items = plan.is_solicited ? entry.reply : entry.requested | (entry.news & ~entry.carried);
+  else if (plan.content == Content::forward) items = ledger_.get_overheard(subject);
+  else if (plan.content == Content::upward) items = entry.requested | (entry.news & ~entry.carried);
+  else if (plan.content == Content::block) items = entry.requested | entry.news | (table_[subject].log_time_s == time_s ? ledger_.get_bit(time_s) : 0);
+  return static_cast<ItemMask>(items & ~unsigned{entry.in_flight});
 }
 
 BuildResult FrameBuilder::list_items(const FrameHeader& header, const FramePlan& plan,
@@ -83,6 +86,7 @@ BuildResult FrameBuilder::list_items(const FrameHeader& header, const FramePlan&
            append(digest.anchors, AnchorEntry{subject, table_[subject].track});
   };
   BuildResult result;
+  if (header.is_walk() && plan.content == Content::none) return {true, true, true};
   result.has_all_steps = (!table_.has_notices() || header.frame_index > 0 ||
                           visit_subjects(schedule, plan.cycle, add_notice)) &&
                          visit_subjects(schedule, plan.cycle, add_steps);

@@ -3,6 +3,7 @@
 #include <cstddef>
 
 #include "protocol/dissemination/report_ledger.hpp"
+#include "protocol/dissemination/token_walk.hpp"
 #include "protocol/frame_link.hpp"
 
 namespace ridgeline::core {
@@ -13,8 +14,8 @@ struct FramePlan {
   std::size_t capacity_bytes = 0;
   /// Needs and anchors are added only up to this size.
   std::size_t quota_bytes = 0;
-  bool has_new_steps = false;
-  bool has_new_anchors = false;
+  Content content = Content::none;
+  bool unused = false;
   bool has_needs = false;
   /// The frame answers a request to this radio, instead of the relays' needs.
   bool is_solicited = false;

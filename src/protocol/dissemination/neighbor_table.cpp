@@ -22,9 +22,11 @@ void NeighborTable::record_uplink(RadioId sender, float margin_db, const TokenUp
   entry.offer = uplink.offer;
 }
 
-void NeighborTable::record_walk_frame(RadioId sender, float margin_db, Role role) {
+void NeighborTable::record_walk_frame(RadioId sender, float margin_db, const FrameHeader& header) {
   NeighborEntry& entry = entries_[sender];
   record_margin(entry, margin_db);
+  const Role role = header.role;
+  if (header.route && !(header.handoff && header.handoff->origin)) entry.route = *header.route, entry.route_cycle = cycle_;
   if ((role == Role::relay) != (entry.role == Role::relay)) {
     (role == Role::relay ? join_cycle_ : leave_cycle_) = cycle_;
   }

@@ -13,6 +13,8 @@ struct NeighborEntry {
   Cycle uplink_cycle = never;
   /// The last cycle with a walk frame from it.
   Cycle walk_cycle = never;
+  Cycle route_cycle = never;
+  Route route;
   /// The smoothed signal strength above the sensitivity, at full power.
   std::int8_t margin_db = 0;
   Role role = Role::listener;
@@ -27,7 +29,7 @@ class NeighborTable {
 
   void start_cycle(Cycle cycle) { cycle_ = cycle; }
   void record_uplink(RadioId sender, float margin_db, const TokenUplink& uplink);
-  void record_walk_frame(RadioId sender, float margin_db, Role role);
+  void record_walk_frame(RadioId sender, float margin_db, const FrameHeader& header);
 
   const NeighborEntry& operator[](RadioId radio) const { return entries_[radio]; }
   [[nodiscard]] RadioId get_size() const { return static_cast<RadioId>(entries_.size()); }

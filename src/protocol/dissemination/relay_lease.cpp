@@ -40,9 +40,10 @@ void RelayLease::start_cycle(Cycle cycle, const LeaseInput& input) {
   }
   if (role_ == Role::standby) {
     role_ = Role::listener;
+    if (child_count_ > 0) renew_lease(), end_cycle_ += O(ilease, 6) * shard_count;
   } else if (input.energy_slack >= min_relay_slack && (!input.is_aboard || O(abkeep, 0)) &&
              (estimate_coverage_gain(1, cycle - 2 * shard_count - 1) >= 1 ||
-              neighbors_.get_leave_cycle() >= cycle - O(lq, 1))) {
+              (neighbors_.get_leave_cycle() >= cycle - O(lq, 1) && neighbors_.count_neighbors(2, cycle - shard_count - 1) > 0))) {
     renew_lease();
   } else {
     role_ = Role::standby;
@@ -50,23 +51,24 @@ void RelayLease::start_cycle(Cycle cycle, const LeaseInput& input) {
   }
 }
 
-void RelayLease::record_visit(FrameKind pass, bool is_bridge, int absent_count) {
+void RelayLease::record_visit(int absent_count) {
   if (role_ == Role::relay || (role_ == Role::standby && input_.energy_slack < min_relay_slack)) {
     return;
   }
-  if (pass == FrameKind::spread) {
-    // The passes start at different radios, so only a cut vertex is always a bridge in both.
-    if (is_bridge && bridge_cycle_ == cycle_) {
-      STAT("jbridge");
-      renew_lease();
-    }
-  } else if (estimate_gain(absent_count) >= 1) {
+  if (estimate_gain(absent_count) >= 1) {
     STAT(role_ == Role::standby ? "jback" : estimate_gain(0) >= 1 ? "jcover" : "jabsent");
     renew_lease();
-  } else if (is_bridge) {
+  } else if (input_.has_heard_separate_walks && role_ == Role::listener) {
     role_ = Role::standby;
-    bridge_cycle_ = cycle_;
-    end_cycle_ = std::max(end_cycle_, cycle_);
+    end_cycle_ = cycle_;
+  }
+}
+
+void RelayLease::record_children(int child_count) {
+  child_count_ = child_count;
+  if (role_ == Role::listener && child_count > 0) {
+    STAT("jchild");
+    renew_lease();
   }
 }
 

@@ -25,9 +25,11 @@ class RelayLease {
   void start_cycle(Cycle cycle, const LeaseInput& input);
   /// Call when the token first arrives in a pass. `is_bridge` is true if this radio hears a relay
   /// that no visited radio hears. `absent_count` is the current `LeaseInput::absent_count`.
-  void record_visit(FrameKind pass, bool is_bridge, int absent_count);
+  void record_visit(int absent_count);
+  void record_children(int child_count);
   /// Makes the radio a relay.
   void renew_lease();
+  void resign() { role_ = Role::listener; }
 
   [[nodiscard]] Role get_role() const { return role_; }
   /// Returns the value for `TokenUplink::offer`.
@@ -45,7 +47,7 @@ class RelayLease {
   Cycle cycle_ = 0;
   /// The last cycle in the current role.
   Cycle end_cycle_ = never;
-  Cycle bridge_cycle_ = never;
+  int child_count_ = 0;
 };
 
 }  // namespace ridgeline::core

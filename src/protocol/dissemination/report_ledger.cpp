@@ -14,7 +14,7 @@ IncidentTimeS get_newest_time_s(const Subject& subject) {
 }  // namespace
 
 ReportLedger::ReportLedger(const Context& context, SubjectTable& table)
-    : context_(context), table_(table), entries_(table.get_size()) {}
+    : context_(context), table_(table), entries_(table.get_size()), overheard_(table.get_size()) {}
 
 ItemMask ReportLedger::get_bit(IncidentTimeS time_s) const {
   return static_cast<ItemMask>(
@@ -96,14 +96,14 @@ void ReportLedger::record_block(RadioId sender, const FrameHeader& header) {
 
 void ReportLedger::merge_frame(RadioId sender, const FrameHeader& header, const Digest& digest) {
   const RadioId own_id = context_.get_own_id();
-  const bool is_proxy = header.handoff && header.handoff->proxy == own_id;
+  if (header.frame_index == 0 || sender != turn_sender_) std::ranges::fill(overheard_, 0);
   const auto record_carried = [&](RadioId subject, ItemMask bits) {
     LedgerEntry& entry = entries_[subject];
     entry.carried |= bits;
     clear_bits(entry.reply, bits);
-    if (is_proxy) {
-      entry.requested |= bits;
-    } else if (header.is_walk() || O(rcancel, 1)) {
+    overheard_[subject] |= bits;
+    if (!header.is_walk() && digest.steps.size() > 16) clear_bits(entry.news, bits & step_bits);
+    if (header.is_walk() || O(rcancel, 1)) {
       clear_bits(entry.requested, bits);
     }
   };
@@ -122,7 +122,7 @@ void ReportLedger::merge_frame(RadioId sender, const FrameHeader& header, const 
     }
     record_carried(entry.subject, anchor_bit);
     if (entry.track.confirmed_time_s == get_newest_time_s(table_[entry.subject])) {
-      record_carried(entry.subject, step_bits);
+      entries_[entry.subject].carried |= step_bits;
     }
   }
   if (header.is_walk()) {
@@ -137,6 +137,12 @@ void ReportLedger::merge_frame(RadioId sender, const FrameHeader& header, const 
       entry.reply |= table_.find_answer(need, get_due_time_s(need.subject));
     }
   }
+}
+
+void ReportLedger::restore_turn() { for (LedgerEntry& entry : entries_) entry.requested |= entry.last_turn; }
+
+void ReportLedger::adopt_turn(bool) {
+  for (RadioId subject = 0; subject < table_.get_size(); ++subject) clear_bits(entries_[subject].carried, overheard_[subject] & entries_[subject].news);
 }
 
 void ReportLedger::record_sent(const FrameHeader& header, const Digest& digest) {
@@ -169,6 +175,7 @@ void ReportLedger::finish_turn(FrameKind kind, bool is_delivered) {
       if (kind != FrameKind::reply)
         clear_bits(entry.news, kind == FrameKind::gather ? entry.in_flight & (late_count > O(twice, 16) ? ~get_current_bit(subject) : anchor_bit) : entry.in_flight);
     }
+    entry.last_turn = entry.in_flight;
     entry.in_flight = entry.reply = 0;
   }
 }

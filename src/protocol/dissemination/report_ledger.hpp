@@ -22,6 +22,7 @@ struct LedgerEntry {
   ItemMask reply = 0;
   /// Sent in the current turn.
   ItemMask in_flight = 0;
+  ItemMask last_turn = 0;
   /// The number of consecutive reports that this radio has heard, and that a walk has lacked.
   std::uint8_t absence_count = 0;
   /// Counts down from a relay's need for the subject. Until then, a request is useless.
@@ -39,6 +40,11 @@ class ReportLedger {
   void start_cycle(Cycle cycle, bool keeps_news);
   void merge_uplink(RadioId sender, const TokenUplink& uplink);
   void merge_frame(RadioId sender, const FrameHeader& header, const Digest& digest);
+  /// True if the radio has heard all frames of the last turn so far.
+  [[nodiscard]] bool has_whole_turn() const { return next_frame_index_ > 0; }
+  void restore_turn();
+  void adopt_turn(bool is_proxy);
+  [[nodiscard]] ItemMask get_overheard(RadioId subject) const { return overheard_[subject]; }
   /// Marks the content of a sent frame as in flight.
   void record_sent(const FrameHeader& header, const Digest& digest);
   /// Ends a turn. If it was not delivered, its items are sent again.
@@ -65,6 +71,7 @@ class ReportLedger {
   const Context& context_;
   SubjectTable& table_;
   std::vector<LedgerEntry> entries_;
+  std::vector<ItemMask> overheard_;
   Cycle cycle_ = 0;
   /// Bit `k` is set if the radio has not heard the whole block of the cycle of age `k`.
   std::uint64_t missed_cycles_ = 0;

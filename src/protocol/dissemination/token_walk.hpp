@@ -9,78 +9,75 @@
 
 namespace ridgeline::core {
 
+enum class Content : std::uint8_t { none, upward, block, forward };
+
 /// One turn of the token's holder.
 struct Move {
   FrameKind pass = FrameKind::gather;
-  RadioId leader = 0;
   /// Empty in the last turn of a walk.
   std::optional<Handoff> handoff;
-  /// The turn carries the cycle's reports. A turn that only returns the token need not.
-  bool has_block = true;
+  std::optional<Route> route;
+  Content content = Content::none;
   /// The number of earlier attempts over the same link.
   int retry_count = 0;
+  std::optional<RadioId> wish;
 };
 
-enum class Visit : std::uint8_t {
-  /// The token is for another radio, or belongs to a walk that has lost against another.
-  refused,
-  /// The radio is a proxy, or has held the token in this pass before.
-  repeated,
-  first,
-  /// The first visit, and the radio hears a relay that no visited radio hears.
-  bridge
-};
+enum class Visit : std::uint8_t { refused, rejected, proxy, repeated, first };
 
-/// A depth-first search over the relays, which is repeated in each pass. Only the token's holder
-/// sends, so frames do not collide, and no route or schedule outlives a pass.
 class TokenWalk {
  public:
   TokenWalk(const Context& context, const SubjectTable& table, const NeighborTable& neighbors);
 
-  void start_cycle(Cycle cycle);
+  void start_cycle(Cycle cycle, bool is_member);
   /// Creates a token. If `is_resigning`, its first target becomes the leader instead.
   void start_walk(RadioId leader, bool is_resigning);
   /// Call with each walk frame of another radio.
-  Visit receive_frame(RadioId sender, const FrameHeader& header);
+  Visit receive_frame(RadioId sender, const FrameHeader& header, bool has_block, bool has_turn);
   /// Returns the holder's next turn.
-  Move plan_move();
+  std::optional<Move> plan_move(Role role, double time_share);
   void record_result(const Move& move, bool is_delivered);
+  void request_successor() { needs_successor_ = true; }
 
   /// Returns the leader of the last walk whose token the radio has held in this cycle.
-  [[nodiscard]] std::optional<RadioId> get_leader() const { return leader_; }
-  [[nodiscard]] bool has_heard_better() const { return std::ranges::min(leaders_) < leader_; }
+  [[nodiscard]] std::optional<RadioId> get_leader() const { return is_visited_ ? std::optional(route_.leader) : std::nullopt; }
+  [[nodiscard]] bool has_heard_better() const { return best_leader_ < route_.leader; }
   /// True if the radio has heard the spread passes of several walks in this cycle.
   [[nodiscard]] bool has_heard_separate_walks() const { return has_heard_separate_walks_; }
+  [[nodiscard]] int count_children() const;
 
  private:
-  void start_pass(FrameKind pass, std::optional<RadioId> parent);
-  void select_recruit();
-  [[nodiscard]] bool is_candidate(RadioId radio) const;
-  [[nodiscard]] bool is_reachable(RadioId radio) const;
-  /// Adds this radio's unvisited neighbors to the frontier, and returns the one to visit next.
-  std::optional<RadioId> extend_frontier();
-  [[nodiscard]] std::optional<RadioId> select_target();
+  struct Edge {
+    std::uint8_t failure_count = 0;
+    std::uint8_t lost_count = 0;
+    bool is_child = false;
+    bool is_done = false;
+  };
+  void start_pass(FrameKind pass, std::optional<RadioId> caller);
+  std::optional<RadioId> select_invitee(const Route& route, Role role) const;
+  int invite_count_ = 0;
+  RadioId last_leader_ = 0;
+  [[nodiscard]] int get_link_cost(RadioId radio) const;
+  [[nodiscard]] bool is_candidate(RadioId radio, const Route& route) const;
+  [[nodiscard]] std::optional<RadioId> select_child(const Route& route, int& count) const;
   [[nodiscard]] std::optional<RadioId> select_proxy(RadioId target) const;
 
   const Context& context_;
   const SubjectTable& table_;
   const NeighborTable& neighbors_;
   Cycle cycle_ = 0;
-  std::optional<RadioId> leader_;
+  bool is_visited_ = false;
+  Route route_;
   FrameKind pass_ = FrameKind::gather;
   Handoff token_;
-  /// The radio from which the token first came in this pass.
-  std::optional<RadioId> parent_;
-  /// The target, while this radio is a proxy.
-  std::optional<RadioId> destination_;
-  /// A listener that is visited like a standby.
-  std::optional<RadioId> recruit_;
-  bool has_sent_block_ = false;
-  bool is_resigning_ = false;
-  /// By radio: the handoffs to it that have failed in this pass.
-  std::vector<std::uint8_t> failure_counts_;
-  /// By radio: it takes part in a walk that wins against this radio's.
-  std::vector<RadioId> leaders_;
+  std::optional<RadioId> parent_, caller_, recruit_, lost_;
+  bool must_return_ = false;
+  /// A handoff to be made before anything else: as a proxy, or to return a surplus call.
+  std::optional<Move> detour_;
+  bool has_sent_block_ = false, needs_successor_ = false;
+  std::vector<Edge> edges_;
+  std::uint8_t member_count_ = 0;
+  RadioId best_leader_ = 0;
   std::optional<RadioId> spread_leader_;
   bool has_heard_separate_walks_ = false;
 };

@@ -47,45 +47,28 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, TokenUplin
   coder.account(Purpose::control);
 }
 
-/// Codes the size, and then the gaps between the members in a Golomb code.
 template <typename Coder>
-void code_set(Coder& coder, std::uint32_t radio_count, NumberModel size_model, RadioSet& set) {
-  std::size_t size = set.size();
-  code_number(coder, size_model, size);
-  if (!require(coder, size <= RadioSet::capacity)) {
+void code_handoff(Coder& coder, std::uint32_t radio_count, FrameKind pass, Handoff& handoff) {
+  constexpr NumberModel count_prior{{{{1, 16}, {1, 6}, {1, 4}, {2, 4}, {6, 2}}}, {}};
+  code_index(coder, radio_count, handoff.target);
+  for (std::optional<RadioId>* radio : {&handoff.proxy, &handoff.origin, &handoff.lost}) {
+    if (code_presence(coder, 12, *radio)) {
+      code_index(coder, radio_count, **radio);
+    }
+  }
+  coder.code_flag(32, handoff.is_rejected);
+  coder.code_flag(2, handoff.is_return);
+  NumberModel count_model = count_prior;
+  code_number(coder, count_model, handoff.visit_count);
+  coder.code_fraction(1, 10, handoff.is_child);
+  if (pass == FrameKind::gather) { NumberModel model; code_number(coder, model, handoff.invite_count); }
+  if (handoff.is_return) {
     return;
   }
-  set.resize(size);
-  std::uint32_t first = 0;
-  for (RadioId& radio : set) {
-    if (!require(coder, first < radio_count)) {
-      return;
-    }
-    const auto divisor = static_cast<std::uint32_t>(1 + (radio_count - first) * 2 / (3 * size-- + 1));
-    for (bool is_beyond = true; is_beyond && first < radio_count; first += is_beyond ? divisor : 0) {
-      is_beyond = radio >= first + divisor;
-      coder.code_flag(2, is_beyond);
-    }
-    std::uint32_t remainder = radio - first;
-    coder.code_uniform(divisor, remainder);
-    radio = static_cast<RadioId>(first + remainder);
-    first += remainder + 1;
-  }
-  require(coder, first <= radio_count);
-}
-
-template <typename Coder>
-void code_handoff(Coder& coder, std::uint32_t radio_count, Handoff& handoff) {
-  constexpr NumberModel member_model{{{{1, 8}, {1, 4}, {2, 4}, {2, 2}, {4, 2}}}, {}};
-  constexpr NumberModel frontier_model{{{{2, 6}, {3, 3}, {6, 2}}}, {}};
-  code_index(coder, radio_count, handoff.target);
-  if (code_presence(coder, 12, handoff.proxy)) {
-    code_index(coder, radio_count, *handoff.proxy);
-  }
-  code_set(coder, radio_count, member_model, handoff.visited);
-  code_set(coder, radio_count, frontier_model, handoff.frontier);
-  NumberModel count_model = NumberModel::centered_on(3);
   code_number(coder, count_model, handoff.member_count);
+  if (pass == FrameKind::spread) {
+    coder.code_flag(2, handoff.must_return);
+  }
 }
 
 template <typename Coder>
@@ -94,12 +77,18 @@ void code_header(Coder& coder, const Schedule& schedule, FrameHeader& header) {
   code_index(coder, 4, header.kind);
   code_index(coder, 3, header.role);
   if (header.is_walk()) {
-    code_index(coder, 2 * radio_count, header.leader);
     NumberModel index_model{{{{12, 1}}}, {}};
     code_number(coder, index_model, header.frame_index);
-    coder.code_fraction(1, 6, header.is_block_complete);
+    if (header.kind == FrameKind::spread) coder.code_flag(2, header.is_block_complete);
     if (code_presence(coder, 2, header.handoff)) {
-      code_handoff(coder, radio_count, *header.handoff);
+      code_handoff(coder, radio_count, header.kind, *header.handoff);
+    }
+    if (header.handoff && !header.handoff->is_return && !header.route) header.route = Route{};
+    if ((header.handoff && !header.handoff->is_return) || code_presence(coder, 3, header.route)) {
+      code_index(coder, 2 * radio_count, header.route->leader);
+      NumberModel cost_model = NumberModel::centered_on(2);
+      code_number(coder, cost_model, header.route->cost);
+      if (header.kind == FrameKind::spread && code_presence(coder, 8, header.wish)) code_index(coder, radio_count, *header.wish);
     }
   } else {
     code_index(coder, max_power_level_count, header.power_index);

@@ -11,23 +11,6 @@
 /// The messages of the `token` protocol.
 namespace ridgeline::core {
 
-/// Radio numbers in ascending order.
-class RadioSet : public InlineList<RadioId, 96> {
- public:
-  [[nodiscard]] bool contains(RadioId radio) const {
-    return std::binary_search(begin(), end(), radio);
-  }
-  /// Has no effect if the set is full.
-  void insert(RadioId radio) {
-    if (!contains(radio) && append(radio)) {
-      std::rotate(std::upper_bound(begin(), end() - 1, radio), end() - 1, end());
-    }
-  }
-  void erase(RadioId radio) {
-    resize(static_cast<std::size_t>(std::remove(begin(), end(), radio) - begin()));
-  }
-};
-
 /// A `standby` is a relay whose lease has expired. The token visits it last, until it has proved
 /// necessary or its grace period ends.
 enum class Role : std::uint8_t { listener, standby, relay };
@@ -57,13 +40,23 @@ struct Handoff {
   RadioId target = 0;
   /// A listener that is to pass the token on to `target`.
   std::optional<RadioId> proxy;
-  /// The radios that have held the token in this pass. On air, the sender is implicit.
-  RadioSet visited;
-  /// The relays that a visited radio hears, and that are neither visited nor `target`.
-  RadioSet frontier;
+  std::optional<RadioId> origin;
+  bool is_rejected = false;
+  bool is_return = false;
+  bool is_child = false;
+  bool must_return = false;
+  std::optional<RadioId> lost;
+  std::uint8_t visit_count = 0;
+  std::uint8_t invite_count = 0;
   /// The number of radios that the last complete pass has visited.
   std::uint8_t member_count = 0;
   friend bool operator==(const Handoff&, const Handoff&) = default;
+};
+
+struct Route {
+  RadioId leader = 0;
+  std::uint8_t cost = 0;
+  friend auto operator<=>(const Route&, const Route&) = default;
 };
 
 inline constexpr std::uint8_t max_turn_frame_count = 16;
@@ -77,7 +70,8 @@ struct FrameHeader {
 
   // In a walk:
   /// The radio that started the walk. The lowest number wins where two walks meet.
-  RadioId leader = 0;
+  std::optional<Route> route;
+  std::optional<RadioId> wish;
   /// The position of the frame in the sender's *turn*: its consecutive frames up to a handoff.
   std::uint8_t frame_index = 0;
   /// The turn has now carried every report of the cycle that the sender holds.
