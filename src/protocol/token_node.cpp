@@ -16,7 +16,7 @@ TokenNode::TokenNode(const Provisioning& provisioning, const Settings& settings,
       lease_(context_, neighbors_),
       ledger_(context_, radio_.table),
       builder_(context_, radio_.table, ledger_),
-      walk_(context_, radio_.table, neighbors_),
+      walk_(context_, radio_.table, neighbors_, lease_),
       digest_(provisioning.radio_count) {}
 
 void TokenNode::handle_clock_step(LocalTimeUs now_us) {
@@ -43,18 +43,14 @@ void TokenNode::start_cycle(LocalTimeUs now_us) {
   cycle_ = schedule.get_cycle(radio_.clock.get_slot_time_us(now_us) + 1000);
   g_stats.now = cycle_ * schedule.get_cycle_s(); g_stats.n = radio_count; g_stats.cs = schedule.get_cycle_s();
   const bool was_visited = walk_.get_leader().has_value();
-  const bool was_leader = was_visited && *walk_.get_leader() % radio_count == own_id;
-  tenure_ = !was_leader || (walk_.has_heard_better() && O(yield, 1)) ? 0 : *walk_.get_leader() == own_id ? 99 : tenure_ + 1;
+  tenure_ = !walk_.is_next_leader() || (walk_.has_heard_better() && O(yield, 1)) ? 0 : *walk_.get_leader() < radio_count ? 99 : tenure_ + 1;
   ledger_.update_missed_cycles();
   neighbors_.start_cycle(cycle_);
   ledger_.start_cycle(cycle_, is_relay());
-  if (was_leader && lease_.get_role() != Role::relay) lease_.record_children(1);
   lease_.start_cycle(cycle_, {ledger_.count_absent_reports(), walk_.has_heard_separate_walks(),
                               radio_.table[own_id].track.motion != foot_motion,
                               radio_.budget.get_energy().get_slack()});
-  if (!was_visited && walk_.count_children() == 0 && ++unvisited_ >= 2 && neighbors_.count_coverage() > 0) lease_.resign();
-  if (was_visited) unvisited_ = 0;
-  walk_.start_cycle(cycle_, is_relay());
+  walk_.start_cycle(cycle_);
   if (is_relay()) STAT(lease_.get_role() == Role::relay ? "R" : "S");
   for (RadioId s = 0; radio_.table.has_notices() && s < radio_count; ++s) {
     auto& count = radio_.table.get_notice(s).queued_count;
@@ -73,7 +69,7 @@ void TokenNode::start_cycle(LocalTimeUs now_us) {
   is_late_ = tenure_ < O(ten, 2);
   if (!is_late_) {
     lead_us_ = walk_begin_us_ + walk_us * O(jit, 0.02) * context_.draw_share();
-  } else if (tenure_ > 0 || (is_relay() ? !was_visited && !(walk_.count_children() == 0 && neighbors_.count_coverage() > 0) : heard_cycle_ < cycle_ - O(orph, 2))) {
+  } else if (tenure_ > 0 || (is_relay() ? !was_visited : heard_cycle_ < cycle_ - O(orph, 2))) {
     lead_us_ = walk_begin_us_ + walk_us * (O(late0, 0.35) + O(late1, 0.35) * context_.draw_share());
   }
   attempts_ = 0;
@@ -153,8 +149,8 @@ LocalTimeUs TokenNode::send_frame(const Slot& slot, const FrameHeader& header, c
   if (header.is_walk()) { STAT("_an", body_.purpose_bytes[4], 0); STAT("_old", body_.purpose_bytes[5], 0); STAT("_ctl", body_.purpose_bytes[6], 0); STAT("_idx", body_.purpose_bytes[1], 0);}
   int cur = 0; for (auto& e : digest_.steps) cur += !e.cycle_age;
   const auto pos = get_cycle_observation().position;
-  TRACE("%.3f %3d%c(%5d,%5d) %-6s L%d ->%d via%d ret%d c%d m%d st%d+%zu an%zu nd%zu B%zu p%d\n", slot.start_us / 1e6, context_.get_own_id(), " sR"[int(header.role)], pos.east_cm / 100, pos.north_cm / 100, name, header.route ? header.route->leader : -1,
-        header.handoff ? header.handoff->target : header.kind == FrameKind::request ? header.peer : -1, header.handoff && header.handoff->proxy ? *header.handoff->proxy : -1, header.handoff ? header.handoff->is_return + header.handoff->is_child : 0, header.route ? header.route->cost : 0,
+  TRACE("%.3f %3d%c(%5d,%5d) %-6s L%d ->%d via%d ret%d c%d m%d st%d+%zu an%zu nd%zu B%zu p%d\n", slot.start_us / 1e6, context_.get_own_id(), " sR"[int(header.role)], pos.east_cm / 100, pos.north_cm / 100, name, header.leader ? *header.leader : -1,
+        header.handoff ? header.handoff->target : header.kind == FrameKind::request ? header.peer : -1, header.handoff && header.handoff->proxy ? *header.handoff->proxy : -1, header.handoff ? int(header.handoff->kind) : 0, header.handoff ? header.handoff->depth + header.handoff->reach + 100 * header.handoff->size : 0,
         header.handoff ? neighbors_[header.handoff->target].margin_db : 0, cur, digest_.steps.size() - cur, digest_.anchors.size(), digest_.needs.size(), body_.size + 13, header.power_index);
   return radio_.clock.get_local_time_us(slot.start_us) + context_.schedule.get_guard_us() +
          get_airtime_us(context_.provisioning.radio, sender_bytes + body_.size + tag_bytes);
@@ -167,36 +163,29 @@ void TokenNode::start_walk(LocalTimeUs now_us) {
   if (context_.platform.is_channel_busy()) { lead_us_ = now_us + 50000; return; }
   if (is_late_ && !is_relay()) lease_.renew_lease();
   STAT(is_late_ ? "late" : "lead");
-  walk_.start_walk(context_.get_own_id() + (is_late_ ? context_.schedule.get_radio_count() : 0), !is_late_ && lease_.get_role() != Role::relay && walk_.count_children() <= O(rootc, 9));
+  walk_.start_walk(context_.get_own_id() + (is_late_ ? context_.schedule.get_radio_count() : 0), (walk_end_us_ - now_us) * context_.provisioning.radio.bitrate_bps / 8e6);
   lease_.record_visit(ledger_.count_absent_reports());
   start_turn(now_us);
 }
 
 void TokenNode::start_turn(LocalTimeUs now_us, bool is_retry) {
-  lease_.record_children(walk_.count_children());
   const Move last = move_;
-  const auto move = walk_.plan_move(lease_.get_role(), double(now_us - walk_begin_us_) / (walk_end_us_ - walk_begin_us_) - (walk_.get_leader() >= context_.schedule.get_radio_count() ? 0.3 : 0));
+  const auto move = walk_.plan_move(double(now_us - walk_begin_us_) / (walk_end_us_ - walk_begin_us_) - (walk_.get_leader() >= context_.schedule.get_radio_count() ? 0.3 : 0), (walk_end_us_ - now_us) * context_.provisioning.radio.bitrate_bps / 8e6);
   check_us_ = turn_us_ = no_timeout;
   if (!move || !move->handoff) STAT("end"), STAT("endt", 0, (now_us - walk_begin_us_) / 1e6);
   if (!move) return;
   move_ = *move;
-  if (move_.handoff && !move_.handoff->origin && !is_relay()) move_.handoff->is_child = false;
   // A proxy has probably heard the turn, so the next frame only names it.
   is_short_ = is_retry && move_.handoff && move_.handoff->proxy && last.content == move_.content && move_.content != Content::none && frame_index_ < 15;
   if (!is_short_) frame_index_ = 0, ledger_.finish_turn(move_.pass, false);
   turn_us_ = now_us + (is_retry ? std::clamp(move_.retry_count - O(wfree, 0), 0.0, 2.0) * O(wait, 40) * 1000 : 0);
-  int remaining = 2;
-  if (move_.handoff) {
-    if (!move_.handoff->is_return) members_ = move_.handoff->member_count;
-    remaining += std::max<int>(members_ - move_.handoff->visit_count, 0) + (move_.pass == FrameKind::gather ? std::max<int>(members_, move_.handoff->visit_count) * O(gq, 0.5) : 0);
-  }
-  quota_ = std::max(0.0, (walk_end_us_ - now_us) * context_.provisioning.radio.bitrate_bps / 8e6 / (O(qf, 1.3) * remaining) - 13);
+  quota_ = move_.content == Content::forward ? 9999 : now_us > walk_end_us_ ? 0 : walk_.get_quota();
 }
 
 void TokenNode::send_turn_frame(LocalTimeUs now_us) {
   const Slot slot = find_slot(now_us, cycle_us_);
   const auto capacity = radio_.link.get_capacity(now_us, slot, false);
-  FrameHeader header{move_.pass, lease_.get_role(), move_.route, move_.wish, static_cast<std::uint8_t>(frame_index_++), move_.content == Content::block || (move_.content == Content::forward && forward_block_), move_.handoff};
+  FrameHeader header{move_.pass, lease_.get_role(), move_.leader, static_cast<std::uint8_t>(frame_index_++), move_.content == Content::block || (move_.content == Content::forward && forward_block_), move_.handoff};
   const FramePlan plan{cycle_, capacity.value_or(0), static_cast<std::size_t>(std::max(quota_, 0)), is_short_ ? Content::none : move_.content, false, is_relay() && move_.content != Content::forward};
   const BuildResult result = builder_.build_frame(header, plan, digest_, body_);
   if (!capacity || !result.is_valid) { STAT(slot.length_us < 30000 ? "dead" : "nobudget"); ledger_.finish_turn(move_.pass, false); return; }
@@ -318,7 +307,6 @@ void TokenNode::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, floa
     heard_cycle_ = cycle_;
     neighbors_.record_walk_frame(frame.sender, margin_db, *header);
     const Visit visit = walk_.receive_frame(frame.sender, *header, !ledger_.has_missed_cycle(0), ledger_.has_whole_turn());
-    if (visit == Visit::first) members_ = header->handoff->member_count;
     if (visit == Visit::first && header->kind == FrameKind::gather) lease_.record_visit(ledger_.count_absent_reports());
     if (visit == Visit::repeated && header->kind == FrameKind::gather) ledger_.adopt_turn(false);
     if (visit == Visit::rejected) { STAT("reject"); walk_.record_result(move_, false); frame_index_ = 99; ledger_.restore_turn(); start_turn(now_us, true); turn_us_ = std::min(turn_us_, turn_us_ == no_timeout ? turn_us_ : now_us); }

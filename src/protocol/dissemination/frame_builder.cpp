@@ -74,7 +74,7 @@ BuildResult FrameBuilder::list_items(const FrameHeader& header, const FramePlan&
   };
   const auto add_need = [&](RadioId subject) {
     const LedgerEntry& entry = ledger_[subject];
-    if (header.is_walk() ? entry.is_need_listed : entry.holdoff_cycles > 0) {
+    if ((header.is_walk() && entry.is_need_listed) || entry.holdoff_cycles > 0) {
       return true;
     }
     const auto need = ledger_.find_need(subject, plan.cycle - (header.is_walk() ? 1 : 0));

@@ -13,8 +13,10 @@ struct NeighborEntry {
   Cycle uplink_cycle = never;
   /// The last cycle with a walk frame from it.
   Cycle walk_cycle = never;
-  Cycle route_cycle = never;
-  Route route;
+  Cycle visit_cycle = never;
+  RadioId leader = 0;
+  std::uint8_t depth = 0;
+  bool is_open = false;
   /// The smoothed signal strength above the sensitivity, at full power.
   std::int8_t margin_db = 0;
   Role role = Role::listener;

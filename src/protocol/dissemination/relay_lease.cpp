@@ -34,40 +34,22 @@ void RelayLease::renew_lease() {
 void RelayLease::start_cycle(Cycle cycle, const LeaseInput& input) {
   cycle_ = cycle;
   input_ = input;
+}
+
+bool RelayLease::may_resign() const {
   const int shard_count = context_.schedule.get_shard_count();
-  if (role_ == Role::listener || cycle <= end_cycle_) {
-    return;
-  }
-  if (role_ == Role::standby) {
-    role_ = Role::listener;
-    if (child_count_ > 0) renew_lease(), end_cycle_ += O(ilease, 6) * shard_count;
-  } else if (input.energy_slack >= min_relay_slack && (!input.is_aboard || O(abkeep, 0)) &&
-             (estimate_coverage_gain(1, cycle - 2 * shard_count - 1) >= 1 ||
-              (neighbors_.get_leave_cycle() >= cycle - O(lq, 1) && neighbors_.count_neighbors(2, cycle - shard_count - 1) > 0))) {
-    renew_lease();
-  } else {
-    role_ = Role::standby;
-    end_cycle_ = cycle + shard_count + O(grace, 1);
-  }
+  return (cycle_ > end_cycle_ || input_.energy_slack < min_relay_slack) &&
+         estimate_coverage_gain(1, cycle_ - 2 * shard_count) < 1 &&
+         (neighbors_.get_leave_cycle() < cycle_ - O(lq, 1) * shard_count || neighbors_.count_neighbors(2, cycle_ - shard_count - 1) == 0);
+}
+
+bool RelayLease::needs_successor() const {
+  return role_ == Role::relay && (input_.energy_slack < min_relay_slack || input_.is_aboard) && cycle_ > end_cycle_ && neighbors_.get_join_cycle() < cycle_ - 2 * context_.schedule.get_shard_count() && O(succ, 1);
 }
 
 void RelayLease::record_visit(int absent_count) {
-  if (role_ == Role::relay || (role_ == Role::standby && input_.energy_slack < min_relay_slack)) {
-    return;
-  }
-  if (estimate_gain(absent_count) >= 1) {
-    STAT(role_ == Role::standby ? "jback" : estimate_gain(0) >= 1 ? "jcover" : "jabsent");
-    renew_lease();
-  } else if (input_.has_heard_separate_walks && role_ == Role::listener) {
-    role_ = Role::standby;
-    end_cycle_ = cycle_;
-  }
-}
-
-void RelayLease::record_children(int child_count) {
-  child_count_ = child_count;
-  if (role_ == Role::listener && child_count > 0) {
-    STAT("jchild");
+  if (role_ != Role::relay && (estimate_gain(absent_count) >= 1 || (input_.has_heard_separate_walks && O(sepjoin, 0)))) {
+    STAT(estimate_gain(0) >= 1 ? "jcover" : "jabsent");
     renew_lease();
   }
 }

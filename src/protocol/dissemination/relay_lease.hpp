@@ -26,7 +26,8 @@ class RelayLease {
   /// Call when the token first arrives in a pass. `is_bridge` is true if this radio hears a relay
   /// that no visited radio hears. `absent_count` is the current `LeaseInput::absent_count`.
   void record_visit(int absent_count);
-  void record_children(int child_count);
+  bool may_resign() const;
+  bool needs_successor() const;
   /// Makes the radio a relay.
   void renew_lease();
   void resign() { role_ = Role::listener; }

@@ -7,137 +7,129 @@
 namespace ridgeline::core {
 
 TokenWalk::TokenWalk(const Context& context, const SubjectTable& table,
-                     const NeighborTable& neighbors)
-    : context_(context), table_(table), neighbors_(neighbors), edges_(table.get_size()) {}
+                     const NeighborTable& neighbors, RelayLease& lease)
+    : context_(context), table_(table), neighbors_(neighbors), lease_(lease), edges_(table.get_size()) {}
 
-void TokenWalk::start_cycle(Cycle cycle, bool is_member) {
+void TokenWalk::start_cycle(Cycle cycle) {
   cycle_ = cycle;
   best_leader_ = UINT16_MAX;
-  last_leader_ = is_visited_ ? route_.leader : UINT16_MAX;
-  if (!is_member) parent_.reset(), std::ranges::fill(edges_, Edge{});
   spread_leader_.reset();
   detour_.reset();
-  is_visited_ = has_heard_separate_walks_ = needs_successor_ = false;
-  for (Edge& edge : edges_) edge.failure_count = 0;
+  leader_.reset();
+  is_next_leader_ = has_heard_separate_walks_ = false;
+  std::ranges::fill(edges_, Edge{});
 }
 
-int TokenWalk::count_children() const { return std::ranges::count(edges_, true, &Edge::is_child); }
-
-void TokenWalk::start_pass(FrameKind pass, std::optional<RadioId> caller) {
-  is_visited_ = true;
+void TokenWalk::start_pass(FrameKind pass, std::optional<RadioId> caller, bool must_return) {
   pass_ = pass;
   caller_ = caller;
-  must_return_ = caller && (pass == FrameKind::gather || token_.must_return);
-  has_sent_block_ = false;
-  for (Edge& edge : edges_) edge.failure_count = 0, edge.is_done = false;
-  token_.visit_count = caller ? std::min(token_.visit_count + 1, 250) : 1;
-  if (caller) edges_[*caller].is_done = true, edges_[*caller].is_child = false;
-  invite_count_ = 0;
+  must_return_ = must_return;
+  has_sent_block_ = has_recruited_ = is_cut_ = false;
+  return_.reset();
+  reach_ = own_reach_ = pinned_ = 0;
+  size_ = 1;
+  for (Edge& edge : edges_) edge = {0, pass == FrameKind::gather ? std::uint8_t{0} : edge.size, false};
+  if (caller) edges_[*caller].is_done = true;
 }
 
-void TokenWalk::start_walk(RadioId leader, bool is_resigning) {
-  const auto child = std::ranges::find(edges_, true, &Edge::is_child);
-  route_ = {is_resigning && child != edges_.end() ? RadioId(child - edges_.begin()) : leader, 0};
-  if (parent_) edges_[*parent_].is_child = true, edges_[*parent_].lost_count = 1;
-  parent_.reset();
-  token_ = {};
-  lost_.reset();
-  start_pass(FrameKind::gather, std::nullopt);
-}
-
-int TokenWalk::get_link_cost(RadioId radio) const {
-  return 1 + (neighbors_[radio].margin_db < O(w1, 3) ? O(wc, 2) : 0) + (neighbors_[radio].margin_db < O(w2, 6) ? 1 : 0);
-}
-
-std::optional<RadioId> TokenWalk::select_invitee(const Route& route, Role role) const {
-  std::optional<RadioId> best;
-  int best_score = 0;
-  for (RadioId radio = 0; radio < neighbors_.get_size(); ++radio) {
-    const NeighborEntry& entry = neighbors_[radio];
-    if (edges_[radio].is_done) continue;
-    int score = 0;
-    const int margin = std::clamp<int>(entry.margin_db, -5, O(om, 8));
-    if (neighbors_.is_member(radio)) {
-      if ((radio == lost_ && entry.walk_cycle < cycle_) || (entry.route_cycle >= cycle_ - 1 && entry.route.leader > route.leader && (entry.route_cycle == cycle_ || (entry.walk_cycle < cycle_ && entry.route.leader != last_leader_)))) score = 1000 + margin;
-      else if (O(icost, 0) && role == Role::relay && entry.route_cycle >= cycle_ - 1 && entry.route.leader == route.leader)
-        score = entry.route.cost - (entry.role == Role::standby ? O(sbc, 8) : 0) - route.cost - get_link_cost(radio) - O(hys, 2);
-    } else if (entry.uplink_cycle >= cycle_ - O(oage, 0) && entry.offer > 0 && entry.walk_cycle < entry.uplink_cycle && neighbors_.get_join_cycle() < entry.uplink_cycle && role != Role::listener) {
-      score = 500 + O(ow, 4) * entry.offer + margin;
-    }
-    if (score > best_score && (score > 900 || token_.invite_count < O(cred, 3))) best_score = score, best = radio;
-  }
-  if (best) STAT(best_score > 900 ? "imerge" : best_score > 400 ? "irecruit" : "icost");
-  return best;
+void TokenWalk::start_walk(RadioId leader, double remaining_bytes) {
+  leader_ = leader;
+  depth_ = 0;
+  is_next_leader_ = true;
+  set_quota(remaining_bytes * O(gq, 0.3) / (last_size_ + 2));
+  start_pass(FrameKind::gather, std::nullopt, false);
 }
 
 Visit TokenWalk::receive_frame(RadioId sender, const FrameHeader& header, bool has_block, bool has_turn) {
   const RadioId own_id = context_.get_own_id();
-  if (header.route) {
-    best_leader_ = std::min(best_leader_, header.route->leader);
+  if (header.leader) {
+    best_leader_ = std::min(best_leader_, *header.leader);
     if (header.kind == FrameKind::spread) {
-      has_heard_separate_walks_ |= spread_leader_ && spread_leader_ != header.route->leader;
-      spread_leader_ = header.route->leader;
+      has_heard_separate_walks_ |= spread_leader_ && spread_leader_ != header.leader;
+      spread_leader_ = header.leader;
     }
   }
-  if (header.wish == own_id && parent_ != sender && !edges_[sender].is_child) edges_[sender] = {0, 1, true, true};
   if (!header.handoff || header.handoff->proxy.value_or(header.handoff->target) != own_id) return Visit::refused;
   const Handoff& handoff = *header.handoff;
   const RadioId origin = handoff.origin.value_or(sender);
-  if (handoff.is_rejected) return Visit::rejected;
+  if (handoff.kind == HandoffKind::rejection) return Visit::rejected;
   if (handoff.proxy) {
-    if (!has_turn || (std::max(neighbors_[handoff.target].uplink_cycle, neighbors_[handoff.target].walk_cycle) < cycle_ - 6)) return Visit::refused;
-    detour_ = {header.kind, handoff, header.route, Content::forward};
+    if (!has_turn || (std::max(neighbors_[handoff.target].uplink_cycle, neighbors_[handoff.target].walk_cycle) < cycle_ - 2 * context_.schedule.get_shard_count())) return Visit::refused;
+    detour_ = {header.kind, handoff, header.leader, Content::forward};
     detour_->handoff->origin = origin;
-    edges_[handoff.target].failure_count = 0;
-    edges_[sender].failure_count = 0;
+    edges_[handoff.target].failure_count = edges_[sender].failure_count = 0;
     return Visit::proxy;
   }
-  if (handoff.is_return) {
-    if (!is_visited_ || header.kind != pass_) return Visit::refused;
+  if (handoff.kind == HandoffKind::result) {
+    if (!leader_ || header.kind != pass_ || !edges_[origin].is_done) return Visit::refused;
     detour_.reset();
-    token_.visit_count = handoff.visit_count;
-    token_.invite_count = handoff.invite_count;
-    lost_ = handoff.lost;
-    edges_[origin].is_child = handoff.is_child;
-    edges_[origin].lost_count = 0;
+    if (pass_ == FrameKind::gather) {
+      edges_[origin].size = handoff.size;
+      size_ += handoff.size;
+      reach_ = std::max(reach_, handoff.reach - 1);
+      pinned_ = std::max<int>(pinned_, handoff.pinned);
+      is_cut_ |= handoff.size > 0 && handoff.reach == 0;
+      has_recruited_ |= handoff.has_recruited;
+    }
     return Visit::repeated;
   }
   if (header.kind == FrameKind::spread && !has_block) return Visit::refused;
-  const Route offer{header.route->leader, std::uint8_t(std::min(header.route->cost + get_link_cost(sender), 250))};
-  const bool is_first = !is_visited_ || offer.leader < route_.leader || (offer.leader == route_.leader && header.kind > pass_);
-  if (header.kind == FrameKind::gather ? is_first || offer < route_ : !is_visited_ || offer.leader < route_.leader) {
-    if (parent_ != origin) STAT("adopt");
-    // The edge to the old parent is reversed, so the whole tree changes its leader.
-    if (parent_ && parent_ != origin && (offer.leader != route_.leader || edges_[origin].is_child)) edges_[*parent_].is_child = true, edges_[*parent_].lost_count = 1;
-    route_ = offer;
-    parent_ = origin;
-  }
-  if (!is_first) {
-    if (!handoff.is_child && parent_ != origin) return Visit::refused;
+  if (leader_ && (header.leader > leader_ || (header.leader == leader_ && header.kind <= pass_))) {
     STAT("bounce");
-    detour_ = Move{header.kind, Handoff{.target = origin, .is_return = true, .is_child = parent_ == origin, .lost = handoff.lost == own_id ? std::nullopt : handoff.lost, .visit_count = handoff.visit_count, .invite_count = handoff.invite_count}};
+    detour_ = Move{header.kind, Handoff{.target = origin, .kind = HandoffKind::result, .has_recruited = handoff.has_recruited}};
     edges_[origin].failure_count = 0;
     return Visit::repeated;
   }
   detour_.reset();
-  token_ = handoff;
-  member_count_ = handoff.member_count;
-  lost_ = handoff.lost == own_id ? std::nullopt : handoff.lost;
-  start_pass(header.kind, origin);
+  if (leader_ != header.leader) std::ranges::fill(edges_, Edge{});
+  leader_ = header.leader;
+  depth_ = handoff.depth + 1;
+  quota_level_ = handoff.quota_level;
+  is_next_leader_ = header.kind == FrameKind::spread && handoff.kind == HandoffKind::appointment;
+  if (is_next_leader_) last_size_ = size_;
+  start_pass(header.kind, origin, header.kind == FrameKind::gather || handoff.must_return);
+  has_recruited_ = handoff.has_recruited;
+  if (header.kind == FrameKind::gather && handoff.kind == HandoffKind::appointment) lease_.renew_lease();
+  for (RadioId radio = 0; radio < neighbors_.get_size(); ++radio) {
+    const NeighborEntry& entry = neighbors_[radio];
+    if (entry.walk_cycle == cycle_ && entry.is_open && entry.leader == leader_ && entry.role == Role::relay && entry.margin_db >= O(strong, 3) && !is_driving(table_[radio].track.motion))
+      own_reach_ = std::max(own_reach_, std::min(depth_ - 1 - entry.depth, 7));
+  }
   return Visit::first;
 }
 
-std::optional<RadioId> TokenWalk::select_child(const Route& route, int& count) const {
+std::optional<RadioId> TokenWalk::select_child(int& count) const {
+  std::optional<RadioId> best;
+  for (RadioId radio = 0; radio < neighbors_.get_size(); ++radio) {
+    if (edges_[radio].size > 0 && !edges_[radio].is_done) {
+      ++count;
+      best = !best || edges_[radio].size < edges_[*best].size ? radio : best;
+    }
+  }
+  return best;
+}
+
+std::optional<RadioId> TokenWalk::select_member() const {
   std::optional<RadioId> best;
   const auto get_rank = [&](RadioId radio) {
-    return std::tuple(edges_[radio].failure_count >= 3, !edges_[radio].is_child, -neighbors_[radio].margin_db);
+    return std::tuple(edges_[radio].failure_count >= O(fsw, 1), neighbors_[radio].walk_cycle < cycle_ - 1, neighbors_[radio].margin_db * O(ord, -1));
   };
-  count = 0;
   for (RadioId radio = 0; radio < neighbors_.get_size(); ++radio) {
-    if (edges_[radio].is_child && !edges_[radio].is_done) {
-      ++count;
+    const NeighborEntry& entry = neighbors_[radio];
+    if (neighbors_.is_member(radio) && !edges_[radio].is_done && (entry.visit_cycle < cycle_ || entry.leader > leader_))
       best = !best || get_rank(radio) < get_rank(*best) ? radio : best;
-    }
+  }
+  return best;
+}
+
+std::optional<RadioId> TokenWalk::select_volunteer() const {
+  std::optional<RadioId> best;
+  int best_score = 0;
+  for (RadioId radio = 0; radio < neighbors_.get_size(); ++radio) {
+    const NeighborEntry& entry = neighbors_[radio];
+    const int score = 100 + O(ow, 4) * entry.offer + std::min<int>(entry.margin_db, O(om, 8));
+    if (entry.uplink_cycle >= cycle_ - O(oage, 0) && entry.offer > 0 && !edges_[radio].is_done && entry.walk_cycle < entry.uplink_cycle && neighbors_.get_join_cycle() < entry.uplink_cycle && score > best_score)
+      best_score = score, best = radio;
   }
   return best;
 }
@@ -151,7 +143,7 @@ std::optional<RadioId> TokenWalk::select_proxy(RadioId target) const {
   double best_cm = own_cm + 20000.0;
   for (RadioId radio = 0; radio < neighbors_.get_size(); ++radio) {
     if (radio == target || !neighbors_.is_neighbor(radio) || neighbors_.is_member(radio) ||
-        edges_[radio].failure_count > 0 || (detour_ && detour_->handoff->origin == radio)) {
+        edges_[radio].failure_count > 0 || edges_[radio].is_done) {
       continue;
     }
     const double distance_cm = get_distance_cm(goal, get_cell_center(table_[radio].track.cell)) +
@@ -164,51 +156,71 @@ std::optional<RadioId> TokenWalk::select_proxy(RadioId target) const {
   return best;
 }
 
-std::optional<Move> TokenWalk::plan_move(Role role, double time_share) {
-  const int own_cost = role == Role::standby ? O(sbc, 8) : 0;
+Handoff TokenWalk::finish_visit() {
+  const bool was_relay = lease_.get_role() == Role::relay;
+  if (!was_relay && size_ > 1) STAT("jchild"), lease_.renew_lease();
+  int pinned = std::max(pinned_ - 1, 0);
+  if (was_relay && !is_cut_ && pinned_ == 0 && lease_.may_resign()) {
+    STAT("resign");
+    lease_.resign();
+    pinned = reach_ + 1;
+  }
+  const bool is_relay = lease_.get_role() == Role::relay;
+  return {.target = *caller_, .kind = HandoffKind::result, .has_recruited = has_recruited_, .size = std::uint8_t(is_relay || size_ > 1 ? std::min(size_, 200) : 0),
+          .reach = std::uint8_t(is_relay && !is_driving(table_[context_.get_own_id()].track.motion) ? std::max(reach_, own_reach_) : reach_), .pinned = std::uint8_t(pinned)};
+}
+
+std::optional<Move> TokenWalk::plan_move(double time_share, double remaining_bytes) {
   Move move;
   if (detour_) {
     Handoff& handoff = *detour_->handoff;
-    if (handoff.origin && edges_[handoff.target].failure_count >= O(maxd, 1)) detour_ = Move{detour_->pass, Handoff{.target = *handoff.origin, .is_rejected = true, .is_return = true}};
+    if (handoff.origin && edges_[handoff.target].failure_count >= O(maxd, 1)) detour_ = Move{detour_->pass, Handoff{.target = *handoff.origin, .kind = HandoffKind::rejection}};
     move = *detour_;
-  } else {
-    const Route route{route_.leader, std::uint8_t(std::min(route_.cost + own_cost, 250))};
-    int count = 0;
-    std::optional<RadioId> child = select_child(route, count);
-    if (pass_ == FrameKind::gather && time_share > O(gdead, 0.6)) child.reset();
-    if (!child && pass_ == FrameKind::gather && time_share < O(idead, 0.5) && invite_count_ < O(inv, 2) && (child = select_invitee(route, role))) ++invite_count_, token_.invite_count = std::min(token_.invite_count + 1, 7);
-    if (!child && !must_return_ && pass_ == FrameKind::gather) {
-      member_count_ = token_.visit_count;
-      lost_.reset();
-      start_pass(FrameKind::spread, std::nullopt);
-      child = select_child(route, count);
-    }
-    move.pass = pass_;
-    if (pass_ == FrameKind::gather) move.content = child ? Content::none : Content::upward;
-    else if (!has_sent_block_ || (child && edges_[*child].failure_count > 0)) move.content = Content::block;
-    if (child || move.content == Content::block) move.route = route;
-    if (move.content == Content::block && parent_) {
-      double best_cost = route_.cost - O(hys, 0.5);
-      for (RadioId radio = 0; radio < neighbors_.get_size(); ++radio) {
-        const NeighborEntry& entry = neighbors_[radio];
-        const double cost = entry.route.cost + get_link_cost(radio) - 0.01 * std::min<int>(entry.margin_db, 10) + radio * 1e-6;
-        if (entry.role == Role::relay && entry.route_cycle >= cycle_ - 1 && entry.route.leader == route_.leader && !edges_[radio].is_child && cost < best_cost && radio != parent_) best_cost = cost, move.wish = radio;
+  } else if (pass_ == FrameKind::gather) {
+    std::optional<RadioId> next;
+    HandoffKind kind = HandoffKind::call;
+    if (!return_ && time_share < O(gdead, 0.6)) {
+      if (lease_.needs_successor() && (next = select_proxy(context_.get_own_id())) && neighbors_[*next].margin_db >= 25 && table_[*next].track.motion == foot_motion) kind = HandoffKind::appointment, STAT("succ");
+      else next = select_member();
+      if (next && kind == HandoffKind::call && edges_[*next].failure_count == 1 && neighbors_[*next].walk_cycle < cycle_ - 1) {
+        // The link is broken rather than lossy, so a proxy has to become a relay.
+        ++edges_[*next].failure_count;
+        STAT("broken");
+        next = select_proxy(*next).value_or(*next);
       }
+      if (!next && (!has_recruited_ || !O(onerec, 1)) && lease_.get_role() == Role::relay && (next = select_volunteer())) STAT("recruit"), has_recruited_ = true;
     }
-    if (child) {
-      move.handoff = Handoff{.target = *child, .is_child = edges_[*child].is_child, .must_return = pass_ == FrameKind::spread && (must_return_ || count > 1), .member_count = member_count_};
+    if (next) {
+      move = {pass_, Handoff{.target = *next, .kind = kind, .depth = std::uint8_t(depth_), .quota_level = std::uint8_t(quota_level_)}, leader_};
     } else if (must_return_) {
-      move.handoff = Handoff{.target = *caller_, .is_return = true, .is_child = parent_ == caller_};
+      if (!return_) return_ = finish_visit();
+      return_->has_recruited = false;
+      move = {pass_, return_, std::nullopt, Content::upward};
+    } else {
+      last_size_ = size_;
+      STAT("gt", 0, time_share);
+      set_quota(remaining_bytes * O(sq, 0.55) / (size_ + 1));
+      is_appointing_ = is_next_leader_ && pinned_ == 0 && std::ranges::count_if(edges_, [](const Edge& edge) { return edge.size > 0; }) == 1 && lease_.may_resign();
+      start_pass(FrameKind::spread, std::nullopt, false);
+    }
+  }
+  if (!detour_ && pass_ == FrameKind::spread) {
+    int count = 0;
+    const std::optional<RadioId> child = select_child(count);
+    move.pass = pass_;
+    if (!has_sent_block_ || (child && edges_[*child].failure_count > 0)) move.content = Content::block;
+    if (child || move.content == Content::block) move.leader = leader_;
+    if (child) {
+      move.handoff = Handoff{.target = *child, .kind = is_appointing_ && !caller_ ? HandoffKind::appointment : HandoffKind::call, .must_return = must_return_ || count > 1, .quota_level = std::uint8_t(quota_level_)};
+    } else if (must_return_) {
+      move.handoff = Handoff{.target = *caller_, .kind = HandoffKind::result};
     } else {
       return move.content == Content::none ? std::nullopt : std::optional(move);
     }
-    move.handoff->visit_count = token_.visit_count;
-    move.handoff->invite_count = token_.invite_count;
-    move.handoff->lost = pass_ == FrameKind::gather ? lost_ : std::nullopt;
   }
   const int failure_count = edges_[move.handoff->target].failure_count;
   if (failure_count >= O(maxp, 12)) return std::nullopt;
-  move.handoff->proxy = failure_count % 3 != 0 && !move.handoff->origin && !move.handoff->is_rejected ? select_proxy(move.handoff->target) : std::nullopt;
+  move.handoff->proxy = failure_count % int(O(pcyc, 4)) != 0 && !move.handoff->origin && move.handoff->kind != HandoffKind::rejection ? select_proxy(move.handoff->target) : std::nullopt;
   move.retry_count = move.handoff->proxy ? 0 : failure_count;
   return move;
 }
@@ -223,19 +235,15 @@ void TokenWalk::record_result(const Move& move, bool is_delivered) {
     if (handoff.proxy) ++edges_[*handoff.proxy].failure_count;
   }
   if (detour_) return;
-  if (handoff.is_return) {
+  if (handoff.kind == HandoffKind::result) {
     // A subtree that cannot return the token still spreads what it has gathered.
     if (edge.failure_count >= O(maxp, 12)) { STAT("noreturn"); must_return_ = false; }
-  } else if (is_delivered) {
-    edge.is_done = true;
-  } else if (edge.is_done = false; edge.failure_count >= (edge.is_child ? edge.lost_count > 0 ? O(maxl, 3) : O(maxf, 6) : O(maxs, 1))) {
-    edge.is_done = true;
-    if (edge.is_child) { STAT(pass_ == FrameKind::gather ? "lostg" : "losts"); lost_ = handoff.target; edge.is_child = ++edge.lost_count < O(lostn, 3); }
+    return;
   }
-  if (!handoff.is_return && !is_delivered && edge.is_child && pass_ == FrameKind::gather && neighbors_[handoff.target].walk_cycle < cycle_ - O(brk, 2) && edge.failure_count == 1) {
-    // The link is broken rather than lossy, so a proxy has to become a relay.
-    if (const auto proxy = select_proxy(handoff.target); proxy && edge.lost_count == 0) { STAT("broken"); lost_ = handoff.target; edge.is_done = true; edge.lost_count = 1; edges_[*proxy].is_child = true; }
-  }
+  const bool is_member = pass_ == FrameKind::spread || neighbors_.is_member(handoff.target);
+  edge.is_done = is_delivered || edge.failure_count >= (pass_ == FrameKind::spread ? O(maxsp, 8) : !is_member ? 1 : neighbors_[handoff.target].walk_cycle < cycle_ - 1 ? O(maxl, 3) : O(maxf, 6));
+  if (!is_delivered && edge.is_done && is_member) STAT(pass_ == FrameKind::gather ? "lostg" : "losts");
+  if (is_delivered && pass_ == FrameKind::spread && handoff.kind == HandoffKind::appointment) is_next_leader_ = false, lease_.resign();
 }
 
 }  // namespace ridgeline::core

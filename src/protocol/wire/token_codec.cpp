@@ -49,25 +49,25 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, TokenUplin
 
 template <typename Coder>
 void code_handoff(Coder& coder, std::uint32_t radio_count, FrameKind pass, Handoff& handoff) {
-  constexpr NumberModel count_prior{{{{1, 16}, {1, 6}, {1, 4}, {2, 4}, {6, 2}}}, {}};
   code_index(coder, radio_count, handoff.target);
-  for (std::optional<RadioId>* radio : {&handoff.proxy, &handoff.origin, &handoff.lost}) {
-    if (code_presence(coder, 12, *radio)) {
+  for (std::optional<RadioId>* radio : {&handoff.proxy, &handoff.origin}) {
+    if (code_presence(coder, 8, *radio)) {
       code_index(coder, radio_count, **radio);
     }
   }
-  coder.code_flag(32, handoff.is_rejected);
-  coder.code_flag(2, handoff.is_return);
-  NumberModel count_model = count_prior;
-  code_number(coder, count_model, handoff.visit_count);
-  coder.code_fraction(1, 10, handoff.is_child);
-  if (pass == FrameKind::gather) { NumberModel model; code_number(coder, model, handoff.invite_count); }
-  if (handoff.is_return) {
-    return;
-  }
-  code_number(coder, count_model, handoff.member_count);
-  if (pass == FrameKind::spread) {
-    coder.code_flag(2, handoff.must_return);
+  bool is_rare = handoff.kind >= HandoffKind::appointment, is_back = !handoff.is_call();
+  coder.code_flag(32, is_rare);
+  coder.code_flag(2, is_back);
+  handoff.kind = HandoffKind(2 * is_rare + is_back);
+  NumberModel count_model{{{{1, 6}, {1, 4}, {2, 4}, {2, 2}, {6, 1}}}, {}}, small{{{{6, 2}}}, {}};
+  if (handoff.is_call()) {
+    code_index(coder, 8, handoff.quota_level);
+    if (pass == FrameKind::spread) coder.code_flag(2, handoff.must_return);
+    else code_number(coder, count_model, handoff.depth);
+  } else if (pass == FrameKind::gather && !is_rare) {
+    code_number(coder, count_model, handoff.size);
+    code_number(coder, small, handoff.reach);
+    code_number(coder, small, handoff.pinned);
   }
 }
 
@@ -83,13 +83,7 @@ void code_header(Coder& coder, const Schedule& schedule, FrameHeader& header) {
     if (code_presence(coder, 2, header.handoff)) {
       code_handoff(coder, radio_count, header.kind, *header.handoff);
     }
-    if (header.handoff && !header.handoff->is_return && !header.route) header.route = Route{};
-    if ((header.handoff && !header.handoff->is_return) || code_presence(coder, 3, header.route)) {
-      code_index(coder, 2 * radio_count, header.route->leader);
-      NumberModel cost_model = NumberModel::centered_on(2);
-      code_number(coder, cost_model, header.route->cost);
-      if (header.kind == FrameKind::spread && code_presence(coder, 8, header.wish)) code_index(coder, radio_count, *header.wish);
-    }
+    if (code_presence(coder, 2, header.leader)) code_index(coder, 2 * radio_count, *header.leader);
   } else {
     code_index(coder, max_power_level_count, header.power_index);
     if (header.kind == FrameKind::request) {

@@ -36,27 +36,17 @@ struct TokenUplink {
 enum class FrameKind : std::uint8_t { gather, spread, request, reply };
 
 /// The token: the right to send, and the state of the depth-first search.
+enum class HandoffKind : std::uint8_t { call, result, appointment, rejection };
 struct Handoff {
   RadioId target = 0;
-  /// A listener that is to pass the token on to `target`.
-  std::optional<RadioId> proxy;
-  std::optional<RadioId> origin;
-  bool is_rejected = false;
-  bool is_return = false;
-  bool is_child = false;
+  HandoffKind kind = HandoffKind::call;
+  std::optional<RadioId> proxy, origin;
   bool must_return = false;
-  std::optional<RadioId> lost;
-  std::uint8_t visit_count = 0;
-  std::uint8_t invite_count = 0;
-  /// The number of radios that the last complete pass has visited.
-  std::uint8_t member_count = 0;
+  std::uint8_t depth = 0, quota_level = 0;
+  bool has_recruited = false;
+  std::uint8_t size = 0, reach = 0, pinned = 0;
+  bool is_call() const { return kind == HandoffKind::call || kind == HandoffKind::appointment; }
   friend bool operator==(const Handoff&, const Handoff&) = default;
-};
-
-struct Route {
-  RadioId leader = 0;
-  std::uint8_t cost = 0;
-  friend auto operator<=>(const Route&, const Route&) = default;
 };
 
 inline constexpr std::uint8_t max_turn_frame_count = 16;
@@ -70,8 +60,7 @@ struct FrameHeader {
 
   // In a walk:
   /// The radio that started the walk. The lowest number wins where two walks meet.
-  std::optional<Route> route;
-  std::optional<RadioId> wish;
+  std::optional<RadioId> leader;
   /// The position of the frame in the sender's *turn*: its consecutive frames up to a handoff.
   std::uint8_t frame_index = 0;
   /// The turn has now carried every report of the cycle that the sender holds.
