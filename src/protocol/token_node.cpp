@@ -42,14 +42,14 @@ void TokenNode::start_cycle(LocalTimeUs now_us) {
   const auto radio_count = schedule.get_radio_count();
   cycle_ = schedule.get_cycle(radio_.clock.get_slot_time_us(now_us) + 1000);
   g_stats.now = cycle_ * schedule.get_cycle_s(); g_stats.n = radio_count; g_stats.cs = schedule.get_cycle_s();
-  const bool was_visited = walk_.get_leader().has_value();
-  tenure_ = !walk_.is_next_leader() || (walk_.has_heard_better() && O(yield, 1)) ? 0 : *walk_.get_leader() < radio_count ? 99 : tenure_ + 1;
+  const bool was_visited = walk_.was_visited();
+  tenure_ = !walk_.get_leader() || *walk_.get_leader() % radio_count != own_id || (walk_.has_heard_better() && O(yield, 1)) ? 0 : *walk_.get_leader() < radio_count ? 99 : tenure_ + 1;
   ledger_.update_missed_cycles();
   neighbors_.start_cycle(cycle_);
   ledger_.start_cycle(cycle_, is_relay());
   lease_.start_cycle(cycle_, {ledger_.count_absent_reports(), walk_.has_heard_separate_walks(),
                               radio_.table[own_id].track.motion != foot_motion,
-                              radio_.budget.get_energy().get_slack()});
+                              radio_.budget.get_energy().get_slack(), walk_.could_bridge()});
   walk_.start_cycle(cycle_);
   if (is_relay()) STAT(lease_.get_role() == Role::relay ? "R" : "S");
   for (RadioId s = 0; radio_.table.has_notices() && s < radio_count; ++s) {
@@ -65,7 +65,6 @@ void TokenNode::start_cycle(LocalTimeUs now_us) {
   if (schedule.get_shard(own_id) == cycle_ % schedule.get_shard_count()) {
     uplink_us_ = radio_.link.get_submit_time_us(schedule.get_uplink_slot(cycle_, own_id)) - 300;
   }
-  if (!is_relay()) tenure_ = 0;
   is_late_ = tenure_ < O(ten, 2);
   if (!is_late_) {
     lead_us_ = walk_begin_us_ + walk_us * O(jit, 0.02) * context_.draw_share();
@@ -124,7 +123,7 @@ void TokenNode::send_uplink(LocalTimeUs now_us) {
   radio_.link.send(slot, body_, 0);
   STAT("up", body_.size + 11);
   if (uplink.anchor) STAT("ua");
-  if (uplink.offer) STAT("offer");
+  if (uplink.offer) STAT("offer"), lease_.record_offer();
   if (uplink.coverage < 2) STAT(uplink.coverage ? "k1" : "k0");
 }
 
@@ -149,37 +148,41 @@ LocalTimeUs TokenNode::send_frame(const Slot& slot, const FrameHeader& header, c
   if (header.is_walk()) { STAT("_an", body_.purpose_bytes[4], 0); STAT("_old", body_.purpose_bytes[5], 0); STAT("_ctl", body_.purpose_bytes[6], 0); STAT("_idx", body_.purpose_bytes[1], 0);}
   int cur = 0; for (auto& e : digest_.steps) cur += !e.cycle_age;
   const auto pos = get_cycle_observation().position;
-  TRACE("%.3f %3d%c(%5d,%5d) %-6s L%d ->%d via%d ret%d c%d m%d st%d+%zu an%zu nd%zu B%zu p%d\n", slot.start_us / 1e6, context_.get_own_id(), " sR"[int(header.role)], pos.east_cm / 100, pos.north_cm / 100, name, header.leader ? *header.leader : -1,
-        header.handoff ? header.handoff->target : header.kind == FrameKind::request ? header.peer : -1, header.handoff && header.handoff->proxy ? *header.handoff->proxy : -1, header.handoff ? int(header.handoff->kind) : 0, header.handoff ? header.handoff->depth + header.handoff->reach + 100 * header.handoff->size : 0,
+  TRACE("%.3f %3d%c(%5d,%5d) %-6s L%d ->%d via%d v%d f%d m%d st%d+%zu an%zu nd%zu B%zu p%d\n", slot.start_us / 1e6, context_.get_own_id(), " sR"[int(header.role)], pos.east_cm / 100, pos.north_cm / 100, name, header.leader,
+        header.handoff ? header.handoff->target : header.kind == FrameKind::request ? header.peer : -1, header.handoff && header.handoff->proxy ? *header.handoff->proxy : -1, header.handoff ? int(header.handoff->path.size()) : 0, header.handoff ? int(header.handoff->frontier.size()) : 0,
         header.handoff ? neighbors_[header.handoff->target].margin_db : 0, cur, digest_.steps.size() - cur, digest_.anchors.size(), digest_.needs.size(), body_.size + 13, header.power_index);
   return radio_.clock.get_local_time_us(slot.start_us) + context_.schedule.get_guard_us() +
          get_airtime_us(context_.provisioning.radio, sender_bytes + body_.size + tag_bytes);
 }
 
 void TokenNode::start_walk(LocalTimeUs now_us) {
-  if (!radio_.clock.is_verified() || (walk_.get_leader() && (is_late_ || *walk_.get_leader() < context_.get_own_id())) ||
+  if (!radio_.clock.is_verified() || (is_late_ && walk_.was_visited()) || (walk_.get_leader() && (is_late_ || *walk_.get_leader() < context_.get_own_id())) ||
       (is_late_ && !is_relay() && heard_cycle_ == cycle_)) return;
   if (is_late_ && heard_cycle_ == cycle_ && O(lateq, 0)) return;
   if (context_.platform.is_channel_busy()) { lead_us_ = now_us + 50000; return; }
   if (is_late_ && !is_relay()) lease_.renew_lease();
   STAT(is_late_ ? "late" : "lead");
-  walk_.start_walk(context_.get_own_id() + (is_late_ ? context_.schedule.get_radio_count() : 0), (walk_end_us_ - now_us) * context_.provisioning.radio.bitrate_bps / 8e6);
-  lease_.record_visit(ledger_.count_absent_reports());
+  walk_.start_walk(context_.get_own_id() + (is_late_ ? context_.schedule.get_radio_count() : 0));
   start_turn(now_us);
 }
 
 void TokenNode::start_turn(LocalTimeUs now_us, bool is_retry) {
   const Move last = move_;
-  const auto move = walk_.plan_move(double(now_us - walk_begin_us_) / (walk_end_us_ - walk_begin_us_) - (walk_.get_leader() >= context_.schedule.get_radio_count() ? 0.3 : 0), (walk_end_us_ - now_us) * context_.provisioning.radio.bitrate_bps / 8e6);
+  const auto move = walk_.plan_move(double(now_us - walk_begin_us_) / (walk_end_us_ - walk_begin_us_) - (walk_.get_leader() >= context_.schedule.get_radio_count() ? 0.3 : 0));
   check_us_ = turn_us_ = no_timeout;
   if (!move || !move->handoff) STAT("end"), STAT("endt", 0, (now_us - walk_begin_us_) / 1e6);
   if (!move) return;
   move_ = *move;
   // A proxy has probably heard the turn, so the next frame only names it.
-  is_short_ = is_retry && move_.handoff && move_.handoff->proxy && last.content == move_.content && move_.content != Content::none && frame_index_ < 15;
+  is_short_ = is_retry && move_.handoff && move_.retry_count == 0 && last.pass == move_.pass && frame_index_ < 15;
   if (!is_short_) frame_index_ = 0, ledger_.finish_turn(move_.pass, false);
   turn_us_ = now_us + (is_retry ? std::clamp(move_.retry_count - O(wfree, 0), 0.0, 2.0) * O(wait, 40) * 1000 : 0);
-  quota_ = move_.content == Content::forward ? 9999 : now_us > walk_end_us_ ? 0 : walk_.get_quota();
+  int remaining = 2;
+  if (move_.handoff) {
+    const int members = move_.handoff->member_count;
+    remaining += std::max<int>(members - move_.handoff->path.size(), move_.handoff->frontier.size()) + (move_.pass == FrameKind::gather ? std::max<int>(members, move_.handoff->path.size()) : 0);
+  }
+  quota_ = std::max(0.0, (walk_end_us_ - now_us) * context_.provisioning.radio.bitrate_bps / 8e6 / (O(qf, 1.3) * remaining) - 13);
 }
 
 void TokenNode::send_turn_frame(LocalTimeUs now_us) {
@@ -306,11 +309,8 @@ void TokenNode::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, floa
   if (header->is_walk()) {
     heard_cycle_ = cycle_;
     neighbors_.record_walk_frame(frame.sender, margin_db, *header);
-    const Visit visit = walk_.receive_frame(frame.sender, *header, !ledger_.has_missed_cycle(0), ledger_.has_whole_turn());
-    if (visit == Visit::first && header->kind == FrameKind::gather) lease_.record_visit(ledger_.count_absent_reports());
-    if (visit == Visit::repeated && header->kind == FrameKind::gather) ledger_.adopt_turn(false);
-    if (visit == Visit::rejected) { STAT("reject"); walk_.record_result(move_, false); frame_index_ = 99; ledger_.restore_turn(); start_turn(now_us, true); turn_us_ = std::min(turn_us_, turn_us_ == no_timeout ? turn_us_ : now_us); }
-    else if (visit != Visit::refused) forward_block_ = header->is_block_complete, start_turn(now_us);
+    const bool is_addressed = header->handoff && header->handoff->target == context_.get_own_id();
+    if (walk_.receive_frame(frame.sender, *header, header->kind == FrameKind::gather ? ledger_.has_whole_turn() : !ledger_.has_missed_cycle(0), is_addressed ? ledger_.count_absent_reports() : 0)) ledger_.adopt_turn(false), start_turn(now_us);
     if (request_us_ != no_timeout && request_us_ < now_us + 200000) plan_request(now_us + 200000);
   } else if (header->kind == FrameKind::request) {
     if (header->peer == context_.get_own_id() && turn_us_ == no_timeout && check_us_ == no_timeout) reply_us_ = now_us, reply_power_ = header->power_index;

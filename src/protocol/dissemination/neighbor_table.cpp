@@ -26,11 +26,7 @@ void NeighborTable::record_walk_frame(RadioId sender, float margin_db, const Fra
   NeighborEntry& entry = entries_[sender];
   record_margin(entry, margin_db);
   const Role role = header.role;
-  NeighborEntry& author = header.handoff && header.handoff->origin ? entries_[*header.handoff->origin] : entry;
-  if (header.leader || author.visit_cycle < cycle_) author.leader = header.leader.value_or(0);
-  author.visit_cycle = cycle_;
-  author.is_open = header.kind == FrameKind::gather && header.handoff && header.handoff->is_call();
-  if (author.is_open) author.depth = header.handoff->depth;
+  entry.leader = header.leader;
   if ((role == Role::relay) != (entry.role == Role::relay)) {
     (role == Role::relay ? join_cycle_ : leave_cycle_) = cycle_;
   }

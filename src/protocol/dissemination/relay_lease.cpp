@@ -56,7 +56,7 @@ void RelayLease::record_visit(int absent_count) {
 
 std::uint8_t RelayLease::get_offer() const {
   const float gain =
-      estimate_gain(input_.absent_count) + (input_.has_heard_separate_walks ? 16.0F : 0.0F);
+      estimate_gain(input_.absent_count) + (input_.has_heard_separate_walks ? 16.0F : 0.0F) + (input_.could_bridge && neighbors_.get_join_cycle() < cycle_ - 2 ? O(wb, 1) : 0);
   if (role_ != Role::listener || gain < 1) {
     return 0;
   }

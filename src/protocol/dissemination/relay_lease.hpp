@@ -14,6 +14,7 @@ struct LeaseInput {
   bool is_aboard = false;
   /// See `EnergyBudget::get_slack`.
   double energy_slack = 1;
+  bool could_bridge = false;
 };
 
 /// The radio's own role. A relay's lease expires unless evidence of its need renews it.
@@ -27,6 +28,9 @@ class RelayLease {
   /// that no visited radio hears. `absent_count` is the current `LeaseInput::absent_count`.
   void record_visit(int absent_count);
   bool may_resign() const;
+  void record_offer() { offer_cycle_ = cycle_; }
+  bool has_offered() const { return offer_cycle_ >= cycle_ - O(oage, 0); }
+  Cycle offer_cycle_ = never;
   bool needs_successor() const;
   /// Makes the radio a relay.
   void renew_lease();

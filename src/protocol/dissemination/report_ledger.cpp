@@ -142,7 +142,10 @@ void ReportLedger::merge_frame(RadioId sender, const FrameHeader& header, const 
 void ReportLedger::restore_turn() { for (LedgerEntry& entry : entries_) entry.requested |= entry.last_turn; }
 
 void ReportLedger::adopt_turn(bool) {
-  for (RadioId subject = 0; subject < table_.get_size(); ++subject) clear_bits(entries_[subject].carried, overheard_[subject] & entries_[subject].news);
+  int late_count = 0;
+  const Schedule& schedule = context_.schedule;
+  for (RadioId subject = 0; subject < table_.get_size(); ++subject) late_count += (overheard_[subject] & ~(schedule.get_shard(subject) == cycle_ % schedule.get_shard_count() ? get_bit(schedule.get_report_time_s(cycle_)) : 0)) != 0;
+  for (RadioId subject = 0; late_count <= O(twice, 16) && subject < table_.get_size(); ++subject) entries_[subject].news |= overheard_[subject] & step_bits;
 }
 
 void ReportLedger::record_sent(const FrameHeader& header, const Digest& digest) {

@@ -5,121 +5,102 @@
 #include <utility>
 
 namespace ridgeline::core {
+namespace {
+template <typename Predicate>
+void erase_frontier(Handoff& token, Predicate predicate) { token.frontier.resize(std::remove_if(token.frontier.begin(), token.frontier.end(), predicate) - token.frontier.begin()); }
+int find_index(const Handoff& token, RadioId radio) { return std::ranges::find(token.path, radio) - token.path.begin(); }
+bool is_in_path(const Handoff& token, RadioId radio) { return find_index(token, radio) < int(token.path.size()); }
+}
 
 TokenWalk::TokenWalk(const Context& context, const SubjectTable& table,
                      const NeighborTable& neighbors, RelayLease& lease)
-    : context_(context), table_(table), neighbors_(neighbors), lease_(lease), edges_(table.get_size()) {}
+    : context_(context), table_(table), neighbors_(neighbors), lease_(lease), failure_counts_(table.get_size()) {}
 
 void TokenWalk::start_cycle(Cycle cycle) {
   cycle_ = cycle;
   best_leader_ = UINT16_MAX;
   spread_leader_.reset();
-  detour_.reset();
   leader_.reset();
-  is_next_leader_ = has_heard_separate_walks_ = false;
-  std::ranges::fill(edges_, Edge{});
+  was_visited_ = has_heard_separate_walks_ = false;
 }
 
-void TokenWalk::start_pass(FrameKind pass, std::optional<RadioId> caller, bool must_return) {
+void TokenWalk::start_pass(FrameKind pass) {
   pass_ = pass;
-  caller_ = caller;
-  must_return_ = must_return;
-  has_sent_block_ = has_recruited_ = is_cut_ = false;
-  return_.reset();
-  reach_ = own_reach_ = pinned_ = 0;
-  size_ = 1;
-  for (Edge& edge : edges_) edge = {0, pass == FrameKind::gather ? std::uint8_t{0} : edge.size, false};
-  if (caller) edges_[*caller].is_done = true;
+  was_visited_ = true;
+  std::ranges::fill(failure_counts_, 0);
 }
 
-void TokenWalk::start_walk(RadioId leader, double remaining_bytes) {
+void TokenWalk::start_walk(RadioId leader) {
   leader_ = leader;
-  depth_ = 0;
-  is_next_leader_ = true;
-  set_quota(remaining_bytes * O(gq, 0.3) / (last_size_ + 2));
-  start_pass(FrameKind::gather, std::nullopt, false);
+  token_.path = {};
+  token_.frontier = {};
+  is_resigning_ = lease_.get_role() != Role::relay;
+  start_pass(FrameKind::gather);
+  visit_radio(context_.get_own_id(), -1);
 }
 
-Visit TokenWalk::receive_frame(RadioId sender, const FrameHeader& header, bool has_block, bool has_turn) {
+bool TokenWalk::is_weak(RadioId radio, double margin_db) const {
+  return neighbors_[radio].margin_db < margin_db || neighbors_[radio].walk_cycle < cycle_ - O(wage, 1) || (O(drv, 1) && (is_driving(table_[radio].track.motion) || is_driving(table_[context_.get_own_id()].track.motion)));
+}
+
+void TokenWalk::visit_radio(RadioId radio, int absent_count) {
+  path_index_ = find_index(token_, radio);
+  needs_block_ = !is_in_path(token_, radio);
+  recruit_.reset();
+  if (!needs_block_) return;
+  if (!token_.path.append(radio)) { token_.frontier = {}; return; }
+  erase_frontier(token_, [&](const FrontierEntry& entry) { return entry.radio == radio; });
+  bool is_bridge = false;
+  const bool is_relay = lease_.get_role() == Role::relay;
+  for (RadioId other = 0; other < neighbors_.get_size(); ++other) {
+    const NeighborEntry& neighbor = neighbors_[other];
+    if (!neighbors_.is_member(other) || is_in_path(token_, other) || (neighbor.walk_cycle == cycle_ && neighbor.leader < leader_)) continue;
+    const bool weak = is_weak(other, O(strong, 3));
+    const auto entry = std::ranges::find(token_.frontier, other, &FrontierEntry::radio);
+    if (entry == token_.frontier.end()) {
+      token_.frontier.append({other, std::uint8_t(path_index_), weak});
+      is_bridge |= neighbor.walk_cycle >= cycle_ - 2;
+    } else if (!weak || entry->is_weak) {
+      is_bridge |= entry->is_weak && !weak;
+      *entry = {other, std::uint8_t(path_index_), weak};
+    }
+  }
+  if (absent_count >= 0) {
+    if (is_relay && !is_bridge && !(token_.is_weak && O(wkeep, 0)) && lease_.may_resign()) STAT("resign"), lease_.resign();
+    else if (!is_relay && pass_ == FrameKind::gather && lease_.has_offered()) {
+      if (is_bridge) STAT("jbridge"), lease_.renew_lease();
+      else lease_.record_visit(absent_count);
+    }
+  }
+  if (pass_ == FrameKind::gather && (is_relay || radio != context_.get_own_id())) recruit_ = select_volunteer();
+}
+
+bool TokenWalk::receive_frame(RadioId sender, const FrameHeader& header, bool has_content, int absent_count) {
   const RadioId own_id = context_.get_own_id();
-  if (header.leader) {
-    best_leader_ = std::min(best_leader_, *header.leader);
-    if (header.kind == FrameKind::spread) {
-      has_heard_separate_walks_ |= spread_leader_ && spread_leader_ != header.leader;
-      spread_leader_ = header.leader;
-    }
+  best_leader_ = std::min(best_leader_, header.leader);
+  if (header.kind == FrameKind::spread) {
+    has_heard_separate_walks_ |= spread_leader_ && spread_leader_ != header.leader;
+    spread_leader_ = header.leader;
   }
-  if (!header.handoff || header.handoff->proxy.value_or(header.handoff->target) != own_id) return Visit::refused;
+  if (!header.handoff) return false;
   const Handoff& handoff = *header.handoff;
-  const RadioId origin = handoff.origin.value_or(sender);
-  if (handoff.kind == HandoffKind::rejection) return Visit::rejected;
-  if (handoff.proxy) {
-    if (!has_turn || (std::max(neighbors_[handoff.target].uplink_cycle, neighbors_[handoff.target].walk_cycle) < cycle_ - 2 * context_.schedule.get_shard_count())) return Visit::refused;
-    detour_ = {header.kind, handoff, header.leader, Content::forward};
-    detour_->handoff->origin = origin;
-    edges_[handoff.target].failure_count = edges_[sender].failure_count = 0;
-    return Visit::proxy;
-  }
-  if (handoff.kind == HandoffKind::result) {
-    if (!leader_ || header.kind != pass_ || !edges_[origin].is_done) return Visit::refused;
-    detour_.reset();
-    if (pass_ == FrameKind::gather) {
-      edges_[origin].size = handoff.size;
-      size_ += handoff.size;
-      reach_ = std::max(reach_, handoff.reach - 1);
-      pinned_ = std::max<int>(pinned_, handoff.pinned);
-      is_cut_ |= handoff.size > 0 && handoff.reach == 0;
-      has_recruited_ |= handoff.has_recruited;
-    }
-    return Visit::repeated;
-  }
-  if (header.kind == FrameKind::spread && !has_block) return Visit::refused;
-  if (leader_ && (header.leader > leader_ || (header.leader == leader_ && header.kind <= pass_))) {
-    STAT("bounce");
-    detour_ = Move{header.kind, Handoff{.target = origin, .kind = HandoffKind::result, .has_recruited = handoff.has_recruited}};
-    edges_[origin].failure_count = 0;
-    return Visit::repeated;
-  }
-  detour_.reset();
-  if (leader_ != header.leader) std::ranges::fill(edges_, Edge{});
+  was_visited_ |= is_in_path(handoff, own_id);
+  if (handoff.is_weak && !is_weak(sender, O(bstrong, 6)) && !is_weak(handoff.target, O(bstrong, 6))) bridge_cycle_ = cycle_;
+  if (handoff.proxy.value_or(handoff.target) != own_id || !has_content ||
+      (leader_ && (header.leader > leader_ || (header.leader == leader_ && header.kind < pass_)))) return false;
+  if (header.leader != leader_ || header.kind != pass_) start_pass(header.kind);
+  token_ = handoff;
   leader_ = header.leader;
-  depth_ = handoff.depth + 1;
-  quota_level_ = handoff.quota_level;
-  is_next_leader_ = header.kind == FrameKind::spread && handoff.kind == HandoffKind::appointment;
-  if (is_next_leader_) last_size_ = size_;
-  start_pass(header.kind, origin, header.kind == FrameKind::gather || handoff.must_return);
-  has_recruited_ = handoff.has_recruited;
-  if (header.kind == FrameKind::gather && handoff.kind == HandoffKind::appointment) lease_.renew_lease();
-  for (RadioId radio = 0; radio < neighbors_.get_size(); ++radio) {
-    const NeighborEntry& entry = neighbors_[radio];
-    if (entry.walk_cycle == cycle_ && entry.is_open && entry.leader == leader_ && entry.role == Role::relay && entry.margin_db >= O(strong, 3) && !is_driving(table_[radio].track.motion))
-      own_reach_ = std::max(own_reach_, std::min(depth_ - 1 - entry.depth, 7));
-  }
-  return Visit::first;
+  is_resigning_ = false;
+  const bool is_substitute = handoff.proxy && neighbors_[handoff.target].margin_db >= O(subst, 55) && std::max(neighbors_[handoff.target].uplink_cycle, neighbors_[handoff.target].walk_cycle) >= cycle_ - 4;
+  if (handoff.proxy) STAT(is_substitute ? "subst" : "fwd");
+  visit_radio(is_substitute ? handoff.target : own_id, handoff.proxy ? -1 : absent_count);
+  if (handoff.proxy && !is_substitute && handoff.is_weak && !is_weak(sender, O(strong, 3)) && !is_weak(handoff.target, O(strong, 3)) && O(pjoin, 1)) STAT("jproxy"), lease_.renew_lease();
+  return true;
 }
 
-std::optional<RadioId> TokenWalk::select_child(int& count) const {
-  std::optional<RadioId> best;
-  for (RadioId radio = 0; radio < neighbors_.get_size(); ++radio) {
-    if (edges_[radio].size > 0 && !edges_[radio].is_done) {
-      ++count;
-      best = !best || edges_[radio].size < edges_[*best].size ? radio : best;
-    }
-  }
-  return best;
-}
-
-std::optional<RadioId> TokenWalk::select_member() const {
-  std::optional<RadioId> best;
-  const auto get_rank = [&](RadioId radio) {
-    return std::tuple(edges_[radio].failure_count >= O(fsw, 1), neighbors_[radio].walk_cycle < cycle_ - 1, neighbors_[radio].margin_db * O(ord, -1));
-  };
-  for (RadioId radio = 0; radio < neighbors_.get_size(); ++radio) {
-    const NeighborEntry& entry = neighbors_[radio];
-    if (neighbors_.is_member(radio) && !edges_[radio].is_done && (entry.visit_cycle < cycle_ || entry.leader > leader_))
-      best = !best || get_rank(radio) < get_rank(*best) ? radio : best;
-  }
-  return best;
+bool TokenWalk::is_reachable(RadioId radio) const {
+  return failure_counts_[radio] < (is_in_path(token_, radio) ? O(maxp, 9) : neighbors_[radio].walk_cycle >= cycle_ - 1 ? O(maxf, 6) : O(maxl, 3));
 }
 
 std::optional<RadioId> TokenWalk::select_volunteer() const {
@@ -128,7 +109,7 @@ std::optional<RadioId> TokenWalk::select_volunteer() const {
   for (RadioId radio = 0; radio < neighbors_.get_size(); ++radio) {
     const NeighborEntry& entry = neighbors_[radio];
     const int score = 100 + O(ow, 4) * entry.offer + std::min<int>(entry.margin_db, O(om, 8));
-    if (entry.uplink_cycle >= cycle_ - O(oage, 0) && entry.offer > 0 && !edges_[radio].is_done && entry.walk_cycle < entry.uplink_cycle && neighbors_.get_join_cycle() < entry.uplink_cycle && score > best_score)
+    if (entry.uplink_cycle >= cycle_ - O(oage, 0) && entry.offer > 0 && failure_counts_[radio] == 0 && entry.walk_cycle < entry.uplink_cycle && neighbors_.get_join_cycle() < entry.uplink_cycle && score > best_score)
       best_score = score, best = radio;
   }
   return best;
@@ -143,7 +124,7 @@ std::optional<RadioId> TokenWalk::select_proxy(RadioId target) const {
   double best_cm = own_cm + 20000.0;
   for (RadioId radio = 0; radio < neighbors_.get_size(); ++radio) {
     if (radio == target || !neighbors_.is_neighbor(radio) || neighbors_.is_member(radio) ||
-        edges_[radio].failure_count > 0 || edges_[radio].is_done) {
+        failure_counts_[radio] > 0) {
       continue;
     }
     const double distance_cm = get_distance_cm(goal, get_cell_center(table_[radio].track.cell)) +
@@ -156,94 +137,59 @@ std::optional<RadioId> TokenWalk::select_proxy(RadioId target) const {
   return best;
 }
 
-Handoff TokenWalk::finish_visit() {
-  const bool was_relay = lease_.get_role() == Role::relay;
-  if (!was_relay && size_ > 1) STAT("jchild"), lease_.renew_lease();
-  int pinned = std::max(pinned_ - 1, 0);
-  if (was_relay && !is_cut_ && pinned_ == 0 && lease_.may_resign()) {
-    STAT("resign");
-    lease_.resign();
-    pinned = reach_ + 1;
+std::optional<RadioId> TokenWalk::select_target() {
+  if (recruit_ && failure_counts_[*recruit_] == 0) { STAT("recruit"); return recruit_; }
+  erase_frontier(token_, [&](const FrontierEntry& entry) { return entry.path_index >= path_index_ && !is_reachable(entry.radio) && (STAT("lost"), true); });
+  std::optional<RadioId> best;
+  const auto get_rank = [&](RadioId radio) {
+    return std::tuple(failure_counts_[radio] >= O(fsw, 3), neighbors_[radio].walk_cycle < cycle_ - 1, O(geo, 0) ? int(get_distance_cm(get_cell_center(table_[radio].track.cell), get_cell_center(table_[context_.get_own_id()].track.cell))) : -neighbors_[radio].margin_db);
+  };
+  for (const FrontierEntry& entry : token_.frontier) {
+    if (entry.path_index >= path_index_ || (neighbors_.is_member(entry.radio) && failure_counts_[entry.radio] == 0)) best = !best || get_rank(entry.radio) < get_rank(*best) ? entry.radio : best;
   }
-  const bool is_relay = lease_.get_role() == Role::relay;
-  return {.target = *caller_, .kind = HandoffKind::result, .has_recruited = has_recruited_, .size = std::uint8_t(is_relay || size_ > 1 ? std::min(size_, 200) : 0),
-          .reach = std::uint8_t(is_relay && !is_driving(table_[context_.get_own_id()].track.motion) ? std::max(reach_, own_reach_) : reach_), .pinned = std::uint8_t(pinned)};
+  while (!best && token_.frontier.size() > 0) {
+    const int goal = std::ranges::max(token_.frontier, {}, &FrontierEntry::path_index).path_index;
+    const auto rank = [&](RadioId radio) { return std::pair(!neighbors_.is_neighbor(radio), failure_counts_[radio] / 3); };
+    for (int index = goal; index < path_index_; ++index) {
+      const RadioId radio = token_.path.begin()[index];
+      if ((neighbors_.is_neighbor(radio) || index + 1 == path_index_) && is_reachable(radio) && (!best || rank(radio) < rank(*best))) best = radio;
+    }
+    if (!best) STAT("noreturn"), erase_frontier(token_, [&](const FrontierEntry& entry) { return entry.path_index == goal; });
+  }
+  return best;
 }
 
-std::optional<Move> TokenWalk::plan_move(double time_share, double remaining_bytes) {
-  Move move;
-  if (detour_) {
-    Handoff& handoff = *detour_->handoff;
-    if (handoff.origin && edges_[handoff.target].failure_count >= O(maxd, 1)) detour_ = Move{detour_->pass, Handoff{.target = *handoff.origin, .kind = HandoffKind::rejection}};
-    move = *detour_;
-  } else if (pass_ == FrameKind::gather) {
-    std::optional<RadioId> next;
-    HandoffKind kind = HandoffKind::call;
-    if (!return_ && time_share < O(gdead, 0.6)) {
-      if (lease_.needs_successor() && (next = select_proxy(context_.get_own_id())) && neighbors_[*next].margin_db >= 25 && table_[*next].track.motion == foot_motion) kind = HandoffKind::appointment, STAT("succ");
-      else next = select_member();
-      if (next && kind == HandoffKind::call && edges_[*next].failure_count == 1 && neighbors_[*next].walk_cycle < cycle_ - 1) {
-        // The link is broken rather than lossy, so a proxy has to become a relay.
-        ++edges_[*next].failure_count;
-        STAT("broken");
-        next = select_proxy(*next).value_or(*next);
-      }
-      if (!next && (!has_recruited_ || !O(onerec, 1)) && lease_.get_role() == Role::relay && (next = select_volunteer())) STAT("recruit"), has_recruited_ = true;
-    }
-    if (next) {
-      move = {pass_, Handoff{.target = *next, .kind = kind, .depth = std::uint8_t(depth_), .quota_level = std::uint8_t(quota_level_)}, leader_};
-    } else if (must_return_) {
-      if (!return_) return_ = finish_visit();
-      return_->has_recruited = false;
-      move = {pass_, return_, std::nullopt, Content::upward};
-    } else {
-      last_size_ = size_;
-      STAT("gt", 0, time_share);
-      set_quota(remaining_bytes * O(sq, 0.55) / (size_ + 1));
-      is_appointing_ = is_next_leader_ && pinned_ == 0 && std::ranges::count_if(edges_, [](const Edge& edge) { return edge.size > 0; }) == 1 && lease_.may_resign();
-      start_pass(FrameKind::spread, std::nullopt, false);
-    }
+std::optional<Move> TokenWalk::plan_move(double time_share) {
+  std::optional<RadioId> target = select_target();
+  if (pass_ == FrameKind::gather && (!target || time_share > O(gdead, 0.6))) {
+    STAT("gt", 0, time_share);
+    STAT("members", 0, token_.path.size());
+    const RadioId radio = token_.path.begin()[std::min<int>(path_index_, token_.path.size() - 1)];
+    token_ = {.member_count = static_cast<std::uint8_t>(token_.path.size())};
+    start_pass(FrameKind::spread);
+    visit_radio(radio, -1);
+    target = select_target();
   }
-  if (!detour_ && pass_ == FrameKind::spread) {
-    int count = 0;
-    const std::optional<RadioId> child = select_child(count);
-    move.pass = pass_;
-    if (!has_sent_block_ || (child && edges_[*child].failure_count > 0)) move.content = Content::block;
-    if (child || move.content == Content::block) move.leader = leader_;
-    if (child) {
-      move.handoff = Handoff{.target = *child, .kind = is_appointing_ && !caller_ ? HandoffKind::appointment : HandoffKind::call, .must_return = must_return_ || count > 1, .quota_level = std::uint8_t(quota_level_)};
-    } else if (must_return_) {
-      move.handoff = Handoff{.target = *caller_, .kind = HandoffKind::result};
-    } else {
-      return move.content == Content::none ? std::nullopt : std::optional(move);
-    }
-  }
-  const int failure_count = edges_[move.handoff->target].failure_count;
-  if (failure_count >= O(maxp, 12)) return std::nullopt;
-  move.handoff->proxy = failure_count % int(O(pcyc, 4)) != 0 && !move.handoff->origin && move.handoff->kind != HandoffKind::rejection ? select_proxy(move.handoff->target) : std::nullopt;
-  move.retry_count = move.handoff->proxy ? 0 : failure_count;
+  Move move{pass_, *leader_, std::nullopt, pass_ == FrameKind::gather || needs_block_ ? Content::block : Content::none};
+  if (!target) return move.content == Content::none ? std::nullopt : std::optional(move);
+  Handoff& handoff = move.handoff.emplace(token_);
+  handoff.target = *target;
+  handoff.is_weak = std::ranges::any_of(token_.frontier, [&](const FrontierEntry& entry) { return entry.radio == target && entry.is_weak; });
+  const int failure_count = failure_counts_[*target];
+  handoff.proxy = failure_count % int(O(pcyc, 4)) != 0 ? select_proxy(*target) : std::nullopt;
+  erase_frontier(handoff, [&](const FrontierEntry& entry) { return entry.radio == target && !handoff.proxy; });
+  move.retry_count = handoff.proxy ? 0 : failure_count;
+  if (move.retry_count > 0) move.content = Content::block;
+  if (is_resigning_) leader_ = move.leader = *target;
   return move;
 }
 
 void TokenWalk::record_result(const Move& move, bool is_delivered) {
-  has_sent_block_ |= move.content == Content::block;
-  if (!move.handoff) return;
-  const Handoff& handoff = *move.handoff;
-  Edge& edge = edges_[handoff.target];
-  if (!is_delivered) {
-    ++edge.failure_count;
-    if (handoff.proxy) ++edges_[*handoff.proxy].failure_count;
+  needs_block_ = false;
+  if (!is_delivered || (move.handoff->proxy)) {
+    ++failure_counts_[move.handoff->target];
+    if (move.handoff->proxy) ++failure_counts_[*move.handoff->proxy];
   }
-  if (detour_) return;
-  if (handoff.kind == HandoffKind::result) {
-    // A subtree that cannot return the token still spreads what it has gathered.
-    if (edge.failure_count >= O(maxp, 12)) { STAT("noreturn"); must_return_ = false; }
-    return;
-  }
-  const bool is_member = pass_ == FrameKind::spread || neighbors_.is_member(handoff.target);
-  edge.is_done = is_delivered || edge.failure_count >= (pass_ == FrameKind::spread ? O(maxsp, 8) : !is_member ? 1 : neighbors_[handoff.target].walk_cycle < cycle_ - 1 ? O(maxl, 3) : O(maxf, 6));
-  if (!is_delivered && edge.is_done && is_member) STAT(pass_ == FrameKind::gather ? "lostg" : "losts");
-  if (is_delivered && pass_ == FrameKind::spread && handoff.kind == HandoffKind::appointment) is_next_leader_ = false, lease_.resign();
 }
 
 }  // namespace ridgeline::core

@@ -50,24 +50,21 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, TokenUplin
 template <typename Coder>
 void code_handoff(Coder& coder, std::uint32_t radio_count, FrameKind pass, Handoff& handoff) {
   code_index(coder, radio_count, handoff.target);
-  for (std::optional<RadioId>* radio : {&handoff.proxy, &handoff.origin}) {
-    if (code_presence(coder, 8, *radio)) {
-      code_index(coder, radio_count, **radio);
-    }
-  }
-  bool is_rare = handoff.kind >= HandoffKind::appointment, is_back = !handoff.is_call();
-  coder.code_flag(32, is_rare);
-  coder.code_flag(2, is_back);
-  handoff.kind = HandoffKind(2 * is_rare + is_back);
-  NumberModel count_model{{{{1, 6}, {1, 4}, {2, 4}, {2, 2}, {6, 1}}}, {}}, small{{{{6, 2}}}, {}};
-  if (handoff.is_call()) {
-    code_index(coder, 8, handoff.quota_level);
-    if (pass == FrameKind::spread) coder.code_flag(2, handoff.must_return);
-    else code_number(coder, count_model, handoff.depth);
-  } else if (pass == FrameKind::gather && !is_rare) {
-    code_number(coder, count_model, handoff.size);
-    code_number(coder, small, handoff.reach);
-    code_number(coder, small, handoff.pinned);
+  if (code_presence(coder, 8, handoff.proxy)) code_index(coder, radio_count, *handoff.proxy);
+  coder.code_flag(8, handoff.is_weak);
+  NumberModel count_model{{{{1, 16}, {1, 6}, {1, 4}, {2, 3}, {6, 2}}}, {}}, frontier_model{{{{2, 6}, {3, 3}, {6, 2}}}, {}};
+  code_number(coder, count_model, handoff.member_count);
+  std::size_t size = handoff.path.size();
+  code_number(coder, count_model, size);
+  handoff.path.resize(require(coder, size <= handoff.path.capacity && size > 0) ? size : 1);
+  for (RadioId& radio : handoff.path) code_index(coder, radio_count, radio);
+  size = handoff.frontier.size();
+  code_number(coder, frontier_model, size);
+  handoff.frontier.resize(require(coder, size <= handoff.frontier.capacity) ? size : 0);
+  for (FrontierEntry& entry : handoff.frontier) {
+    code_index(coder, radio_count, entry.radio);
+    code_index(coder, handoff.path.size(), entry.path_index);
+    coder.code_flag(3, entry.is_weak);
   }
 }
 
@@ -83,7 +80,7 @@ void code_header(Coder& coder, const Schedule& schedule, FrameHeader& header) {
     if (code_presence(coder, 2, header.handoff)) {
       code_handoff(coder, radio_count, header.kind, *header.handoff);
     }
-    if (code_presence(coder, 2, header.leader)) code_index(coder, 2 * radio_count, *header.leader);
+    code_index(coder, 2 * radio_count, header.leader);
   } else {
     code_index(coder, max_power_level_count, header.power_index);
     if (header.kind == FrameKind::request) {

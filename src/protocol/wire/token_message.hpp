@@ -36,16 +36,21 @@ struct TokenUplink {
 enum class FrameKind : std::uint8_t { gather, spread, request, reply };
 
 /// The token: the right to send, and the state of the depth-first search.
-enum class HandoffKind : std::uint8_t { call, result, appointment, rejection };
+struct FrontierEntry {
+  RadioId radio = 0;
+  /// The index in `Token::path` of the last radio that hears it.
+  std::uint8_t path_index = 0;
+  /// No radio of the path has a strong link to it.
+  bool is_weak = false;
+  friend bool operator==(const FrontierEntry&, const FrontierEntry&) = default;
+};
 struct Handoff {
   RadioId target = 0;
-  HandoffKind kind = HandoffKind::call;
-  std::optional<RadioId> proxy, origin;
-  bool must_return = false;
-  std::uint8_t depth = 0, quota_level = 0;
-  bool has_recruited = false;
-  std::uint8_t size = 0, reach = 0, pinned = 0;
-  bool is_call() const { return kind == HandoffKind::call || kind == HandoffKind::appointment; }
+  std::optional<RadioId> proxy;
+  bool is_weak = false;
+  InlineList<RadioId, 96> path;
+  InlineList<FrontierEntry, 32> frontier;
+  std::uint8_t member_count = 0;
   friend bool operator==(const Handoff&, const Handoff&) = default;
 };
 
@@ -60,7 +65,7 @@ struct FrameHeader {
 
   // In a walk:
   /// The radio that started the walk. The lowest number wins where two walks meet.
-  std::optional<RadioId> leader;
+  RadioId leader = 0;
   /// The position of the frame in the sender's *turn*: its consecutive frames up to a handoff.
   std::uint8_t frame_index = 0;
   /// The turn has now carried every report of the cycle that the sender holds.
