@@ -4,7 +4,6 @@
 
 #include "protocol/dissemination/frame_builder.hpp"
 #include "protocol/dissemination/relay_lease.hpp"
-#include "protocol/dissemination/token_walk.hpp"
 #include "protocol/radio_node.hpp"
 
 namespace ridgeline::core {
@@ -12,7 +11,7 @@ namespace ridgeline::core {
 class TokenNode final : public RadioNode {
  public:
   TokenNode(const Provisioning& provisioning, const Settings& settings, Platform& platform);
-  [[nodiscard]] bool is_relay() const override { return lease_.get_role() != Role::listener; }
+  [[nodiscard]] bool is_relay() const override { return lease_.is_relay(); }
 
  private:
   void handle_clock_step(LocalTimeUs now_us) override;
@@ -27,41 +26,25 @@ class TokenNode final : public RadioNode {
 
   void start_cycle(LocalTimeUs now_us);
   void send_uplink(LocalTimeUs now_us);
-  void start_walk(LocalTimeUs now_us);
-  void start_turn(LocalTimeUs now_us, bool is_retry = false);
-  void send_turn_frame(LocalTimeUs now_us);
-  void check_handoff(LocalTimeUs now_us);
-  void send_request(LocalTimeUs now_us);
-  void send_reply(LocalTimeUs now_us);
-  void plan_request(LocalTimeUs now_us);
-  Slot find_slot(LocalTimeUs now_us, LocalTimeUs end_us) const;
-  LocalTimeUs send_frame(const Slot& slot, const FrameHeader& header, const char* name);
-
+  void plan_slots();
+  void send_frame(LocalTimeUs now_us);
+  void add_needs(TokenUplink& uplink);
+  bool is_won(int index) const;
+  void plan_next();
   RadioState& radio_;
   const Context& context_;
   NeighborTable neighbors_;
   RelayLease lease_;
   ReportLedger ledger_;
   FrameBuilder builder_;
-  TokenWalk walk_;
   Digest digest_;
   Body body_;
   Cycle cycle_ = never;
-  LocalTimeUs cycle_us_ = no_timeout, uplink_us_ = no_timeout, lead_us_ = no_timeout,
-              turn_us_ = no_timeout, check_us_ = no_timeout, request_us_ = no_timeout,
-              reply_us_ = no_timeout;
-  LocalTimeUs walk_begin_us_ = no_timeout, walk_end_us_ = 0;
-  Move move_;
-  int frame_index_ = 0, quota_ = 0;
-  int tenure_ = 0, attempts_ = 0, backoff_ = 0, spread_count_ = 0;
-  Cycle heard_cycle_ = never, request_cycle_ = never;
-  std::uint8_t reply_power_ = 0;
-  RadioId failed_peer_ = UINT16_MAX;
-  int unvisited_ = 0;
-  int members_ = 0;
-  bool is_short_ = false;
-  bool forward_block_ = false;
-  bool is_late_ = false;
+  LocalTimeUs cycle_us_ = no_timeout, uplink_us_ = no_timeout, plan_us_ = no_timeout, slot_us_ = no_timeout;
+  std::vector<RadioId> rivals_;
+  int slot_index_ = 0, slot_ticks_ = 1, slot_count_ = 0;
+  bool has_offered_ = false;
+  Cycle frame_cycle_ = never;
 };
 
 }  // namespace ridgeline::core

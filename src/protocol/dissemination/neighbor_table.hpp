@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "protocol/schedule.hpp"
@@ -8,50 +9,46 @@
 
 namespace ridgeline::core {
 
-/// What a radio has heard from one other radio.
 struct NeighborEntry {
   Cycle uplink_cycle = never;
-  /// The last cycle with a walk frame from it.
-  Cycle walk_cycle = never;
-  Cycle visit_cycle = never;
-  RadioId leader = 0;
-  std::uint8_t depth = 0;
-  bool is_open = false;
-  /// The smoothed signal strength above the sensitivity, at full power.
-  std::int8_t margin_db = 0;
-  Role role = Role::listener;
+  Cycle heard_cycle = never;
+  float margin_db = 0;
   std::uint8_t coverage = max_coverage;
   std::uint8_t offer = 0;
+  bool is_relay = false;
 };
 
-/// Link evidence. It needs no frames of its own, and each fact expires unless it is heard again.
+struct Peer {
+  RadioId radio = 0;
+  Cycle first_cycle = never;
+  std::optional<PeerLinks> links;
+  InlineList<std::uint16_t, 3> missing_counts;
+  Cycle count_cycle = never;
+  int deficit = 0;
+};
+
 class NeighborTable {
  public:
   NeighborTable(std::size_t radio_count, int shard_count);
 
-  void start_cycle(Cycle cycle) { cycle_ = cycle; }
+  void start_cycle(Cycle cycle);
   void record_uplink(RadioId sender, float margin_db, const TokenUplink& uplink);
-  void record_walk_frame(RadioId sender, float margin_db, const FrameHeader& header);
+  void record_frame(RadioId sender, float margin_db, const FrameHeader& header, int deficit);
 
   const NeighborEntry& operator[](RadioId radio) const { return entries_[radio]; }
   [[nodiscard]] RadioId get_size() const { return static_cast<RadioId>(entries_.size()); }
-  /// True if the radio's last scheduled uplink, or a later frame, was heard.
-  [[nodiscard]] bool is_neighbor(RadioId radio) const;
-  /// True for a relay or standby that was heard in a recent walk.
-  [[nodiscard]] bool is_member(RadioId radio) const;
-  /// Returns the value for `TokenUplink::coverage`.
+  std::span<const Peer> get_peers() const { return peers_; }
+  bool is_current(RadioId radio) const { return entries_[radio].heard_cycle >= cycle_ - O(ct, 2); }
   [[nodiscard]] std::uint8_t count_coverage() const;
-  /// Returns the number of neighbors that state `coverage` in an uplink after `since_cycle`.
   [[nodiscard]] int count_neighbors(std::uint8_t coverage, Cycle since_cycle) const;
-  /// Returns the last cycle in which a radio was first heard as a relay.
   [[nodiscard]] Cycle get_join_cycle() const { return join_cycle_; }
-  /// Returns the last cycle in which a relay was first heard in another role.
   [[nodiscard]] Cycle get_leave_cycle() const { return leave_cycle_; }
 
  private:
-  void record_margin(NeighborEntry& entry, float margin_db) const;
+  Peer* record_sender(RadioId sender, float margin_db, bool is_relay);
 
   std::vector<NeighborEntry> entries_;
+  std::vector<Peer> peers_;
   int shard_count_;
   Cycle cycle_ = 0;
   Cycle join_cycle_ = never;

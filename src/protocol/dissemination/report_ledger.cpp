@@ -5,7 +5,7 @@
 namespace ridgeline::core {
 namespace {
 
-void clear_bits(ItemMask& mask, ItemMask bits) { mask &= static_cast<ItemMask>(~bits); }
+void clear_bits(ItemMask& mask, unsigned bits) { mask &= static_cast<ItemMask>(~bits); }
 
 IncidentTimeS get_newest_time_s(const Subject& subject) {
   return std::max(subject.log_time_s, subject.track.confirmed_time_s);
@@ -14,7 +14,7 @@ IncidentTimeS get_newest_time_s(const Subject& subject) {
 }  // namespace
 
 ReportLedger::ReportLedger(const Context& context, SubjectTable& table)
-    : context_(context), table_(table), entries_(table.get_size()), overheard_(table.get_size()) {}
+    : context_(context), table_(table), entries_(table.get_size()) {}
 
 ItemMask ReportLedger::get_bit(IncidentTimeS time_s) const {
   return static_cast<ItemMask>(
@@ -26,26 +26,31 @@ IncidentTimeS ReportLedger::get_due_time_s(RadioId subject) const {
   return schedule.get_report_time_s(schedule.get_last_cycle(schedule.get_shard(subject), cycle_));
 }
 
-void ReportLedger::start_cycle(Cycle cycle, bool keeps_news) {
-  const IncidentTimeS time_s = context_.schedule.get_report_time_s(cycle_);
-  const ItemMask bit = get_bit(time_s);
+ItemMask ReportLedger::get_sendable(RadioId subject) const {
+  const Subject& state = table_[subject];
+  const IncidentTimeS now_s = context_.schedule.get_report_time_s(cycle_);
+  const int round_s = context_.schedule.get_round_s();
+  if (!table_.has_sendable_track(state, now_s)) return 0;
+  ItemMask items = anchor_bit;
+  for (int index = 0; index < log_depth; ++index) {
+    const IncidentTimeS time_s = state.log_time_s - index * round_s;
+    if (((state.logged >> index) & 1U) != 0 && time_s <= state.track.confirmed_time_s && time_s > now_s - log_depth * round_s) items |= get_bit(time_s);
+  }
+  return items;
+}
+
+void ReportLedger::start_cycle(Cycle cycle, bool is_relay) {
   for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
     LedgerEntry& entry = entries_[subject];
-    if (get_newest_time_s(table_[subject]) == time_s) {
-      const int count = entry.absence_count + (has_missed_cycle(0) ? 0 : 1);
-      entry.absence_count = (entry.carried & bit) != 0 ? 0 : std::min(count, log_depth);
+    if (!is_relay) {
+      if (entry.carried_time_s >= table_[subject].track.confirmed_time_s) entry.news = 0;
+      entry.repeats = entry.requested = 0;
     }
-    if (!keeps_news) {
-      clear_bits(entry.news, entry.absence_count > 0 ? entry.carried : entry.news);
-    }
-    entry.requested = keeps_news ? entry.requested : 0;
-    entry.reply = entry.in_flight = 0;
     entry.holdoff_cycles -= entry.holdoff_cycles > 0 ? 1 : 0;
-    entry.is_need_listed = false;
   }
-  for (int count = std::clamp(cycle - cycle_, 1, 64); count > 0; --count) {
-    missed_cycles_ = missed_cycles_ << 1U | 1U;
-  }
+  const int count = std::clamp<int>(cycle - cycle_, 1, least_missing_.size());
+  std::shift_right(least_missing_.begin(), least_missing_.end(), count);
+  std::fill_n(least_missing_.begin(), count, INT16_MAX);
   cycle_ = cycle;
 }
 
@@ -54,184 +59,136 @@ void ReportLedger::merge_step(RadioId subject, IncidentTimeS time_s, const Step&
   if (table_.merge_step(subject, time_s, step)) {
     LedgerEntry& entry = entries_[subject];
     const ItemMask bit = get_bit(time_s);
-    for (ItemMask* mask : {&entry.news, &entry.carried, &entry.requested}) {
-      clear_bits(*mask, bit);
-    }
-    entry.news |= is_newer || time_s == context_.schedule.get_report_time_s(cycle_) ? bit : 0;
+    for (ItemMask* mask : {&entry.news, &entry.repeats, &entry.requested}) clear_bits(*mask, bit);
+    if (is_newer) entry.news |= bit, entry.copy_count = 0, entry.is_forwarded = false;
   }
 }
 
 void ReportLedger::merge_anchor(RadioId subject, const Track& track) {
   if (table_.merge_anchor(subject, track)) {
-    entries_[subject].news |= anchor_bit;
-    clear_bits(entries_[subject].carried, anchor_bit | get_bit(track.confirmed_time_s));
+    entries_[subject].news = anchor_bit;
+    entries_[subject].repeats = entries_[subject].copy_count = 0;
   }
 }
 
-void ReportLedger::merge_uplink(RadioId sender, const TokenUplink& uplink) {
-  const IncidentTimeS time_s = context_.schedule.get_report_time_s(cycle_);
-  const IncidentTimeS previous_time_s = time_s - context_.schedule.get_round_s();
-  if (uplink.notice) {
-    table_.merge_notice(sender, *uplink.notice);
-  }
-  if (uplink.anchor) {
-    merge_anchor(sender, *uplink.anchor);
-    return;
-  }
-  if (uplink.previous_step && previous_time_s >= 0) {
-    merge_step(sender, previous_time_s, *uplink.previous_step);
-  }
-  merge_step(sender, time_s, uplink.step);
-}
-
-void ReportLedger::record_block(RadioId sender, const FrameHeader& header) {
-  const bool is_contiguous = header.frame_index == 0 ||
-                             (sender == turn_sender_ && header.frame_index == next_frame_index_);
-  turn_sender_ = sender;
-  next_frame_index_ = is_contiguous ? header.frame_index + 1 : 0;
-  if (is_contiguous && header.kind == FrameKind::spread && header.is_block_complete) {
-    missed_cycles_ &= ~std::uint64_t{1};
+void ReportLedger::queue_answer(const NeedEntry& need) {
+  const Subject& state = table_[need.subject];
+  const ItemMask answer = table_.find_answer(need, get_due_time_s(need.subject));
+  LedgerEntry& entry = entries_[need.subject];
+  entry.requested |= answer & anchor_bit;
+  for (int index = 0; index < log_depth; ++index) {
+    if (((answer >> index) & 1U) != 0) entry.requested |= get_bit(state.log_time_s - index * context_.schedule.get_round_s());
   }
 }
 
-void ReportLedger::merge_frame(RadioId sender, const FrameHeader& header, const Digest& digest) {
+void ReportLedger::merge_uplink(RadioId sender, const TokenUplink& uplink, bool is_addressed) {
+  const Schedule& schedule = context_.schedule;
+  const IncidentTimeS time_s = schedule.get_report_time_s(cycle_);
+  const IncidentTimeS previous_time_s = time_s - schedule.get_round_s();
+  LedgerEntry& entry = entries_[sender];
+  // A sender that repeats nothing has heard its last report from a relay, which this radio has not.
+  entry.absence_count = entry.carried_time_s >= previous_time_s ? 0 : std::min(entry.absence_count + (uplink.anchor || uplink.previous_step ? 0 : 1), 9);
+  if (uplink.notice) table_.merge_notice(sender, *uplink.notice);
+  if (uplink.previous_step && previous_time_s >= 0) merge_step(sender, previous_time_s, *uplink.previous_step);
+  if (uplink.anchor) merge_anchor(sender, *uplink.anchor);
+  else merge_step(sender, time_s, uplink.step);
+  if (uplink.forwarded && uplink.forwarded->subject != context_.get_own_id()) {
+    merge_step(uplink.forwarded->subject, time_s - schedule.get_cycle_s(), uplink.forwarded->step);
+    entries_[uplink.forwarded->subject].is_forwarded = true;
+  }
+  for (const RangeNeed& range : uplink.needs) {
+    for (int subject = range.first, count = 1 << range.size_class; is_addressed && count > 0; --count) {
+      queue_answer({RadioId(subject), range.step_mask == 0 ? NeedKind::anchor : NeedKind::steps, range.step_mask});
+      subject += schedule.get_shard_count();
+      if (subject >= table_.get_size()) subject = subject % schedule.get_shard_count() + 1, count = subject == schedule.get_shard_count() || subject >= table_.get_size() ? 0 : count;
+    }
+  }
+}
+
+int ReportLedger::merge_frame(const FrameHeader& header, const Digest& digest, float margin_db) {
   const RadioId own_id = context_.get_own_id();
-  if (header.frame_index == 0 || sender != turn_sender_) std::ranges::fill(overheard_, 0);
-  const auto record_carried = [&](RadioId subject, ItemMask bits) {
+  const auto record_carried = [&](RadioId subject, IncidentTimeS time_s, ItemMask bits) {
     LedgerEntry& entry = entries_[subject];
-    entry.carried |= bits;
-    clear_bits(entry.reply, bits);
-    overheard_[subject] |= bits;
-    if (!header.is_walk() && digest.steps.size() > 16) clear_bits(entry.news, bits & step_bits);
-    if (header.is_walk() || O(rcancel, 1)) {
-      clear_bits(entry.requested, bits);
+    entry.carried_time_s = std::max(entry.carried_time_s, time_s);
+    if (margin_db >= O(cancel, 15)) clear_bits(entry.requested, bits);
+    if (time_s >= table_[subject].track.confirmed_time_s) {
+      entry.absence_count = 0;
+      if (++entry.copy_count >= O(copies, 3)) clear_bits(entry.repeats, bits);
+      if (entry.copy_count >= O(copies1, 99)) clear_bits(entry.news, bits);
     }
   };
   // Steps come first, oldest first, so that an anchor is news only where they do not suffice.
   for (std::size_t index = digest.steps.size(); index-- > 0;) {
     const StepEntry& entry = digest.steps[index];
     const IncidentTimeS time_s = context_.schedule.get_report_time_s(cycle_ - entry.cycle_age);
-    if (entry.subject != own_id) {
-      merge_step(entry.subject, time_s, entry.step);
-    }
-    record_carried(entry.subject, get_bit(time_s));
+    if (entry.subject != own_id) merge_step(entry.subject, time_s, entry.step);
+    record_carried(entry.subject, time_s, get_bit(time_s));
   }
   for (const AnchorEntry& entry : digest.anchors) {
-    if (entry.subject != own_id) {
-      merge_anchor(entry.subject, entry.track);
-    }
-    record_carried(entry.subject, anchor_bit);
-    if (entry.track.confirmed_time_s == get_newest_time_s(table_[entry.subject])) {
-      entries_[entry.subject].carried |= step_bits;
-    }
-  }
-  if (header.is_walk()) {
-    record_block(sender, header);
+    if (entry.subject != own_id) merge_anchor(entry.subject, entry.track);
+    record_carried(entry.subject, entry.track.confirmed_time_s, anchor_bit);
   }
   for (const NeedEntry& need : digest.needs) {
-    LedgerEntry& entry = entries_[need.subject];
-    if (header.is_walk()) {
-      entry.requested |= table_.find_answer(need, get_due_time_s(need.subject));
-      entry.holdoff_cycles = O(hold, 1);
-    } else if (header.kind == FrameKind::request && header.peer == own_id) {
-      entry.reply |= table_.find_answer(need, get_due_time_s(need.subject));
-    }
+    queue_answer(need);
+    entries_[need.subject].holdoff_cycles = O(hold, 1);
   }
+  int age = 0;
+  for (const int count : header.missing_counts) ++age, least_missing_[age] = std::min(least_missing_[age], count);
+  return age == 0 ? 0 : *(header.missing_counts.end() - 1) - count_missing(age, false);
 }
 
-void ReportLedger::restore_turn() { for (LedgerEntry& entry : entries_) entry.requested |= entry.last_turn; }
-
-void ReportLedger::adopt_turn(bool) {
-  int late_count = 0;
-  const Schedule& schedule = context_.schedule;
-  for (RadioId subject = 0; subject < table_.get_size(); ++subject) late_count += (overheard_[subject] & ~(schedule.get_shard(subject) == cycle_ % schedule.get_shard_count() ? get_bit(schedule.get_report_time_s(cycle_)) : 0)) != 0;
-  for (RadioId subject = 0; late_count <= O(twice, 16) && subject < table_.get_size(); ++subject) entries_[subject].news |= overheard_[subject] & step_bits;
-}
-
-void ReportLedger::record_sent(const FrameHeader& header, const Digest& digest) {
-  for (const StepEntry& entry : digest.steps) {
-    entries_[entry.subject].in_flight |=
-        get_bit(context_.schedule.get_report_time_s(cycle_ - entry.cycle_age));
-  }
-  for (const AnchorEntry& entry : digest.anchors) {
-    entries_[entry.subject].in_flight |= anchor_bit;
-  }
-  if (header.is_walk()) {
-    record_block(context_.get_own_id(), header);
-    for (const NeedEntry& need : digest.needs) {
-      entries_[need.subject].is_need_listed = true;
-    }
-  }
-}
-
-void ReportLedger::finish_turn(FrameKind kind, bool is_delivered) {
-  const Schedule& schedule = context_.schedule;
-  const auto get_current_bit = [&](RadioId subject) { return schedule.get_shard(subject) == cycle_ % schedule.get_shard_count() ? get_bit(schedule.get_report_time_s(cycle_)) : 0; };
-  int late_count = 0;
-  for (RadioId subject = 0; subject < table_.get_size(); ++subject) late_count += entries_[subject].in_flight && (entries_[subject].in_flight & ~get_current_bit(subject)) != 0;
-  for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
+void ReportLedger::record_sent(const Digest& digest) {
+  const auto record = [&](RadioId subject, ItemMask bit, bool may_repeat) {
     LedgerEntry& entry = entries_[subject];
-    if (is_delivered && entry.in_flight) {
-      entry.carried |= (entry.in_flight & anchor_bit) != 0 ? anchor_bit | step_bits : entry.in_flight;
-      clear_bits(entry.requested, kind == FrameKind::reply && entry.reply != 0 ? 0 : entry.in_flight);
-      // The spread pass repeats the steps of the gather pass, but not its anchors.
-      if (kind != FrameKind::reply)
-        clear_bits(entry.news, kind == FrameKind::gather ? entry.in_flight & (late_count > O(twice, 16) ? ~get_current_bit(subject) : anchor_bit) : entry.in_flight);
-    }
-    entry.last_turn = entry.in_flight;
-    entry.in_flight = entry.reply = 0;
-  }
+    const bool is_repeated = may_repeat && (entry.news & bit) != 0 && entry.copy_count < O(copies, 3);
+    for (ItemMask* mask : {&entry.news, &entry.repeats, &entry.requested}) clear_bits(*mask, bit == anchor_bit ? get_sendable(subject) : bit);
+    entry.repeats |= is_repeated ? bit : 0;
+    entry.carried_time_s = std::max(entry.carried_time_s, table_[subject].track.confirmed_time_s);
+  };
+  for (const StepEntry& entry : digest.steps) record(entry.subject, get_bit(context_.schedule.get_report_time_s(cycle_ - entry.cycle_age)), true);
+  for (const AnchorEntry& entry : digest.anchors) record(entry.subject, anchor_bit, O(arep, 1));
+  for (const NeedEntry& need : digest.needs) entries_[need.subject].holdoff_cycles = 1;
 }
 
 int ReportLedger::count_absent_reports() const {
-  const IncidentTimeS oldest_s =
-      context_.schedule.get_report_time_s(cycle_) - context_.schedule.get_round_s();
+  const IncidentTimeS oldest_s = context_.schedule.get_report_time_s(cycle_) - context_.schedule.get_round_s();
   int count = 0, single_count = 0;
   for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
     const LedgerEntry& entry = entries_[subject];
-    if (entry.absence_count > 0) {
-      const IncidentTimeS time_s = get_newest_time_s(table_[subject]);
-      (entry.absence_count > 1 ? count : single_count) += time_s >= oldest_s && (entry.carried & get_bit(time_s)) == 0 ? 1 : 0;
-    }
+    if (entry.absence_count > 0 && get_newest_time_s(table_[subject]) >= oldest_s) (entry.absence_count > 1 ? count : single_count) += entry.absence_count > 2 ? 2 : 1;
   }
-  return count + single_count / O(single, 8);
+  return count + single_count / O(single, 6);
 }
 
-void ReportLedger::update_missed_cycles() {
+int ReportLedger::count_missing(int age, bool counts_unsent) const {
   const Schedule& schedule = context_.schedule;
-  for (int age = 0; age < schedule.get_shard_count() && age <= cycle_; ++age) {
-    if (!has_missed_cycle(age)) {
-      continue;
-    }
-    const IncidentTimeS time_s = schedule.get_report_time_s(cycle_ - age);
-    int held_count = 0;
-    int missing_count = 0;
-    for (int subject = (cycle_ - age) % schedule.get_shard_count(); subject < table_.get_size();
-         subject += schedule.get_shard_count()) {
-      const IncidentTimeS newest_s = get_newest_time_s(table_[static_cast<RadioId>(subject)]);
-      held_count += newest_s >= time_s ? 1 : 0;
-      missing_count += newest_s == time_s - schedule.get_round_s() ? 1 : 0;
-    }
-    if (missing_count * O(miss, 12) <= held_count) {
-      missed_cycles_ &= ~(std::uint64_t{1} << age);
-    }
+  const IncidentTimeS time_s = schedule.get_report_time_s(cycle_ - age);
+  if (time_s < 0) return 0;
+  const unsigned unsent_bits = counts_unsent ? anchor_bit | get_bit(time_s) : 0;
+  int count = 0;
+  for (int subject = (cycle_ - age) % schedule.get_shard_count(); subject < table_.get_size(); subject += schedule.get_shard_count())
+    count += table_[subject].track.confirmed_time_s < time_s || ((entries_[subject].news | (O(crep, 0) ? entries_[subject].repeats : 0)) & unsent_bits) != 0;
+  return count;
+}
+
+void ReportLedger::update_incomplete() {
+  for (int age = 1; age <= context_.schedule.get_shard_count(); ++age) {
+    const int count = count_missing(age, false);
+    is_incomplete_[age] = count - least_missing_[age] >= O(mind, 2);
   }
 }
 
-std::optional<NeedEntry> ReportLedger::find_need(RadioId subject, Cycle last_cycle) const {
+std::optional<NeedEntry> ReportLedger::find_need(RadioId subject) const {
   const Schedule& schedule = context_.schedule;
   const Subject& state = table_[subject];
-  const Cycle due_cycle = schedule.get_last_cycle(schedule.get_shard(subject), cycle_);
-  const IncidentTimeS due_s = schedule.get_report_time_s(due_cycle);
-  const bool is_missed = due_cycle <= last_cycle && has_missed_cycle(cycle_ - due_cycle);
-  if (subject == context_.get_own_id() || (!is_missed && !state.has_gap()) ||
-      get_newest_time_s(state) < std::max(0, due_s - schedule.get_round_s())) {
-    return std::nullopt;
-  }
+  const IncidentTimeS now_s = schedule.get_report_time_s(cycle_);
+  if (state.track.confirmed_time_s >= now_s - schedule.get_round_s() || subject == context_.get_own_id() || entries_[subject].holdoff_cycles > 0) return std::nullopt;
+  const IncidentTimeS due_s = get_due_time_s(subject);
+  const int age = due_s == now_s ? schedule.get_shard_count() : (now_s - due_s) / schedule.get_cycle_s();
+  if (!is_incomplete_[age] && !(state.has_gap() && state.log_time_s >= due_s - schedule.get_round_s())) return std::nullopt;
   std::optional<NeedEntry> need = table_.find_need(subject, due_s);
-  if (need && due_cycle > last_cycle && need->step_mask > 1) {
-    clear_bits(need->step_mask, 1);
-  }
+  if (need && need->kind == NeedKind::silent) need->kind = NeedKind::anchor;
+  if (need && due_s == now_s && need->step_mask > 1) clear_bits(need->step_mask, 1);
   return need;
 }
 

@@ -27,6 +27,26 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, TokenUplin
   if (code_presence(coder, 256, uplink.notice)) {
     code_uplink_notice(coder, schedule.get_report_time_s(cycle + 1), *uplink.notice);
   }
+  if (code_presence(coder, 32, uplink.forwarded)) {
+    const int shard = (cycle + schedule.get_shard_count() - 1) % schedule.get_shard_count();
+    int index = uplink.forwarded->subject / schedule.get_shard_count();
+    code_index(coder, std::max(1, schedule.get_shard_size(shard)), index);
+    uplink.forwarded->subject = schedule.get_member(shard, index);
+    ReportModel::for_digest(schedule.get_error_bound_m()).code_step(coder, uplink.forwarded->step);
+  }
+  for (std::size_t index = 0; index < uplink.needs.capacity; ++index) {
+    bool has_need = index < uplink.needs.size();
+    coder.code_flag(index == 0 ? 16 : 2, has_need);
+    if (!has_need) break;
+    if (index == 0) code_index(coder, relay_label_count, uplink.relay_label);
+    uplink.needs.resize(std::max(uplink.needs.size(), index + 1));
+    RangeNeed& need = uplink.needs.begin()[index];
+    code_index(coder, schedule.get_radio_count(), need.first);
+    code_index(coder, std::bit_width(unsigned(schedule.get_radio_count())) + 1, need.size_class);
+    code_index(coder, 8, need.step_mask);
+  }
+  coder.account(Purpose::repair);
+  coder.code_flag(16, uplink.is_relay);
   // In unary, from the highest value down.
   std::uint8_t coverage = max_coverage;
   for (; coverage > 0; --coverage) {
@@ -48,45 +68,13 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, TokenUplin
 }
 
 template <typename Coder>
-void code_handoff(Coder& coder, std::uint32_t radio_count, FrameKind pass, Handoff& handoff) {
-  code_index(coder, radio_count, handoff.target);
-  if (code_presence(coder, 8, handoff.proxy)) code_index(coder, radio_count, *handoff.proxy);
-  coder.code_flag(8, handoff.is_weak);
-  NumberModel count_model{{{{1, 16}, {1, 6}, {1, 4}, {2, 3}, {6, 2}}}, {}}, frontier_model{{{{2, 6}, {3, 3}, {6, 2}}}, {}};
-  code_number(coder, count_model, handoff.member_count);
-  std::size_t size = handoff.path.size();
-  code_number(coder, count_model, size);
-  handoff.path.resize(require(coder, size <= handoff.path.capacity && size > 0) ? size : 1);
-  for (RadioId& radio : handoff.path) code_index(coder, radio_count, radio);
-  size = handoff.frontier.size();
-  code_number(coder, frontier_model, size);
-  handoff.frontier.resize(require(coder, size <= handoff.frontier.capacity) ? size : 0);
-  for (FrontierEntry& entry : handoff.frontier) {
-    code_index(coder, radio_count, entry.radio);
-    code_index(coder, handoff.path.size(), entry.path_index);
-    coder.code_flag(3, entry.is_weak);
-  }
-}
-
-template <typename Coder>
 void code_header(Coder& coder, const Schedule& schedule, FrameHeader& header) {
   const auto radio_count = static_cast<std::uint32_t>(schedule.get_radio_count());
-  code_index(coder, 4, header.kind);
-  code_index(coder, 3, header.role);
-  if (header.is_walk()) {
-    NumberModel index_model{{{{12, 1}}}, {}};
-    code_number(coder, index_model, header.frame_index);
-    if (header.kind == FrameKind::spread) coder.code_flag(2, header.is_block_complete);
-    if (code_presence(coder, 2, header.handoff)) {
-      code_handoff(coder, radio_count, header.kind, *header.handoff);
-    }
-    code_index(coder, 2 * radio_count, header.leader);
-  } else {
-    code_index(coder, max_power_level_count, header.power_index);
-    if (header.kind == FrameKind::request) {
-      code_index(coder, radio_count, header.peer);
-    }
-  }
+  coder.code_fraction(1, 64, header.is_relay);
+  if (code_presence(coder, 32, header.invitee)) code_index(coder, radio_count, *header.invitee);
+  if (code_presence(coder, 6, header.links)) code_list(coder, *header.links, [&](Link& link) { code_index(coder, radio_count, link.radio); coder.code_flag(3, link.is_weak); });
+  NumberModel model;
+  code_list(coder, header.missing_counts, [&](std::uint16_t& count) { code_number(coder, model, count); });
   coder.account(Purpose::control);
 }
 
