@@ -66,10 +66,11 @@ void TokenNode::add_needs(TokenUplink& uplink) {
       const auto need = ledger_.find_need(subject);
       const Subject& state = radio_.table[subject];
       if (!need) continue;
-      if (state.has_gap() ? ledger_[subject].carried_time_s <= state.track.confirmed_time_s && best->deficit >= 0 : need->kind != NeedKind::steps && best->deficit > -O(sil, 20)) continue;
+      if (state.has_gap() ? ledger_[subject].carried_time_s <= state.track.confirmed_time_s && best->deficit >= 0 : need->kind != NeedKind::steps && best->deficit > -O(sil, 10)) continue;
+      if (!state.has_gap() && best->deficit > -O(ldef, 4)) continue;
       const bool is_anchor = need->kind != NeedKind::steps;
       int& index = open[is_anchor];
-      if (index < 0 || position - ranges[index].last > (is_anchor ? O(agap, 12) : O(sgap, 40))) index = ranges.size(), ranges.push_back({{RadioId(subject)}, position, position, INT32_MAX});
+      if (index < 0 || position - ranges[index].last > (is_anchor ? O(agap, 4) : O(sgap, 20))) index = ranges.size(), ranges.push_back({{RadioId(subject)}, position, position, INT32_MAX});
       Range& range = ranges[index];
       range.last = position;
       range.need.step_mask |= need->step_mask;
@@ -78,7 +79,7 @@ void TokenNode::add_needs(TokenUplink& uplink) {
     }
   }
   std::ranges::stable_sort(ranges, std::greater{}, &Range::count);
-  for (const Range& range : ranges) uplink.needs.append(range.need);
+  for (const Range& range : ranges) if (range.count * O(dens, 99) >= 1 << range.need.size_class) uplink.needs.append(range.need);
 }
 
 void TokenNode::send_uplink(LocalTimeUs now_us) {
@@ -106,7 +107,7 @@ void TokenNode::send_uplink(LocalTimeUs now_us) {
   input.attributes.has_emergency = radio_.emergency.is_raised_since_boot();
   const LedgerEntry& entry = ledger_[own_id];
   const int uncarried = is_relay() ? 0 : (own.track.confirmed_time_s - entry.carried_time_s + schedule.get_round_s() - 1) / schedule.get_round_s();
-  input.is_anchor_required = uncarried >= (own.track.is_chain_start ? 1 : O(uanch, 2));
+  input.is_anchor_required = uncarried >= O(uanch, 4) || (uncarried > 0 && (own.log_time_s != own.track.confirmed_time_s || ((1 << uncarried) - 1) & ~own.logged)) || (uncarried > 0 && entry.need_cycle >= cycle_ - 2);
   TokenUplink uplink;
   uplink.offer = lease_.make_offer(ledger_.count_absent_reports());
   uplink.is_relay = is_relay();
@@ -115,7 +116,7 @@ void TokenNode::send_uplink(LocalTimeUs now_us) {
   if (!is_relay() && uplink.coverage > 0 && O(fwd, 1)) {
     for (int s = (cycle_ - 1) % schedule.get_shard_count(); s < schedule.get_radio_count(); s += schedule.get_shard_count()) {
       const IncidentTimeS t = time_s - schedule.get_cycle_s();
-      if (radio_.table[s].log_time_s == t && ledger_[s].carried_time_s < t && !ledger_[s].is_forwarded && neighbors_[s].coverage <= O(fwdk, 2) && !neighbors_[s].is_relay && (!uplink.forwarded || neighbors_[s].margin_db > neighbors_[uplink.forwarded->subject].margin_db)) uplink.forwarded = radio_.table.make_step_entry(s, 0, cycle_);
+      if (radio_.table[s].log_time_s == t && ledger_[s].carried_time_s < t && !ledger_[s].is_forwarded && neighbors_[s].coverage <= O(fwdk, 3) && !neighbors_[s].is_relay && (!uplink.forwarded || neighbors_[s].margin_db > neighbors_[uplink.forwarded->subject].margin_db)) uplink.forwarded = radio_.table.make_step_entry(s, 0, cycle_);
     }
   }
   input.attributes.sparseness = is_relay();
@@ -124,13 +125,14 @@ void TokenNode::send_uplink(LocalTimeUs now_us) {
     if (!report) return;
     uplink.anchor = report->anchor;
     uplink.step = report->step;
-    uplink.previous_step.reset();
-    if (!uplink.anchor && uncarried > 0 && own.log_time_s == own.track.confirmed_time_s) uplink.previous_step = own.log[0];
+    uplink.previous_steps = {};
+    for (int index = 0; !uplink.anchor && index < uncarried; ++index) uplink.previous_steps.append(own.log[index]);
     encode_token_uplink(schedule, cycle_, uplink, body_);
     if (body_.size <= *capacity) break;
     if (uplink.forwarded) uplink.forwarded.reset();
     else if (uplink.needs.size() > 0) uplink.needs.resize(uplink.needs.size() - 1);
     else if (uplink.notice) uplink.notice.reset();
+    else if (!input.is_anchor_required) input.is_anchor_required = true;
     else if (!is_restart) STAT("ufull"), is_restart = true;
     else return;
   }
@@ -147,7 +149,7 @@ void TokenNode::send_uplink(LocalTimeUs now_us) {
 }
 
 bool TokenNode::is_won(int index) const {
-  const auto get_priority = [&](RadioId radio) { return mix_bits(radio + 8192ULL * (cycle_ * 4096ULL + index)); };
+  const auto get_priority = [&](RadioId radio) { const int M = O(col, 1); return std::pair(mix_bits(radio + 8192ULL * cycle_) % M == index % M, mix_bits(radio + 8192ULL * (cycle_ * 4096ULL + index))); };
   const auto own = get_priority(context_.get_own_id());
   return index < slot_count_ && std::ranges::none_of(rivals_, [&](RadioId radio) { return get_priority(radio) > own; });
 }
@@ -163,10 +165,12 @@ void TokenNode::plan_slots() {
   const Position position = get_cell_center(radio_.table[context_.get_own_id()].track.cell);
   const auto get_distance = [&](RadioId radio) { return get_distance_cm(position, get_cell_center(radio_.table[radio].track.cell)); };
   std::vector<std::uint32_t> distances{0};
-  for (RadioId r = 0; r < neighbors_.get_size(); ++r) if (neighbors_[r].heard_cycle >= cycle_ - 2 * schedule.get_shard_count() && radio_.table[r].track.confirmed_time_s != no_time) distances.push_back(get_distance(r));
+  int heard = 0;
+  for (RadioId r = 0; r < neighbors_.get_size(); ++r) if (radio_.table[r].track.confirmed_time_s != no_time) distances.push_back(get_distance(r)), heard += neighbors_[r].heard_cycle >= cycle_ - 2 * schedule.get_shard_count();
   std::ranges::sort(distances);
-  const double reach = distances[(distances.size() - 1) * O(pct, 0.9)] * O(reuse, 1.8);
+  const double reach = distances[heard * O(pct, 1)] * O(reuse, 1.1);
   rivals_.clear();
+  ledger_.dependents = 6 * neighbors_.count_neighbors(1, cycle_ - schedule.get_shard_count()) + neighbors_.count_neighbors(2, cycle_ - schedule.get_shard_count());
   const auto add = [&](RadioId r) { if (std::ranges::find(rivals_, r) == rivals_.end()) rivals_.push_back(r); };
   for (const Peer& peer : neighbors_.get_peers()) { add(peer.radio); if (peer.links) for (const Link& link : *peer.links) add(link.radio); }
   for (RadioId r = 0; r < neighbors_.get_size(); ++r) {
@@ -174,7 +178,7 @@ void TokenNode::plan_slots() {
     if (track.attributes.sparseness && track.confirmed_time_s >= schedule.get_report_time_s(cycle_) - 60 && get_distance(r) < reach) add(r);
   }
   if (is_relay()) STAT("riv", 0, rivals_.size());
-  slot_ticks_ = schedule.count_frame_ticks(std::min<int>(O(slotb, 1.0) * (25 + 0.56 * schedule.get_shard_size(0)), context_.provisioning.radio.max_payload_bytes - 8));
+  slot_ticks_ = schedule.count_frame_ticks(std::min<int>(O(slotb, 1.3) * (25 + 0.56 * schedule.get_shard_size(0)), context_.provisioning.radio.max_payload_bytes - 8));
   slot_count_ = schedule.get_slot_count(SlotKind::relay) / slot_ticks_;
   slot_index_ = 0;
   plan_next();
@@ -190,10 +194,10 @@ void TokenNode::send_frame(LocalTimeUs now_us) {
   ledger_.update_incomplete();
   const bool is_last = slot_us_ == no_timeout;
   const int held = schedule.get_shard_size(0) - ledger_.count_missing(2, false);
-  if (builder_.estimate_value() < (O(C0, 4) + O(C, 0.1) * held) * (is_last ? O(lastf, 0.3) : 1) && !(frame_cycle_ < cycle_ && (is_last || index > slot_count_ * O(force, 0.3)))) return;
+  if (builder_.estimate_value() < (O(C0, 4) + O(C, 0.15) * held) * (is_last ? O(lastf, 0.8) : 1) && !(frame_cycle_ < cycle_ && (is_last || index > slot_count_ * O(force, 0.8)))) return;
   FrameHeader header;
-  lease_.fill_header(header);
-  for (int age = 1; age <= O(ages, 2); ++age) header.missing_counts.append(ledger_.count_missing(age, true));
+  lease_.fill_header(header, rivals_.size() * O(crowd, 1.5) > slot_count_);
+  for (int age = 1; age <= O(ages, 2); ++age) header.missing_counts.append(ledger_.count_missing(age, age < O(sentage, 2)));
   if (!builder_.build_frame(cycle_, header, *capacity, digest_, body_)) return;
   radio_.link.send(slot, body_, 0);
   ledger_.record_sent(digest_);
@@ -231,7 +235,13 @@ void TokenNode::receive_frame(LocalTimeUs, const OpenedFrame& frame, float rssi_
     if (entry.subject == context_.get_own_id()) radio_.emergency.receive_notice(entry.notice, true);
     else radio_.table.merge_notice(entry.subject, entry.notice);
   }
-  neighbors_.record_frame(frame.sender, margin_db, *header, ledger_.merge_frame(*header, digest_, margin_db));
+  std::uint32_t receivers = 0;
+  ledger_.peer_bits = 0;
+  for (const Peer& peer : neighbors_.get_peers()) {
+    if (neighbors_.is_current(peer.radio)) ledger_.peer_bits |= 1U << peer.radio % 32;
+    if (peer.radio == frame.sender && peer.links) for (const Link& link : *peer.links) receivers |= link.is_weak && O(rweak, 0) ? 0 : 1U << link.radio % 32;
+  }
+  neighbors_.record_frame(frame.sender, margin_db, *header, ledger_.merge_frame(*header, digest_, margin_db, 1U << frame.sender % 32, receivers));
   if (header->invitee == context_.get_own_id()) lease_.accept_invitation();
 }
 

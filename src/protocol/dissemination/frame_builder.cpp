@@ -35,9 +35,9 @@ float FrameBuilder::estimate_value() const {
     const LedgerEntry& entry = ledger_[subject];
     if ((entry.news | entry.requested | entry.repeats) != 0) {
       const ItemMask sendable = ledger_.get_sendable(subject);
-      value += ((entry.news | entry.requested) & sendable) != 0 ? (is_driving(table_[subject].track.motion) ? O(dv, 1) : 1) : (entry.repeats & sendable) != 0 ? O(rv, 0.3) : 0;
+      value += ((entry.news | entry.requested) & sendable) != 0 ? (is_driving(table_[subject].track.motion) ? O(dv, 2) : 1) * ((entry.news & sendable) == 0 ? O(qv, 2) : (ledger_.peer_bits & ~entry.receivers) != 0 || !entry.senders ? 1 : O(lazy, 0.05)) : (entry.repeats & sendable) != 0 ? O(rv, 0.1) : 0;
     }
-    value += ledger_.find_need(subject) ? O(nv, 0.5) : 0;
+    value += ledger_.find_need(subject) ? O(nv, 0.1) : 0;
     value += table_.get_notice(subject).queued_count > 0 ? 1000 : 0;
   }
   return value;

@@ -9,7 +9,7 @@ NeighborTable::NeighborTable(std::size_t radio_count, int shard_count)
 
 void NeighborTable::start_cycle(Cycle cycle) {
   cycle_ = cycle;
-  std::erase_if(peers_, [&](const Peer& peer) { return entries_[peer.radio].heard_cycle < cycle - O(mt, 4); });
+  std::erase_if(peers_, [&](const Peer& peer) { return entries_[peer.radio].heard_cycle < cycle - O(mt, 3); });
 }
 
 Peer* NeighborTable::record_sender(RadioId sender, float margin_db, bool is_relay) {
@@ -38,7 +38,7 @@ void NeighborTable::record_uplink(RadioId sender, float margin_db, const TokenUp
 void NeighborTable::record_frame(RadioId sender, float margin_db, const FrameHeader& header, int deficit) {
   if (header.invitee) join_cycle_ = cycle_;
   if (Peer* peer = record_sender(sender, margin_db, header.is_relay)) {
-    if (header.links) peer->links = header.links;
+    if (header.links) peer->links = header.links, peer->far = header.far;
     if (header.missing_counts.size() > 0) peer->missing_counts = header.missing_counts, peer->count_cycle = cycle_, peer->deficit = deficit;
   }
 }
@@ -50,7 +50,7 @@ std::uint8_t NeighborTable::count_coverage() const {
 
 int NeighborTable::count_neighbors(std::uint8_t coverage, Cycle since_cycle) const {
   return static_cast<int>(std::ranges::count_if(entries_, [&](const NeighborEntry& entry) {
-    return entry.coverage == coverage && entry.uplink_cycle > since_cycle && !entry.is_relay;
+    return entry.coverage == coverage && entry.uplink_cycle > since_cycle && !entry.is_relay && entry.margin_db >= O(covm, -9);
   }));
 }
 

@@ -22,6 +22,7 @@ struct Peer {
   RadioId radio = 0;
   Cycle first_cycle = never;
   std::optional<PeerLinks> links;
+  InlineList<RadioId, 12> far;
   InlineList<std::uint16_t, 3> missing_counts;
   Cycle count_cycle = never;
   int deficit = 0;

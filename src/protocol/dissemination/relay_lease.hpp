@@ -13,7 +13,7 @@ class RelayLease {
   void start_cycle(Cycle cycle, double energy_slack);
   std::uint8_t make_offer(int absent_count);
   void accept_invitation();
-  void fill_header(FrameHeader& header);
+  void fill_header(FrameHeader& header, bool is_crowded);
   void record_sent(const FrameHeader& header);
   bool is_relay() const { return is_relay_; }
 
@@ -31,6 +31,7 @@ class RelayLease {
   bool is_relay_ = false;
   Cycle cycle_ = 0, end_cycle_ = never, links_cycle_ = never, invite_cycle_ = never, covered_cycle_ = never, frame_cycle_ = never;
   PeerLinks links_;
+  int redundant_count_ = 0, weak_count_ = 0;
   const char* why_ = "";
 };
 

@@ -43,7 +43,7 @@ void ReportLedger::start_cycle(Cycle cycle, bool is_relay) {
   for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
     LedgerEntry& entry = entries_[subject];
     if (!is_relay) {
-      if (entry.carried_time_s >= table_[subject].track.confirmed_time_s) entry.news = 0;
+      if (entry.carried_time_s >= table_[subject].track.confirmed_time_s && (!O(keepn, 0) || (peer_bits & ~entry.receivers) == 0 || (entry.news & anchor_bit))) entry.news = 0;
       entry.repeats = entry.requested = 0;
     }
     entry.holdoff_cycles -= entry.holdoff_cycles > 0 ? 1 : 0;
@@ -60,14 +60,14 @@ void ReportLedger::merge_step(RadioId subject, IncidentTimeS time_s, const Step&
     LedgerEntry& entry = entries_[subject];
     const ItemMask bit = get_bit(time_s);
     for (ItemMask* mask : {&entry.news, &entry.repeats, &entry.requested}) clear_bits(*mask, bit);
-    if (is_newer) entry.news |= bit, entry.copy_count = 0, entry.is_forwarded = false;
+    if (is_newer) entry.news |= bit, entry.copy_count = entry.senders = entry.receivers = 0, entry.is_forwarded = false;
   }
 }
 
 void ReportLedger::merge_anchor(RadioId subject, const Track& track) {
   if (table_.merge_anchor(subject, track)) {
     entries_[subject].news = anchor_bit;
-    entries_[subject].repeats = entries_[subject].copy_count = 0;
+    entries_[subject].repeats = entries_[subject].copy_count = entries_[subject].senders = entries_[subject].receivers = 0;
   }
 }
 
@@ -87,9 +87,20 @@ void ReportLedger::merge_uplink(RadioId sender, const TokenUplink& uplink, bool 
   const IncidentTimeS previous_time_s = time_s - schedule.get_round_s();
   LedgerEntry& entry = entries_[sender];
   // A sender that repeats nothing has heard its last report from a relay, which this radio has not.
-  entry.absence_count = entry.carried_time_s >= previous_time_s ? 0 : std::min(entry.absence_count + (uplink.anchor || uplink.previous_step ? 0 : 1), 9);
+  entry.absence_count = entry.carried_time_s >= previous_time_s ? 0 : std::min(entry.absence_count + (uplink.anchor || uplink.previous_steps.size() > 0 ? 0 : 1), 9);
   if (uplink.notice) table_.merge_notice(sender, *uplink.notice);
-  if (uplink.previous_step && previous_time_s >= 0) merge_step(sender, previous_time_s, *uplink.previous_step);
+  for (int index = uplink.previous_steps.size(); index-- > 0;) if (previous_time_s >= index * schedule.get_round_s()) merge_step(sender, previous_time_s - index * schedule.get_round_s(), uplink.previous_steps.begin()[index]);
+  if (uplink.anchor && table_[sender].track.confirmed_time_s == previous_time_s && previous_time_s >= 0) {
+    const Track& base = table_[sender].track;
+    Step step{.residual = uplink.anchor->cell - context_.model.get_expected_cell(base), .motion = uplink.anchor->motion, .is_delta = true};
+    if (base.attributes != uplink.anchor->attributes) step.has_attributes = true, step.attributes = uplink.anchor->attributes;
+    for (int turn = 0; turn < (has_known_speed(step.motion) ? turn_count : 1); ++turn) {
+      step.turn = turn;
+      Track track = context_.model.apply_step(base, step);
+      track.is_chain_start = true;
+      if (track == *uplink.anchor) { merge_step(sender, time_s, step); break; }
+    }
+  }
   if (uplink.anchor) merge_anchor(sender, *uplink.anchor);
   else merge_step(sender, time_s, uplink.step);
   if (uplink.forwarded && uplink.forwarded->subject != context_.get_own_id()) {
@@ -105,16 +116,17 @@ void ReportLedger::merge_uplink(RadioId sender, const TokenUplink& uplink, bool 
   }
 }
 
-int ReportLedger::merge_frame(const FrameHeader& header, const Digest& digest, float margin_db) {
+int ReportLedger::merge_frame(const FrameHeader& header, const Digest& digest, float margin_db, std::uint32_t sender_bit, std::uint32_t receiver_bits) {
   const RadioId own_id = context_.get_own_id();
   const auto record_carried = [&](RadioId subject, IncidentTimeS time_s, ItemMask bits) {
     LedgerEntry& entry = entries_[subject];
     entry.carried_time_s = std::max(entry.carried_time_s, time_s);
-    if (margin_db >= O(cancel, 15)) clear_bits(entry.requested, bits);
+    if (margin_db >= O(cancel, -9)) clear_bits(entry.requested, bits);
     if (time_s >= table_[subject].track.confirmed_time_s) {
       entry.absence_count = 0;
-      if (++entry.copy_count >= O(copies, 3)) clear_bits(entry.repeats, bits);
-      if (entry.copy_count >= O(copies1, 99)) clear_bits(entry.news, bits);
+      entry.senders |= sender_bit, entry.receivers |= sender_bit | receiver_bits;
+      if (++entry.copy_count >= O(copies, 3) || ((peer_bits & ~(O(rrecv, 1) ? entry.receivers : entry.senders)) == 0 && dependents < O(dep, 30))) clear_bits(entry.repeats, bits);
+      if (entry.copy_count >= (bits == anchor_bit ? O(acopies, 3) : O(copies1, 99)) && (peer_bits & ~entry.receivers) == 0 && dependents < O(dep1, 6)) clear_bits(entry.news, bits);
     }
   };
   // Steps come first, oldest first, so that an anchor is news only where they do not suffice.
@@ -130,6 +142,7 @@ int ReportLedger::merge_frame(const FrameHeader& header, const Digest& digest, f
   }
   for (const NeedEntry& need : digest.needs) {
     queue_answer(need);
+    if (need.kind != NeedKind::steps || need.step_mask > 1) entries_[need.subject].need_cycle = cycle_;
     entries_[need.subject].holdoff_cycles = O(hold, 1);
   }
   int age = 0;
@@ -140,24 +153,29 @@ int ReportLedger::merge_frame(const FrameHeader& header, const Digest& digest, f
 void ReportLedger::record_sent(const Digest& digest) {
   const auto record = [&](RadioId subject, ItemMask bit, bool may_repeat) {
     LedgerEntry& entry = entries_[subject];
-    const bool is_repeated = may_repeat && (entry.news & bit) != 0 && entry.copy_count < O(copies, 3);
+    STAT(bit == anchor_bit ? (entry.news & bit ? "Anew" : entry.requested & bit ? "Areq" : "Arep") : (entry.news & bit ? "Snew" : entry.repeats & bit ? "Srep" : "Sreq"));
+    const bool is_repeated = may_repeat && (entry.news & bit) != 0 && entry.copy_count < O(copies, 3) && !((peer_bits & ~(O(rrecv, 1) ? entry.receivers : entry.senders)) == 0 && dependents < O(dep, 30));
     for (ItemMask* mask : {&entry.news, &entry.repeats, &entry.requested}) clear_bits(*mask, bit == anchor_bit ? get_sendable(subject) : bit);
     entry.repeats |= is_repeated ? bit : 0;
     entry.carried_time_s = std::max(entry.carried_time_s, table_[subject].track.confirmed_time_s);
   };
   for (const StepEntry& entry : digest.steps) record(entry.subject, get_bit(context_.schedule.get_report_time_s(cycle_ - entry.cycle_age)), true);
-  for (const AnchorEntry& entry : digest.anchors) record(entry.subject, anchor_bit, O(arep, 1));
+  for (const AnchorEntry& entry : digest.anchors) record(entry.subject, anchor_bit, O(arep, 0) || digest.anchors.size() <= O(afew, 0));
   for (const NeedEntry& need : digest.needs) entries_[need.subject].holdoff_cycles = 1;
 }
 
 int ReportLedger::count_absent_reports() const {
   const IncidentTimeS oldest_s = context_.schedule.get_report_time_s(cycle_) - context_.schedule.get_round_s();
-  int count = 0, single_count = 0;
+  const IncidentTimeS late_s = context_.schedule.get_report_time_s(cycle_ - O(aage, 2));
+  int count = 0, singles = 0;
   for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
     const LedgerEntry& entry = entries_[subject];
-    if (entry.absence_count > 0 && get_newest_time_s(table_[subject]) >= oldest_s) (entry.absence_count > 1 ? count : single_count) += entry.absence_count > 2 ? 2 : 1;
+    const IncidentTimeS time_s = get_newest_time_s(table_[subject]);
+    if (time_s < oldest_s || entry.carried_time_s >= time_s || subject == context_.get_own_id()) continue;
+    const int n = entry.absence_count + (time_s <= late_s);
+    singles += n == 1; count += n <= 1 ? 0 : n == 2 ? O(a2, 4) : 16;
   }
-  return count + single_count / O(single, 6);
+  return count + std::min<int>(singles, O(smax, 4));
 }
 
 int ReportLedger::count_missing(int age, bool counts_unsent) const {
@@ -167,14 +185,14 @@ int ReportLedger::count_missing(int age, bool counts_unsent) const {
   const unsigned unsent_bits = counts_unsent ? anchor_bit | get_bit(time_s) : 0;
   int count = 0;
   for (int subject = (cycle_ - age) % schedule.get_shard_count(); subject < table_.get_size(); subject += schedule.get_shard_count())
-    count += table_[subject].track.confirmed_time_s < time_s || ((entries_[subject].news | (O(crep, 0) ? entries_[subject].repeats : 0)) & unsent_bits) != 0;
+    count += table_[subject].track.confirmed_time_s < time_s || ((entries_[subject].news | (O(crep, 1) ? entries_[subject].repeats : 0)) & unsent_bits) != 0;
   return count;
 }
 
 void ReportLedger::update_incomplete() {
   for (int age = 1; age <= context_.schedule.get_shard_count(); ++age) {
     const int count = count_missing(age, false);
-    is_incomplete_[age] = count - least_missing_[age] >= O(mind, 2);
+    is_incomplete_[age] = count - least_missing_[age] >= O(mind, 6);
   }
 }
 

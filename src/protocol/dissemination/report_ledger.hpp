@@ -12,6 +12,8 @@ namespace ridgeline::core {
 
 struct LedgerEntry {
   IncidentTimeS carried_time_s = no_time;
+  Cycle need_cycle = never;
+  std::uint32_t senders = 0, receivers = 0;
   ItemMask news = 0, repeats = 0, requested = 0;
   std::uint8_t copy_count = 0, absence_count = 0, holdoff_cycles = 0;
   bool is_forwarded = false;
@@ -23,7 +25,9 @@ class ReportLedger {
 
   void start_cycle(Cycle cycle, bool is_relay);
   void merge_uplink(RadioId sender, const TokenUplink& uplink, bool is_addressed);
-  int merge_frame(const FrameHeader& header, const Digest& digest, float margin_db);
+  int merge_frame(const FrameHeader& header, const Digest& digest, float margin_db, std::uint32_t sender_bit, std::uint32_t receiver_bits);
+  std::uint32_t peer_bits = 0;
+  int dependents = 0;
   void record_sent(const Digest& digest);
 
   const LedgerEntry& operator[](RadioId subject) const { return entries_[subject]; }

@@ -19,8 +19,12 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, TokenUplin
     ReportModel model = ReportModel::for_uplink(schedule.get_error_bound_m());
     model.code_step(coder, uplink.step);
     coder.account(uplink.step.is_delta ? Purpose::delta : Purpose::confirmation);
-    if (code_presence(coder, 16, uplink.previous_step)) {
-      model.code_step(coder, *uplink.previous_step);
+    for (std::size_t index = 0; index < 3; ++index) {
+      bool has = index < uplink.previous_steps.size();
+      coder.code_flag(index == 0 ? 16 : 3, has);
+      if (!has) break;
+      uplink.previous_steps.resize(std::max(uplink.previous_steps.size(), index + 1));
+      model.code_step(coder, uplink.previous_steps.begin()[index]);
     }
     coder.account(Purpose::repair);
   }
@@ -73,6 +77,7 @@ void code_header(Coder& coder, const Schedule& schedule, FrameHeader& header) {
   coder.code_fraction(1, 64, header.is_relay);
   if (code_presence(coder, 32, header.invitee)) code_index(coder, radio_count, *header.invitee);
   if (code_presence(coder, 6, header.links)) code_list(coder, *header.links, [&](Link& link) { code_index(coder, radio_count, link.radio); coder.code_flag(3, link.is_weak); });
+  if (header.links) code_list(coder, header.far, [&](RadioId& r) { code_index(coder, radio_count, r); });
   NumberModel model;
   code_list(coder, header.missing_counts, [&](std::uint16_t& count) { code_number(coder, model, count); });
   coder.account(Purpose::control);

@@ -23,7 +23,7 @@ struct RangeNeed {
 struct TokenUplink {
   std::optional<Track> anchor;
   Step step;
-  std::optional<Step> previous_step;
+  InlineList<Step, 3> previous_steps;
   std::optional<Notice> notice;
   bool is_relay = false;
   std::uint8_t coverage = max_coverage;
@@ -39,6 +39,7 @@ struct FrameHeader {
   bool is_relay = true;
   std::optional<RadioId> invitee;
   std::optional<PeerLinks> links;
+  InlineList<RadioId, 12> far;
   /// By cycle age from 1.
   InlineList<std::uint16_t, 3> missing_counts;
   friend bool operator==(const FrameHeader&, const FrameHeader&) = default;
