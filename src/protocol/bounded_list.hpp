@@ -62,6 +62,8 @@ class InlineList {
   [[nodiscard]] auto end() { return entries_.begin() + size_; }
   [[nodiscard]] auto begin() const { return entries_.begin(); }
   [[nodiscard]] auto end() const { return entries_.begin() + size_; }
+  Entry& operator[](std::size_t index) { return entries_[index]; }
+  const Entry& operator[](std::size_t index) const { return entries_[index]; }
   friend bool operator==(const InlineList& left, const InlineList& right) {
     return std::equal(left.begin(), left.end(), right.begin(), right.end());
   }

@@ -2,7 +2,7 @@
 
 #include "protocol/energy_budget.hpp"
 #include "protocol/mesh_node.hpp"
-#include "protocol/token_node.hpp"
+#include "protocol/flood_node.hpp"
 
 namespace ridgeline {
 namespace {
@@ -52,8 +52,8 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
 std::unique_ptr<Node> create_node(const Provisioning& provisioning,
                                   std::span<const SettingValue> settings, Platform& platform) {
   const core::Settings resolved = core::resolve_settings(provisioning, settings);
-  if (resolved.token_walk != 0) {
-    return std::make_unique<core::TokenNode>(provisioning, resolved, platform);
+  if (resolved.slotted_flood != 0) {
+    return std::make_unique<core::FloodNode>(provisioning, resolved, platform);
   }
   return std::make_unique<core::MeshNode>(provisioning, resolved, platform);
 }

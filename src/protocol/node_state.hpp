@@ -42,8 +42,7 @@ struct NodeState {
 
   /// Returns the time of the subject's last scheduled report up to `cycle`; negative if none.
   [[nodiscard]] IncidentTimeS get_due_time_s(RadioId subject, Cycle cycle) const {
-    const Schedule& schedule = context.schedule;
-    return schedule.get_report_time_s(schedule.get_last_cycle(schedule.get_shard(subject), cycle));
+    return context.schedule.get_due_time_s(subject, cycle);
   }
 
   /// Returns this radio's notice, if it matters and no relay has been heard to repeat it lately.

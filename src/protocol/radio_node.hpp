@@ -40,11 +40,11 @@ class RadioNode : public Node {
   virtual void update_action_time(LocalTimeUs now_us, bool has_stepped) = 0;
   virtual void receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm) = 0;
   virtual void run_due_actions(LocalTimeUs now_us) = 0;
-  virtual void handle_conditional_result(const ConditionalFrame& frame, bool is_sent) = 0;
+  virtual void handle_conditional_result(const ConditionalFrame& /*frame*/, bool /*is_sent*/) {}
   /// The user has raised or cleared the emergency flag.
-  virtual void handle_notice_change(LocalTimeUs now_us) = 0;
+  virtual void handle_notice_change(LocalTimeUs /*now_us*/) {}
   /// Called once a second while the clock has a time.
-  virtual void handle_tick(LocalTimeUs now_us, bool was_paused) = 0;
+  virtual void handle_tick(LocalTimeUs /*now_us*/, bool /*was_paused*/) {}
   [[nodiscard]] virtual LocalTimeUs get_action_time_us() const = 0;
   /// Like `get_earliest_channel_access`, for the frames in slots.
   [[nodiscard]] virtual LocalTimeUs get_earliest_slot_access(LocalTimeUs now_us) const = 0;

@@ -87,7 +87,7 @@ Schedule::Schedule(const Provisioning& provisioning, const Settings& settings)
       static_cast<std::int64_t>(static_cast<double>(shared_us) * settings.contention_share);
   ticks = {ticks_offset_us, uplinks.length_us,
            static_cast<int>((shared_us - contention_us) / uplinks.length_us)};
-  if (settings.token_walk != 0) {
+  if (settings.slotted_flood != 0) {
     // The relay phase lasts until the end of the cycle.
     short_slots = long_slots = {cycle_us, ticks.length_us, 0};
     is_feasible_ = ticks.count >= 4 * min_team_count * count_frame_ticks(min_relay_payload_bytes);
@@ -169,6 +169,14 @@ int Schedule::get_shard_size(int shard) const {
 
 Cycle Schedule::get_last_cycle(int shard, Cycle cycle) const {
   return cycle - (cycle - shard + shard_count_) % shard_count_;
+}
+
+std::optional<RadioId> Schedule::find_next_radio(RadioId radio) const {
+  if (radio + shard_count_ < radio_count_) {
+    return radio + shard_count_;
+  }
+  const int shard = get_shard(radio) + 1;
+  return shard < std::min(shard_count_, radio_count_) ? std::optional(get_member(shard, 0)) : std::nullopt;
 }
 
 IncidentTimeUs Schedule::get_cycle_start_us(Cycle cycle) const {

@@ -90,6 +90,12 @@ class Schedule {
   }
   /// Returns the last cycle of `shard` at or before `cycle`. It is negative if there is none.
   [[nodiscard]] Cycle get_last_cycle(int shard, Cycle cycle) const;
+  /// Returns the time of the radio's last scheduled report up to `cycle`; negative if none.
+  [[nodiscard]] IncidentTimeS get_due_time_s(RadioId radio, Cycle cycle) const {
+    return get_report_time_s(get_last_cycle(get_shard(radio), cycle));
+  }
+  /// Returns the radio after `radio`, in the order of shard and then number.
+  [[nodiscard]] std::optional<RadioId> find_next_radio(RadioId radio) const;
 
   [[nodiscard]] Slot get_uplink_slot(Cycle cycle, RadioId radio) const;
   [[nodiscard]] std::optional<RadioId> find_uplink_sender(const Slot& slot) const;

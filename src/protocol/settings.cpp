@@ -55,8 +55,8 @@ constexpr auto fields = std::to_array<SettingField>({
      &Settings::keyframe_rounds},
     {{"full_fix", 0, 1, "Send every report as a full fix: no suppression and no deltas"},
      &Settings::full_fix},
-    {{"token_walk", 0, 1, "Disseminate by a token walk instead of sweeps and gossip"},
-     &Settings::token_walk},
+    {{"slotted_flood", 0, 1, "Disseminate by the slotted flood instead of sweeps and gossip"},
+     &Settings::slotted_flood},
     {{"suppression", 0, 1, "Ablation: 0 sends a new fix in every report"}, &Settings::suppression},
     {{"deltas", 0, 1, "Ablation: 0 sends every new fix as an anchor"}, &Settings::deltas},
     {{"aggregation", 0, 1, "Ablation: 0 relays one report per frame"}, &Settings::aggregation},
@@ -156,11 +156,17 @@ Settings make_default_settings(const Provisioning& provisioning) {
   return settings;
 }
 
-/// The defaults of the `token` protocol, which follow continuously from the uplinks' channel time.
-Settings make_token_settings(const Provisioning& provisioning) {
+/// The round and the error bound grow once the uplinks take a quarter of the shortest round.
+Settings make_flood_settings(const Provisioning& provisioning) {
+  const double frame_s = get_uplink_frame_s(provisioning);
+  const double uplink_s = frame_s * provisioning.radio_count;
+  const double load = std::clamp((uplink_s - 3.9) / 2.6, 0.0, 1.0);
   Settings settings = make_default_settings(provisioning);
-  settings.contention_share = 0;
-  if (settings.uplink_overhang_bytes == 0) settings.uplink_bytes = 11;
+  divide_round(std::max(15 + 13 * load, uplink_s * 1.6), load < 0.5 ? 5 : 4, frame_s, settings);
+  settings.error_bound_m = 9.95 + 18 * load;
+  settings.velocity_gain = 0.8 - 0.2 * load;
+  settings.uplink_bytes = std::round(11 + load);
+  settings.uplink_overhang_bytes = std::round(std::clamp(uplink_s - 7, 0.0, 6.0));
   return settings;
 }
 
@@ -177,11 +183,11 @@ std::span<const SettingSpec> list_setting_specs() { return specs; }
 
 Settings resolve_settings(const Provisioning& provisioning,
                           std::span<const SettingValue> overrides) {
-  const bool is_token_walk = std::ranges::any_of(overrides, [](const SettingValue& setting) {
-    return setting.name == "token_walk" && setting.value != 0;
+  const bool is_slotted_flood = std::ranges::any_of(overrides, [](const SettingValue& setting) {
+    return setting.name == "slotted_flood" && setting.value != 0;
   });
   Settings settings =
-      is_token_walk ? make_token_settings(provisioning) : make_default_settings(provisioning);
+      is_slotted_flood ? make_flood_settings(provisioning) : make_default_settings(provisioning);
   for (const SettingValue& setting : overrides) {
     if (const SettingField* field = find_field(setting.name)) {
       settings.*(field->member) = setting.value;

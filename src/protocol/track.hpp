@@ -49,7 +49,7 @@ constexpr std::uint8_t get_aboard_slack_level(int load_level) {
 struct Attributes {
   /// Widens the bound on the prediction error under load; see `TrackModel::get_slack_cm`.
   std::uint8_t slack_level : 4 = 0;
-  /// Higher levels own more gossip slots; see `GossipAccess`.
+  /// Higher levels own more gossip slots; see `GossipAccess`. In the slotted flood, 1 marks a relay.
   std::uint8_t sparseness : 2 = 0;
   /// The subject's emergency flag. A `Notice` is faster, but only this arrives with every entry.
   bool has_emergency : 1 = false;
@@ -110,6 +110,8 @@ class TrackModel {
   [[nodiscard]] Cell get_expected_cell(const Track& base) const;
   /// Returns the track one round after `base`.
   [[nodiscard]] Track apply_step(const Track& base, const Step& step) const;
+  /// Returns the delta that leads from `base` to the fix of `anchor`, if there is one.
+  [[nodiscard]] std::optional<Step> find_delta(const Track& base, const Track& anchor) const;
 
   /// Returns the bound on the distance between the true and predicted positions at the last report.
   [[nodiscard]] std::uint32_t get_slack_cm(const Track& track) const;

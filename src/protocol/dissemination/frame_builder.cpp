@@ -2,23 +2,36 @@
 
 #include <algorithm>
 
-#include "protocol/wire/token_codec.hpp"
+#include "protocol/wire/flood_codec.hpp"
 
 namespace ridgeline::core {
 namespace {
 
+/// The value of sending an item now, if a new report that an adjacent relay may lack has 1. A frame
+/// is due at the base value plus a share of the reports of a cycle.
+constexpr float base_frame_value = 4;
+constexpr float frame_value_share = 0.15F;
+constexpr float listener_item_value = 0.05F;
+constexpr float request_value = 2;
+constexpr float repeat_value = 0.1F;
+constexpr float need_value = 0.1F;
+constexpr float driving_factor = 2;
+
+constexpr std::size_t max_steps_per_byte = 4;
+
 std::size_t get_weight(const Digest& digest) {
-  return digest.steps.size() + digest.needs.size() + 6 * (digest.notices.size() + digest.anchors.size());
+  return digest.steps.size() + digest.needs.size() +
+         anchor_weight * (digest.notices.size() + digest.anchors.size());
 }
 
-/// Visits the subjects by shard, from that of `cycle` backward, so that a full frame holds few
-/// sections. Stops and returns false when `visit` does.
+/// Visits the subjects by shard, the one that has waited longest first, so that a full frame holds
+/// few sections. Stops and returns false when `visit` does.
 template <typename Visit>
 bool visit_subjects(const Schedule& schedule, Cycle cycle, Visit visit) {
   const int shard_count = schedule.get_shard_count();
-  for (int age = shard_count - 1; age >= 0; --age) {
-    for (int subject = (cycle + shard_count - age) % shard_count;
-         subject < schedule.get_radio_count(); subject += shard_count) {
+  for (int offset = 1; offset <= shard_count; ++offset) {
+    for (int subject = (cycle + offset) % shard_count; subject < schedule.get_radio_count();
+         subject += shard_count) {
       if (!visit(static_cast<RadioId>(subject))) {
         return false;
       }
@@ -27,63 +40,99 @@ bool visit_subjects(const Schedule& schedule, Cycle cycle, Visit visit) {
   return true;
 }
 
+float get_value(const QueueEntry& entry, ItemMask sendable_items, LabelSet relay_labels) {
+  if ((entry.news & sendable_items) != 0) {
+    const bool is_for_relay = entry.copy_count == 0 || (relay_labels & ~entry.reached_labels) != 0;
+    return is_for_relay ? 1 : listener_item_value;
+  }
+  if ((entry.requests & sendable_items) != 0) {
+    return request_value;
+  }
+  return (entry.repeats & sendable_items) != 0 ? repeat_value : 0;
+}
+
 }  // namespace
 
-float FrameBuilder::estimate_value() const {
+bool FrameBuilder::is_frame_due(Cycle cycle, LabelSet relay_labels) const {
+  const Schedule& schedule = context_.schedule;
+  const IncidentTimeS recent_s = schedule.get_report_time_s(cycle) - 2 * schedule.get_round_s();
   float value = 0;
+  int recent_count = 0;
   for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
-    const LedgerEntry& entry = ledger_[subject];
-    if ((entry.news | entry.requested | entry.repeats) != 0) {
-      const ItemMask sendable = ledger_.get_sendable(subject);
-      value += ((entry.news | entry.requested) & sendable) != 0 ? (is_driving(table_[subject].track.motion) ? O(dv, 2) : 1) * ((entry.news & sendable) == 0 ? O(qv, 2) : (ledger_.peer_bits & ~entry.receivers) != 0 || !entry.senders ? 1 : O(lazy, 0.05)) : (entry.repeats & sendable) != 0 ? O(rv, 0.1) : 0;
+    if (table_.has_notices() && table_.get_notice(subject).queued_count > 0) {
+      return true;
     }
-    value += ledger_.find_need(subject) ? O(nv, 0.1) : 0;
-    value += table_.get_notice(subject).queued_count > 0 ? 1000 : 0;
+    const Track& track = table_[subject].track;
+    if (queue_[subject].get_items() != 0) {
+      value += get_value(queue_[subject], queue_.get_sendable_items(subject), relay_labels) *
+               (is_driving(track.motion) ? driving_factor : 1);
+    }
+    value += needs_.find_need(subject) ? need_value : 0;
+    recent_count += track.confirmed_time_s > std::max(recent_s, no_time) ? 1 : 0;
   }
-  return value;
+  return value >= base_frame_value + frame_value_share * static_cast<float>(recent_count) /
+                                         static_cast<float>(schedule.get_shard_count());
 }
 
-void FrameBuilder::list_items(Cycle cycle, std::size_t weight_limit, Digest& digest) const {
+bool FrameBuilder::add_items(Cycle cycle, RadioId subject, Priority priority,
+                             std::size_t weight_limit, Digest& digest) const {
+  const QueueEntry& entry = queue_[subject];
+  const ItemMask items =
+      entry.get_items() == 0 ? 0 : entry.get_items() & queue_.get_sendable_items(subject);
+  if ((items & anchor_bit) != 0) {
+    return priority != Priority::anchors || (get_weight(digest) < weight_limit &&
+                                             digest.anchors.append({subject, table_[subject].track}));
+  }
+  const Priority old_priority =
+      (items & entry.requests) != 0 ? Priority::requested_steps : Priority::repeats;
+  if (items == 0 || priority != ((items & entry.news) != 0 ? Priority::new_steps : old_priority)) {
+    return true;
+  }
+  for (int index = log_depth - 1; index >= 0; --index) {
+    const IncidentTimeS time_s = table_[subject].log_time_s - index * context_.schedule.get_round_s();
+    if (time_s >= 0 && (items & queue_.get_bit(time_s)) != 0 &&
+        (get_weight(digest) >= weight_limit ||
+         !digest.steps.append(table_.make_step_entry(subject, index, cycle)))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+bool FrameBuilder::list_items(Cycle cycle, std::size_t weight_limit, Digest& digest) const {
   const Schedule& schedule = context_.schedule;
   digest.clear();
-  const auto append = [&](auto& list, const auto& entry) {
-    return get_weight(digest) < weight_limit && list.append(entry);
-  };
-  const auto add_notice = [&](RadioId subject) {
-    const NoticeState& state = table_.get_notice(subject);
-    return state.queued_count == 0 || append(digest.notices, NoticeEntry{subject, state.notice});
-  };
-  int priority = 0;
-  const auto add_items = [&](RadioId subject) {
-    const LedgerEntry& entry = ledger_[subject];
-    if ((entry.news | entry.requested | entry.repeats) == 0) return true;
-    const ItemMask items = (entry.news | entry.requested | entry.repeats) & ledger_.get_sendable(subject);
-    const Subject& state = table_[subject];
-    const bool is_anchor = (items & anchor_bit) != 0;
-    if (items == 0 || priority != ((items & entry.news) != 0 ? (is_anchor ? 2 : 0) : (items & entry.requested) != 0 ? (is_anchor ? 2 : 1) : is_anchor ? 4 : 3)) return true;
-    if (is_anchor) return append(digest.anchors, AnchorEntry{subject, state.track});
-    for (int index = log_depth; index-- > 0;) {
-      if (((state.logged >> index) & 1U) != 0 && (items & ledger_.get_bit(state.log_time_s - index * schedule.get_round_s())) != 0 &&
-          !append(digest.steps, table_.make_step_entry(subject, index, cycle))) return false;
-    }
-    return true;
-  };
-  const auto add_need = [&](RadioId subject) {
-    const auto need = ledger_.find_need(subject);
-    return !need || (digest.needs.size() < weight_limit / 2 && append(digest.needs, *need));
-  };
-  if (table_.has_notices()) visit_subjects(schedule, cycle, add_notice);
-  visit_subjects(schedule, cycle, add_need);
-  while (priority < 5 && visit_subjects(schedule, cycle, add_items)) ++priority;
+  // New notices come first. Repeated ones and needs leave half of the frame to the reports.
+  for (const bool is_new : {true, false}) {
+    visit_subjects(schedule, cycle, [&](RadioId subject) {
+      const NoticeState& state = table_.get_notice(subject);
+      return table_.has_notices() && get_weight(digest) < weight_limit / (is_new ? 1 : 4) &&
+             (state.queued_count == 0 || (state.queued_count > 1) != is_new ||
+              digest.notices.append({subject, state.notice}));
+    });
+  }
+  visit_subjects(schedule, cycle, [&](RadioId subject) {
+    const std::optional<NeedEntry> need = needs_.find_need(subject);
+    return !need || (get_weight(digest) < weight_limit / 2 && digest.needs.append(*need));
+  });
+  return std::ranges::all_of(std::array{Priority::new_steps, Priority::requested_steps,
+                                        Priority::anchors, Priority::repeats},
+                             [&](Priority priority) {
+                               return visit_subjects(schedule, cycle, [&](RadioId subject) {
+                                 return add_items(cycle, subject, priority, weight_limit, digest);
+                               });
+                             });
 }
 
-bool FrameBuilder::build_frame(Cycle cycle, const FrameHeader& header, std::size_t capacity, Digest& digest, Body& body) const {
-  for (std::size_t weight_limit = 4 * capacity;;) {
+bool FrameBuilder::build_frame(Cycle cycle, const FloodHeader& header, std::size_t capacity_bytes,
+                               Digest& digest, Body& body) const {
+  for (std::size_t weight_limit = max_steps_per_byte * capacity_bytes;;) {
     list_items(cycle, weight_limit, digest);
-    encode_token_frame(context_.schedule, cycle, header, digest, body);
-    if (body.size <= capacity || weight_limit == 0) return body.size <= capacity;
-    if (weight_limit == 4 * capacity) STAT("full");
-    weight_limit = std::min(weight_limit, get_weight(digest)) * capacity / (body.size + 1);
+    encode_flood_frame(context_.schedule, cycle, header, digest, body);
+    if (body.size <= capacity_bytes || weight_limit == 0) {
+      return body.size <= capacity_bytes;
+    }
+    weight_limit = std::min(weight_limit, get_weight(digest)) * capacity_bytes / (body.size + 1);
   }
 }
 

@@ -2,23 +2,36 @@
 
 #include <cstddef>
 
-#include "protocol/dissemination/report_ledger.hpp"
+#include "protocol/dissemination/need_tracker.hpp"
 #include "protocol/frame_link.hpp"
 
 namespace ridgeline::core {
 
+/// Decides whether a relay's queue is worth a frame, and fills the frame in order of priority.
 class FrameBuilder {
  public:
-  FrameBuilder(const Context& context, const SubjectTable& table, const ReportLedger& ledger)
-      : context_(context), table_(table), ledger_(ledger) {}
-  bool build_frame(Cycle cycle, const FrameHeader& header, std::size_t capacity, Digest& digest, Body& body) const;
-  float estimate_value() const;
+  FrameBuilder(const Context& context, const SubjectTable& table, const ReportQueue& queue,
+               const NeedTracker& needs)
+      : context_(context), table_(table), queue_(queue), needs_(needs) {}
+
+  /// `relay_labels` are those of the adjacent relays.
+  [[nodiscard]] bool is_frame_due(Cycle cycle, LabelSet relay_labels) const;
+  /// Sets `digest` and `body`. Returns false if even `header` exceeds `capacity_bytes`.
+  bool build_frame(Cycle cycle, const FloodHeader& header, std::size_t capacity_bytes,
+                   Digest& digest, Body& body) const;
 
  private:
-  void list_items(Cycle cycle, std::size_t weight_limit, Digest& digest) const;
+  enum class Priority : std::uint8_t { new_steps, requested_steps, anchors, repeats };
+
+  /// The methods below stop at `weight_limit`, which counts in steps. They then return false.
+  bool add_items(Cycle cycle, RadioId subject, Priority priority, std::size_t weight_limit,
+                 Digest& digest) const;
+  bool list_items(Cycle cycle, std::size_t weight_limit, Digest& digest) const;
+
   const Context& context_;
   const SubjectTable& table_;
-  const ReportLedger& ledger_;
+  const ReportQueue& queue_;
+  const NeedTracker& needs_;
 };
 
 }  // namespace ridgeline::core

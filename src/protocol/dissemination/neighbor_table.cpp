@@ -3,31 +3,50 @@
 #include <algorithm>
 
 namespace ridgeline::core {
+namespace {
 
-NeighborTable::NeighborTable(std::size_t radio_count, int shard_count)
-    : entries_(radio_count), shard_count_(shard_count) { peers_.reserve(24); }
+constexpr std::size_t max_adjacent_count = 24;
+/// A relay sends in every cycle, so it is out of range after this many whole cycles of silence.
+constexpr int relay_timeout_cycles = 2;
+
+}  // namespace
+
+NeighborTable::NeighborTable(const Schedule& schedule)
+    : entries_(schedule.get_radio_count()), shard_count_(schedule.get_shard_count()) {
+  relays_.reserve(max_adjacent_count);
+}
 
 void NeighborTable::start_cycle(Cycle cycle) {
   cycle_ = cycle;
-  std::erase_if(peers_, [&](const Peer& peer) { return entries_[peer.radio].heard_cycle < cycle - O(mt, 3); });
+  std::erase_if(relays_, [&](const AdjacentRelay& relay) {
+    return entries_[relay.radio].heard_cycle < cycle - relay_timeout_cycles;
+  });
 }
 
-Peer* NeighborTable::record_sender(RadioId sender, float margin_db, bool is_relay) {
+AdjacentRelay* NeighborTable::record_sender(RadioId sender, float margin_db, bool is_relay) {
   NeighborEntry& entry = entries_[sender];
-  entry.margin_db += (margin_db - entry.margin_db) * (entry.heard_cycle < cycle_ - 2 * shard_count_ ? 1 : is_relay ? 0.25F : 0.5F);
+  const float weight = is_relay ? 0.25F : 0.5F;
+  entry.margin_db = entry.heard_cycle < cycle_ - 2 * shard_count_
+                        ? margin_db
+                        : entry.margin_db + (margin_db - entry.margin_db) * weight;
   entry.heard_cycle = cycle_;
   if (entry.is_relay != is_relay) {
-    (is_relay ? join_cycle_ : leave_cycle_) = cycle_;
     entry.is_relay = is_relay;
-    std::erase_if(peers_, [&](const Peer& peer) { return peer.radio == sender; });
+    (is_relay ? join_cycle_ : leave_cycle_) = cycle_;
+    std::erase_if(relays_, [&](const AdjacentRelay& relay) { return relay.radio == sender; });
   }
-  if (!is_relay) return nullptr;
-  const auto peer = std::ranges::find(peers_, sender, &Peer::radio);
-  if (peer != peers_.end()) return &*peer;
-  return peers_.size() < peers_.capacity() ? &peers_.emplace_back(Peer{sender, cycle_}) : nullptr;
+  if (!is_relay) {
+    return nullptr;
+  }
+  const auto relay = std::ranges::find(relays_, sender, &AdjacentRelay::radio);
+  if (relay != relays_.end()) {
+    return &*relay;
+  }
+  return relays_.size() < max_adjacent_count ? &relays_.emplace_back(AdjacentRelay{sender, cycle_})
+                                             : nullptr;
 }
 
-void NeighborTable::record_uplink(RadioId sender, float margin_db, const TokenUplink& uplink) {
+void NeighborTable::record_uplink(RadioId sender, float margin_db, const FloodUplink& uplink) {
   record_sender(sender, margin_db, uplink.is_relay);
   NeighborEntry& entry = entries_[sender];
   entry.uplink_cycle = cycle_;
@@ -35,22 +54,45 @@ void NeighborTable::record_uplink(RadioId sender, float margin_db, const TokenUp
   entry.offer = uplink.offer;
 }
 
-void NeighborTable::record_frame(RadioId sender, float margin_db, const FrameHeader& header, int deficit) {
-  if (header.invitee) join_cycle_ = cycle_;
-  if (Peer* peer = record_sender(sender, margin_db, header.is_relay)) {
-    if (header.links) peer->links = header.links, peer->far = header.far;
-    if (header.missing_counts.size() > 0) peer->missing_counts = header.missing_counts, peer->count_cycle = cycle_, peer->deficit = deficit;
+void NeighborTable::record_frame(RadioId sender, float margin_db, const FloodHeader& header,
+                                 int deficit) {
+  join_cycle_ = header.invitee ? cycle_ : join_cycle_;
+  if (AdjacentRelay* relay = record_sender(sender, margin_db, header.is_relay)) {
+    relay->frame_cycle = cycle_;
+    relay->deficit = deficit;
+    if (header.links) {
+      relay->links = header.links;
+    }
   }
 }
 
-std::uint8_t NeighborTable::count_coverage() const {
-  const auto count = std::ranges::count_if(peers_, [&](const Peer& peer) { return is_current(peer.radio); });
-  return static_cast<std::uint8_t>(std::min<std::ptrdiff_t>(count, max_coverage));
+LabelSet NeighborTable::get_relay_labels() const {
+  LabelSet labels = 0;
+  for (const AdjacentRelay& relay : relays_) {
+    labels |= get_label_bit(relay.radio);
+  }
+  return labels;
 }
 
-int NeighborTable::count_neighbors(std::uint8_t coverage, Cycle since_cycle) const {
+Audience NeighborTable::get_audience() const {
+  const Cycle since_cycle = cycle_ - shard_count_ - 1;
+  return {get_relay_labels(), 6 * count_listeners(1, since_cycle) + count_listeners(2, since_cycle)};
+}
+
+LabelSet NeighborTable::get_reached_labels(RadioId relay) const {
+  LabelSet labels = get_label_bit(relay);
+  const auto entry = std::ranges::find(relays_, relay, &AdjacentRelay::radio);
+  if (entry != relays_.end()) {
+    for (const Link& link : entry->links.value_or(RelayLinks{})) {
+      labels |= get_label_bit(link.radio);
+    }
+  }
+  return labels;
+}
+
+int NeighborTable::count_listeners(std::uint8_t coverage, Cycle since_cycle) const {
   return static_cast<int>(std::ranges::count_if(entries_, [&](const NeighborEntry& entry) {
-    return entry.coverage == coverage && entry.uplink_cycle > since_cycle && !entry.is_relay && entry.margin_db >= O(covm, -9);
+    return entry.coverage == coverage && entry.uplink_cycle > since_cycle && !entry.is_relay;
   }));
 }
 

@@ -4,52 +4,69 @@
 #include <span>
 #include <vector>
 
-#include "protocol/schedule.hpp"
-#include "protocol/wire/token_message.hpp"
+#include "protocol/wire/flood_message.hpp"
 
 namespace ridgeline::core {
 
+/// What a radio has heard from one other radio.
 struct NeighborEntry {
-  Cycle uplink_cycle = never;
   Cycle heard_cycle = never;
+  Cycle uplink_cycle = never;
+  /// The smoothed signal strength above the sensitivity.
   float margin_db = 0;
   std::uint8_t coverage = max_coverage;
   std::uint8_t offer = 0;
   bool is_relay = false;
 };
 
-struct Peer {
+/// What a radio has heard from an adjacent relay, in addition.
+struct AdjacentRelay {
   RadioId radio = 0;
   Cycle first_cycle = never;
-  std::optional<PeerLinks> links;
-  InlineList<RadioId, 12> far;
-  InlineList<std::uint16_t, 3> missing_counts;
-  Cycle count_cycle = never;
+  Cycle frame_cycle = never;
+  /// At its last frame, it lacked this many more reports of one past cycle than this radio did.
   int deficit = 0;
+  std::optional<RelayLinks> links = std::nullopt;
 };
 
+/// Who depends on this radio's frames.
+struct Audience {
+  LabelSet relay_labels = 0;
+  /// The listeners that hear two relays, plus six times those that hear one: at 15% loss, that is
+  /// the ratio of their missed reports.
+  int listener_weight = 0;
+};
+
+/// Link evidence. It needs no frames of its own, and each fact expires unless it is heard again.
 class NeighborTable {
  public:
-  NeighborTable(std::size_t radio_count, int shard_count);
+  explicit NeighborTable(const Schedule& schedule);
 
   void start_cycle(Cycle cycle);
-  void record_uplink(RadioId sender, float margin_db, const TokenUplink& uplink);
-  void record_frame(RadioId sender, float margin_db, const FrameHeader& header, int deficit);
+  void record_uplink(RadioId sender, float margin_db, const FloodUplink& uplink);
+  void record_frame(RadioId sender, float margin_db, const FloodHeader& header, int deficit);
 
   const NeighborEntry& operator[](RadioId radio) const { return entries_[radio]; }
-  [[nodiscard]] RadioId get_size() const { return static_cast<RadioId>(entries_.size()); }
-  std::span<const Peer> get_peers() const { return peers_; }
-  bool is_current(RadioId radio) const { return entries_[radio].heard_cycle >= cycle_ - O(ct, 2); }
-  [[nodiscard]] std::uint8_t count_coverage() const;
-  [[nodiscard]] int count_neighbors(std::uint8_t coverage, Cycle since_cycle) const;
+  [[nodiscard]] std::span<const NeighborEntry> get_entries() const { return entries_; }
+  [[nodiscard]] std::span<const AdjacentRelay> get_relays() const { return relays_; }
+  [[nodiscard]] LabelSet get_relay_labels() const;
+  [[nodiscard]] Audience get_audience() const;
+  /// Returns the labels of `relay` and of the relays that it hears.
+  [[nodiscard]] LabelSet get_reached_labels(RadioId relay) const;
+  /// Returns the number of listeners that have stated `coverage` after `since_cycle`.
+  [[nodiscard]] int count_listeners(std::uint8_t coverage, Cycle since_cycle) const;
+  /// Returns the last cycle in which a neighbor became a relay, or invited one.
   [[nodiscard]] Cycle get_join_cycle() const { return join_cycle_; }
+  /// Returns the last cycle in which an adjacent relay resigned.
   [[nodiscard]] Cycle get_leave_cycle() const { return leave_cycle_; }
 
  private:
-  Peer* record_sender(RadioId sender, float margin_db, bool is_relay);
+  /// Returns null unless the sender is a relay, and there is room for it.
+  AdjacentRelay* record_sender(RadioId sender, float margin_db, bool is_relay);
 
   std::vector<NeighborEntry> entries_;
-  std::vector<Peer> peers_;
+  /// It never grows beyond its initial capacity.
+  std::vector<AdjacentRelay> relays_;
   int shard_count_;
   Cycle cycle_ = 0;
   Cycle join_cycle_ = never;
