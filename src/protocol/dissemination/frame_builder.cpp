@@ -79,14 +79,19 @@ bool FrameBuilder::add_items(Cycle cycle, RadioId subject, Priority priority,
   const QueueEntry& entry = queue_[subject];
   const ItemMask items =
       entry.get_items() == 0 ? 0 : entry.get_items() & queue_.get_sendable_items(subject);
-  if ((items & anchor_bit) != 0) {
-    return priority != Priority::anchors || (get_weight(digest) < weight_limit &&
-                                             digest.anchors.append({subject, table_[subject].track}));
+  const bool is_anchor = (items & anchor_bit) != 0;
+  const ItemMask sent_items = is_anchor ? anchor_bit : items;
+  Priority own_priority = Priority::repeats;
+  if ((items & entry.news) != 0) {
+    own_priority = (entry.news & anchor_bit) != 0 ? Priority::new_anchors : Priority::new_steps;
+  } else if ((sent_items & entry.requests) != 0) {
+    own_priority = is_anchor ? Priority::requested_anchors : Priority::requested_steps;
   }
-  const Priority old_priority =
-      (items & entry.requests) != 0 ? Priority::requested_steps : Priority::repeats;
-  if (items == 0 || priority != ((items & entry.news) != 0 ? Priority::new_steps : old_priority)) {
+  if (items == 0 || priority != own_priority) {
     return true;
+  }
+  if (is_anchor && priority != Priority::new_steps) {
+    return get_weight(digest) < weight_limit && digest.anchors.append({subject, table_[subject].track});
   }
   for (int index = log_depth - 1; index >= 0; --index) {
     const IncidentTimeS time_s = table_[subject].log_time_s - index * context_.schedule.get_round_s();
@@ -115,8 +120,7 @@ bool FrameBuilder::list_items(Cycle cycle, std::size_t weight_limit, Digest& dig
     const std::optional<NeedEntry> need = needs_.find_need(subject);
     return !need || (get_weight(digest) < weight_limit / 2 && digest.needs.append(*need));
   });
-  return std::ranges::all_of(std::array{Priority::new_steps, Priority::requested_steps,
-                                        Priority::anchors, Priority::repeats},
+  return std::ranges::all_of(std::array{Priority::new_steps, Priority::new_anchors, Priority::requested_steps, Priority::requested_anchors, Priority::repeats},
                              [&](Priority priority) {
                                return visit_subjects(schedule, cycle, [&](RadioId subject) {
                                  return add_items(cycle, subject, priority, weight_limit, digest);

@@ -29,7 +29,7 @@ AdjacentRelay* NeighborTable::record_sender(RadioId sender, float margin_db, boo
   entry.margin_db = entry.heard_cycle < cycle_ - 2 * shard_count_
                         ? margin_db
                         : entry.margin_db + (margin_db - entry.margin_db) * weight;
-  entry.heard_cycle = cycle_;
+  entry.heard_cycle = heard_cycle_ = cycle_;
   if (entry.is_relay != is_relay) {
     entry.is_relay = is_relay;
     (is_relay ? join_cycle_ : leave_cycle_) = cycle_;

@@ -55,6 +55,7 @@ class NeighborTable {
   [[nodiscard]] LabelSet get_reached_labels(RadioId relay) const;
   /// Returns the number of listeners that have stated `coverage` after `since_cycle`.
   [[nodiscard]] int count_listeners(std::uint8_t coverage, Cycle since_cycle) const;
+  [[nodiscard]] Cycle get_heard_cycle() const { return heard_cycle_; }
   /// Returns the last cycle in which a neighbor became a relay, or invited one.
   [[nodiscard]] Cycle get_join_cycle() const { return join_cycle_; }
   /// Returns the last cycle in which an adjacent relay resigned.
@@ -69,6 +70,7 @@ class NeighborTable {
   std::vector<AdjacentRelay> relays_;
   int shard_count_;
   Cycle cycle_ = 0;
+  Cycle heard_cycle_ = never;
   Cycle join_cycle_ = never;
   Cycle leave_cycle_ = never;
 };

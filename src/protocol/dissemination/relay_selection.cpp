@@ -11,6 +11,7 @@ constexpr int crowded_lease_rounds = 2;
 /// A redundant relay resigns in one of this many cycles, so that two rarely rely on each other.
 constexpr int resignation_period = 4;
 constexpr int crowded_invitation_cycles = 8;
+constexpr int ckeep = 1;
 constexpr int links_period_cycles = 4;
 
 /// Margins above the sensitivity. A relay states a link below the first as weak, a listener offers
@@ -128,7 +129,9 @@ void RelaySelection::fill_uplink(int absence_score, FloodUplink& uplink) {
   const bool is_low = energy_slack_ < min_offer_slack;
   const int delay_cycles = is_aboard || is_low ? context_.schedule.get_shard_count() : 0;
   const std::size_t relay_count = neighbors_.get_relays().size();
-  if (!is_relay_ && relay_count == 0 && covered_cycle_ < cycle_ - delay_cycles) {
+  // A radio that hears nobody may be in a blackout, after which every radio would be a relay.
+  if (!is_relay_ && relay_count == 0 && covered_cycle_ < cycle_ - delay_cycles &&
+      neighbors_.get_heard_cycle() > covered_cycle_ - 1) {
     start_lease();
   }
   uplink.is_relay = is_relay_;
@@ -143,14 +146,14 @@ void RelaySelection::fill_uplink(int absence_score, FloodUplink& uplink) {
   }
 }
 
-bool RelaySelection::is_redundant() const {
+bool RelaySelection::is_redundant(bool is_crowded) const {
   const int shard_count = context_.schedule.get_shard_count();
   const Cycle since_cycle = cycle_ - 2 * shard_count;
   // A listener that heard two relays states the loss of one only in its next uplink.
   const int quiet_cycles = neighbors_.count_listeners(2, since_cycle) > 0 ? shard_count : 0;
   return !neighbors_.get_relays().empty() && estimate_coverage_gain(since_cycle) < 1 &&
          neighbors_.get_leave_cycle() < cycle_ - quiet_cycles &&
-         are_relays_connected(std::nullopt) && are_relays_connected(bypass_keep_db);
+         are_relays_connected(std::nullopt) && ((is_crowded && ckeep) || are_relays_connected(bypass_keep_db));
 }
 
 std::optional<RadioId> RelaySelection::select_invitee() const {
@@ -172,7 +175,7 @@ void RelaySelection::fill_header(bool is_crowded, FloodHeader& header) const {
   const int lease_cycles =
       (is_crowded ? crowded_lease_rounds : lease_rounds) * context_.schedule.get_shard_count();
   if (cycle_ > lease_cycle_ + lease_cycles && context_.draw_index(resignation_period) == 0 &&
-      (energy_slack_ < min_relay_slack || is_redundant())) {
+      (energy_slack_ < min_relay_slack || is_redundant(is_crowded))) {
     header.is_relay = false;
     return;
   }

@@ -37,7 +37,7 @@ class RelaySelection {
   /// Returns what this radio would save as a relay, in units of a relay's cost.
   [[nodiscard]] float estimate_gain(int absence_score) const;
   [[nodiscard]] float estimate_coverage_gain(Cycle since_cycle) const;
-  [[nodiscard]] bool is_redundant() const;
+  [[nodiscard]] bool is_redundant(bool is_crowded) const;
   [[nodiscard]] std::optional<RadioId> select_invitee() const;
 
   const Context& context_;

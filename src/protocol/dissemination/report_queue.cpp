@@ -11,6 +11,9 @@ constexpr int sufficient_copy_count = 3;
 constexpr int repeat_listener_weight = 30;
 /// It omits an anchor only if all three conditions hold, with this weight.
 constexpr int anchor_listener_weight = 6;
+constexpr int stepsup = 0;
+constexpr int arep = 2;
+constexpr int overdue_cycles = 2;
 constexpr int max_absence_count = 3;
 
 void clear_items(ItemMask& mask, unsigned items) { mask &= static_cast<ItemMask>(~items); }
@@ -86,7 +89,7 @@ void ReportQueue::merge_uplink(RadioId sender, const FloodUplink& uplink) {
   const IncidentTimeS time_s = context_.schedule.get_report_time_s(cycle_);
   const int round_s = context_.schedule.get_round_s();
   QueueEntry& entry = entries_[sender];
-  if (entry.carried_time_s >= time_s - round_s) {
+  if (entry.carried_time_s >= time_s - round_s && !entry.is_forwarded) {
     entry.absence_count = 0;
   } else if (!uplink.anchor && uplink.previous_steps.size() == 0) {
     // A sender that repeats nothing has heard its last report from some relay.
@@ -125,15 +128,15 @@ void ReportQueue::record_copy(RadioId subject, IncidentTimeS time_s, ItemMask it
   if (time_s < table_[subject].track.confirmed_time_s) {
     return;
   }
-  entry.absence_count = 0;
+  entry.absence_count = entry.is_forwarded ? entry.absence_count : 0;
   entry.reached_labels |= reached_labels;
   entry.copy_count = std::min(entry.copy_count + 1, sufficient_copy_count);
   if (!needs_repeat(entry)) {
     clear_items(entry.repeats, item);
   }
-  if (item == anchor_bit && entry.copy_count >= sufficient_copy_count &&
+  if ((item == anchor_bit || stepsup) && entry.copy_count >= sufficient_copy_count &&
       has_reached_relays(entry) && audience_.listener_weight < anchor_listener_weight) {
-    entry.news = 0;
+    clear_items(entry.news, item);
   }
 }
 
@@ -189,21 +192,24 @@ void ReportQueue::record_sent(const Digest& digest) {
     entry.carried_time_s = std::max(entry.carried_time_s, time_s);
   }
   for (const AnchorEntry& anchor : digest.anchors) {
-    dequeue_items(entries_[anchor.subject], get_sendable_items(anchor.subject));
-    entries_[anchor.subject].carried_time_s = anchor.track.confirmed_time_s;
+    QueueEntry& entry = entries_[anchor.subject];
+    const ItemMask repeat = ((arep & 1 && needs_repeat(entry) ? entry.news : 0) | (arep & 2 ? entry.requests : 0)) & anchor_bit;
+    dequeue_items(entry, get_sendable_items(anchor.subject));
+    entry.repeats |= repeat;
+    entry.carried_time_s = anchor.track.confirmed_time_s;
   }
 }
 
 int ReportQueue::get_absence_score() const {
   const Schedule& schedule = context_.schedule;
   const IncidentTimeS oldest_s = schedule.get_report_time_s(cycle_) - schedule.get_round_s();
-  const IncidentTimeS overdue_s = schedule.get_report_time_s(cycle_ - 2);
+  const IncidentTimeS overdue_s = schedule.get_report_time_s(cycle_ - overdue_cycles);
   int score = 0;
   for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
     const QueueEntry& entry = entries_[subject];
     const IncidentTimeS time_s =
         std::max(table_[subject].log_time_s, table_[subject].track.confirmed_time_s);
-    if (time_s >= oldest_s && time_s > entry.carried_time_s && subject != context_.get_own_id()) {
+    if (time_s >= oldest_s && (time_s > entry.carried_time_s || entry.is_forwarded) && subject != context_.get_own_id()) {
       constexpr std::array weights = {0, 1, 4, 16, 16};
       score += weights.at(entry.absence_count + (time_s <= overdue_s ? 1 : 0));
     }

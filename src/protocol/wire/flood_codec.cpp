@@ -15,7 +15,7 @@ template <typename Coder, typename List, typename CodeEntry>
 void code_rare_list(Coder& coder, std::uint32_t period, List& list, CodeEntry code_entry) {
   for (std::size_t index = 0; index < List::capacity; ++index) {
     bool has_entry = index < list.size();
-    coder.code_flag(index == 0 ? period : 3, has_entry);
+    coder.code_flag(index == 0 ? period : 2, has_entry);
     if (!has_entry) {
       return;
     }
@@ -53,10 +53,13 @@ void code_repair(Coder& coder, const Schedule& schedule, Cycle cycle, FloodUplin
     entry.cycle_age = 1;
     ReportModel::for_digest(schedule.get_error_bound_m()).code_step(coder, entry.step);
   }
+  NumberModel size_model;
+  NumberModel mask_model;
   code_rare_list(coder, 16, uplink.needs, [&](RangeNeed& need) {
     code_index(coder, radio_count, need.first);
-    code_index(coder, std::bit_width(radio_count) + 1, need.size_class);
-    code_index(coder, 1U << static_cast<unsigned>(request_depth), need.step_mask);
+    code_number(coder, size_model, need.size_class);
+    code_number(coder, mask_model, need.step_mask);
+    require(coder, need.size_class <= std::bit_width(radio_count) && std::bit_width(need.step_mask) <= request_depth);
   });
   if (uplink.needs.size() > 0) {
     code_index(coder, label_count, uplink.relay_label);

@@ -29,7 +29,7 @@ struct RangeNeed {
   std::uint8_t step_mask = 0;
   friend bool operator==(const RangeNeed&, const RangeNeed&) = default;
 };
-using RangeNeedList = InlineList<RangeNeed, 3>;
+using RangeNeedList = InlineList<RangeNeed, 8>;
 
 /// All that a radio sends unless it is a relay. The slot gives the sender and the time.
 struct FloodUplink {
