@@ -12,9 +12,9 @@ FloodNode::FloodNode(const Provisioning& provisioning, const Settings& settings,
       radio_(get_radio()),
       context_(radio_.context),
       neighbors_(context_.schedule),
-      selection_(context_, radio_.table, neighbors_),
-      access_(context_, radio_.table, neighbors_),
       queue_(context_, radio_.table),
+      selection_(context_, radio_.table, neighbors_, queue_),
+      access_(context_, radio_.table, neighbors_),
       needs_(context_, radio_.table, queue_),
       notices_(context_, radio_.table, radio_.emergency),
       uplink_builder_(context_, radio_.table, neighbors_, queue_, needs_),
@@ -96,7 +96,7 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
     return;
   }
   FloodUplink uplink;
-  selection_.fill_uplink(queue_.get_absence_score(), uplink);
+  selection_.fill_uplink(uplink);
   uplink.notice = notices_.find_uplink_notice();
   needs_.update_evidence();
   Body body;

@@ -43,9 +43,9 @@ class FloodNode final : public RadioNode {
   RadioState& radio_;
   const Context& context_;
   NeighborTable neighbors_;
+  ReportQueue queue_;
   RelaySelection selection_;
   MediumAccess access_;
-  ReportQueue queue_;
   NeedTracker needs_;
   NoticeQueue notices_;
   UplinkBuilder uplink_builder_;

@@ -11,7 +11,6 @@ constexpr int crowded_lease_rounds = 2;
 /// A redundant relay resigns in one of this many cycles, so that two rarely rely on each other.
 constexpr int resignation_period = 4;
 constexpr int crowded_invitation_cycles = 8;
-constexpr int ckeep = 1;
 constexpr int links_period_cycles = 4;
 
 /// Margins above the sensitivity. A relay states a link below the first as weak, a listener offers
@@ -22,6 +21,8 @@ constexpr float bypass_keep_db = 3;
 constexpr float link_hysteresis_db = 1.5F;
 /// A neighbor with this margin hears the same relays, so it is no evidence of a partition.
 constexpr float near_neighbor_db = 25;
+/// One with this margin could probably close the same gap.
+constexpr float competitor_margin_db = 15;
 /// An invitation values one level of an offer like this much margin, up to the second value.
 constexpr float offer_level_db = 4;
 constexpr float max_valued_margin_db = 8;
@@ -31,6 +32,8 @@ constexpr float max_valued_margin_db = 8;
 constexpr float single_coverage_share = 0.3F;
 constexpr float full_absence_score = 16;
 constexpr float full_deficit = 10;
+/// The weight of evidence from before a join nearby, which may have closed the gap.
+constexpr float outdated_evidence_share = 0.1F;
 
 /// Energy slack, as a share of the battery, below which a relay resigns, and an offer ranks last.
 constexpr double min_relay_slack = 0.001;
@@ -59,9 +62,9 @@ bool RelaySelection::is_strong(RadioId radio, float margin_db) const {
 
 bool RelaySelection::are_relays_connected(std::optional<float> min_margin_db) const {
   const auto is_required = [&](const AdjacentRelay& relay) {
-    // A listener waits until a new relay's links are known.
-    return (is_relay_ || (relay.links && relay.first_cycle < cycle_ - 1)) &&
-           (!min_margin_db || is_strong(relay.radio, *min_margin_db));
+    // A listener bypasses a new relay's weak links only once they are known.
+    return !min_margin_db || (is_strong(relay.radio, *min_margin_db) &&
+                              (is_relay_ || (relay.links && relay.first_cycle < cycle_ - 1)));
   };
   const auto is_usable = [&](const Link& link) {
     const NeighborEntry& entry = neighbors_[link.radio];
@@ -100,31 +103,44 @@ float RelaySelection::estimate_coverage_gain(Cycle since_cycle) const {
              (4 + single_coverage_share * shard_size);
 }
 
-/// Evidence from before the last join nearby does not count, because that may have closed the gap.
-float RelaySelection::estimate_gain(int absence_score) const {
+float RelaySelection::estimate_bridge_gain() const {
   const Cycle round_cycle = cycle_ - context_.schedule.get_shard_count();
-  float gain = estimate_coverage_gain(std::max(neighbors_.get_join_cycle(), round_cycle - 1));
-  if (neighbors_.get_join_cycle() >= cycle_ - 1) {
-    return gain;
-  }
-  const auto distant_count =
-      std::ranges::count_if(neighbors_.get_entries(), [&](const NeighborEntry& entry) {
-        return entry.heard_cycle >= round_cycle && entry.margin_db < near_neighbor_db;
-      });
-  gain += static_cast<float>(absence_score) /
-          std::clamp(static_cast<float>(distant_count) / 2, 1.0F, full_absence_score);
-  if (are_relays_connected(std::nullopt)) {
-    return are_relays_connected(bypass_offer_db) ? gain : std::max(gain, 1.0F);
+  float distant_count = 0;
+  int absence_score = 0;
+  for (RadioId radio = 0; radio < table_.get_size(); ++radio) {
+    if (neighbors_[radio].heard_cycle >= round_cycle && neighbors_[radio].margin_db < near_neighbor_db) {
+      ++distant_count;
+      absence_score += queue_.get_absence_score(radio);
+    }
   }
   int deficit = 0;
   for (const AdjacentRelay& relay : neighbors_.get_relays()) {
-    deficit = std::max(deficit, relay.frame_cycle >= cycle_ - 1 ? relay.deficit : 0);
+    deficit = std::max(deficit, relay.frame_cycle >= cycle_ - 2 ? relay.deficit : 0);
   }
-  return gain + static_cast<float>(deficit) /
-                    std::clamp(static_cast<float>(distant_count) / 2, 1.0F, full_deficit);
+  deficit = are_relays_connected(std::nullopt) ? 0 : deficit;
+  // Few neighbors can give only little evidence.
+  return static_cast<float>(absence_score) / std::clamp(distant_count / 2, 1.0F, full_absence_score) +
+         static_cast<float>(deficit) / std::clamp(distant_count / 2, 1.0F, full_deficit);
 }
 
-void RelaySelection::fill_uplink(int absence_score, FloodUplink& uplink) {
+float RelaySelection::estimate_gain() const {
+  const Cycle join_cycle = neighbors_.get_join_cycle();
+  const float coverage_gain = estimate_coverage_gain(std::max(join_cycle, cycle_ - context_.schedule.get_shard_count() - 1));
+  if (join_cycle >= cycle_ - 1) {
+    return coverage_gain + outdated_evidence_share * estimate_bridge_gain();
+  }
+  const bool has_weak_link = are_relays_connected(std::nullopt) && !are_relays_connected(bypass_offer_db);
+  return std::max(coverage_gain + estimate_bridge_gain(), has_weak_link ? 1.0F : 0.0F);
+}
+
+bool RelaySelection::has_competitor() const {
+  const Cycle round_cycle = cycle_ - context_.schedule.get_shard_count();
+  return std::ranges::any_of(neighbors_.get_entries(), [&](const NeighborEntry& entry) {
+    return entry.uplink_cycle >= round_cycle && entry.margin_db >= competitor_margin_db;
+  });
+}
+
+void RelaySelection::fill_uplink(FloodUplink& uplink) {
   const bool is_aboard = table_[context_.get_own_id()].track.motion != foot_motion;
   const bool is_low = energy_slack_ < min_offer_slack;
   const int delay_cycles = is_aboard || is_low ? context_.schedule.get_shard_count() : 0;
@@ -134,12 +150,17 @@ void RelaySelection::fill_uplink(int absence_score, FloodUplink& uplink) {
       neighbors_.get_heard_cycle() > covered_cycle_ - 1) {
     start_lease();
   }
+  const float gain = is_relay_ || relay_count == 0 ? 0 : estimate_gain();
+  // An invitation only selects among competing offers.
+  if (gain > 1 && !has_competitor()) {
+    start_lease();
+  }
   uplink.is_relay = is_relay_;
   if (is_relay_) {
     return;
   }
   uplink.coverage = static_cast<std::uint8_t>(std::min<std::size_t>(relay_count, max_coverage));
-  if (const float gain = estimate_gain(absence_score); relay_count > 0 && gain >= 1) {
+  if (gain >= 1) {
     const int level = std::min<int>(3 + std::ilogb(gain), max_offer) - (is_aboard ? 2 : 0);
     uplink.offer = static_cast<std::uint8_t>(is_low ? 1 : level);
     offer_cycle_ = cycle_;
@@ -151,9 +172,9 @@ bool RelaySelection::is_redundant(bool is_crowded) const {
   const Cycle since_cycle = cycle_ - 2 * shard_count;
   // A listener that heard two relays states the loss of one only in its next uplink.
   const int quiet_cycles = neighbors_.count_listeners(2, since_cycle) > 0 ? shard_count : 0;
-  return !neighbors_.get_relays().empty() && estimate_coverage_gain(since_cycle) < 1 &&
+  return !neighbors_.get_relays().empty() && estimate_coverage_gain(since_cycle) < 1 && estimate_bridge_gain() < 1 &&
          neighbors_.get_leave_cycle() < cycle_ - quiet_cycles &&
-         are_relays_connected(std::nullopt) && ((is_crowded && ckeep) || are_relays_connected(bypass_keep_db));
+         are_relays_connected(std::nullopt) && (is_crowded || are_relays_connected(bypass_keep_db));
 }
 
 std::optional<RadioId> RelaySelection::select_invitee() const {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "protocol/dissemination/neighbor_table.hpp"
-#include "protocol/subject_table.hpp"
+#include "protocol/dissemination/report_queue.hpp"
 
 namespace ridgeline::core {
 
@@ -9,14 +8,13 @@ namespace ridgeline::core {
 /// the best offer, and after its lease a relay resigns once its neighbors can do without it.
 class RelaySelection {
  public:
-  RelaySelection(const Context& context, const SubjectTable& table, const NeighborTable& neighbors)
-      : context_(context), table_(table), neighbors_(neighbors) {}
+  RelaySelection(const Context& context, const SubjectTable& table, const NeighborTable& neighbors, const ReportQueue& queue)
+      : context_(context), table_(table), neighbors_(neighbors), queue_(queue) {}
 
   /// For `energy_slack`, see `EnergyBudget::get_slack`.
   void start_cycle(Cycle cycle, double energy_slack);
   /// Sets the role, the coverage and the offer. A radio that hears no relay becomes one here.
-  /// For `absence_score`, see `ReportQueue::get_absence_score`.
-  void fill_uplink(int absence_score, FloodUplink& uplink);
+  void fill_uplink(FloodUplink& uplink);
   /// Sets the role, the invitee and the links, in the first frame of a cycle. `is_crowded` means
   /// that the relays nearby have too few slots each.
   void fill_header(bool is_crowded, FloodHeader& header) const;
@@ -35,14 +33,17 @@ class RelaySelection {
   /// the relays with that margin count, and only strong links.
   [[nodiscard]] bool are_relays_connected(std::optional<float> min_margin_db) const;
   /// Returns what this radio would save as a relay, in units of a relay's cost.
-  [[nodiscard]] float estimate_gain(int absence_score) const;
+  [[nodiscard]] float estimate_gain() const;
+  [[nodiscard]] float estimate_bridge_gain() const;
   [[nodiscard]] float estimate_coverage_gain(Cycle since_cycle) const;
+  [[nodiscard]] bool has_competitor() const;
   [[nodiscard]] bool is_redundant(bool is_crowded) const;
   [[nodiscard]] std::optional<RadioId> select_invitee() const;
 
   const Context& context_;
   const SubjectTable& table_;
   const NeighborTable& neighbors_;
+  const ReportQueue& queue_;
   double energy_slack_ = 1;
   bool is_relay_ = false;
   Cycle cycle_ = 0;

@@ -134,7 +134,7 @@ void ReportQueue::record_copy(RadioId subject, IncidentTimeS time_s, ItemMask it
   if (!needs_repeat(entry)) {
     clear_items(entry.repeats, item);
   }
-  if ((item == anchor_bit || stepsup) && entry.copy_count >= sufficient_copy_count &&
+  if (item == anchor_bit && entry.copy_count >= sufficient_copy_count &&
       has_reached_relays(entry) && audience_.listener_weight < anchor_listener_weight) {
     clear_items(entry.news, item);
   }
@@ -192,29 +192,24 @@ void ReportQueue::record_sent(const Digest& digest) {
     entry.carried_time_s = std::max(entry.carried_time_s, time_s);
   }
   for (const AnchorEntry& anchor : digest.anchors) {
+    // A listener that misses the answer can ask again only a round later.
     QueueEntry& entry = entries_[anchor.subject];
-    const ItemMask repeat = ((arep & 1 && needs_repeat(entry) ? entry.news : 0) | (arep & 2 ? entry.requests : 0)) & anchor_bit;
+    const ItemMask repeat = entry.requests & anchor_bit;
     dequeue_items(entry, get_sendable_items(anchor.subject));
     entry.repeats |= repeat;
     entry.carried_time_s = anchor.track.confirmed_time_s;
   }
 }
 
-int ReportQueue::get_absence_score() const {
-  const Schedule& schedule = context_.schedule;
-  const IncidentTimeS oldest_s = schedule.get_report_time_s(cycle_) - schedule.get_round_s();
-  const IncidentTimeS overdue_s = schedule.get_report_time_s(cycle_ - overdue_cycles);
-  int score = 0;
-  for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
-    const QueueEntry& entry = entries_[subject];
-    const IncidentTimeS time_s =
-        std::max(table_[subject].log_time_s, table_[subject].track.confirmed_time_s);
-    if (time_s >= oldest_s && (time_s > entry.carried_time_s || entry.is_forwarded) && subject != context_.get_own_id()) {
-      constexpr std::array weights = {0, 1, 4, 16, 16};
-      score += weights.at(entry.absence_count + (time_s <= overdue_s ? 1 : 0));
-    }
+int ReportQueue::get_absence_score(RadioId subject) const {
+  constexpr std::array scores = {0, 1, 4, 16, 16};
+  const QueueEntry& entry = entries_[subject];
+  const IncidentTimeS time_s = std::max(table_[subject].log_time_s, table_[subject].track.confirmed_time_s);
+  if (time_s <= entry.carried_time_s && !entry.is_forwarded) {
+    return 0;
   }
-  return score;
+  const bool is_overdue = time_s <= context_.schedule.get_report_time_s(cycle_ - overdue_cycles);
+  return scores.at(entry.absence_count + (is_overdue ? 1 : 0));
 }
 
 }  // namespace ridgeline::core

@@ -50,9 +50,9 @@ class ReportQueue {
   /// Returns the items that a frame can carry. A step waits for its base, so that only the relay
   /// at a gap asks for the anchor.
   [[nodiscard]] ItemMask get_sendable_items(RadioId subject) const;
-  /// Measures the uplinks that this radio hears and its relays do not carry. One such report counts
-  /// 1, and consecutive ones of a subject count up to 16, since loss rarely explains them.
-  [[nodiscard]] int get_absence_score() const;
+  /// Measures the subject's uplinks that this radio hears and its relays do not. One counts 1, and
+  /// consecutive ones up to 16, since loss rarely explains them.
+  [[nodiscard]] int get_absence_score(RadioId subject) const;
 
  private:
   void merge_step(RadioId subject, IncidentTimeS time_s, const Step& step);
