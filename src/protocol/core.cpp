@@ -1,8 +1,8 @@
 #include "protocol/core.hpp"
 
 #include "protocol/energy_budget.hpp"
-#include "protocol/mesh_node.hpp"
 #include "protocol/flood_node.hpp"
+#include "protocol/mesh_node.hpp"
 
 namespace ridgeline {
 namespace {

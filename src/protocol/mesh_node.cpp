@@ -57,7 +57,7 @@ void MeshNode::run_due_actions(LocalTimeUs now_us) {
 void MeshNode::handle_conditional_result(const ConditionalFrame& frame, bool is_sent) {
   // Received frames may have replaced the digest since it was built.
   if (!decode_digest(state_.context.schedule, frame.slot.cycle, frame.body.get_bytes(),
-                               state_.digest)) {
+                     state_.digest)) {
     return;
   }
   if (frame.slot.kind == SlotKind::relay) {

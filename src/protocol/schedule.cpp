@@ -176,7 +176,8 @@ std::optional<RadioId> Schedule::find_next_radio(RadioId radio) const {
     return radio + shard_count_;
   }
   const int shard = get_shard(radio) + 1;
-  return shard < std::min(shard_count_, radio_count_) ? std::optional(get_member(shard, 0)) : std::nullopt;
+  return shard < std::min(shard_count_, radio_count_) ? std::optional(get_member(shard, 0))
+                                                      : std::nullopt;
 }
 
 IncidentTimeUs Schedule::get_cycle_start_us(Cycle cycle) const {

@@ -64,9 +64,9 @@ struct Settings {
   /// Off: on, it selects the `full-fix` baseline, which needs no anchors and several times the
   /// bytes. Turn it on for comparisons only. See journal/baselines.md.
   double full_fix = 0;
-  /// Off: on, it selects the `slotted` protocol, which halves the bytes and keeps the radii small in
-  /// mountains, at six hops and under heavy loss. It is off because it costs more on flat ground.
-  /// See journal/slotted-flood.md.
+  /// Off: on, it selects the `slotted` protocol, which halves the bytes and keeps the radii small
+  /// in mountains, at six hops and under heavy loss. It is off because it costs more on flat
+  /// ground. See journal/slotted-flood.md.
   double slotted_flood = 0;
   double suppression = 1;
   double deltas = 1;

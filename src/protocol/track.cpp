@@ -111,7 +111,8 @@ std::optional<Step> TrackModel::find_delta(const Track& base, const Track& ancho
   if (base.confirmed_time_s == no_time || base.confirmed_time_s + round_s_ != anchor.fix_time_s) {
     return std::nullopt;
   }
-  Step step{.residual = anchor.cell - get_expected_cell(base), .motion = anchor.motion, .is_delta = true};
+  Step step{
+      .residual = anchor.cell - get_expected_cell(base), .motion = anchor.motion, .is_delta = true};
   if (base.attributes != anchor.attributes) {
     step.has_attributes = true;
     step.attributes = anchor.attributes;

@@ -49,7 +49,8 @@ constexpr std::uint8_t get_aboard_slack_level(int load_level) {
 struct Attributes {
   /// Widens the bound on the prediction error under load; see `TrackModel::get_slack_cm`.
   std::uint8_t slack_level : 4 = 0;
-  /// Higher levels own more gossip slots; see `GossipAccess`. In the slotted flood, 1 marks a relay.
+  /// Higher levels own more gossip slots; see `GossipAccess`. In the slotted flood, 1 marks a
+  /// relay.
   std::uint8_t sparseness : 2 = 0;
   /// The subject's emergency flag. A `Notice` is faster, but only this arrives with every entry.
   bool has_emergency : 1 = false;

@@ -9,8 +9,8 @@ namespace {
 
 /// The value of sending an item now, if a new report that an adjacent relay may lack has 1. A frame
 /// is due at the base value plus a share of the reports of a cycle.
-constexpr float base_frame_value = 4;
-constexpr float frame_value_share = 0.15F;
+constexpr float base_frame_value = 1;
+constexpr float frame_value_share = 0.14F;
 constexpr float listener_item_value = 0.05F;
 constexpr float request_value = 2;
 constexpr float repeat_value = 0.1F;
@@ -91,10 +91,12 @@ bool FrameBuilder::add_items(Cycle cycle, RadioId subject, Priority priority,
     return true;
   }
   if (is_anchor && priority != Priority::new_steps) {
-    return get_weight(digest) < weight_limit && digest.anchors.append({subject, table_[subject].track});
+    return get_weight(digest) < weight_limit &&
+           digest.anchors.append({subject, table_[subject].track});
   }
   for (int index = log_depth - 1; index >= 0; --index) {
-    const IncidentTimeS time_s = table_[subject].log_time_s - index * context_.schedule.get_round_s();
+    const IncidentTimeS time_s =
+        table_[subject].log_time_s - index * context_.schedule.get_round_s();
     if (time_s >= 0 && (items & queue_.get_bit(time_s)) != 0 &&
         (get_weight(digest) >= weight_limit ||
          !digest.steps.append(table_.make_step_entry(subject, index, cycle)))) {
@@ -120,12 +122,14 @@ bool FrameBuilder::list_items(Cycle cycle, std::size_t weight_limit, Digest& dig
     const std::optional<NeedEntry> need = needs_.find_need(subject);
     return !need || (get_weight(digest) < weight_limit / 2 && digest.needs.append(*need));
   });
-  return std::ranges::all_of(std::array{Priority::new_steps, Priority::new_anchors, Priority::requested_steps, Priority::requested_anchors, Priority::repeats},
-                             [&](Priority priority) {
-                               return visit_subjects(schedule, cycle, [&](RadioId subject) {
-                                 return add_items(cycle, subject, priority, weight_limit, digest);
-                               });
-                             });
+  return std::ranges::all_of(
+      std::array{Priority::new_steps, Priority::new_anchors, Priority::requested_steps,
+                 Priority::requested_anchors, Priority::repeats},
+      [&](Priority priority) {
+        return visit_subjects(schedule, cycle, [&](RadioId subject) {
+          return add_items(cycle, subject, priority, weight_limit, digest);
+        });
+      });
 }
 
 bool FrameBuilder::build_frame(Cycle cycle, const FloodHeader& header, std::size_t capacity_bytes,

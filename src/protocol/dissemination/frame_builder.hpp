@@ -21,7 +21,13 @@ class FrameBuilder {
                    Digest& digest, Body& body) const;
 
  private:
-  enum class Priority : std::uint8_t { new_steps, new_anchors, requested_steps, requested_anchors, repeats };
+  enum class Priority : std::uint8_t {
+    new_steps,
+    new_anchors,
+    requested_steps,
+    requested_anchors,
+    repeats
+  };
 
   /// The methods below stop at `weight_limit`, which counts in steps. They then return false.
   bool add_items(Cycle cycle, RadioId subject, Priority priority, std::size_t weight_limit,

@@ -121,7 +121,8 @@ std::optional<NeedEntry> NeedTracker::find_listener_need(RadioId subject, int re
   const bool is_held_by_relay =
       state.has_gap()
           ? relay_deficit < 0 || queue_[subject].carried_time_s > state.track.confirmed_time_s
-          : -relay_deficit >= (need->kind == NeedKind::steps ? min_step_surplus : min_anchor_surplus);
+          : -relay_deficit >=
+                (need->kind == NeedKind::steps ? min_step_surplus : min_anchor_surplus);
   return is_held_by_relay ? need : std::nullopt;
 }
 

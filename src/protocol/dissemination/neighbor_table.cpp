@@ -76,7 +76,8 @@ LabelSet NeighborTable::get_relay_labels() const {
 
 Audience NeighborTable::get_audience() const {
   const Cycle since_cycle = cycle_ - shard_count_ - 1;
-  return {get_relay_labels(), 6 * count_listeners(1, since_cycle) + count_listeners(2, since_cycle)};
+  return {get_relay_labels(),
+          6 * count_listeners(1, since_cycle) + count_listeners(2, since_cycle)};
 }
 
 LabelSet NeighborTable::get_reached_labels(RadioId relay) const {

@@ -11,7 +11,8 @@ void NoticeQueue::start_cycle(Cycle cycle, bool is_relay) {
   cycle_ = cycle;
   for (RadioId subject = 0; table_.has_notices() && subject < table_.get_size(); ++subject) {
     NoticeState& state = table_.get_notice(subject);
-    const bool is_recent = schedule.get_report_time_s(cycle) - state.notice.time_s <= urgent_notice_s;
+    const bool is_recent =
+        schedule.get_report_time_s(cycle) - state.notice.time_s <= urgent_notice_s;
     const bool is_due = (state.notice.is_raised || !table_.is_notice_in_track(subject)) &&
                         cycle - state.frame_cycle >= schedule.get_shard_count();
     const int repeat_count = state.notice.time_s > 0 && (is_recent || is_due) ? 1 : 0;

@@ -31,7 +31,7 @@ constexpr float max_valued_margin_db = 8;
 /// and a deficit between relays that are not linked.
 constexpr float single_coverage_share = 0.3F;
 constexpr float full_absence_score = 16;
-constexpr float full_deficit = 10;
+constexpr float full_deficit = 8;
 /// The weight of evidence from before a join nearby, which may have closed the gap.
 constexpr float outdated_evidence_share = 0.1F;
 
@@ -108,7 +108,8 @@ float RelaySelection::estimate_bridge_gain() const {
   float distant_count = 0;
   int absence_score = 0;
   for (RadioId radio = 0; radio < table_.get_size(); ++radio) {
-    if (neighbors_[radio].heard_cycle >= round_cycle && neighbors_[radio].margin_db < near_neighbor_db) {
+    if (neighbors_[radio].heard_cycle >= round_cycle &&
+        neighbors_[radio].margin_db < near_neighbor_db) {
       ++distant_count;
       absence_score += queue_.get_absence_score(radio);
     }
@@ -119,17 +120,20 @@ float RelaySelection::estimate_bridge_gain() const {
   }
   deficit = are_relays_connected(std::nullopt) ? 0 : deficit;
   // Few neighbors can give only little evidence.
-  return static_cast<float>(absence_score) / std::clamp(distant_count / 2, 1.0F, full_absence_score) +
+  return static_cast<float>(absence_score) /
+             std::clamp(distant_count / 2, 1.0F, full_absence_score) +
          static_cast<float>(deficit) / std::clamp(distant_count / 2, 1.0F, full_deficit);
 }
 
 float RelaySelection::estimate_gain() const {
   const Cycle join_cycle = neighbors_.get_join_cycle();
-  const float coverage_gain = estimate_coverage_gain(std::max(join_cycle, cycle_ - context_.schedule.get_shard_count() - 1));
+  const float coverage_gain = estimate_coverage_gain(
+      std::max(join_cycle, cycle_ - context_.schedule.get_shard_count() - 1));
   if (join_cycle >= cycle_ - 1) {
     return coverage_gain + outdated_evidence_share * estimate_bridge_gain();
   }
-  const bool has_weak_link = are_relays_connected(std::nullopt) && !are_relays_connected(bypass_offer_db);
+  const bool has_weak_link =
+      are_relays_connected(std::nullopt) && !are_relays_connected(bypass_offer_db);
   return std::max(coverage_gain + estimate_bridge_gain(), has_weak_link ? 1.0F : 0.0F);
 }
 
@@ -172,8 +176,8 @@ bool RelaySelection::is_redundant(bool is_crowded) const {
   const Cycle since_cycle = cycle_ - 2 * shard_count;
   // A listener that heard two relays states the loss of one only in its next uplink.
   const int quiet_cycles = neighbors_.count_listeners(2, since_cycle) > 0 ? shard_count : 0;
-  return !neighbors_.get_relays().empty() && estimate_coverage_gain(since_cycle) < 1 && estimate_bridge_gain() < 1 &&
-         neighbors_.get_leave_cycle() < cycle_ - quiet_cycles &&
+  return !neighbors_.get_relays().empty() && estimate_coverage_gain(since_cycle) < 1 &&
+         estimate_bridge_gain() < 1 && neighbors_.get_leave_cycle() < cycle_ - quiet_cycles &&
          are_relays_connected(std::nullopt) && (is_crowded || are_relays_connected(bypass_keep_db));
 }
 

@@ -8,7 +8,8 @@ namespace ridgeline::core {
 /// the best offer, and after its lease a relay resigns once its neighbors can do without it.
 class RelaySelection {
  public:
-  RelaySelection(const Context& context, const SubjectTable& table, const NeighborTable& neighbors, const ReportQueue& queue)
+  RelaySelection(const Context& context, const SubjectTable& table, const NeighborTable& neighbors,
+                 const ReportQueue& queue)
       : context_(context), table_(table), neighbors_(neighbors), queue_(queue) {}
 
   /// For `energy_slack`, see `EnergyBudget::get_slack`.

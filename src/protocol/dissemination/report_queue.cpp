@@ -7,12 +7,11 @@ namespace {
 
 /// A relay omits a step's second copy after this many copies from others, or if the step has
 /// reached all adjacent relays and the `Audience::listener_weight` is below the second value.
-constexpr int sufficient_copy_count = 3;
-constexpr int repeat_listener_weight = 30;
+constexpr int sufficient_copy_count = 4;
+constexpr int repeat_listener_weight = 12;
 /// It omits an anchor only if all three conditions hold, with this weight.
 constexpr int anchor_listener_weight = 6;
-constexpr int stepsup = 0;
-constexpr int arep = 2;
+/// The relays that hear an uplink have carried it within this many cycles.
 constexpr int overdue_cycles = 2;
 constexpr int max_absence_count = 3;
 
@@ -177,7 +176,8 @@ void ReportQueue::queue_answer(const NeedEntry& need) {
 void ReportQueue::queue_answer(const RangeNeed& need) {
   std::optional<RadioId> subject = need.first;
   for (unsigned count = 1U << need.size_class; subject && count > 0; --count) {
-    queue_answer({*subject, need.step_mask == 0 ? NeedKind::anchor : NeedKind::steps, need.step_mask});
+    queue_answer(
+        {*subject, need.step_mask == 0 ? NeedKind::anchor : NeedKind::steps, need.step_mask});
     subject = context_.schedule.find_next_radio(*subject);
   }
 }
@@ -204,7 +204,8 @@ void ReportQueue::record_sent(const Digest& digest) {
 int ReportQueue::get_absence_score(RadioId subject) const {
   constexpr std::array scores = {0, 1, 4, 16, 16};
   const QueueEntry& entry = entries_[subject];
-  const IncidentTimeS time_s = std::max(table_[subject].log_time_s, table_[subject].track.confirmed_time_s);
+  const IncidentTimeS time_s =
+      std::max(table_[subject].log_time_s, table_[subject].track.confirmed_time_s);
   if (time_s <= entry.carried_time_s && !entry.is_forwarded) {
     return 0;
   }

@@ -31,8 +31,9 @@ bool UplinkBuilder::add_report(ReportInput input, ReportForm form, FloodUplink& 
   const Subject& own = table_[context_.get_own_id()];
   const IncidentTimeS carried_s =
       uplink.is_relay ? own.track.confirmed_time_s : queue_[context_.get_own_id()].carried_time_s;
-  input.is_anchor_required = form != ReportForm::shortest ||
-                             (carried_s < own.track.confirmed_time_s && needs_.is_own_base_missing());
+  input.is_anchor_required =
+      form != ReportForm::shortest ||
+      (carried_s < own.track.confirmed_time_s && needs_.is_own_base_missing());
   uplink.previous_steps = {};
   for (IncidentTimeS time_s = own.track.confirmed_time_s;
        time_s > carried_s && !input.is_anchor_required; time_s -= context_.schedule.get_round_s()) {
@@ -75,10 +76,12 @@ bool UplinkBuilder::add_optional_fields(Cycle cycle, std::size_t capacity_bytes,
   if (uplink.is_relay || relays.empty()) {
     return fits_slot();
   }
-  const AdjacentRelay& relay = *std::ranges::min_element(relays, {}, [&](const AdjacentRelay& other) {
-    return std::tuple(other.frame_cycle < cycle - 1, std::max(other.deficit, -sufficient_surplus),
-                      neighbors_[other.radio].margin_db < reliable_margin_db, other.radio);
-  });
+  const AdjacentRelay& relay =
+      *std::ranges::min_element(relays, {}, [&](const AdjacentRelay& other) {
+        return std::tuple(other.frame_cycle < cycle - 1,
+                          std::max(other.deficit, -sufficient_surplus),
+                          neighbors_[other.radio].margin_db < reliable_margin_db, other.radio);
+      });
   uplink.needs = needs_.list_ranges(relay.deficit, RangeNeedList::capacity);
   uplink.relay_label = get_label(relay.radio);
   uplink.forwarded_step = find_uncarried_step(cycle);
@@ -95,9 +98,11 @@ bool UplinkBuilder::add_optional_fields(Cycle cycle, std::size_t capacity_bytes,
 }
 
 bool UplinkBuilder::build_uplink(Cycle cycle, const Observation& observation, bool has_emergency,
-                                 std::size_t capacity_bytes, FloodUplink& uplink, Body& body) const {
+                                 std::size_t capacity_bytes, FloodUplink& uplink,
+                                 Body& body) const {
   ReportInput input{observation};
-  input.load_level = observation.motion == foot_motion ? 0 : estimate_load_level(observation.time_s);
+  input.load_level =
+      observation.motion == foot_motion ? 0 : estimate_load_level(observation.time_s);
   input.attributes.has_emergency = has_emergency;
   input.attributes.sparseness = uplink.is_relay ? 1 : 0;
   // Flag frames deliver a notice that does not fit.

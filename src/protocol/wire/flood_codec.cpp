@@ -37,7 +37,8 @@ void code_report(Coder& coder, const Schedule& schedule, Cycle cycle, FloodUplin
   ReportModel model = ReportModel::for_uplink(schedule.get_error_bound_m());
   model.code_step(coder, uplink.step);
   coder.account(uplink.step.is_delta ? Purpose::delta : Purpose::confirmation);
-  code_rare_list(coder, 16, uplink.previous_steps, [&](Step& step) { model.code_step(coder, step); });
+  code_rare_list(coder, 16, uplink.previous_steps,
+                 [&](Step& step) { model.code_step(coder, step); });
 }
 
 template <typename Coder>
@@ -59,7 +60,8 @@ void code_repair(Coder& coder, const Schedule& schedule, Cycle cycle, FloodUplin
     code_index(coder, radio_count, need.first);
     code_number(coder, size_model, need.size_class);
     code_number(coder, mask_model, need.step_mask);
-    require(coder, need.size_class <= std::bit_width(radio_count) && std::bit_width(need.step_mask) <= request_depth);
+    require(coder, need.size_class <= std::bit_width(radio_count) &&
+                       std::bit_width(need.step_mask) <= request_depth);
   });
   if (uplink.needs.size() > 0) {
     code_index(coder, label_count, uplink.relay_label);
