@@ -60,6 +60,13 @@ void NeighborTable::record_frame(RadioId sender, float margin_db, const FloodHea
   if (AdjacentRelay* relay = record_sender(sender, margin_db, header.is_relay)) {
     relay->frame_cycle = cycle_;
     relay->deficit = deficit;
+    const int elapsed_cycles = cycle_ - relay->last_deficit_cycle;
+    if (elapsed_cycles > shard_count_) {
+      relay->deficit_cycles = 0;
+    } else if (deficit > 0) {
+      relay->deficit_cycles += elapsed_cycles;
+    }
+    relay->last_deficit_cycle = deficit > 0 ? cycle_ : relay->last_deficit_cycle;
     if (header.links) {
       relay->links = header.links;
     }

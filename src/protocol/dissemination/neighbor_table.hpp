@@ -26,6 +26,9 @@ struct AdjacentRelay {
   Cycle frame_cycle = never;
   /// At its last frame, it lacked this many more reports of one past cycle than this radio did.
   int deficit = 0;
+  /// For this many cycles, each round has had a positive deficit. It reveals one missing subject.
+  int deficit_cycles = 0;
+  Cycle last_deficit_cycle = never;
   std::optional<RelayLinks> links = std::nullopt;
 };
 
