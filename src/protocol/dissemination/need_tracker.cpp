@@ -34,7 +34,7 @@ NeedTracker::NeedTracker(const Context& context, const SubjectTable& table,
 }
 
 void NeedTracker::start_cycle(Cycle cycle) {
-  const int elapsed_count = std::clamp(cycle - cycle_, 1, max_shard_count + 1);
+  const int elapsed_count = std::clamp<int>(cycle - cycle_, 1, max_shard_count + 1);
   std::shift_right(least_counts_.begin(), least_counts_.end(), elapsed_count);
   std::fill_n(least_counts_.begin(), elapsed_count, max_radio_count);
   std::fill(is_listed_.begin(), is_listed_.end(), false);
