@@ -1,8 +1,10 @@
 # Evidence for last known positions, and views under slow storage
 
-**The rule of witnesses described here is not applied.** It is commit 3b638d0 (branch `catchup-a1`). It lowers the share of seeds
-of `overlapping.toml` that violate `ordering` to 1 or 2%, but not to 0, makes positions late on every seed, and fails two fault tests.
-The tree keeps the rule that guesses, with [four repairs](#repairs-of-the-present-rule). **The fault is still open.**
+Last known positions moved back mostly because the newer ones could not be transferred in time. The tree uses
+[vacant gossip slots](#vacant-gossip-slots) for that, and `overlapping.toml` no longer violates `ordering` on 100 new seeds.
+**The release rule still infers from unanswered queries, and the fault search still finds violations.**
+
+The rule of witnesses in the first sections is not applied. It is commit 3b638d0 (branch `catchup-a1`).
 
 ## Problem
 
@@ -77,6 +79,89 @@ An independent check found one more violating seed among 48 (910029), and that f
 
 On seeds 3001 to 3020 with `duration_s=770`, the first two leave `ordering` at 1 and lower the vanished entries from 5 to 3. The second
 trades in the wrong direction in principle: the track that it releases on seed 1 is older than a neighbor's. Excused regressions rose from 1,286 to 1,302.
+
+## Vacant gossip slots
+
+### Which radio waits for what
+
+A temporary scorer patch logged each violation with its holders, and the catch-up logged its evidence. Seeds 5001 to 5060 had 316
+violations on 11 seeds, from 16 observers.
+
+- All were at 577 s, the release time of the radios with old storage. 15 of the 16 observers heard 2 to 11 radios, and had one or two connected neighbors.
+- Such a radio lacks about 350 tracks, or nine full frames. The contention phase carries about four full-power frames per cycle, and
+  every neighbor's request for the same silent subjects competes for them.
+- Meanwhile most of the 33 gossip slots per cycle were idle, because their owners were in another partition.
+
+A release rule can then only choose between old and late. I did not rerun 3b638d0, but it had the same capacity. The number of idle slots grows
+with the number of silent subjects, which is the amount of data to move.
+
+### Options
+
+*Behind* is as above. *Hard* seeds are 25 to 27 with a violation or many behind entries in the first two rows. Runs end at 601 to 700 s.
+Counts are totals, with seeds in parentheses.
+
+| design | seeds | `ordering` | vanished | behind |
+|---|---|---|---|---|
+| Before | 5001 to 5060 | 316 (11) | 108 (15) | 978 |
+| One query per cycle in the first vacant slots, and replies at once | The same | 16 (2) | 20 (7) | 187 |
+| 2 query frames per cycle in random slots, replies in 40% | Hard | 0 | 2 (1) | 33 |
+| ... replies in 20% | Hard | 0 | 8 (5) | 36 |
+| ... 3.5 query frames, replies in 40% | Hard | 0 | 1 (1) | 11 |
+| ... on other seeds | 5181 to 5290 | 0 | 11 (8) | 158 |
+| ... with the limits below, pausing from 3% of revived subjects | Hard | 0 | 6 (4) | 98 |
+| ... from 6%, with a fixed probability per slot | Hard | 0 | 16 (3) | 40 |
+| ... only if half of the roster is silent | Hard | 1 (1) | 15 (2) | 68 |
+
+**The first vacant slots are the worst.** Every restarted radio of the partition chose them, and interference reaches farther than carrier sense.
+One neighbor with 10 dB of margin received 1 of 17 such queries.
+
+**Without limits, mass restarts got much worse.** A restarted radio takes every owner that it has not heard yet for silent, and jams the frames that would
+correct that. These rows are the ten fault search scenarios that had failed with `ordering` or `vanished`, with four new channel seeds each. They are noisy.
+
+| limits | `ordering` | vanished | `rebuild` | live share |
+|---|---|---|---|---|
+| Before | 117 (15) | 942 (18) | 8,797 (11) | 0.9982 |
+| None | 1,231 (16) | 1,542 (17) | 27,924 (17) | 0.9893 |
+| Restarted neighbors share the query probability, and send no full-power reply in a crowd | 333 (15) | 180 (15) | 9,702 (15) | 0.9940 |
+| ... and pause while subjects revive | 149 | 952 | 15,161 | 0.9974 |
+| ... or instead after a gossip frame in a slot taken for vacant | 400 | 918 | 13,269 | 0.9939 |
+| Pause from 6%; no match from unchecked storage under overload | 91 (14) | 280 (15) | 12,982 (11) | 0.9966 |
+| ... and a confirmed track outweighs a recent gap | 92 (14) | 271 (15) | 13,448 (11) | 0.9966 |
+
+- **Matches from equally old storage** filled the reply queues after a mass restart. Refusing them always raised the fault search's seeds with vanished entries
+  from 6 to 10, because nobody could confirm a dead subject. They are refused only during a backlog after a congestion level.
+- **Nearly all remaining late positions** were of subjects whose reports had resumed after the partition, ahead of their base. Eight of them failed the test of
+  seed 1. A track that was replied, matched and queried six times is now released despite such a gap. That weakens the rule: `ordering` went from 91 to 92 above.
+- **Seeds 7001 to 7100 had one violating seed,** 7065: a radio with 32 neighbors, and radios in a crowd never replied at full power. They now do after a query
+  at full power. That seed then passed, but it had failed in only one of seven perturbed runs, and other changes were merged at the same time, so the cause is not proven.
+- **I wrongly blamed the vacant slots for `rebuild` misses** on 4 of about 290 seeds. On 80 runs of those seeds with `channel.loss` changed in the fourth digit,
+  the old code had 3 such runs and the new code 2, while the runs with `ordering` fell from 36 to 0. Reserving a third of the airtime burst changed nothing.
+  Leaving every third slot to its owner gave 3, and raised the behind entries from 66 to 184.
+- **Withholding a track while a neighbor's query states a newer one** would have withheld 196 entries on the hard seeds. None of the six observers
+  that were behind had heard such a query for its first behind entry. Not applied.
+- **A steady neighbor by the count of uplinks with 2 dB,** tried together with the refusal of matches, had more vanished entries. Not applied.
+- Not built: version digests in uplinks. They show a difference, but do not move the tracks.
+- Rejected: a holder that delays showing a newer position while a neighbor catches up. The scorer would see no violation, and the restarted radio's map would be as old.
+
+### Result
+
+`ridgeline simulate scenarios/faults/overlapping.toml --seed N`:
+
+| code | seeds | seeds with `ordering` | seeds with vanished entries |
+|---|---|---|---|
+| Before | 5001 to 5100 | 17 | 24 |
+| Without full-power replies in a crowd | 7001 to 7100 | 1 | 3, with 7 entries |
+| Applied | 8001 to 8100 | 0 | 6, with 9 entries |
+
+A rate of about 1% is compatible with these counts. In the 80 perturbed runs, which end at 601 s, the bytes rose from 510 to 539 per radio per minute.
+
+What remains in the fault search:
+
+- **Mass restarts with old storage** (130306, 135249): a newer track reaches single radios, and the queries of their overloaded neighbors go unanswered.
+- **A lossy radio** (138864) takes no neighbor for steady, and releases all positions.
+- **The holder is out of range** (135701, 138612, 138877). The observer gets its first track of a subject minutes after its catch-up. The holder counts as
+  connected through an earlier link of 60 s, and has no scored link when the position is shown.
+- **A mesh near collapse loses more:** on scenario 135527, the live share fell from 0.988 to 0.972.
 
 ## Slow and full storage
 

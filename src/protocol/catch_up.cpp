@@ -70,7 +70,14 @@ bool CatchUp::may_answer(RadioId subject) const {
 }
 
 ItemMask CatchUp::find_answer(const NeedEntry& need, Cycle cycle) const {
-  return may_answer(need.subject)
+  // Under overload, matches from equally old storage would displace the replies with newer tracks.
+  // `get_query_time_s` asks for a match.
+  const bool is_unchecked_match =
+      need.kind == NeedKind::last_known && has_seen_overload_ &&
+      state_.neighborhood.has_backlog() && state_.view.may_have_lost_positions() &&
+      !evidence_[need.subject].is_answered() &&
+      need.held_time_s + 1 == state_.table[need.subject].track.confirmed_time_s;
+  return may_answer(need.subject) && !is_unchecked_match
              ? state_.table.find_answer(need, state_.get_due_time_s(need.subject, cycle))
              : 0;
 }
@@ -197,8 +204,12 @@ bool CatchUp::may_show(RadioId subject) const {
     // A subject that has fallen silent sends no anchor that could close its gap.
     const IncidentTimeS silence_s =
         schedule.get_report_time_s(state_.neighborhood.get_cycle()) - state.log_time_s;
-    return !(state.has_gap() && silence_s <= request_depth * schedule.get_round_s()) &&
-           (evidence.is_updated || (evidence.is_matched && evidence.score >= showing_score));
+    const bool has_recent_gap =
+        state.has_gap() && silence_s <= request_depth * schedule.get_round_s();
+    const bool is_confirmed = evidence.is_matched && evidence.score >= showing_score;
+    // After a partition, a subject's new reports can precede their base by many rounds.
+    return has_recent_gap ? evidence.is_updated && is_confirmed
+                          : evidence.is_updated || is_confirmed;
   }
   // In a large roster one peer answers, and its track may be stale while others hold a newer one.
   if (evidence_[subject].is_answered() && !(state_.context.is_large() && state.has_gap())) {

@@ -22,6 +22,10 @@ class CatchUp {
 
   /// True if the radio's requests should ask for any newer track of the subject.
   [[nodiscard]] bool needs_last_known(RadioId subject) const;
+  /// True while the radio queries for positions that it may have shown before a storage loss.
+  [[nodiscard]] bool is_querying_lost_positions() const {
+    return state_.is_querying && state_.view.may_have_lost_positions();
+  }
   /// Returns the time after which a track answers this radio's query.
   [[nodiscard]] IncidentTimeS get_query_time_s(RadioId subject) const;
   /// False while the subject's track is from storage that may be old.

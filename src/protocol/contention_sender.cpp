@@ -276,7 +276,8 @@ void ContentionSender::contend(LocalTimeUs now_us, const Slot& slot) {
 
 void ContentionSender::record_frame(const Slot& slot, RadioId sender, std::size_t body_bytes) {
   const DigestHeader& header = state_.digest.header;
-  if (slot.turn > 0 && header.kind == DigestKind::contention && header.power_index == 0) {
+  if (slot.kind == SlotKind::long_contention && slot.turn > 0 &&
+      header.kind == DigestKind::contention && header.power_index == 0) {
     access_.record_frame(slot, sender, body_bytes);
   }
 }

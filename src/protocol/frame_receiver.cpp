@@ -205,8 +205,10 @@ void FrameReceiver::receive_digest(const OpenedFrame& frame, float rssi_dbm) {
   // A peer's reply may continue in the relay phase; see `DistantSlots`.
   const bool is_continued_reply =
       state_.context.is_large() && digest.header.power_index > 0 && digest.needs.empty();
+  const bool is_in_vacant_slot =
+      !is_relayed && is_relay_slot && frame.slot.turn > 0 && digest.header.gossip_epochs > 0;
   if (!is_valid || digest.header.power_index >= radio.power_level_count ||
-      (is_relayed != is_relay_slot && !is_continued_reply)) {
+      (is_relayed != is_relay_slot && !is_continued_reply && !is_in_vacant_slot)) {
     state_.context.platform.count_refusal(Refusal::malformed, 1);
     return;
   }
@@ -246,6 +248,9 @@ void FrameReceiver::receive_digest(const OpenedFrame& frame, float rssi_dbm) {
   if (!is_relayed && !digest.needs.empty()) {
     requester_.record_request(cycle, is_near);
     catch_up_.record_query(is_near);
+    if (is_in_vacant_slot) {
+      vacant_slots_.record_query(cycle, digest.header.power_index);
+    }
   }
 }
 

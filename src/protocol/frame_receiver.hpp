@@ -5,6 +5,7 @@
 #include "protocol/node_state.hpp"
 #include "protocol/relay_sender.hpp"
 #include "protocol/uplink_sender.hpp"
+#include "protocol/vacant_slot_sender.hpp"
 
 namespace ridgeline::core {
 
@@ -13,7 +14,8 @@ class FrameReceiver {
  public:
   FrameReceiver(NodeState& state, UplinkSender& uplinks, RelaySender& relay,
                 ContentionSender& contention, Requester& requester, Responder& responder,
-                PeerExchange& peers, CatchUp& catch_up, GossipControl& gossip)
+                PeerExchange& peers, CatchUp& catch_up, GossipControl& gossip,
+                VacantSlotSender& vacant_slots)
       : state_(state),
         uplinks_(uplinks),
         relay_(relay),
@@ -22,7 +24,8 @@ class FrameReceiver {
         responder_(responder),
         peers_(peers),
         catch_up_(catch_up),
-        gossip_(gossip) {}
+        gossip_(gossip),
+        vacant_slots_(vacant_slots) {}
 
   void receive(const OpenedFrame& frame, float rssi_dbm);
 
@@ -74,6 +77,7 @@ class FrameReceiver {
   PeerExchange& peers_;
   CatchUp& catch_up_;
   GossipControl& gossip_;
+  VacantSlotSender& vacant_slots_;
   Cycle component_cycle_ = never;
   Cycle mismatch_cycle_ = never;
   int mismatch_count_ = 0;

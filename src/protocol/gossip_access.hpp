@@ -23,6 +23,9 @@ class GossipAccess {
   void start_cycle(Cycle cycle, bool borrows_slots);
   [[nodiscard]] bool borrows_slots() const { return borrows_slots_; }
 
+  [[nodiscard]] int get_slot_count() const { return slot_count_; }
+  [[nodiscard]] Slot get_slot(Cycle cycle, int index, int turn) const;
+  [[nodiscard]] RadioId find_owner(Cycle cycle, int index) const;
   [[nodiscard]] bool is_owner(const Slot& slot) const {
     return turns_.at(slot.index / slot_ticks_) == 0;
   }
@@ -43,10 +46,8 @@ class GossipAccess {
   static constexpr int max_slot_count = 128;
   static constexpr std::int16_t no_turn = -1;
 
-  [[nodiscard]] RadioId find_owner(Cycle cycle, int index) const;
   [[nodiscard]] bool is_heard(RadioId radio, int margin_db) const;
   [[nodiscard]] bool can_sense(RadioId radio, int margin_db) const;
-  [[nodiscard]] Slot get_slot(Cycle cycle, int index, int turn) const;
 
   const Context& context_;
   const SubjectTable& table_;

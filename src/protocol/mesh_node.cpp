@@ -18,8 +18,9 @@ MeshNode::MeshNode(const Provisioning& provisioning, const Settings& settings, P
       responder_(state_),
       peers_(state_, requester_, catch_up_),
       contention_(state_, requester_, responder_, peers_),
+      vacant_slots_(state_, catch_up_, requester_, responder_),
       receiver_(state_, uplinks_, relay_, contention_, requester_, responder_, peers_, catch_up_,
-                gossip_) {}
+                gossip_, vacant_slots_) {}
 
 void MeshNode::handle_clock_step(LocalTimeUs now_us) {
   catch_up_.restart_timers(now_us);
@@ -60,10 +61,12 @@ void MeshNode::handle_conditional_result(const ConditionalFrame& frame, bool is_
                      state_.digest)) {
     return;
   }
-  if (frame.slot.kind == SlotKind::relay) {
-    relay_.record_result(frame.slot.cycle, is_sent);
-  } else {
+  if (frame.slot.kind != SlotKind::relay) {
     contention_.record_result(frame.slot, frame.body.size, is_sent);
+  } else if (state_.digest.header.kind != DigestKind::contention) {
+    relay_.record_result(frame.slot.cycle, is_sent);
+  } else if (is_sent) {
+    vacant_slots_.record_sent_frame(frame.slot.cycle);
   }
 }
 
@@ -111,6 +114,10 @@ std::optional<MeshNode::Action> MeshNode::find_action(Cycle cycle, IncidentTimeU
   std::optional<Slot> next;
   if (state_.is_gossiping()) {
     next = state_.gossip_access.find_next_slot(cycle, after_us);
+    if (const std::optional<Slot> vacant = vacant_slots_.find_next_slot(cycle, after_us);
+        vacant && (!next || vacant->start_us < next->start_us)) {
+      return Action{.slot = *vacant, .is_vacant_slot = true};
+    }
   } else if (state_.team.is_member()) {
     next = state_.team.find_next_slot(cycle, after_us);
   } else {
@@ -170,6 +177,7 @@ void MeshNode::start_cycle(LocalTimeUs now_us, Cycle cycle) {
   relay_.start_cycle(cycle);
   contention_.start_cycle();
   peers_.start_cycle(cycle);
+  vacant_slots_.start_cycle(cycle);
 }
 
 void MeshNode::run_action(LocalTimeUs now_us, const Action& action) {
@@ -180,6 +188,8 @@ void MeshNode::run_action(LocalTimeUs now_us, const Action& action) {
     uplinks_.send(now_us, slot, get_cycle_observation());
   } else if (!state_.clock.is_verified()) {
     return;
+  } else if (action.is_vacant_slot) {
+    vacant_slots_.send(now_us, slot);
   } else if (slot.kind == SlotKind::relay || slot.is_extra()) {
     if (!peers_.continue_reply(now_us, slot)) {
       relay_.send(now_us, slot);

@@ -22,6 +22,7 @@ class MeshNode final : public RadioNode {
   struct Action {
     Slot slot;
     bool is_cycle_start = false;
+    bool is_vacant_slot = false;
   };
 
   void plan_action(LocalTimeUs now_us);
@@ -49,6 +50,7 @@ class MeshNode final : public RadioNode {
   Responder responder_;
   PeerExchange peers_;
   ContentionSender contention_;
+  VacantSlotSender vacant_slots_;
   FrameReceiver receiver_;
 
   std::optional<Action> action_;

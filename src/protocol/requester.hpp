@@ -33,6 +33,8 @@ class Requester {
   [[nodiscard]] std::uint8_t get_power_index() const {
     return preceding_power_index_ > 0 ? preceding_power_index_ : power_index_;
   }
+  /// Returns the least power for the best neighbor, and more after each failure.
+  [[nodiscard]] std::uint8_t find_power_index(int failure_count) const;
   /// Encodes the pending request. Returns false if it is obsolete or does not fit.
   bool build_request(Cycle cycle, std::size_t capacity, Body& body);
   /// Call once the request in `NodeState::digest` is known to be sent.
@@ -52,8 +54,6 @@ class Requester {
   [[nodiscard]] bool is_overdue(RadioId subject, Cycle cycle) const;
   [[nodiscard]] bool is_deferred(const NeedEntry& need, Cycle cycle) const;
   [[nodiscard]] bool should_wait_for_relays(const NeedCounts& counts) const;
-  /// Returns the least power for the best neighbor, and more after each failure.
-  [[nodiscard]] std::uint8_t find_power_index(int failure_count) const;
   [[nodiscard]] std::uint8_t select_power_index(Cycle cycle, const NeedCounts& counts) const;
   /// The request stays pending only if one at full power follows.
   void finish_request();
