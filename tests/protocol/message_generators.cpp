@@ -1,5 +1,6 @@
 #include "protocol/message_generators.hpp"
 
+#include <bit>
 #include <set>
 
 #include "protocol/generators.hpp"
@@ -213,6 +214,55 @@ Digest draw_digest(const Schedule& schedule, Cycle cycle) {
     digest.claims.append(draw_claim(schedule, subject, cycle));
   }
   return digest;
+}
+
+FloodUplink draw_flood_uplink(const Schedule& schedule, Cycle cycle) {
+  FloodUplink uplink;
+  if (draw_flag(3)) {
+    uplink.anchor =
+        draw_track(schedule.get_report_time_s(cycle), schedule.get_report_time_s(cycle));
+    uplink.anchor->is_chain_start = true;
+  } else {
+    uplink.step = draw_step();
+    for (int count = draw_integer(0, request_depth); count > 0; --count) {
+      uplink.previous_steps.append(draw_step());
+    }
+  }
+  if (const int shard = (cycle - 1) % schedule.get_shard_count();
+      schedule.get_shard_size(shard) > 0 && draw_flag()) {
+    const int index = draw_integer(0, schedule.get_shard_size(shard) - 1);
+    uplink.forwarded_step = {schedule.get_member(shard, index), 1, draw_step()};
+  }
+  if (draw_flag()) {
+    uplink.notice = {draw_radio(schedule), draw_notice(schedule.get_report_time_s(cycle + 1))};
+  }
+  const int max_size_class = std::bit_width(static_cast<unsigned>(schedule.get_radio_count()));
+  for (int count = draw_integer(0, RangeNeedList::capacity); count > 0; --count) {
+    uplink.needs.append({draw_radio(schedule),
+                         static_cast<std::uint8_t>(draw_integer(0, max_size_class)),
+                         static_cast<std::uint8_t>(draw_integer(0, (1 << request_depth) - 1))});
+    uplink.relay_label = draw_integer(0, label_count - 1);
+  }
+  uplink.is_relay = draw_flag();
+  uplink.coverage = draw_integer(0, max_coverage);
+  uplink.offer = draw_integer(0, max_offer);
+  return uplink;
+}
+
+FloodHeader draw_flood_header(const Schedule& schedule) {
+  FloodHeader header;
+  header.is_relay = draw_flag();
+  header.invitee = draw_flag() ? std::optional(draw_radio(schedule)) : std::nullopt;
+  if (draw_flag()) {
+    RelayLinks& links = header.links.emplace();
+    for (int count = draw_integer(0, RelayLinks::capacity); count > 0; --count) {
+      links.append({draw_radio(schedule), draw_flag()});
+    }
+  }
+  for (std::uint16_t& count : header.missing_counts) {
+    count = draw_integer(0, schedule.get_shard_size(0));
+  }
+  return header;
 }
 
 }  // namespace ridgeline::core

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -19,6 +20,8 @@
 namespace ridgeline::harness {
 
 inline constexpr std::int64_t incident_start_unix_s = 1'800'000'000;
+/// Selects the slotted flood.
+inline constexpr std::array flood_settings = {SettingValue{"slotted_flood", 1}};
 
 /// Returns the default limits, a fixed key and a 14-hour window.
 Provisioning make_provisioning(std::uint32_t radio_count);
