@@ -4,6 +4,9 @@ The scorer and the protocol come from one code base, so a shared mistake could p
 model that wrote neither of them listed the promises, and wrote `benchmarks/check_records.py` before
 it read either's source. This is not a human review.
 
+The [seventh round](#seventh-round-at-commit-636b57e) covers `--protocol slotted`. It violated `rebuild`, had vanished
+entries, and **a quick restart cleared an acknowledged emergency**. The other rounds cover the default protocol.
+
 **Result of the [sixth round](#sixth-round-at-commit-cbaff92):** 100 real processes under kills, pauses, storage faults
 and partitions had no violation, but lost two of 252 emergency requests together with the sender's storage. In the
 simulator, **7 of 36 seeds with overlapping faults violate `ordering`**. [Other findings](#findings-still-open) are open too.
@@ -353,6 +356,33 @@ Real ATAK clients, TAK servers and PPS hardware were not checked.
 - **A shared GNSS time that was ahead locks its radios out** after the correction. Maps were live 72 s later for an error of
   60 s, and 312 s later for 300 s; the target is 60 s. `/health` fails meanwhile, and
   [the manual](../docs/radio.md#time-corrections) states it.
+
+## Seventh round, at commit 636b57e
+
+A model that wrote none of the product checked `--protocol slotted`. No run violated `radius`, `authenticity`,
+`ordering`, `staleness`, `airtime` or `energy`, and none crashed or hung. At this commit the protocol shows no
+`recovered` entry, so the order of last known positions was not exercised.
+
+`ridgeline cluster` ran 60 radios over 9 km x 1.5 km for 540 s on loopback, with 36 kills (11 with empty and 8 with old
+storage), 8 pauses, a partition of 90 s and a GNSS outage. A client sent 76 raises and 65 clears over HTTP, and recorded
+30,546 views. A new script, which is not in the repository, compared them with the tracks, the frames and the requests.
+The simulator's rows rest on the product's scorer.
+
+| run | result |
+|---|---|
+| The cluster | **`rebuild` 71** by the script, `check_records.py` and the report alike; 102 vanished entries by the report. No flag was lost, invented or out of order. Flag latency between scored pairs was at most 18.1 s. |
+| The 15 files of `scenarios/faults`, `--seed 7701` | **All violate `rebuild`,** 348 to 3,581 times; they share a cold start that already does. Eight have vanished entries. No wrong flag. |
+| `fuzz --first-seed 7700001 --seed-count 2500` | **748 seeds fail:** `vanished` 517, `rebuild` 354, `recovery` 166, `emergency` 13. |
+| `fuzz --wide --first-seed 7710001 --seed-count 40` | **31 seeds fail:** `rebuild` 25, `vanished` 20, `recovery` 19, `emergency` 1. |
+
+The default protocol has no wrong flag on the 13 `emergency` seeds; it was not run on the wide one.
+
+| seeds | cause |
+|---|---|
+| 7700422, 7700716, 7701153, 7701540, 7702202, 7702424 | **A restart with kept storage clears an acknowledged raise** if the subject misses no round. Its first anchor has no flag, `ReportQueue::merge_uplink` converts it to a step, and `SubjectTable::adopt_flag` infers a clear. Two real processes with `first_fix_s = 2` and a restart of 1 s reproduce it, and the sender adopts the clear too. In a trial build, all six passed once `find_delta` refused a step that clears the flag. |
+| 7700788 | After 36 of 37 radios lose their storage, 23 flags return at one per 15 s or slower, since an uplink carries one notice. |
+| 7700872 | A raise was lost with its sender's storage before any radio received it. The scorer took an earlier raise for it. |
+| 7700412, 7701910, 7702111, 7702242, 7702452, 7710040 | Flags are missing after 62 to 381 simultaneous raises. Congestion is likely, but these were not traced. |
 
 ## What the records cannot show
 
