@@ -155,7 +155,16 @@ correct that. These rows are the ten fault search scenarios that had failed with
 
 A rate of about 1% is compatible with these counts. In the 80 perturbed runs, which end at 601 s, the bytes rose from 510 to 539 per radio per minute.
 
-What remains in the fault search:
+Five cases of the suite (`reference`, `range-2000`, `lookout-chain`, `blackout`, `roster-100`) have the same figures as before on seed 11.
+
+`ridgeline fuzz --first-seed 130001 --seed-count 10000` gives these numbers of failing seeds. Its failures were used for tuning, and other changes lie between the rows.
+
+| commit | any | `ordering` | `vanished` | `rebuild` | `recovery` | `emergency` |
+|---|---|---|---|---|---|---|
+| 1747911 | 15 | 6 | 6 | 8 | 5 | 2 |
+| d1764fe | 15 | 4: 130306, 135249, 135405, 135701 | 5 | 10 | 6 | 2 |
+
+Causes that remain, traced on intermediate versions:
 
 - **Mass restarts with old storage** (130306, 135249): a newer track reaches single radios, and the queries of their overloaded neighbors go unanswered.
 - **A lossy radio** (138864) takes no neighbor for steady, and releases all positions.
