@@ -5,7 +5,7 @@
 The sweeps hold up to about 20 relays. At six hops, over ridges and under burst loss the protocol spends three to four
 times the [oracle's](oracle.md) bytes. A replacement must pass the condition suite with one mechanism, and spend at most 120 B on the 14-hour reference.
 
-**No design below does.** None passes a single case with every limit, so none was built as a protocol.
+**No design below does.** None passes a single case with every limit, so none was built as it stood. [slotted-flood.md](slotted-flood.md) continues from here.
 
 ## Method
 

@@ -111,6 +111,10 @@ std::optional<Step> TrackModel::find_delta(const Track& base, const Track& ancho
   if (base.confirmed_time_s == no_time || base.confirmed_time_s + round_s_ != anchor.fix_time_s) {
     return std::nullopt;
   }
+  // An anchor without the flag may follow a restart, but a step would clear the flag.
+  if (base.attributes.has_emergency && !anchor.attributes.has_emergency) {
+    return std::nullopt;
+  }
   Step step{
       .residual = anchor.cell - get_expected_cell(base), .motion = anchor.motion, .is_delta = true};
   if (base.attributes != anchor.attributes) {

@@ -116,7 +116,9 @@ float RelaySelection::estimate_bridge_gain() const {
   }
   int deficit = 0;
   for (const AdjacentRelay& relay : neighbors_.get_relays()) {
-    deficit = std::max(deficit, relay.frame_cycle >= cycle_ - 2 ? std::max(relay.deficit, relay.deficit_cycles / 2) : 0);
+    deficit = std::max(deficit, relay.frame_cycle >= cycle_ - 2
+                                    ? std::max(relay.deficit, relay.deficit_cycles / 2)
+                                    : 0);
   }
   deficit = are_relays_connected(std::nullopt) ? 0 : deficit;
   // Few neighbors can give only little evidence.

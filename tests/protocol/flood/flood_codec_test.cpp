@@ -152,6 +152,16 @@ RC_GTEST_FIXTURE_PROP(FindDeltaTest, ResultReproducesTheAnchor, ()) {
   RC_ASSERT(context.model.apply_step(base, found) == expected);
 }
 
+// The first anchor after a quick restart once cleared an acknowledged emergency on every map.
+TEST_F(FindDeltaTest, NeverClearsAnEmergencyFlag) {
+  Track base = make_anchor(3, 1);
+  Track anchor = make_anchor(3);
+  base.attributes.has_emergency = true;
+  EXPECT_FALSE(context.model.find_delta(base, anchor));
+  anchor.attributes.has_emergency = true;
+  EXPECT_TRUE(context.model.find_delta(base, anchor));
+}
+
 TEST_F(FindDeltaTest, FailsWithoutTheBaseOfThePreviousRoundOrWithAnotherDrift) {
   Track anchor = make_anchor(3);
   EXPECT_TRUE(context.model.find_delta(make_anchor(3, 1), anchor));
