@@ -14,13 +14,16 @@ constexpr double slot_base_bytes = 32;
 constexpr double slot_bytes_per_radio = 0.73;
 /// Relays on the map are rivals up to this multiple of the estimated range.
 constexpr double rival_range_factor = 1.1;
-constexpr float min_slots_per_relay = 1.5F;
+constexpr float min_slots_per_relay = 3;
+
+std::size_t get_nominal_slot_bytes(const Schedule& schedule) {
+  return static_cast<std::size_t>(slot_base_bytes +
+                                  slot_bytes_per_radio * schedule.get_shard_size(0));
+}
 
 int count_slot_ticks(const Context& context) {
-  const auto bytes = static_cast<std::size_t>(
-      slot_base_bytes + slot_bytes_per_radio * context.schedule.get_shard_size(0));
-  return context.schedule.count_frame_ticks(
-      std::min<std::size_t>(bytes, context.provisioning.radio.max_payload_bytes));
+  return context.schedule.count_frame_ticks(std::min<std::size_t>(
+      get_nominal_slot_bytes(context.schedule), context.provisioning.radio.max_payload_bytes));
 }
 
 }  // namespace
@@ -114,7 +117,11 @@ std::optional<Slot> MediumAccess::find_slot() const {
 }
 
 bool MediumAccess::is_crowded() const {
-  return static_cast<float>(rivals_.size()) * min_slots_per_relay > static_cast<float>(slot_count_);
+  // A lower `max_payload_bytes` gives more slots, but no more capacity.
+  const Schedule& schedule = context_.schedule;
+  const int nominal_ticks = schedule.count_frame_ticks(get_nominal_slot_bytes(schedule));
+  return static_cast<float>(rivals_.size() * nominal_ticks) * min_slots_per_relay >
+         static_cast<float>(schedule.get_slot_count(SlotKind::relay));
 }
 
 }  // namespace ridgeline::core

@@ -93,5 +93,20 @@ TEST_F(MediumAccessTest, ChannelIsCrowdedWithMoreRivalsThanSlots) {
   EXPECT_TRUE(access.is_crowded());
 }
 
+// With short frames, invitations once continued under overload until every radio was a relay.
+TEST_F(MediumAccessTest, ShortFramesDoNotRaiseTheRivalCountAtWhichTheChannelIsCrowded) {
+  Context short_frame_context = context;
+  short_frame_context.provisioning.radio.max_payload_bytes = 32;
+  MediumAccess access(context, table, neighbors);
+  MediumAccess short_frame_access(short_frame_context, table, neighbors);
+  for (RadioId radio = 0; radio < radio_count; ++radio) {
+    store_position(radio, 0, true);
+    access.plan_cycle(cycle);
+    short_frame_access.plan_cycle(cycle);
+    ASSERT_EQ(short_frame_access.is_crowded(), access.is_crowded()) << "rival count " << radio + 1;
+  }
+  EXPECT_TRUE(access.is_crowded());
+}
+
 }  // namespace
 }  // namespace ridgeline::core
