@@ -54,12 +54,15 @@ Widening a listener's ranges until all needs fit cost 15% of the bytes.
   relay that leaves. At `range-1500`, naming the subjects cost about as much as the steps. That is the flood's floor, and why it misses the flat limits.
 - After a blackout every radio made itself a relay. A radio must now have heard somebody.
 - The chain stayed split: a lookout waited for a link list that it had missed, and forwarding a neighbor's step hid the gap that it bridged.
+- **My tuning runs ended before the mass departure.** In whole hours on seeds 11 to 13, its backlog looked like gaps, and `payload-64` and `roster-1000` grew to over 300
+  relays at 0.40 and 0.77 live. Invitations now slow down once a relay would win less than three slots of the nominal size. On seed 21 they keep 0.916 and 1.000 live.
 - Turning an uplink's anchor into a step cleared an emergency after a quick restart. The [independent check](independent-check.md) found it.
 
 ## What remains
 
 - **2,000 radios.** A relay wins about 1.3 slots per cycle, and steps alone fill them. Rounds of 36 and 44 s reached only 0.66 and 0.80 live in 260 s.
   They need about 12 relays instead of 30, or whole blocks.
+- **Overload.** Nothing lowers the offered load during a backlog. The next step is a slack level for vehicles from the measured age of the map.
 - **`rebuild`.** A listener can ask only once per round, so each lost request costs 15 s. Granting it a relay's slot for an exact list is untried.
 - **Last known positions** need an exchange with capacity of its own; see [last-known-evidence.md](last-known-evidence.md).
 - **Latency** is about 1 s per hop, which puts the median radius at 65 m on flat ground and 80 m at six hops.
