@@ -14,9 +14,9 @@
 
 #include "medium/link_loss.hpp"
 #include "medium/link_model.hpp"
-#include "protocol/frame_cipher.hpp"
 #include "protocol/harness/memory_platform.hpp"
-#include "protocol/report_model.hpp"
+#include "protocol/wire/frame_cipher.hpp"
+#include "protocol/wire/report_model.hpp"
 #include "report_source.hpp"
 
 namespace ridgeline {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "protocol/harness/memory_platform.hpp"
-#include "protocol/report_model.hpp"
+#include "protocol/wire/report_model.hpp"
 #include "report_source.hpp"
 #include "scoring/histogram.hpp"
 

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "medium/gnss_receiver.hpp"
-#include "protocol/reporter.hpp"
+#include "protocol/tracking/reporter.hpp"
 #include "scenario/scenario.hpp"
 
 namespace ridgeline {

@@ -6,8 +6,8 @@
 #include <bit>
 #include <stdexcept>
 
-#include "protocol/frame_cipher.hpp"
-#include "protocol/position_parameters.hpp"
+#include "protocol/platform/position_parameters.hpp"
+#include "protocol/wire/frame_cipher.hpp"
 
 namespace ridgeline::baselines {
 namespace {

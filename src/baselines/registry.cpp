@@ -9,7 +9,7 @@
 #include "baselines/flooding_node.hpp"
 #include "baselines/reporter.hpp"
 #include "baselines/settings.hpp"
-#include "protocol/position_parameters.hpp"
+#include "protocol/platform/position_parameters.hpp"
 #include "scenario/feasibility.hpp"
 #include "scenario/input_error.hpp"
 

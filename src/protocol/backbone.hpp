@@ -4,10 +4,10 @@
 #include <span>
 #include <vector>
 
-#include "protocol/context.hpp"
-#include "protocol/message.hpp"
-#include "protocol/prefetch.hpp"
+#include "protocol/platform/prefetch.hpp"
 #include "protocol/relay_graph.hpp"
+#include "protocol/tracking/context.hpp"
+#include "protocol/wire/message.hpp"
 
 namespace ridgeline::core {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "protocol/contention_turn.hpp"
-#include "protocol/hash.hpp"
+#include "protocol/platform/hash.hpp"
 
 namespace ridgeline::core {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/digest_codec.hpp"
 #include "protocol/notice_repeater.hpp"
+#include "protocol/wire/digest_codec.hpp"
 
 namespace ridgeline::core {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "protocol/digest_codec.hpp"
+#include "protocol/wire/digest_codec.hpp"
 
 namespace ridgeline::core {
 namespace {

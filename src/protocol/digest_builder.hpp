@@ -5,11 +5,11 @@
 #include <span>
 #include <vector>
 
-#include "protocol/context.hpp"
-#include "protocol/frame_link.hpp"
 #include "protocol/gossip_queue.hpp"
-#include "protocol/message.hpp"
-#include "protocol/subject_table.hpp"
+#include "protocol/state/subject_table.hpp"
+#include "protocol/tracking/context.hpp"
+#include "protocol/wire/frame_link.hpp"
+#include "protocol/wire/message.hpp"
 
 namespace ridgeline::core {
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "protocol/byte_order.hpp"
-#include "protocol/digest_codec.hpp"
-#include "protocol/hash.hpp"
+#include "protocol/platform/byte_order.hpp"
+#include "protocol/platform/hash.hpp"
+#include "protocol/wire/digest_codec.hpp"
 
 namespace ridgeline::core {
 

@@ -7,7 +7,7 @@
 #include <span>
 #include <vector>
 
-#include "protocol/message.hpp"
+#include "protocol/wire/message.hpp"
 
 namespace ridgeline::core {
 

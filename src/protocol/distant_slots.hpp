@@ -3,8 +3,8 @@
 #include <optional>
 
 #include "protocol/backbone.hpp"
-#include "protocol/context.hpp"
 #include "protocol/neighborhood.hpp"
+#include "protocol/tracking/context.hpp"
 
 namespace ridgeline::core {
 

@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "protocol/digest_cache.hpp"
-#include "protocol/digest_codec.hpp"
 #include "protocol/fringe_needs.hpp"
 #include "protocol/need_receiver.hpp"
 #include "protocol/notice_repeater.hpp"
-#include "protocol/prefetch.hpp"
+#include "protocol/platform/prefetch.hpp"
 #include "protocol/uplink_codec.hpp"
+#include "protocol/wire/digest_codec.hpp"
 
 namespace ridgeline::core {
 namespace {

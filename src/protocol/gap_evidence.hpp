@@ -1,9 +1,9 @@
 #pragma once
 
 #include "protocol/backbone.hpp"
-#include "protocol/context.hpp"
 #include "protocol/neighborhood.hpp"
-#include "protocol/subject_table.hpp"
+#include "protocol/state/subject_table.hpp"
+#include "protocol/tracking/context.hpp"
 
 namespace ridgeline::core {
 

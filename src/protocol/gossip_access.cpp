@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "protocol/contention_turn.hpp"
-#include "protocol/hash.hpp"
+#include "protocol/platform/hash.hpp"
 
 namespace ridgeline::core {
 namespace {

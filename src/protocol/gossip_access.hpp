@@ -5,9 +5,9 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/context.hpp"
 #include "protocol/neighborhood.hpp"
-#include "protocol/subject_table.hpp"
+#include "protocol/state/subject_table.hpp"
+#include "protocol/tracking/context.hpp"
 
 namespace ridgeline::core {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstdint>
 
-#include "protocol/message.hpp"
+#include "protocol/wire/message.hpp"
 
 namespace ridgeline::core {
 

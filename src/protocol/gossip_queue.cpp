@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "protocol/hash.hpp"
+#include "protocol/platform/hash.hpp"
 
 namespace ridgeline::core {
 namespace {

@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
-#include "protocol/context.hpp"
-#include "protocol/subject_table.hpp"
+#include "protocol/state/subject_table.hpp"
+#include "protocol/tracking/context.hpp"
 
 namespace ridgeline::core {
 

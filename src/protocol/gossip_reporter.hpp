@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "protocol/node_state.hpp"
-#include "protocol/reporter.hpp"
+#include "protocol/tracking/reporter.hpp"
 
 namespace ridgeline::core {
 

@@ -3,9 +3,9 @@
 #include <cstdint>
 #include <vector>
 
-#include "protocol/context.hpp"
-#include "protocol/map_view.hpp"
-#include "protocol/subject_table.hpp"
+#include "protocol/state/map_view.hpp"
+#include "protocol/state/subject_table.hpp"
+#include "protocol/tracking/context.hpp"
 
 namespace ridgeline::core {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "protocol/digest_codec.hpp"
-#include "protocol/prefetch.hpp"
+#include "protocol/platform/prefetch.hpp"
+#include "protocol/wire/digest_codec.hpp"
 
 namespace ridgeline::core {
 

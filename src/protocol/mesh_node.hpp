@@ -5,7 +5,7 @@
 #include "protocol/catch_up.hpp"
 #include "protocol/frame_receiver.hpp"
 #include "protocol/gossip_control.hpp"
-#include "protocol/radio_node.hpp"
+#include "protocol/node/radio_node.hpp"
 
 namespace ridgeline::core {
 

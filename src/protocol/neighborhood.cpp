@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
-#include "protocol/prefetch.hpp"
+#include "protocol/platform/prefetch.hpp"
 
 namespace ridgeline::core {
 namespace {

@@ -6,8 +6,8 @@
 #include <vector>
 
 #include "protocol/backbone.hpp"
-#include "protocol/context.hpp"
-#include "protocol/message.hpp"
+#include "protocol/tracking/context.hpp"
+#include "protocol/wire/message.hpp"
 
 namespace ridgeline::core {
 

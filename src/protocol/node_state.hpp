@@ -7,7 +7,7 @@
 #include "protocol/gossip_queue.hpp"
 #include "protocol/map_progress.hpp"
 #include "protocol/neighborhood.hpp"
-#include "protocol/radio_state.hpp"
+#include "protocol/node/radio_state.hpp"
 #include "protocol/relay_election.hpp"
 #include "protocol/team.hpp"
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/hash.hpp"
 #include "protocol/link_selection.hpp"
+#include "protocol/platform/hash.hpp"
 #include "protocol/relay_election.hpp"
 
 namespace ridgeline::core {

@@ -3,10 +3,10 @@
 #include <cstddef>
 
 #include "protocol/backbone.hpp"
-#include "protocol/context.hpp"
 #include "protocol/gap_evidence.hpp"
 #include "protocol/neighborhood.hpp"
-#include "protocol/subject_table.hpp"
+#include "protocol/state/subject_table.hpp"
+#include "protocol/tracking/context.hpp"
 
 namespace ridgeline::core {
 

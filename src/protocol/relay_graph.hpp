@@ -6,7 +6,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "protocol/message.hpp"
+#include "protocol/wire/message.hpp"
 
 namespace ridgeline::core {
 

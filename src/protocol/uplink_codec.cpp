@@ -1,8 +1,8 @@
 #include "protocol/uplink_codec.hpp"
 
-#include "protocol/field_codec.hpp"
-#include "protocol/notice_codec.hpp"
-#include "protocol/report_model.hpp"
+#include "protocol/wire/field_codec.hpp"
+#include "protocol/wire/notice_codec.hpp"
+#include "protocol/wire/report_model.hpp"
 
 namespace ridgeline::core {
 namespace {

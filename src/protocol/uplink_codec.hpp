@@ -5,8 +5,8 @@
 #include <optional>
 #include <span>
 
-#include "protocol/message.hpp"
 #include "protocol/node.hpp"
+#include "protocol/wire/message.hpp"
 
 namespace ridgeline::core {
 

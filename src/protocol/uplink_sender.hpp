@@ -4,8 +4,8 @@
 
 #include "protocol/gossip_reporter.hpp"
 #include "protocol/node_state.hpp"
-#include "protocol/reporter.hpp"
-#include "protocol/sample_filter.hpp"
+#include "protocol/tracking/reporter.hpp"
+#include "protocol/tracking/sample_filter.hpp"
 
 namespace ridgeline::core {
 

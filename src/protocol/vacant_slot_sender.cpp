@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "protocol/contention_turn.hpp"
-#include "protocol/digest_codec.hpp"
-#include "protocol/hash.hpp"
+#include "protocol/platform/hash.hpp"
+#include "protocol/wire/digest_codec.hpp"
 
 namespace ridgeline::core {
 namespace {

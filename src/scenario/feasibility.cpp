@@ -6,9 +6,9 @@
 #include <cmath>
 #include <string>
 
-#include "protocol/budget_guard.hpp"
-#include "protocol/flag_frame.hpp"
-#include "protocol/settings.hpp"
+#include "protocol/platform/budget_guard.hpp"
+#include "protocol/platform/settings.hpp"
+#include "protocol/wire/flag_frame.hpp"
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {

@@ -10,7 +10,7 @@
 #include <tuple>
 #include <utility>
 
-#include "protocol/prefetch.hpp"
+#include "protocol/platform/prefetch.hpp"
 #include "scoring/budget_checks.hpp"
 #include "scoring/command_post_tracker.hpp"
 #include "scoring/emergency_tracker.hpp"

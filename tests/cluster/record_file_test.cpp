@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 #include <zlib.h>
 
-#include "protocol/byte_order.hpp"
+#include "protocol/platform/byte_order.hpp"
 #include "scenario/input_error.hpp"
 #include "support/temporary_directory.hpp"
 

@@ -7,7 +7,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "fuzzers/fuzz_support.hpp"
-#include "protocol/frame_cipher.hpp"
+#include "protocol/wire/frame_cipher.hpp"
 
 namespace ridgeline::harness {
 namespace {

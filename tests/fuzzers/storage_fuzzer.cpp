@@ -3,7 +3,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "fuzzers/fuzz_support.hpp"
-#include "protocol/track_store.hpp"
+#include "protocol/state/track_store.hpp"
 
 namespace ridgeline::harness {
 namespace {

@@ -6,11 +6,11 @@
 #include <array>
 
 #include "protocol/digest_cache.hpp"
-#include "protocol/digest_codec.hpp"
 #include "protocol/generators.hpp"
 #include "protocol/message_generators.hpp"
 #include "protocol/reach.hpp"
 #include "protocol/uplink_codec.hpp"
+#include "protocol/wire/digest_codec.hpp"
 
 namespace ridgeline::core {
 namespace {

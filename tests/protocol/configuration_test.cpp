@@ -6,7 +6,7 @@
 
 #include "protocol/generators.hpp"
 #include "protocol/harness/test_mesh.hpp"
-#include "protocol/settings.hpp"
+#include "protocol/platform/settings.hpp"
 
 namespace ridgeline::harness {
 namespace {

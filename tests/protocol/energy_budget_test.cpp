@@ -1,4 +1,4 @@
-#include "protocol/energy_budget.hpp"
+#include "protocol/platform/energy_budget.hpp"
 
 #include <gmock/gmock.h>
 

@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "protocol/byte_order.hpp"
 #include "protocol/emergency_fixture.hpp"
-#include "protocol/flag_frame.hpp"
+#include "protocol/platform/byte_order.hpp"
+#include "protocol/wire/flag_frame.hpp"
 
 namespace ridgeline::harness {
 namespace {

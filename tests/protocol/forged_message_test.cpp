@@ -7,11 +7,11 @@
 #include <algorithm>
 #include <array>
 
-#include "protocol/digest_codec.hpp"
 #include "protocol/generators.hpp"
 #include "protocol/harness/frame_codec.hpp"
 #include "protocol/message_generators.hpp"
 #include "protocol/uplink_codec.hpp"
+#include "protocol/wire/digest_codec.hpp"
 
 namespace ridgeline::harness {
 namespace {

@@ -1,9 +1,9 @@
 // Conditional frames: the schedule, and what a node does with their results.
 #include <gtest/gtest.h>
 
-#include "protocol/budget_guard.hpp"
-#include "protocol/frame_link.hpp"
 #include "protocol/mesh_test.hpp"
+#include "protocol/platform/budget_guard.hpp"
+#include "protocol/wire/frame_link.hpp"
 
 namespace ridgeline::harness {
 namespace {

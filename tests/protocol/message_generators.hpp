@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protocol/message.hpp"
 #include "protocol/wire/flood_message.hpp"
+#include "protocol/wire/message.hpp"
 
 /// RapidCheck generators of messages that are well-formed, and otherwise arbitrary.
 namespace ridgeline::core {

@@ -1,4 +1,4 @@
-#include "protocol/position_parameters.hpp"
+#include "protocol/platform/position_parameters.hpp"
 
 #include <gtest/gtest.h>
 

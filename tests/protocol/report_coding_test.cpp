@@ -7,8 +7,8 @@
 
 #include "protocol/generators.hpp"
 #include "protocol/harness/test_mesh.hpp"
-#include "protocol/report_model.hpp"
-#include "protocol/reporter.hpp"
+#include "protocol/tracking/reporter.hpp"
+#include "protocol/wire/report_model.hpp"
 
 namespace ridgeline::core {
 namespace {

@@ -1,5 +1,5 @@
 // The slots of a cycle, for each number of teams and for radios and settings at their limits.
-#include "protocol/schedule.hpp"
+#include "protocol/platform/schedule.hpp"
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
@@ -10,9 +10,9 @@
 #include <string>
 #include <vector>
 
-#include "protocol/frame_link.hpp"
 #include "protocol/harness/test_mesh.hpp"
 #include "protocol/relay_graph.hpp"
+#include "protocol/wire/frame_link.hpp"
 
 namespace ridgeline::core {
 namespace {

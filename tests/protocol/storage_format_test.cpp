@@ -6,7 +6,7 @@
 
 #include "protocol/harness/node_driver.hpp"
 #include "protocol/harness/test_mesh.hpp"
-#include "protocol/track_store.hpp"
+#include "protocol/state/track_store.hpp"
 
 namespace ridgeline::harness {
 namespace {

@@ -3,8 +3,8 @@
 
 #include <tuple>
 
-#include "protocol/gnss_clock.hpp"
 #include "protocol/harness/test_mesh.hpp"
+#include "protocol/platform/gnss_clock.hpp"
 
 namespace ridgeline::harness {
 namespace {

@@ -1,4 +1,4 @@
-#include "protocol/view_cache.hpp"
+#include "protocol/state/view_cache.hpp"
 
 #include <set>
 #include <tuple>

@@ -3,7 +3,7 @@
 #include <cstddef>
 
 #include "protocol/dissemination/need_tracker.hpp"
-#include "protocol/frame_link.hpp"
+#include "protocol/wire/frame_link.hpp"
 
 namespace ridgeline::core {
 

@@ -4,7 +4,7 @@
 #include <array>
 #include <cmath>
 
-#include "protocol/hash.hpp"
+#include "protocol/platform/hash.hpp"
 
 namespace ridgeline::core {
 namespace {

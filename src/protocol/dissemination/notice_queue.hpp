@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "protocol/own_emergency.hpp"
+#include "protocol/state/own_emergency.hpp"
 
 namespace ridgeline::core {
 

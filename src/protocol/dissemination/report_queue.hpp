@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "protocol/dissemination/neighbor_table.hpp"
-#include "protocol/subject_table.hpp"
+#include "protocol/state/subject_table.hpp"
 
 namespace ridgeline::core {
 

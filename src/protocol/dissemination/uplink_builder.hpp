@@ -2,8 +2,8 @@
 
 #include "protocol/dissemination/need_tracker.hpp"
 #include "protocol/dissemination/neighbor_table.hpp"
-#include "protocol/frame_link.hpp"
-#include "protocol/reporter.hpp"
+#include "protocol/tracking/reporter.hpp"
+#include "protocol/wire/frame_link.hpp"
 
 namespace ridgeline::core {
 

@@ -3,8 +3,8 @@
 #include <optional>
 #include <span>
 
-#include "protocol/frame_link.hpp"
 #include "protocol/wire/flood_message.hpp"
+#include "protocol/wire/frame_link.hpp"
 
 namespace ridgeline::core {
 

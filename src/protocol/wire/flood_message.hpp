@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <optional>
 
-#include "protocol/bounded_list.hpp"
-#include "protocol/message.hpp"
+#include "protocol/platform/bounded_list.hpp"
+#include "protocol/wire/message.hpp"
 
 /// The messages of the slotted flood.
 namespace ridgeline::core {

@@ -4,10 +4,10 @@
 
 #include <stdexcept>
 
-#include "protocol/byte_order.hpp"
-#include "protocol/digest_codec.hpp"
-#include "protocol/frame_link.hpp"
+#include "protocol/platform/byte_order.hpp"
 #include "protocol/uplink_codec.hpp"
+#include "protocol/wire/digest_codec.hpp"
+#include "protocol/wire/frame_link.hpp"
 
 namespace ridgeline::harness {
 

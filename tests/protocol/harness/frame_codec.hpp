@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "protocol/frame_cipher.hpp"
 #include "protocol/harness/test_mesh.hpp"
-#include "protocol/message.hpp"
+#include "protocol/wire/frame_cipher.hpp"
+#include "protocol/wire/message.hpp"
 
 namespace ridgeline::harness {
 

@@ -1,0 +1,61 @@
+#include "protocol/core.hpp"
+
+#include "protocol/mesh_node.hpp"
+#include "protocol/node/flood_node.hpp"
+#include "protocol/platform/energy_budget.hpp"
+
+namespace ridgeline {
+namespace {
+
+/// Keeps ages in milliseconds within 32 bits.
+constexpr IncidentTimeS max_incident_duration_s = 40 * 24 * 3600;
+constexpr std::uint32_t min_payload_bytes = 32;
+
+}  // namespace
+
+std::span<const SettingSpec> get_setting_specs() { return core::list_setting_specs(); }
+
+std::string_view find_configuration_error(const Provisioning& provisioning,
+                                          std::span<const SettingValue> settings) {
+  const RadioParameters& radio = provisioning.radio;
+  if (provisioning.radio_count > max_radio_count ||
+      provisioning.radio_id >= provisioning.radio_count) {
+    return "radio_id must be below radio_count, and radio_count at most 8192";
+  }
+  if (provisioning.incident_duration_s <= 0 ||
+      provisioning.incident_duration_s > max_incident_duration_s) {
+    return "the incident window must be longer than 0 s and at most 40 days";
+  }
+  if (radio.max_payload_bytes < min_payload_bytes ||
+      radio.max_payload_bytes > max_frame_payload_bytes) {
+    return "radio.max_payload_bytes must be from 32 to 255";
+  }
+  if (!(radio.bitrate_bps > 0) || radio.power_level_count == 0 ||
+      radio.power_level_count > max_power_level_count) {
+    return "radio.bitrate_bps must be positive, and radio.tx_power_dbm must have 1 to 8 values";
+  }
+  if (const std::string_view error = core::find_setting_error(settings); !error.empty()) {
+    return error;
+  }
+  const core::Settings resolved = core::resolve_settings(provisioning, settings);
+  if (resolved.cycle_s > core::max_cycle_s ||
+      !core::Schedule(provisioning, resolved).is_feasible()) {
+    return "cycle_s is too short for the uplink, relay and contention slots at this bit rate";
+  }
+  if (core::get_spare_power_mw(provisioning, resolved) < 0) {
+    return "budget.battery_wh does not cover base_mw, receive_mw and the radio's own reports for "
+           "shift_s; raise battery_wh, or lower shift_s or reserve";
+  }
+  return {};
+}
+
+std::unique_ptr<Node> create_node(const Provisioning& provisioning,
+                                  std::span<const SettingValue> settings, Platform& platform) {
+  const core::Settings resolved = core::resolve_settings(provisioning, settings);
+  if (resolved.slotted_flood != 0) {
+    return std::make_unique<core::FloodNode>(provisioning, resolved, platform);
+  }
+  return std::make_unique<core::MeshNode>(provisioning, resolved, platform);
+}
+
+}  // namespace ridgeline

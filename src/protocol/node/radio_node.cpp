@@ -1,0 +1,178 @@
+#include "protocol/node/radio_node.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/node/visibility.hpp"
+
+namespace ridgeline::core {
+namespace {
+
+/// A commit starts this long before each GNSS second, so that the map of that second includes it.
+constexpr std::int64_t commit_lead_us = 7000;
+/// A sample from before the boot may already have been reported.
+constexpr LocalTimeUs earliest_sample_us = -1000;
+/// A tick that is later than this ends a pause.
+constexpr std::int64_t min_pause_us = 5 * microseconds_per_second;
+
+}  // namespace
+
+RadioNode::RadioNode(const Provisioning& provisioning, const Settings& settings, Platform& platform)
+    : radio_(provisioning, settings, platform),
+      filter_(radio_.context),
+      flags_(radio_.context, radio_.link, radio_.table, radio_.emergency) {}
+
+void RadioNode::handle_boot(LocalTimeUs now_us) {
+  radio_.context.platform.set_listening(true);
+  radio_.view.load_storage();
+  radio_.clock.restore_backward_step(radio_.view.load_backward_step());
+  for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
+    radio_.clock.record_stored_time(radio_.table[subject].track.confirmed_time_s);
+  }
+  radio_.emergency.load_notice();
+  plan_tick(now_us);
+}
+
+void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, bool is_aboard) {
+  const Context& context = radio_.context;
+
+  const BackwardStep previous_step = radio_.clock.get_backward_step();
+  const GnssClock::Update update = sample.local_time_us < earliest_sample_us
+                                       ? GnssClock::Update::refused
+                                       : radio_.clock.update(sample);
+  if (update == GnssClock::Update::refused) {
+    context.platform.count_refusal(Refusal::gnss_time, 1);
+    return;
+  }
+  last_sample_us_ = now_us;
+  if (radio_.clock.get_backward_step() != previous_step) {
+    radio_.view.store_backward_step();
+  }
+  if (update == GnssClock::Update::stepped) {
+    radio_.view.reset_own_entry();
+  }
+  if (update != GnssClock::Update::accepted) {
+    filter_.reset();
+    cycle_observation_ = {};
+    radio_.table.set_backward_step_time(radio_.clock.get_backward_step().time_s);
+    handle_clock_step(now_us);
+    run_tick(now_us);
+  }
+  update_action_time(now_us, update != GnssClock::Update::accepted);
+  const auto time_s =
+      static_cast<IncidentTimeS>(sample.unix_time_s - context.provisioning.incident_start_unix_s);
+  if (!filter_.add_sample(time_s, sample, is_aboard)) {
+    context.platform.count_refusal(Refusal::gnss_motion, 1);
+  } else if (time_s % context.schedule.get_cycle_s() == 0) {
+    cycle_observation_ = filter_.get_observation();
+  }
+}
+
+void RadioNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
+  if (flags_.receive_frame(now_us, frame.payload)) {
+    return;
+  }
+  if (const std::optional<OpenedFrame> opened = radio_.link.open(now_us, frame)) {
+    receive_frame(now_us, *opened, frame.rssi_dbm);
+  }
+}
+
+void RadioNode::handle_timeout(LocalTimeUs now_us) {
+  if (now_us >= tick_us_) {
+    run_tick(now_us);
+  }
+  run_due_actions(now_us);
+  if (now_us >= flags_.get_next_timeout()) {
+    flags_.handle_timeout(now_us, get_verified_time_s(now_us));
+  }
+}
+
+void RadioNode::handle_sync_result(LocalTimeUs /*now_us*/, bool is_durable) {
+  radio_.view.finish_commit(is_durable);
+  radio_.emergency.record_sync_result(is_durable);
+  if (std::exchange(has_unsaved_emergency_, false)) {
+    start_commit();
+  }
+}
+
+void RadioNode::handle_transmit_result(LocalTimeUs /*now_us*/, LocalTimeUs start_us, bool is_sent) {
+  flags_.handle_transmit_result(start_us, is_sent);
+  if (const std::optional<ConditionalFrame> frame = radio_.link.take_result(start_us, is_sent)) {
+    handle_conditional_result(*frame, is_sent);
+  }
+}
+
+void RadioNode::handle_emergency(LocalTimeUs now_us, bool is_raised) {
+  radio_.emergency.handle_request(is_raised, get_verified_time_s(now_us));
+  flags_.announce_request(now_us);
+  has_unsaved_emergency_ = radio_.view.is_committing();
+  if (!has_unsaved_emergency_) {
+    start_commit();
+  }
+  handle_notice_change(now_us);
+}
+
+void RadioNode::start_commit() {
+  radio_.emergency.record_sync_start();
+  radio_.view.start_commit();
+}
+
+std::optional<IncidentTimeS> RadioNode::get_verified_time_s(LocalTimeUs now_us) const {
+  if (!radio_.clock.is_verified() || radio_.clock.is_contradicted()) {
+    return std::nullopt;
+  }
+  return static_cast<IncidentTimeS>(radio_.clock.get_time_us(now_us) / microseconds_per_second);
+}
+
+LocalTimeUs RadioNode::get_next_timeout() const {
+  return std::min({tick_us_, get_action_time_us(), flags_.get_next_timeout()});
+}
+
+LocalTimeUs RadioNode::get_earliest_channel_access(LocalTimeUs now_us) const {
+  return std::min({get_earliest_slot_access(now_us), flags_.get_next_timeout(),
+                   now_us + FlagExchange::min_delay_us});
+}
+
+void RadioNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
+  radio_.view.get_view(now_us, entries);
+  entries[radio_.context.get_own_id()].has_emergency = radio_.emergency.get_acknowledged_flag();
+}
+
+NodeStatus RadioNode::get_status(LocalTimeUs now_us) const {
+  NodeStatus status;
+  status.visibility_fault = find_visibility_fault(radio_, filter_.get_observation(), now_us);
+  status.lockout_remaining_s = radio_.clock.get_lockout_remaining_s();
+  radio_.emergency.fill_status(status);
+  status.is_battery_low = radio_.budget.get_energy().is_low();
+  status.battery_runtime_s = radio_.budget.get_energy().get_runtime_s();
+  return status;
+}
+
+void RadioNode::plan_tick(LocalTimeUs now_us) {
+  const std::int64_t lead_us = commit_lead_us + 2 * radio_.context.provisioning.transmit_lead_us;
+  const std::int64_t time_us = radio_.clock.has_time() ? radio_.clock.get_time_us(now_us) : now_us;
+  // The half second keeps a clock correction from causing a second tick at once.
+  const std::int64_t half_second_us = microseconds_per_second / 2;
+  const std::int64_t phase_us = (time_us + lead_us + half_second_us) % microseconds_per_second;
+  tick_us_ = now_us + microseconds_per_second + half_second_us - phase_us;
+}
+
+void RadioNode::run_tick(LocalTimeUs now_us) {
+  const bool was_paused = now_us - tick_us_ > min_pause_us;
+  plan_tick(now_us);
+  if (const std::optional<IncidentTimeS> now_s = get_verified_time_s(now_us)) {
+    radio_.emergency.handle_verified_time(*now_s);
+  }
+  flags_.update_timers(now_us);
+  if (radio_.table.has_changes() && !radio_.view.is_committing()) {
+    start_commit();
+  }
+  if (!radio_.clock.has_time()) {
+    radio_.budget.update_energy(now_us, std::nullopt);
+    return;
+  }
+  radio_.budget.update_energy(now_us, static_cast<double>(radio_.clock.get_time_us(now_us)) / 1e6);
+  handle_tick(now_us, was_paused);
+}
+
+}  // namespace ridgeline::core

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/dissemination/flag_exchange.hpp"
+#include "protocol/node.hpp"
+#include "protocol/node/radio_state.hpp"
+#include "protocol/tracking/sample_filter.hpp"
+
+namespace ridgeline::core {
+
+/// Handles the events that do not depend on dissemination: GNSS samples, storage, energy and
+/// emergency requests. A derived class decides what is sent in the slots.
+class RadioNode : public Node {
+ public:
+  void handle_boot(LocalTimeUs now_us) final;
+  void handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, bool is_aboard) final;
+  void handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) final;
+  void handle_timeout(LocalTimeUs now_us) final;
+  void handle_sync_result(LocalTimeUs now_us, bool is_durable) final;
+  void handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent) final;
+  void handle_emergency(LocalTimeUs now_us, bool is_raised) final;
+
+  [[nodiscard]] LocalTimeUs get_next_timeout() const final;
+  [[nodiscard]] LocalTimeUs get_earliest_channel_access(LocalTimeUs now_us) const final;
+  void get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const final;
+  [[nodiscard]] NodeStatus get_status(LocalTimeUs now_us) const final;
+
+ protected:
+  RadioNode(const Provisioning& provisioning, const Settings& settings, Platform& platform);
+
+  RadioState& get_radio() { return radio_; }
+  [[nodiscard]] const Observation& get_cycle_observation() const { return cycle_observation_; }
+  [[nodiscard]] LocalTimeUs get_last_sample_us() const { return last_sample_us_; }
+
+ private:
+  /// The clock has been set for the first time, or has stepped.
+  virtual void handle_clock_step(LocalTimeUs now_us) = 0;
+  /// Follows each accepted GNSS time, which may have moved the slots on the local clock.
+  virtual void update_action_time(LocalTimeUs now_us, bool has_stepped) = 0;
+  virtual void receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm) = 0;
+  virtual void run_due_actions(LocalTimeUs now_us) = 0;
+  virtual void handle_conditional_result(const ConditionalFrame& /*frame*/, bool /*is_sent*/) {}
+  /// The user has raised or cleared the emergency flag.
+  virtual void handle_notice_change(LocalTimeUs /*now_us*/) {}
+  /// Called once a second while the clock has a time.
+  virtual void handle_tick(LocalTimeUs /*now_us*/, bool /*was_paused*/) {}
+  [[nodiscard]] virtual LocalTimeUs get_action_time_us() const = 0;
+  /// Like `get_earliest_channel_access`, for the frames in slots.
+  [[nodiscard]] virtual LocalTimeUs get_earliest_slot_access(LocalTimeUs now_us) const = 0;
+
+  void run_tick(LocalTimeUs now_us);
+  void plan_tick(LocalTimeUs now_us);
+  void start_commit();
+  /// Returns the time by which emergency requests are ordered, if the clock is verified.
+  [[nodiscard]] std::optional<IncidentTimeS> get_verified_time_s(LocalTimeUs now_us) const;
+
+  RadioState radio_;
+  SampleFilter filter_;
+  FlagExchange flags_;
+  /// The sample of the current cycle. Newer samples may arrive before its uplink slot.
+  Observation cycle_observation_;
+  /// Once a second the node commits its changes and checks its energy.
+  LocalTimeUs tick_us_ = 0;
+  LocalTimeUs last_sample_us_ = 0;
+  /// The flag has changed during a sync, and is committed as soon as that ends.
+  bool has_unsaved_emergency_ = false;
+};
+
+}  // namespace ridgeline::core

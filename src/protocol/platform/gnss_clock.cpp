@@ -1,0 +1,171 @@
+#include "protocol/platform/gnss_clock.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <cstdlib>
+
+namespace ridgeline::core {
+namespace {
+
+constexpr int lasting_shift_sample_count = 5;
+constexpr std::int64_t recent_frame_us = 20 * microseconds_per_second;
+/// Without further samples, a pending leap-second correction stops blocking frames after this.
+constexpr std::int64_t candidate_timeout_us = 5 * microseconds_per_second;
+/// Slot time follows received frames once the clock's error bound exceeds its minimum by this.
+constexpr std::int64_t holdover_threshold_us = 1000;
+/// A clock step must end at least this far after every time that the clock has used.
+constexpr std::int64_t step_margin_us = microseconds_per_second;
+constexpr std::int64_t stale_age_us = std::int64_t{stale_age_ms} * 1000;
+/// A sample that exceeds the provisioned limits by up to this corrects the mapping: the pulse has
+/// jitter, or the crystal drifts more than provisioned. Frames cannot arbitrate such a difference,
+/// because they are authenticated under either mapping.
+constexpr std::int64_t max_correction_us = 5000;
+/// Receivers that do not know all leap seconds yet are up to 18 s ahead, and many by the same
+/// amount. So other radios' frames are no evidence against a backward shift of this size.
+constexpr std::int64_t max_leap_error_us = 20 * microseconds_per_second;
+
+}  // namespace
+
+GnssClock::GnssClock(const Provisioning& provisioning)
+    : incident_start_unix_s_(provisioning.incident_start_unix_s),
+      incident_duration_s_(provisioning.incident_duration_s),
+      time_error_us_(static_cast<std::int64_t>(std::ceil(provisioning.gnss.time_error_us))),
+      drift_(provisioning.gnss.drift_ppm / (1e6 - provisioning.gnss.drift_ppm)) {}
+
+GnssClock::Update GnssClock::update(const GnssSample& sample) {
+  last_input_us_ = sample.local_time_us;
+  lockout_remaining_s_ = 0;
+  if (sample.unix_time_s < incident_start_unix_s_ ||
+      sample.unix_time_s > incident_start_unix_s_ + incident_duration_s_) {
+    return Update::refused;
+  }
+  const IncidentTimeUs time_us =
+      (sample.unix_time_s - incident_start_unix_s_) * microseconds_per_second;
+  const Mapping mapping{time_us - sample.local_time_us, sample.local_time_us};
+  if (!last_verified_ && time_us < stored_time_us_) {
+    // The earlier boot may have transmitted after the stored time.
+    earliest_step_us_ = stored_time_us_ + stale_age_us;
+  }
+  if (!current_ && !check_step_time(mapping)) {
+    return Update::refused;
+  }
+  Update result = Update::stepped;
+  if (current_ && is_consistent(*current_, mapping)) {
+    if (time_us <= current_->sampled_us + current_->offset_us) {
+      return Update::refused;
+    }
+    result = Update::accepted;
+    jitter_us_ = std::max(jitter_us_ * 15 / 16, get_excess_us(*current_, mapping));
+  } else if (current_ && !accept_shift(mapping)) {
+    return Update::refused;
+  } else {
+    // An earlier time than a verified one, and a later time than all used ones, repeats no nonce.
+    is_verified_ = is_leap_correction(mapping) && is_contradicted();
+    result = is_verified_ ? Update::corrected : Update::stepped;
+    record_step(mapping);
+  }
+  if (is_verified_) {
+    // The sample may become a report, even one that is not transmitted.
+    record_use(time_us);
+  }
+  current_ = mapping;
+  candidate_count_ = 0;
+  slot_correction_us_ = 0;
+  return result;
+}
+
+bool GnssClock::check_step_time(const Mapping& sample) {
+  const std::int64_t remaining_us =
+      std::max<std::int64_t>(0, earliest_step_us_ - sample.sampled_us - sample.offset_us);
+  lockout_remaining_s_ = static_cast<IncidentTimeS>((remaining_us + microseconds_per_second - 1) /
+                                                    microseconds_per_second);
+  return remaining_us == 0;
+}
+
+bool GnssClock::accept_shift(const Mapping& sample) {
+  if (last_verified_ && is_consistent(*last_verified_, sample)) {
+    candidate_count_ = 0;
+    return true;
+  }
+  const bool is_next_sample =
+      is_consistent(candidate_, sample) && sample.sampled_us > candidate_.sampled_us;
+  candidate_count_ = is_next_sample ? candidate_count_ + 1 : 1;
+  is_candidate_confirmed_ = is_candidate_confirmed_ && is_next_sample && candidate_count_ > 1;
+  candidate_ = sample;
+  return is_contradicted() && check_step_time(sample) && !has_recent_frame(sample.sampled_us);
+}
+
+void GnssClock::record_step(const Mapping& sample) {
+  backward_step_ = verified_backward_step_;
+  if (last_verified_ && sample.offset_us < last_verified_->offset_us &&
+      !is_consistent(*last_verified_, sample)) {
+    backward_step_.size_us += last_verified_->offset_us - sample.offset_us;
+    backward_step_.time_s = static_cast<IncidentTimeS>((sample.sampled_us + sample.offset_us) /
+                                                       microseconds_per_second);
+  } else if (!last_verified_ && sample.offset_us + get_error_us(sample, 0) < stored_time_us_) {
+    // This boot began before a stored report's time, so an earlier boot's clock was ahead. The time
+    // between the boots is unknown, so only the incident's start bounds the error.
+    backward_step_ = {static_cast<IncidentTimeS>(stored_time_us_ / microseconds_per_second) + 1,
+                      std::max(backward_step_.size_us, stored_time_us_)};
+  }
+}
+
+bool GnssClock::is_abandoned(LocalTimeUs now_us) const {
+  // The second sample rules out an isolated wrong time and a frozen one.
+  const bool is_leap_pending = candidate_count_ > 1 && is_leap_correction(candidate_) &&
+                               now_us - candidate_.sampled_us < candidate_timeout_us;
+  return is_leap_pending || (is_contradicted() && is_candidate_confirmed_);
+}
+
+bool GnssClock::is_leap_correction(const Mapping& sample) const {
+  return is_verified_ && sample.offset_us < current_->offset_us &&
+         current_->offset_us - sample.offset_us <= max_leap_error_us;
+}
+
+bool GnssClock::is_contradicted() const { return candidate_count_ >= lasting_shift_sample_count; }
+
+void GnssClock::record_use(IncidentTimeUs time_us) {
+  earliest_step_us_ = std::max(earliest_step_us_, time_us + step_margin_us);
+}
+
+void GnssClock::record_stored_time(IncidentTimeS time_s) {
+  stored_time_us_ = std::max(stored_time_us_, time_s * microseconds_per_second);
+}
+
+void GnssClock::restore_backward_step(BackwardStep step) {
+  backward_step_ = verified_backward_step_ = step;
+  record_stored_time(step.time_s);
+}
+
+void GnssClock::verify(LocalTimeUs now_us, std::int64_t lateness_us) {
+  is_verified_ = true;
+  last_verified_ = current_;
+  verified_backward_step_ = backward_step_;
+  last_frame_us_ = now_us;
+  record_use(get_time_us(now_us));
+  const std::int64_t error_us = get_error_us(now_us);
+  if (error_us > time_error_us_ + holdover_threshold_us) {
+    slot_correction_us_ = std::clamp(slot_correction_us_ - lateness_us / 4, -error_us, error_us);
+  }
+}
+
+bool GnssClock::has_recent_frame(LocalTimeUs now_us) const {
+  return has_frame_since(now_us - recent_frame_us) && !is_abandoned(now_us);
+}
+
+std::int64_t GnssClock::get_error_us(const Mapping& mapping, LocalTimeUs local_us) const {
+  const auto elapsed_us = static_cast<double>(std::abs(local_us - mapping.sampled_us));
+  // The constant covers the rounding of both clock readings and of the product.
+  return time_error_us_ + static_cast<std::int64_t>(elapsed_us * drift_) + 3;
+}
+
+bool GnssClock::is_consistent(const Mapping& mapping, const Mapping& sample) const {
+  return get_excess_us(mapping, sample) <= max_correction_us;
+}
+
+std::int64_t GnssClock::get_excess_us(const Mapping& mapping, const Mapping& sample) const {
+  return std::abs(sample.offset_us - mapping.offset_us) - get_error_us(mapping, sample.sampled_us) -
+         time_error_us_;
+}
+
+}  // namespace ridgeline::core

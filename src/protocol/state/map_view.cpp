@@ -1,0 +1,261 @@
+#include "protocol/state/map_view.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/platform/prefetch.hpp"
+#include "protocol/tracking/predictor.hpp"
+
+namespace ridgeline::core {
+namespace {
+
+constexpr IncidentTimeS max_storage_age_s = 120;
+
+/// An age that is displayed to 0.01 s and rounded up stays below `stale_age_ms`.
+constexpr std::uint32_t max_live_age_ms = stale_age_ms - 10;
+/// Copying this many cached entries takes longer than a cache miss.
+constexpr std::size_t prefetch_distance = 160;
+
+/// A radio's own record has no position, so its cell and drift hold the clock's `BackwardStep`.
+constexpr std::int64_t cell_radix = 1 << 15;
+
+Cell encode_seconds(std::int64_t duration_us) {
+  const std::int64_t seconds =
+      (duration_us + microseconds_per_second - 1) / microseconds_per_second;
+  return {static_cast<std::int16_t>(seconds % cell_radix),
+          static_cast<std::int16_t>(seconds / cell_radix)};
+}
+
+IncidentTimeS decode_seconds(Cell cell) {
+  return static_cast<IncidentTimeS>(cell.column + cell.row * cell_radix);
+}
+
+}  // namespace
+
+MapView::MapView(const Context& context, const GnssClock& clock, SubjectTable& table)
+    : context_(context),
+      clock_(clock),
+      table_(table),
+      store_(context),
+      shown_(table.get_size()),
+      has_durable_track_(table.get_size()) {
+  written_.reserve(table.get_size());
+}
+
+void MapView::load_storage() {
+  for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
+    const StoredRecord record = store_.load(subject);
+    table_.merge_notice(subject, record.notice);
+    table_.get_notice(subject).is_provisional = record.is_provisional;
+    table_.get_notice(subject).queued_count = 0;
+    is_incomplete_ = is_incomplete_ || record.is_incomplete;
+    own_version_s_ =
+        subject == context_.get_own_id() ? record.track.confirmed_time_s : own_version_s_;
+    if (subject != context_.get_own_id() && table_.merge_anchor(subject, record.track)) {
+      show_track(subject, record.track, false);
+      has_durable_track_[subject] = true;
+      stored_time_s_ = std::max(stored_time_s_, record.track.confirmed_time_s);
+    }
+    table_[subject].is_changed = false;
+  }
+  table_.get_changed().clear();
+}
+
+BackwardStep MapView::load_backward_step() {
+  const Track track = store_.load(context_.get_own_id()).track;
+  return {decode_seconds(track.drift), decode_seconds(track.cell) * microseconds_per_second};
+}
+
+void MapView::store_backward_step() {
+  own_version_s_ = std::min(own_version_s_ + 1, context_.provisioning.incident_duration_s);
+  table_.mark_changed(context_.get_own_id());
+}
+
+void MapView::start_commit() {
+  written_.swap(table_.get_changed());
+  for (const RadioId subject : written_) {
+    table_.prefetch(subject);
+  }
+  // A radio starts a new chain after each boot, so its own record's times only order the copies.
+  const BackwardStep step = clock_.get_backward_step();
+  const Track own_track{own_version_s_, own_version_s_, encode_seconds(step.size_us),
+                        encode_seconds(step.time_s * microseconds_per_second)};
+  const NoticeState no_notice;
+  for (const RadioId subject : written_) {
+    table_[subject].is_changed = false;
+    const bool is_own = subject == context_.get_own_id();
+    const NoticeState& notice =
+        is_own || table_.has_notices() ? table_.get_notice(subject) : no_notice;
+    store_.write(subject, {is_own ? own_track : table_[subject].track, notice.notice,
+                           notice.is_provisional, is_incomplete_ && is_own && !is_first_run_});
+  }
+  is_committing_ = true;
+  context_.platform.start_sync();
+}
+
+void MapView::finish_commit(bool is_durable) {
+  for (const RadioId subject : written_) {
+    table_.prefetch(subject);
+    __builtin_prefetch(&shown_[subject]);
+  }
+  for (const RadioId subject : written_) {
+    const Subject& state = table_[subject];
+    if (!is_durable) {
+      table_.mark_changed(subject);
+      // Without a stored track, a restart has no older position to fall back to.
+      if (!has_durable_track_[subject] && is_confirmed_since_boot(state.track)) {
+        show_track(subject, state.track, true);
+      }
+      continue;
+    }
+    store_.mark_durable(subject);
+    // If the track has changed during the sync, only storage holds the durable version.
+    const Track track = state.is_changed && subject != context_.get_own_id()
+                            ? store_.load(subject).track
+                            : state.track;
+    if (track.confirmed_time_s != no_time) {
+      has_durable_track_[subject] = true;
+      show_track(subject, track, shown_[subject].is_fix || is_confirmed_since_boot(track));
+    }
+  }
+  written_.clear();
+  is_committing_ = false;
+}
+
+bool MapView::is_confirmed_since_boot(const Track& track) const {
+  return clock_.has_time() && track.confirmed_time_s != no_time &&
+         track.confirmed_time_s * microseconds_per_second >=
+             clock_.get_time_us(0) + clock_.get_error_us(0);
+}
+
+void MapView::check_storage_age() {
+  is_first_run_ = stored_time_s_ == no_time && clock_.get_time_us(0) < microseconds_per_second;
+  if (stored_time_s_ == no_time ||
+      clock_.get_time_us(0) / microseconds_per_second - stored_time_s_ > max_storage_age_s) {
+    set_incomplete(true);
+  }
+}
+
+void MapView::show_recovered(RadioId subject) {
+  ShownTrack& shown = shown_[subject];
+  // Any storage may be old, so it must not stand in for a newer track that is not synced yet.
+  if (!shown.is_recovered && !shown.is_fix && shown.fix_time_s < table_[subject].track.fix_time_s) {
+    shown = {};
+  }
+  shown.is_recovered = true;
+}
+
+void MapView::set_incomplete(bool is_incomplete) {
+  if (std::exchange(is_incomplete_, is_incomplete) != is_incomplete) {
+    own_version_s_ = std::min(std::max(own_version_s_, stored_time_s_) + 1,
+                              context_.provisioning.incident_duration_s);
+    table_.mark_changed(context_.get_own_id());
+  }
+}
+
+void MapView::reset_own_entry() {
+  Subject& own = table_[context_.get_own_id()];
+  const bool is_changed = own.is_changed;
+  own = {};
+  own.is_changed = is_changed;
+  shown_[context_.get_own_id()] = {};
+}
+
+void MapView::show_track(RadioId subject, const Track& track, bool is_fix) {
+  // Assigning a whole `ShownTrack` would build it on the stack, and stall on store forwarding.
+  ShownTrack& shown = shown_[subject];
+  shown.fix_time_s = track.fix_time_s;
+  shown.confirmed_time_s = track.confirmed_time_s;
+  shown.cell = track.cell;
+  shown.drift = track.drift;
+  shown.motion = track.motion;
+  shown.slack_level = track.attributes.slack_level;
+  shown.gnss_level = track.attributes.gnss_level;
+  shown.is_fix = is_fix;
+}
+
+void MapView::fill_entry(const ShownTrack& shown, ViewTime time, MapEntry& entry) const {
+  const std::int64_t signed_age_ms = time.latest_ms - shown.confirmed_time_s * 1000LL;
+  if (!shown.is_fix &&
+      (shown.confirmed_time_s == no_time || !shown.is_recovered || signed_age_ms < 0)) {
+    entry = {};
+    return;
+  }
+  const TrackModel& model = context_.model;
+  const Track track{
+      .fix_time_s = shown.fix_time_s,
+      .confirmed_time_s = shown.confirmed_time_s,
+      .cell = shown.cell,
+      .drift = shown.drift,
+      .attributes = {.slack_level = shown.slack_level, .gnss_level = shown.gnss_level}};
+  const Fix fix = model.get_fix(track);
+  const Position confirmed_position = extrapolate_fix(fix, shown.confirmed_time_s);
+  const auto age_ms = static_cast<std::uint32_t>(std::max<std::int64_t>(signed_age_ms, 0));
+  entry.fix_time_s = fix.time_s;
+  entry.fix_position = fix.position;
+  entry.estimate = confirmed_position;
+  entry.estimate_time_s = shown.confirmed_time_s;
+  entry.motion = model.get_motion_state(shown.motion);
+  entry.radius_cm =
+      model.get_slack_cm(track) + model.get_reach_model().get_reach_cm(entry.motion, age_ms);
+  entry.age_ms = age_ms;
+  entry.has_emergency = false;
+  if (!shown.is_fix) {
+    entry.status = EntryStatus::recovered;
+    entry.estimate = fix.position;
+  } else if (age_ms > max_live_age_ms) {
+    entry.status = EntryStatus::stale;
+    return;
+  } else {
+    entry.status = EntryStatus::live;
+    entry.estimate_time_s = std::max(time.now_s, shown.confirmed_time_s);
+    if (time.now_s <= get_hold_end_s(fix, shown.confirmed_time_s)) {
+      return;
+    }
+    entry.estimate = extrapolate_fix(fix, time.now_s);
+  }
+  entry.radius_cm += get_distance_cm(entry.estimate, confirmed_position);
+}
+
+void MapView::fill_entries(ViewTime time, std::span<MapEntry> entries) const {
+  ViewCache* cache = context_.platform.get_view_cache();
+  const std::span shown(shown_);
+  if (cache == nullptr || !ViewCache::is_cacheable(time)) {
+    for (std::size_t subject = 0; subject < shown.size(); ++subject) {
+      fill_entry(shown[subject], time, entries[subject]);
+    }
+    return;
+  }
+  // A simulator reads the maps of all radios in turn, so none of them is in the CPU cache.
+  prefetch_values(shown.first(std::min(shown.size(), prefetch_distance)));
+  for (std::size_t subject = 0; subject < shown.size(); ++subject) {
+    __builtin_prefetch(&shown[std::min(subject + prefetch_distance, shown.size() - 1)]);
+    entries[subject] = cache->get_entry(subject, shown[subject], time, [&](MapEntry& entry) {
+      fill_entry(shown[subject], time, entry);
+    });
+  }
+}
+
+void MapView::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
+  if (clock_.has_time()) {
+    const IncidentTimeUs time_us = clock_.get_time_us(now_us);
+    const std::int64_t latest_ms = (time_us + clock_.get_age_margin_us(now_us) + 999) / 1000;
+    const auto now_s = static_cast<IncidentTimeS>((time_us + microseconds_per_second / 2) /
+                                                  microseconds_per_second);
+    fill_entries({latest_ms, now_s}, entries);
+    const BackwardStep step = clock_.get_backward_step();
+    for (std::size_t subject = 0; step.size_us > 0 && subject < shown_.size(); ++subject) {
+      if (shown_[subject].confirmed_time_s < step.time_s) {
+        fill_entry(shown_[subject], {latest_ms + (step.size_us + 999) / 1000, now_s},
+                   entries[subject]);
+      }
+    }
+  } else {
+    std::fill_n(entries.begin(), shown_.size(), MapEntry{});
+  }
+  for (RadioId subject = 0; table_.has_notices() && subject < table_.get_size(); ++subject) {
+    entries[subject].has_emergency = table_.get_notice(subject).notice.is_raised;
+  }
+}
+
+}  // namespace ridgeline::core

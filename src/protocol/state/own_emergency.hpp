@@ -1,0 +1,77 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "protocol/state/subject_table.hpp"
+#include "protocol/tracking/context.hpp"
+
+namespace ridgeline::core {
+
+/// Orders, acknowledges and tracks the delivery of this radio's emergency requests. It keeps the
+/// result in the table's own notice, from where storage and all senders take it.
+///
+/// A request made since the boot is newer than any notice of this radio that exists, so it
+/// supersedes each one that it meets. A stored notice may be outdated, and keeps its time.
+/// The exception is a stored *provisional* raise, made without a verified clock, whose time may
+/// be too low after a storage loss. It supersedes a clear whose lineage does not include it.
+/// See journal/emergency-flags.md and journal/emergency-order.md.
+class OwnEmergency {
+ public:
+  OwnEmergency(const Context& context, SubjectTable& table) : context_(context), table_(table) {}
+
+  /// Call when the table has been loaded from storage.
+  void load_notice();
+  /// `now_s` is the time of a verified clock. Repeating the last request has no effect.
+  void handle_request(bool is_raised, std::optional<IncidentTimeS> now_s);
+  /// Gives a provisional request of this boot its final time. `now_s` must be verified.
+  void handle_verified_time(IncidentTimeS now_s);
+  /// Call with each notice of this radio that another radio states. `is_fresh` is false if the
+  /// frame may be a replay, which is no echo.
+  void receive_notice(const Notice& notice, bool is_fresh);
+
+  void record_transmission();
+  /// Call when a sync starts that includes the current notice, and when any sync ends.
+  void record_sync_start() { syncing_ = request_; }
+  void record_sync_result(bool is_durable);
+
+  [[nodiscard]] const Notice& get_notice() const {
+    return table_.get_notice(context_.get_own_id()).notice;
+  }
+  /// True if another radio has stated the current notice.
+  [[nodiscard]] bool is_notice_echoed() const { return echoed_notice_ == get_notice(); }
+  /// True if the user has raised the flag since the boot, and has not cleared it.
+  [[nodiscard]] bool is_raised_since_boot() const { return has_request() && request_.is_raised; }
+  /// Returns the flag of the last request that is synced or echoed.
+  [[nodiscard]] bool get_acknowledged_flag() const { return acknowledged_.is_raised; }
+  /// Sets the emergency fields.
+  void fill_status(NodeStatus& status) const;
+
+ private:
+  struct Request {
+    /// Counts from 1 in each boot. 0 stands for a stored or received notice.
+    std::uint32_t number = 0;
+    bool is_raised = false;
+  };
+
+  [[nodiscard]] bool has_request() const { return request_.number > 0; }
+  [[nodiscard]] bool should_supersede(const Notice& notice) const;
+  [[nodiscard]] IncidentTimeS find_newest_report_time_s() const;
+  /// Replaces the own notice with one for `request_` that follows `previous`, has its lineage,
+  /// and has a time of at least `min_time_s`.
+  void issue_notice(const Notice& previous, IncidentTimeS min_time_s);
+  NoticeState& get_notice_state() { return table_.get_notice(context_.get_own_id()); }
+
+  const Context& context_;
+  SubjectTable& table_;
+  Request request_;
+  Request acknowledged_;
+  std::optional<Request> syncing_;
+  EmergencyDelivery delivery_ = EmergencyDelivery::none;
+  Notice echoed_notice_;
+  /// The lineage of the last provisional raise since the boot, or 0. A stored series is never
+  /// continued: storage may have missed later generations, whose clears other radios still hold.
+  std::uint32_t boot_lineage_ = 0;
+};
+
+}  // namespace ridgeline::core

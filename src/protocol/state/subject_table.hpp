@@ -1,0 +1,179 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/tracking/context.hpp"
+#include "protocol/wire/message.hpp"
+
+namespace ridgeline::core {
+
+/// Bit `k < log_depth` selects `Subject::log[k]`; `anchor_bit` selects the track.
+using ItemMask = std::uint8_t;
+inline constexpr ItemMask step_bits = (1U << static_cast<unsigned>(log_depth)) - 1;
+inline constexpr ItemMask anchor_bit = 0x80;
+
+/// Why an item waits to be sent, in order of priority.
+enum class Queue : std::uint8_t {
+  /// It has yet to go toward the root.
+  gather,
+  /// It has yet to go to the team's children and listeners.
+  spread,
+  /// Another relay lacks it.
+  repair,
+  /// A listener missed the frame that carried it.
+  repeat,
+  /// A neighbor asked for it at low power, and gets it in a contention slot.
+  near_reply,
+  /// The same at full power.
+  far_reply
+};
+
+/// Everything that a radio holds about one subject's reports.
+struct Subject {
+  [[nodiscard]] ItemMask& get_queued(Queue queue) {
+    return queued[static_cast<std::size_t>(queue)];
+  }
+  [[nodiscard]] ItemMask get_queued(Queue queue) const {
+    return queued[static_cast<std::size_t>(queue)];
+  }
+  void queue_news(ItemMask items) {
+    get_queued(Queue::gather) |= items;
+    get_queued(Queue::spread) |= items;
+  }
+  void dequeue(Queue queue, ItemMask items) { get_queued(queue) &= static_cast<ItemMask>(~items); }
+  /// Increments `absence_count`, which saturates.
+  void count_absence() {
+    constexpr int max_absence_count = 101;
+    absence_count = static_cast<std::uint8_t>(std::min(absence_count + 1, max_absence_count));
+  }
+  /// True if a logged step cannot be applied, because its base is missing.
+  [[nodiscard]] bool has_gap() const { return log_time_s > track.confirmed_time_s; }
+
+  Track track;
+  /// `log[k]` is the step `k` rounds before `log_time_s`, if bit `k` of `logged` is set.
+  IncidentTimeS log_time_s = no_time;
+  ItemMask logged = 0;
+  /// Steps that this relay forwarded after their own cycle.
+  ItemMask late = 0;
+  std::array<ItemMask, 6> queued{};
+  /// A relay has said that it lacks the subject's newest report, so asking for it is useless.
+  bool is_lacked_by_relay = false;
+  bool is_changed = false;
+  /// The newest report came in a reply.
+  bool is_pulled = false;
+  /// False from a new report until a relay's frame has carried it, or has shown that it lacks it.
+  bool is_relayed = false;
+  /// The number of consecutive reports that this radio has heard and a relay has lacked.
+  std::uint8_t absence_count = 0;
+  std::array<Step, log_depth> log{};
+};
+
+inline constexpr std::uint8_t max_handover_count = 3;
+
+struct NoticeState {
+  Notice notice;
+  /// The number of frames that are to carry it, because it is new here or to a neighbor.
+  std::uint8_t queued_count = 0;
+  /// Not 0 if it came in a flag frame, and the relays may lack it: the number of slotted frames in
+  /// which a listener is still to offer it to them.
+  std::uint8_t handover_count = 0;
+  /// The last cycle in which a sent or received frame carried it.
+  Cycle frame_cycle = never;
+  /// See `StoredRecord::is_provisional`.
+  bool is_provisional = false;
+};
+
+/// The replicated state. Merging takes the newer value per subject, so duplicates, reordering and
+/// restarts cannot make it wrong.
+class SubjectTable {
+ public:
+  explicit SubjectTable(const Context& context);
+
+  Subject& operator[](RadioId subject) { return subjects_[subject]; }
+  const Subject& operator[](RadioId subject) const { return subjects_[subject]; }
+  /// Hides the cache miss of a later access. A simulator's tables exceed any processor's cache.
+  void prefetch(RadioId subject) const {
+    __builtin_prefetch(&subjects_[subject].track);
+    __builtin_prefetch(std::as_bytes(std::span(&subjects_[subject], 1)).last(1).data());
+  }
+  [[nodiscard]] RadioId get_size() const { return static_cast<RadioId>(subjects_.size()); }
+
+  /// Logs the step and applies it if its base is held. Returns true if the step is new.
+  bool merge_step(RadioId subject, IncidentTimeS time_s, const Step& step);
+  /// Returns true if `track` is newer than the held one.
+  bool merge_anchor(RadioId subject, const Track& track);
+  /// Returns true if `renewal` has advanced the held track.
+  bool merge_renewal(RadioId subject, const Renewal& renewal);
+  /// Returns true if `notice` is newer than the held one.
+  bool merge_notice(RadioId subject, const Notice& notice);
+
+  /// Tracks from before `time_s` have too late a time; see `BackwardStep`.
+  void set_backward_step_time(IncidentTimeS time_s) { backward_step_time_s_ = time_s; }
+  /// True if the subject has a track that may be sent at `time_s`. One from before a backward clock
+  /// step may not, because a receiver that did not make the step would understate its age.
+  [[nodiscard]] bool has_sendable_track(const Subject& subject, IncidentTimeS time_s) const {
+    const IncidentTimeS held_s = subject.track.confirmed_time_s;
+    return held_s >= backward_step_time_s_ && held_s <= time_s;
+  }
+
+  /// Returns the bit of the step at `time_s`, or 0 if that time is outside the subject's log.
+  [[nodiscard]] ItemMask get_step_bit(const Subject& subject, IncidentTimeS time_s) const {
+    IncidentTimeS slot_time_s = subject.log_time_s;
+    for (ItemMask bit = 1; (bit & step_bits) != 0; bit <<= 1U, slot_time_s -= round_s_) {
+      if (slot_time_s == time_s) {
+        return bit;
+      }
+    }
+    return 0;
+  }
+  /// Returns `Subject::log[index]` as an entry of a digest of `cycle`.
+  [[nodiscard]] StepEntry make_step_entry(RadioId subject, int index, Cycle cycle) const;
+  /// Returns what is missing to bring the subject up to its report at `time_s`.
+  [[nodiscard]] std::optional<NeedEntry> find_need(RadioId subject, IncidentTimeS time_s) const;
+  /// Returns the held items that satisfy `need`, which refers to the report at `time_s`.
+  [[nodiscard]] ItemMask find_answer(const NeedEntry& need, IncidentTimeS time_s) const;
+  /// The only way to add items to `Queue::near_reply` or `Queue::far_reply`.
+  void queue_reply(RadioId subject, Queue queue, ItemMask items);
+  /// Returns the subjects that have items in either of those queues, in any order.
+  std::span<const RadioId> list_reply_subjects();
+  /// Empties the queues that only a team member uses.
+  void clear_team_queues();
+
+  NoticeState& get_notice(RadioId subject) { return notices_[subject]; }
+  [[nodiscard]] const NoticeState& get_notice(RadioId subject) const { return notices_[subject]; }
+  /// True if the subject's track states the flag of its notice, and so delivers it too.
+  [[nodiscard]] bool is_notice_in_track(RadioId subject) const {
+    return notices_[subject].notice.is_raised == subjects_[subject].track.attributes.has_emergency;
+  }
+  [[nodiscard]] bool has_notices() const { return has_notices_; }
+
+  /// Lists the subjects whose `is_changed` is set. The consumer clears both.
+  std::vector<RadioId>& get_changed() { return changed_; }
+  [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
+  void mark_changed(RadioId subject);
+
+ private:
+  void set_track(RadioId subject, const Track& track);
+  /// Sets a track that continues the held one, so that a cleared flag in it is a real change.
+  void continue_track(RadioId subject, const Track& track);
+  void adopt_flag(RadioId subject);
+  void apply_logged_steps(RadioId subject);
+
+  const Context& context_;
+  IncidentTimeS round_s_;
+  IncidentTimeS backward_step_time_s_ = 0;
+  std::vector<Subject> subjects_;
+  std::vector<NoticeState> notices_;
+  std::vector<RadioId> changed_;
+  /// A superset of `list_reply_subjects`, and its membership by subject.
+  std::vector<RadioId> reply_subjects_;
+  std::vector<bool> is_reply_subject_;
+  bool has_notices_ = false;
+};
+
+}  // namespace ridgeline::core

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/node.hpp"
+#include "protocol/platform/schedule.hpp"
+#include "protocol/platform/settings.hpp"
+#include "protocol/provisioning.hpp"
+#include "protocol/tracking/track.hpp"
+
+namespace ridgeline::core {
+
+/// What all components of one node share, and none of them changes.
+struct Context {
+  Context(const Provisioning& radio_provisioning, const Settings& resolved_settings, Platform& host)
+      : provisioning(radio_provisioning),
+        settings(resolved_settings),
+        schedule(provisioning, settings),
+        model(provisioning, settings),
+        platform(host) {}
+
+  [[nodiscard]] RadioId get_own_id() const { return provisioning.radio_id; }
+  /// Returns a uniform random integer in `[0, count)`.
+  [[nodiscard]] int draw_index(int count) const {
+    return static_cast<int>(platform.get_random() % static_cast<std::uint64_t>(count));
+  }
+  /// Returns a uniform random number in `(0, 1)`.
+  [[nodiscard]] float draw_share() const {
+    constexpr int resolution = 1 << 20;
+    return (static_cast<float>(draw_index(resolution)) + 0.5F) / resolution;
+  }
+  /// Returns true with the given probability.
+  [[nodiscard]] bool draw_event(float probability) const { return draw_share() < probability; }
+  /// Returns the least number of missing reports in one shard that justifies a frame of its own.
+  [[nodiscard]] int get_batch_size() const { return 1 + schedule.get_shard_size(0) / 32; }
+
+  /// True if the roster leaves the channel nearly idle, so that repairs need not be economical.
+  [[nodiscard]] bool is_small() const {
+    constexpr int max_small_batch_size = 2;
+    return get_batch_size() <= max_small_batch_size;
+  }
+
+  /// See `is_large_roster`.
+  [[nodiscard]] bool is_large() const { return schedule.is_large(); }
+
+  Provisioning provisioning;
+  Settings settings;
+  Schedule schedule;
+  TrackModel model;
+  Platform& platform;
+};
+
+}  // namespace ridgeline::core

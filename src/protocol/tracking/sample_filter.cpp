@@ -1,0 +1,92 @@
+#include "protocol/tracking/sample_filter.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <cstdlib>
+
+namespace ridgeline::core {
+namespace {
+
+constexpr int lasting_shift_sample_count = 3;
+constexpr IncidentTimeS wide_limit_duration_s = 120;
+constexpr IncidentTimeS checkpoint_interval_s = 10;
+/// Covers the rounding of positions to 1 cm and of velocities to 1 cm/s.
+constexpr std::uint32_t rounding_cm = 3;
+constexpr double rounding_mps = 0.02;
+
+}  // namespace
+
+void SampleFilter::reset() {
+  accepted_ = checkpoint_ = refused_ = {};
+  refused_count_ = 0;
+  aboard_until_s_ = airborne_until_s_ = no_time;
+}
+
+bool SampleFilter::is_reachable(const Observation& origin, const Observation& target) const {
+  if (origin.time_s == no_time) {
+    return true;
+  }
+  const TrackModel& model = context_.model;
+  const std::uint64_t reach_cm = model.get_reach_model().get_reach_cm(
+      model.get_motion_state(origin.motion),
+      static_cast<std::uint32_t>(target.time_s - origin.time_s) * 1000);
+  return get_distance_cm(origin.position, target.position) <=
+         reach_cm + origin.accuracy_cm + target.accuracy_cm + rounding_cm;
+}
+
+void SampleFilter::check_speed(IncidentTimeS time_s, double least_speed_mps, bool is_aboard) {
+  const MotionLimits& limits = context_.provisioning.motion;
+  // A sample's velocity is that of the second just travelled, which may have been aboard.
+  const bool was_on_foot = !is_aboard && !was_aboard_ && accepted_.time_s == time_s - 1;
+  if (least_speed_mps > limits.vehicle_speed_mps) {
+    airborne_until_s_ = time_s + wide_limit_duration_s;
+  } else if (least_speed_mps > limits.foot_speed_mps && was_on_foot) {
+    aboard_until_s_ = time_s + wide_limit_duration_s;
+  }
+  was_aboard_ = is_aboard;
+}
+
+bool SampleFilter::add_sample(IncidentTimeS time_s, const GnssSample& sample, bool is_aboard) {
+  if (std::max(std::llabs(sample.position.east_cm), std::llabs(sample.position.north_cm)) >
+      max_coordinate_cm + 100'000) {
+    return false;
+  }
+  const double speed_mps =
+      get_distance_cm({sample.velocity.east_cmps, sample.velocity.north_cmps}, {}) / 100.0;
+  const double speed_error_mps = context_.provisioning.gnss.velocity_accuracy_mps + rounding_mps;
+  check_speed(time_s, speed_mps - speed_error_mps, is_aboard);
+  const auto classify_motion = [&] {
+    if (time_s < airborne_until_s_) {
+      return airborne_motion;
+    }
+    const auto ceiling_cmps = static_cast<std::uint32_t>((speed_mps + speed_error_mps) * 100 + 1);
+    return is_aboard || time_s < aboard_until_s_ ? context_.model.get_aboard_class(ceiling_cmps)
+                                                 : foot_motion;
+  };
+
+  Observation observation{time_s, sample.position, sample.accuracy_cm, classify_motion(),
+                          sample.velocity};
+  if (!is_reachable(accepted_, observation)) {
+    const bool is_steady = refused_count_ > 0 && is_reachable(refused_, observation);
+    refused_ = observation;
+    if (++refused_count_ < lasting_shift_sample_count) {
+      return false;
+    }
+    // Samples that also contradict each other come from movement beyond the limits.
+    airborne_until_s_ = is_steady ? airborne_until_s_ : time_s + wide_limit_duration_s;
+    checkpoint_ = {};
+  } else if (!is_reachable(checkpoint_, observation)) {
+    (checkpoint_.motion == foot_motion ? aboard_until_s_ : airborne_until_s_) =
+        time_s + wide_limit_duration_s;
+    checkpoint_ = {};
+  }
+  observation.motion = classify_motion();
+  accepted_ = observation;
+  refused_count_ = 0;
+  if (checkpoint_.time_s == no_time || time_s - checkpoint_.time_s >= checkpoint_interval_s) {
+    checkpoint_ = observation;
+  }
+  return true;
+}
+
+}  // namespace ridgeline::core

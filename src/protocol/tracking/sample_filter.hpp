@@ -1,0 +1,48 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "protocol/tracking/context.hpp"
+
+namespace ridgeline::core {
+
+/// A GNSS sample that the motion limits allow, with the limits that hold from then on.
+struct Observation {
+  IncidentTimeS time_s = no_time;
+  Position position;
+  std::uint32_t accuracy_cm = 0;
+  MotionClass motion = foot_motion;
+  Velocity velocity;
+};
+
+/// Checks a radio's own samples against the motion limits. It refuses an isolated jump, accepts a
+/// lasting shift, and assigns wider limits to a radio that keeps breaking the provisioned ones.
+class SampleFilter {
+ public:
+  explicit SampleFilter(const Context& context) : context_(context) {}
+
+  /// Returns false if the sample is refused.
+  bool add_sample(IncidentTimeS time_s, const GnssSample& sample, bool is_aboard);
+  /// Returns the last accepted sample.
+  [[nodiscard]] const Observation& get_observation() const { return accepted_; }
+  void reset();
+
+ private:
+  [[nodiscard]] bool is_reachable(const Observation& origin, const Observation& target) const;
+  void check_speed(IncidentTimeS time_s, double least_speed_mps, bool is_aboard);
+
+  const Context& context_;
+  Observation accepted_;
+  /// An earlier accepted sample. Over several seconds, GNSS error hides less excess speed.
+  Observation checkpoint_;
+  /// The last refused sample, and the number refused in a row.
+  Observation refused_;
+  int refused_count_ = 0;
+  bool was_aboard_ = false;
+  /// Until these times the radio distrusts its vehicle signal, and the vehicle speed limit.
+  IncidentTimeS aboard_until_s_ = no_time;
+  IncidentTimeS airborne_until_s_ = no_time;
+};
+
+}  // namespace ridgeline::core

@@ -1,0 +1,148 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+
+#include "protocol/platform/settings.hpp"
+#include "protocol/provisioning.hpp"
+#include "protocol/reach.hpp"
+#include "protocol/state/notice.hpp"
+#include "protocol/tracking/lattice.hpp"
+
+namespace ridgeline::core {
+
+/// 0 is on foot; 1 to `airborne_motion - 1` are aboard with rising speed ceilings.
+using MotionClass = std::uint8_t;
+inline constexpr MotionClass foot_motion = 0;
+/// The class whose ceiling is the vehicle speed limit.
+inline constexpr MotionClass speed_limit_motion = 11;
+/// Claimed by a radio that has seen itself exceed the vehicle limits.
+inline constexpr MotionClass airborne_motion = speed_limit_motion + 1;
+inline constexpr std::uint32_t airborne_speed_cmps = 10'000;
+inline constexpr std::uint8_t slack_level_count = 16;
+inline constexpr std::uint8_t gnss_level_count = 16;
+
+inline constexpr std::uint8_t sparseness_level_count = 4;
+
+inline constexpr IncidentTimeS no_time = -1;
+
+/// True for the classes that allow more than the foot speed.
+constexpr bool is_driving(MotionClass motion) { return motion > foot_motion + 1; }
+/// True for the classes that also bound the speed from below. Under load, every vehicle claims
+/// `speed_limit_motion`.
+constexpr bool has_known_speed(MotionClass motion) {
+  return is_driving(motion) && motion < speed_limit_motion;
+}
+
+/// Returns the least slack level on foot: 1, 3, 8, 24 or 64 times the slack.
+constexpr std::uint8_t get_foot_slack_level(int congestion_level) {
+  return static_cast<std::uint8_t>(3 * congestion_level);
+}
+/// Returns the least slack level aboard: 1, 6, 12, 24 and so on times the slack.
+constexpr std::uint8_t get_aboard_slack_level(int load_level) {
+  return static_cast<std::uint8_t>(
+      load_level == 0 ? 0 : std::min(3 + 2 * load_level, slack_level_count - 1));
+}
+
+/// The part of a radio's state that rarely changes.
+struct Attributes {
+  /// Widens the bound on the prediction error under load; see `TrackModel::get_slack_cm`.
+  std::uint8_t slack_level : 4 = 0;
+  /// Higher levels own more gossip slots; see `GossipAccess`. In the slotted flood, 1 marks a
+  /// relay.
+  std::uint8_t sparseness : 2 = 0;
+  /// The subject's emergency flag. A `Notice` is faster, but only this arrives with every entry.
+  bool has_emergency : 1 = false;
+  /// Widens the bound on the GNSS error beyond the provisioned one; see `get_gnss_excess_cm`.
+  std::uint8_t gnss_level : 4 = 0;
+
+  friend bool operator==(const Attributes&, const Attributes&) = default;
+};
+
+/// A subject's complete state after one of its reports. Sent whole, it is an *anchor*.
+struct Track {
+  IncidentTimeS fix_time_s = no_time;
+  IncidentTimeS confirmed_time_s = no_time;
+  Cell cell{};
+  /// The predicted movement per round after the fix.
+  Cell drift{};
+  MotionClass motion = foot_motion;
+  /// The last report was this anchor, so no step leads to it.
+  bool is_chain_start = false;
+  Attributes attributes{};
+  friend bool operator==(const Track&, const Track&) = default;
+};
+
+/// One report, relative to the subject's track of exactly one round earlier: a delta or a
+/// confirmation. It has the same value wherever it is relayed.
+struct Step {
+  /// For a delta, the new cell minus `TrackModel::get_expected_cell`.
+  Cell residual{};
+  Attributes attributes{};
+  /// In a confirmation, `foot_motion` keeps the class of the base, so that the usual step is also
+  /// the shortest for a radio aboard. Leaving a vehicle therefore takes a delta.
+  MotionClass motion = foot_motion;
+  /// For a delta with `has_known_speed`, the angle from the movement since the last fix to the
+  /// heading, as `rotate_cell` counts it. Otherwise 0.
+  std::uint8_t turn : 4 = 0;
+  bool is_delta : 1 = false;
+  bool has_attributes : 1 = false;
+  friend bool operator==(const Step&, const Step&) = default;
+};
+
+/// States that a subject has had no new fix from `base_time_s` to `confirmed_time_s`. It so applies
+/// to any of its tracks from that interval, however many reports the receiver has missed.
+struct Renewal {
+  IncidentTimeS base_time_s = no_time;
+  IncidentTimeS confirmed_time_s = no_time;
+  MotionClass motion = foot_motion;
+  Attributes attributes{};
+  friend bool operator==(const Renewal&, const Renewal&) = default;
+};
+
+/// Gives tracks and steps their meaning. All radios compute the same values, in integers.
+class TrackModel {
+ public:
+  TrackModel(const Provisioning& provisioning, const Settings& settings);
+
+  [[nodiscard]] Fix get_fix(const Track& track) const;
+  /// Returns the cell that a delta on `base` is relative to.
+  [[nodiscard]] Cell get_expected_cell(const Track& base) const;
+  /// Returns the track one round after `base`.
+  [[nodiscard]] Track apply_step(const Track& base, const Step& step) const;
+  /// Returns the delta that leads from `base` to the fix of `anchor`, if there is one.
+  [[nodiscard]] std::optional<Step> find_delta(const Track& base, const Track& anchor) const;
+
+  /// Returns the bound on the distance between the true and predicted positions at the last report.
+  [[nodiscard]] std::uint32_t get_slack_cm(const Track& track) const;
+  /// Returns the largest distance between a sample and the prediction that it confirms.
+  [[nodiscard]] std::uint32_t get_prediction_bound_cm(std::uint8_t slack_level) const;
+  /// Returns the lowest GNSS level that covers `accuracy_cm`, if there is one.
+  [[nodiscard]] std::optional<std::uint8_t> find_gnss_level(std::uint32_t accuracy_cm) const;
+  [[nodiscard]] MotionState get_motion_state(MotionClass motion) const {
+    return motion == foot_motion ? reach_.get_foot_state()
+                                 : ReachModel::get_aboard_state(get_ceiling_cmps(motion));
+  }
+  /// Returns the lowest aboard class whose ceiling is at least `speed_cmps` or the vehicle limit.
+  [[nodiscard]] MotionClass get_aboard_class(std::uint32_t speed_cmps) const;
+  [[nodiscard]] const ReachModel& get_reach_model() const { return reach_; }
+
+ private:
+  /// Returns what `gnss_level` adds to the provisioned GNSS accuracy.
+  [[nodiscard]] std::uint32_t get_gnss_excess_cm(std::uint8_t gnss_level) const;
+  [[nodiscard]] bool is_delayed(std::uint8_t slack_level) const;
+  [[nodiscard]] Cell derive_drift(const Track& base, const Track& track) const;
+  [[nodiscard]] std::uint32_t get_ceiling_cmps(MotionClass motion) const;
+
+  ReachModel reach_;
+  std::int32_t round_s_;
+  std::uint32_t accuracy_cm_;
+  std::uint32_t error_bound_cm_;
+  std::uint32_t foot_speed_cmps_;
+  std::uint32_t speed_step_cmps_;
+  std::int32_t velocity_percent_;
+  bool has_velocity_delay_;
+};
+
+}  // namespace ridgeline::core

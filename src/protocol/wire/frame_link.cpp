@@ -1,0 +1,257 @@
+#include "protocol/wire/frame_link.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <utility>
+
+#include "protocol/platform/byte_order.hpp"
+
+namespace ridgeline::core {
+namespace {
+
+/// A radio stops transmitting when its clock error may exceed the slot guard by this.
+constexpr std::int64_t max_holdover_error_us = 1500;
+
+std::size_t get_clear_bytes(const Slot& slot) {
+  return slot.kind == SlotKind::uplink ? 0 : sender_bytes;
+}
+
+}  // namespace
+
+FrameLink::FrameLink(const Context& context, GnssClock& clock, BudgetGuard& budget)
+    : context_(context),
+      clock_(clock),
+      budget_(budget),
+      cipher_(context.provisioning.key,
+              hash_configuration(context.provisioning, context.settings)) {}
+
+/// Returns the time that a frame keeps clear at each end of its slot.
+std::int64_t FrameLink::get_margin_us(const Slot& slot) const {
+  const std::int64_t guard_us = context_.schedule.get_guard_us();
+  return std::clamp(clock_.get_error_us(clock_.get_local_time_us(slot.start_us)), guard_us,
+                    guard_us + max_holdover_error_us);
+}
+
+LocalTimeUs FrameLink::get_start_us(const Slot& slot) const {
+  return clock_.get_local_time_us(slot.start_us) + get_margin_us(slot);
+}
+
+LocalTimeUs FrameLink::get_submit_time_us(const Slot& slot) const {
+  // The second lead is the time by which the host's timer may be late.
+  return clock_.get_local_time_us(slot.start_us) - context_.schedule.get_turnaround_us() -
+         2 * context_.provisioning.transmit_lead_us - 2 * context_.schedule.get_guard_us() -
+         context_.schedule.get_overhang_us(slot);
+}
+
+std::optional<std::size_t> FrameLink::get_capacity(LocalTimeUs now_us, const Slot& slot,
+                                                   bool is_emergency) {
+  const LocalTimeUs earliest_us =
+      now_us + context_.schedule.get_turnaround_us() + context_.provisioning.transmit_lead_us;
+  const std::int64_t margin_us = get_margin_us(slot);
+  const std::int64_t error_us = clock_.get_error_us(clock_.get_local_time_us(slot.start_us));
+  // A frame under a contradicted clock would postpone a backward step. Flag frames use no time.
+  const bool is_timed =
+      !clock_.is_contradicted() && !clock_.is_abandoned(now_us) &&
+      (error_us <= margin_us || (is_emergency && clock_.has_recent_frame(now_us)));
+  const std::size_t framing_bytes = get_clear_bytes(slot) + tag_bytes;
+  const std::size_t slot_bytes = context_.schedule.get_capacity_bytes(slot, margin_us);
+  if (!is_timed ||
+      get_start_us(slot) - context_.schedule.get_overhang_us(slot) <
+          std::max(earliest_us, busy_until_us_) ||
+      slot_bytes < framing_bytes) {
+    return std::nullopt;
+  }
+  const std::size_t allowed_bytes =
+      budget_.get_allowed_bytes(now_us, slot.kind == SlotKind::uplink || is_emergency);
+  if (allowed_bytes < framing_bytes) {
+    context_.platform.count_refusal(Refusal::budget, 1);
+    return std::nullopt;
+  }
+  return std::min(slot_bytes, allowed_bytes) - framing_bytes;
+}
+
+void FrameLink::transmit(const Slot& slot, Transmission transmission, std::size_t clear_bytes) {
+  transmission.start_us =
+      get_start_us(slot) + context_.schedule.get_frame_offset_us(slot, transmission.payload.size());
+  transmission.purpose_bytes[static_cast<std::size_t>(Purpose::tag)] = tag_bytes;
+  // The header takes the bits that round the body up to whole bytes.
+  const std::size_t body_bytes = transmission.payload.size() - clear_bytes - tag_bytes;
+  PurposeBytes& purposes = transmission.purpose_bytes;
+  const float coded_bytes = std::accumulate(purposes.begin() + 1, purposes.end(), 0.0F);
+  const float scale = std::min(1.0F, static_cast<float>(body_bytes) / std::max(coded_bytes, 1e-3F));
+  std::for_each(purposes.begin() + 1, purposes.end(), [&](float& bytes) { bytes *= scale; });
+  purposes[static_cast<std::size_t>(Purpose::header)] +=
+      std::max(0.0F, static_cast<float>(clear_bytes + body_bytes) - coded_bytes * scale);
+  submit(transmission);
+}
+
+void FrameLink::submit(const Transmission& transmission) {
+  conditional_.reset();
+  budget_.charge(transmission.payload.size(), transmission.power_index);
+  busy_until_us_ = transmission.start_us + context_.schedule.get_guard_us() +
+                   get_airtime_us(context_.provisioning.radio, transmission.payload.size());
+  context_.platform.transmit(transmission);
+}
+
+void FrameLink::send(const Slot& slot, const Body& body, std::uint8_t power_index) {
+  seal_and_transmit(slot, body, power_index, std::nullopt);
+}
+
+bool FrameLink::is_channel_busy() {
+  return !context_.provisioning.has_listen_before_talk && context_.platform.is_channel_busy();
+}
+
+bool FrameLink::send_if_idle(LocalTimeUs now_us, const Slot& slot, const Body& body,
+                             std::uint8_t power_index) {
+  if (!context_.provisioning.has_listen_before_talk || slot.turn == 0) {
+    send(slot, body, power_index);
+    return true;
+  }
+  const LocalTimeUs first_turn_us =
+      clock_.get_local_time_us(context_.schedule.delay_slot(slot, 0).start_us);
+  const LocalTimeUs previous_end_us = busy_until_us_;
+  seal_and_transmit(slot, body, power_index,
+                    slot.kind == SlotKind::relay ? std::max(now_us, first_turn_us) : now_us);
+  conditional_ = {slot, body, get_start_us(slot), previous_end_us};
+  return false;
+}
+
+std::optional<ConditionalFrame> FrameLink::take_result(LocalTimeUs start_us, bool is_sent) {
+  if (!conditional_ || conditional_->start_us != start_us) {
+    return std::nullopt;
+  }
+  if (!is_sent) {
+    budget_.refund(sender_bytes + conditional_->body.size + tag_bytes);
+    busy_until_us_ = conditional_->previous_end_us;
+  }
+  return std::exchange(conditional_, std::nullopt);
+}
+
+void FrameLink::seal_and_transmit(const Slot& slot, const Body& body, std::uint8_t power_index,
+                                  std::optional<LocalTimeUs> idle_from_us) {
+  std::array<std::uint8_t, max_frame_payload_bytes> buffer{};
+  const std::size_t clear_bytes = get_clear_bytes(slot);
+  const auto payload = std::span(buffer).first(clear_bytes + body.size + tag_bytes);
+  store_little_endian(context_.get_own_id() + slot.turn * max_radio_count,
+                      payload.first(clear_bytes));
+  clock_.record_use(slot.start_us);
+  cipher_.seal({context_.get_own_id(), slot.start_us}, body.get_bytes(),
+               payload.subspan(clear_bytes));
+  transmit(
+      slot,
+      {0, payload, power_index, slot.kind == SlotKind::relay, body.purpose_bytes, idle_from_us},
+      clear_bytes);
+}
+
+void FrameLink::send_beacon(const Slot& slot) {
+  std::array<std::uint8_t, salt_bytes + tag_bytes> payload{};
+  const auto salt = std::span(payload).first(salt_bytes);
+  store_little_endian(context_.platform.get_random() | 1U, salt);
+  cipher_.seal({context_.get_own_id(), slot.start_us, load_little_endian(salt)}, {},
+               std::span(payload).last(tag_bytes));
+  transmit(slot, {0, payload, 0, false, {}}, salt_bytes);
+}
+
+bool FrameLink::has_slots(LocalTimeUs now_us) const {
+  return clock_.is_verified() && !clock_.is_contradicted() &&
+         clock_.get_error_us(now_us) <= context_.schedule.get_guard_us() + max_holdover_error_us &&
+         clock_.get_time_us(now_us) / microseconds_per_second <=
+             context_.provisioning.incident_duration_s;
+}
+
+std::optional<UnslottedFrame> FrameLink::send_unslotted(LocalTimeUs now_us,
+                                                        std::span<const std::uint8_t> payload,
+                                                        bool needs_idle_channel) {
+  if (now_us < busy_until_us_ || budget_.get_allowed_bytes(now_us, true) < payload.size() ||
+      (needs_idle_channel && is_channel_busy())) {
+    return std::nullopt;
+  }
+  const Provisioning& provisioning = context_.provisioning;
+  const UnslottedFrame frame{
+      now_us + context_.schedule.get_turnaround_us() + 2 * provisioning.transmit_lead_us,
+      needs_idle_channel && provisioning.has_listen_before_talk};
+  Transmission transmission{.start_us = frame.start_us, .payload = payload};
+  transmission.purpose_bytes[static_cast<std::size_t>(Purpose::tag)] = tag_bytes;
+  transmission.purpose_bytes[static_cast<std::size_t>(Purpose::control)] =
+      static_cast<float>(payload.size() - tag_bytes);
+  transmission.idle_from_us = frame.is_conditional ? std::optional(now_us) : std::nullopt;
+  submit(transmission);
+  return frame;
+}
+
+bool FrameLink::authenticate(std::span<const std::uint8_t> payload, OpenedFrame& opened) {
+  const std::size_t clear_bytes = get_clear_bytes(opened.slot);
+  if (payload.size() < clear_bytes + tag_bytes || payload.size() > plaintext_.size()) {
+    return false;
+  }
+  const std::uint64_t sender =
+      clear_bytes > 0
+          ? load_little_endian(payload.first(clear_bytes)) - opened.slot.turn * max_radio_count
+          : context_.schedule.find_uplink_sender(opened.slot).value_or(max_radio_count);
+  if (sender >= context_.provisioning.radio_count || sender == context_.get_own_id()) {
+    return false;
+  }
+  opened.sender = static_cast<RadioId>(sender);
+  FrameContext frame_context{opened.sender, opened.slot.start_us};
+  if (cipher_.open(frame_context, payload.subspan(clear_bytes), plaintext_)) {
+    opened.body = std::span(plaintext_).first(payload.size() - clear_bytes - tag_bytes);
+    return true;
+  }
+  if (clear_bytes > 0 || payload.size() != salt_bytes + tag_bytes) {
+    return false;
+  }
+  frame_context.salt = load_little_endian(payload.first(salt_bytes));
+  opened.is_beacon = true;
+  return frame_context.salt != 0 &&
+         cipher_.open(frame_context, payload.last(tag_bytes), plaintext_);
+}
+
+std::variant<OpenedFrame, Refusal> FrameLink::open_at(IncidentTimeUs start_us,
+                                                      std::span<const std::uint8_t> payload) {
+  const std::size_t turn = payload.size() < sender_bytes
+                               ? 0
+                               : load_little_endian(payload.first(sender_bytes)) / max_radio_count;
+  const std::optional<Slot> slot =
+      context_.schedule.find_frame_slot(start_us, static_cast<int>(turn), payload.size());
+  if (!slot || context_.schedule.get_report_time_s(slot->cycle) >
+                   context_.provisioning.incident_duration_s) {
+    return Refusal::off_schedule;
+  }
+  OpenedFrame opened{*slot, 0, false, {}};
+  if (!authenticate(payload, opened)) {
+    return Refusal::authentication;
+  }
+  return opened;
+}
+
+std::optional<OpenedFrame> FrameLink::open(LocalTimeUs now_us, const ReceivedFrame& frame) {
+  const auto refuse = [&](Refusal reason) {
+    context_.platform.count_refusal(reason, 1);
+    return std::nullopt;
+  };
+  if (!clock_.has_time() || clock_.is_abandoned(now_us)) {
+    return refuse(Refusal::no_time);
+  }
+  if (frame.start_us > now_us) {
+    return refuse(Refusal::off_schedule);
+  }
+  const std::int64_t guard_us = context_.schedule.get_guard_us();
+  if (clock_.is_contradicted() &&
+      std::holds_alternative<OpenedFrame>(
+          open_at(clock_.get_receiver_time_us(frame.start_us) - guard_us, frame.payload))) {
+    clock_.confirm_receiver_time();
+    return refuse(Refusal::no_time);
+  }
+  const IncidentTimeUs start_us = clock_.get_slot_time_us(frame.start_us) - guard_us;
+  const auto result = open_at(start_us, frame.payload);
+  if (const auto* reason = std::get_if<Refusal>(&result)) {
+    return refuse(*reason);
+  }
+  const OpenedFrame& opened = *std::get_if<OpenedFrame>(&result);
+  clock_.verify(now_us,
+                start_us - opened.slot.start_us -
+                    context_.schedule.get_frame_offset_us(opened.slot, frame.payload.size()));
+  return opened;
+}
+
+}  // namespace ridgeline::core

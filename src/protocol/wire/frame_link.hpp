@@ -1,0 +1,118 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <variant>
+
+#include "protocol/platform/budget_guard.hpp"
+#include "protocol/platform/gnss_clock.hpp"
+#include "protocol/tracking/context.hpp"
+#include "protocol/wire/frame_cipher.hpp"
+
+namespace ridgeline::core {
+
+/// Frames outside uplink slots start with their sender's number and turn, unencrypted.
+inline constexpr std::size_t sender_bytes = 2;
+
+/// An encoded message and what its bytes are spent on.
+struct Body {
+  [[nodiscard]] std::span<const std::uint8_t> get_bytes() const { return {buffer.data(), size}; }
+
+  std::array<std::uint8_t, max_frame_payload_bytes> buffer;
+  std::size_t size = 0;
+  PurposeBytes purpose_bytes{};
+};
+
+/// A frame that the host sends only if the channel stays idle.
+struct ConditionalFrame {
+  Slot slot;
+  Body body;
+  LocalTimeUs start_us = 0;
+  /// The end of the frames that were queued before it.
+  LocalTimeUs previous_end_us = 0;
+};
+
+struct UnslottedFrame {
+  LocalTimeUs start_us = 0;
+  /// The host sends it only if the channel stays idle, and reports the result.
+  bool is_conditional = false;
+};
+
+struct OpenedFrame {
+  Slot slot;
+  RadioId sender = 0;
+  /// A beacon has no content. It only shows that its sender's clock agrees with the receiver's.
+  bool is_beacon = false;
+  /// Valid until the next call of `FrameLink::open`.
+  std::span<const std::uint8_t> body;
+};
+
+/// Puts bodies into slots and takes them out again: timing, encryption and budget.
+class FrameLink {
+ public:
+  FrameLink(const Context& context, GnssClock& clock, BudgetGuard& budget);
+
+  /// Returns the local time at which a frame for `slot` should be built.
+  [[nodiscard]] LocalTimeUs get_submit_time_us(const Slot& slot) const;
+  /// Returns the largest body that can be sent in `slot`, or `nullopt` if no frame can.
+  /// In an emergency, a radio without GNSS relies on the timing of the frames that it hears.
+  [[nodiscard]] std::optional<std::size_t> get_capacity(LocalTimeUs now_us, const Slot& slot,
+                                                        bool is_emergency);
+  /// `body.size` must be within the capacity.
+  void send(const Slot& slot, const Body& body, std::uint8_t power_index);
+  /// Call before building a frame for `send_if_idle`. With listen-before-talk it returns false,
+  /// since the host senses the carrier later.
+  [[nodiscard]] bool is_channel_busy();
+  /// Like `send`, but with listen-before-talk the frame is conditional if `slot.turn` is not 0.
+  /// It then needs an idle channel from the start of a relay slot, or else from `now_us`, so that
+  /// no frame can have made its content obsolete. Returns false if `take_result` has the outcome.
+  [[nodiscard]] bool send_if_idle(LocalTimeUs now_us, const Slot& slot, const Body& body,
+                                  std::uint8_t power_index);
+  /// True if the host has yet to decide a conditional frame.
+  [[nodiscard]] bool is_awaiting_result(LocalTimeUs now_us) const {
+    return conditional_ && now_us < conditional_->start_us;
+  }
+  /// Returns the conditional frame with `start_us`, unless another frame has been queued since.
+  /// If it was dropped, releases its airtime. A frame without a result stays charged.
+  std::optional<ConditionalFrame> take_result(LocalTimeUs start_us, bool is_sent);
+  /// Sends a beacon in the radio's uplink slot. Requires a capacity of `salt_bytes`.
+  void send_beacon(const Slot& slot);
+
+  /// True if the clock is verified, inside the incident, and precise enough to send in slots.
+  [[nodiscard]] bool has_slots(LocalTimeUs now_us) const;
+  /// Sends a sealed frame at once and at full power, with the priority of the own report. Returns
+  /// `nullopt` if a queued frame, the budget or, with `needs_idle_channel`, a carrier prevents it.
+  std::optional<UnslottedFrame> send_unslotted(LocalTimeUs now_us,
+                                               std::span<const std::uint8_t> payload,
+                                               bool needs_idle_channel);
+  /// Releases the airtime of such a frame that the host has dropped.
+  void refund_unslotted(std::size_t payload_bytes) { budget_.refund(payload_bytes); }
+
+  /// Returns `nullopt`, and counts the refusal, unless the frame is authentic and in its slot.
+  std::optional<OpenedFrame> open(LocalTimeUs now_us, const ReceivedFrame& frame);
+
+ private:
+  /// Opens `payload` as a frame of the slot at `start_us`.
+  std::variant<OpenedFrame, Refusal> open_at(IncidentTimeUs start_us,
+                                             std::span<const std::uint8_t> payload);
+  [[nodiscard]] std::int64_t get_margin_us(const Slot& slot) const;
+  [[nodiscard]] LocalTimeUs get_start_us(const Slot& slot) const;
+  bool authenticate(std::span<const std::uint8_t> payload, OpenedFrame& opened);
+  void seal_and_transmit(const Slot& slot, const Body& body, std::uint8_t power_index,
+                         std::optional<LocalTimeUs> idle_from_us);
+  void transmit(const Slot& slot, Transmission transmission, std::size_t clear_bytes);
+  void submit(const Transmission& transmission);
+
+  const Context& context_;
+  GnssClock& clock_;
+  BudgetGuard& budget_;
+  FrameCipher cipher_;
+  LocalTimeUs busy_until_us_ = 0;
+  std::optional<ConditionalFrame> conditional_;
+  std::array<std::uint8_t, max_frame_payload_bytes> plaintext_{};
+};
+
+}  // namespace ridgeline::core

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "protocol/state/notice.hpp"
+#include "protocol/wire/field_codec.hpp"
+
+namespace ridgeline::core {
+
+/// Codes a notice in a slotted frame. `code_time` codes a time from 0 to `latest_s`.
+template <typename Coder, typename CodeTime>
+void code_notice(Coder& coder, IncidentTimeS latest_s, Notice& notice, CodeTime code_time) {
+  IncidentTimeS time_s = std::min(notice.time_s, latest_s);
+  IncidentTimeS lead_s = notice.time_s - time_s;
+  IncidentTimeS sequence = notice.sequence;
+  const std::uint32_t lineage = notice.is_raised ? 0 : notice.lineage;
+  std::uint32_t lineage_low = lineage & 0xffffU;
+  std::uint32_t lineage_high = lineage >> 16U;
+  code_time(time_s);
+  coder.code_flag(2, notice.is_raised);
+  bool is_extended = lead_s > 0 || sequence > 0 || lineage != 0;
+  coder.code_flag(16, is_extended);
+  if (is_extended) {
+    NumberModel model = NumberModel::centered_on(0);
+    code_number(coder, model, lead_s);
+    code_number(coder, model, sequence);
+    code_bits(coder, notice.is_raised ? 0 : 16, lineage_low);
+    code_bits(coder, notice.is_raised ? 0 : 16, lineage_high);
+  }
+  const bool is_valid = lead_s == 0 || (time_s == latest_s && lead_s <= max_notice_time_s - time_s);
+  notice.time_s = require(coder, is_valid && sequence <= UINT16_MAX) ? time_s + lead_s : 0;
+  if constexpr (!Coder::is_encoder) {
+    notice.sequence = static_cast<std::uint16_t>(sequence);
+    notice.lineage = lineage_high << 16U | lineage_low;
+  }
+}
+
+/// Codes the sender's own notice, whose time is not 0.
+template <typename Coder>
+void code_uplink_notice(Coder& coder, IncidentTimeS latest_s, Notice& notice) {
+  code_notice(coder, latest_s, notice, [&](IncidentTimeS& time_s) {
+    NumberModel age_model = NumberModel::centered_on(4);
+    IncidentTimeS age_s = latest_s - time_s;
+    code_number(coder, age_model, age_s);
+    time_s = require(coder, age_s < latest_s) ? latest_s - age_s : 0;
+  });
+}
+
+}  // namespace ridgeline::core
