@@ -10,15 +10,18 @@ namespace ridgeline::core {
 namespace {
 
 /// A slot's payload has a fixed part, and a part per radio of a shard.
-constexpr double slot_base_bytes = 32;
-constexpr double slot_bytes_per_radio = 0.73;
+constexpr double slot_base_bytes = 44;
+constexpr double slot_bytes_per_radio = 0.6;
+constexpr double min_slot_bytes = 64;
 /// Relays on the map are rivals up to this multiple of the estimated range.
-constexpr double rival_range_factor = 1.1;
+constexpr double rival_range_factor = 1.2;
+/// The last slots of a cycle are reserved for peer frames.
+constexpr float reserved_share = 0.04F;
 constexpr float min_slots_per_relay = 3;
 
 std::size_t get_nominal_slot_bytes(const Schedule& schedule) {
-  return static_cast<std::size_t>(slot_base_bytes +
-                                  slot_bytes_per_radio * schedule.get_shard_size(0));
+  return static_cast<std::size_t>(std::max(
+      min_slot_bytes, slot_base_bytes + slot_bytes_per_radio * schedule.get_shard_size(0)));
 }
 
 int count_slot_ticks(const Context& context) {
@@ -91,29 +94,95 @@ void MediumAccess::plan_cycle(Cycle cycle) {
   advance_slot();
 }
 
-bool MediumAccess::wins_slot(int index) const {
-  const auto get_priority = [&](RadioId radio) {
-    return mix_bits((static_cast<std::uint64_t>(cycle_) * slot_count_ + index) * max_radio_count +
-                    radio);
-  };
-  const std::uint64_t own_priority = get_priority(context_.get_own_id());
-  return index < slot_count_ && std::ranges::none_of(rivals_, [&](RadioId radio) {
-           return get_priority(radio) > own_priority;
-         });
+int MediumAccess::get_relay_slot_count() const {
+  return slot_count_ - std::max(std::min(2, slot_count_ / 4),
+                                static_cast<int>(reserved_share * static_cast<float>(slot_count_)));
+}
+
+bool MediumAccess::has_spare_time(const Slot& slot) const {
+  return slot.index >= get_relay_slot_count() * slot_ticks_ || neighbors_.is_channel_idle();
+}
+
+std::uint64_t MediumAccess::get_priority(Cycle cycle, int index, RadioId radio) const {
+  return mix_bits((static_cast<std::uint64_t>(cycle) * slot_count_ + index) * max_radio_count +
+                  radio);
+}
+
+int MediumAccess::count_slots(std::int64_t duration_us) const {
+  const std::int64_t slot_us = context_.schedule.get_relay_slot(0, 0, slot_ticks_, 0).length_us;
+  return static_cast<int>(
+      std::clamp<std::int64_t>((duration_us + slot_us - 1) / slot_us, 0, slot_count_));
+}
+
+bool MediumAccess::is_adjacent(RadioId radio) const {
+  return std::ranges::count(neighbors_.get_relays(), radio, &AdjacentRelay::radio) > 0;
+}
+
+bool MediumAccess::has_hidden_winner(Cycle cycle, int index) const {
+  std::uint64_t audible_priority = 0;
+  std::uint64_t hidden_priority = 0;
+  for (const AdjacentRelay& relay : neighbors_.get_relays()) {
+    audible_priority = std::max(audible_priority, get_priority(cycle, index, relay.radio));
+    for (const Link& link : relay.links.value_or(RelayLinks{})) {
+      std::uint64_t& priority =
+          link.radio == context_.get_own_id() ? audible_priority : hidden_priority;
+      priority = std::max(priority, get_priority(cycle, index, link.radio));
+    }
+  }
+  return index < get_relay_slot_count() && hidden_priority > audible_priority;
+}
+
+std::optional<int> MediumAccess::find_own_turn(int index) const {
+  const std::uint64_t own_priority = get_priority(cycle_, index, context_.get_own_id());
+  int turn = 0;
+  for (const RadioId radio : rivals_) {
+    // Carrier sense shows only whether an adjacent relay uses its turn.
+    if (get_priority(cycle_, index, radio) > own_priority &&
+        (++turn >= relay_turn_count || !is_adjacent(radio))) {
+      return std::nullopt;
+    }
+  }
+  return index < get_relay_slot_count() ? std::optional(turn) : std::nullopt;
 }
 
 void MediumAccess::advance_slot() {
   do {
     ++slot_index_;
-  } while (slot_index_ < slot_count_ && !wins_slot(slot_index_));
+  } while (slot_index_ < slot_count_ && !find_own_turn(slot_index_));
 }
 
 std::optional<Slot> MediumAccess::find_slot() const {
   if (slot_index_ >= slot_count_) {
     return std::nullopt;
   }
-  return context_.schedule.get_relay_slot(cycle_, slot_index_ * slot_ticks_,
-                                          slot_ticks_ * (wins_slot(slot_index_ + 1) ? 2 : 1), 0);
+  return context_.schedule.get_relay_slot(
+      cycle_, slot_index_ * slot_ticks_,
+      slot_ticks_ * (find_own_turn(slot_index_ + 1) == 0 ? 2 : 1),
+      find_own_turn(slot_index_).value_or(relay_turn_count - 1));
+}
+
+bool MediumAccess::has_first_turn() const {
+  int index = slot_index_;
+  while (index < slot_count_ && find_own_turn(index) != 0) {
+    ++index;
+  }
+  return index < slot_count_;
+}
+
+std::optional<Slot> MediumAccess::find_turn(Cycle cycle, int index, int turn) const {
+  while (has_hidden_winner(cycle, index)) {
+    ++index;
+  }
+  if (index >= slot_count_) {
+    return std::nullopt;
+  }
+  return context_.schedule.get_relay_slot(cycle, index * slot_ticks_, slot_ticks_, turn);
+}
+
+std::optional<Slot> MediumAccess::draw_reserved_slot(Cycle cycle, int turn) const {
+  const int first_index = get_relay_slot_count();
+  return find_turn(
+      cycle, first_index + context_.draw_index(std::max(1, slot_count_ - first_index - 1)), turn);
 }
 
 bool MediumAccess::is_crowded() const {

@@ -24,10 +24,14 @@ class NeedTracker {
   void update_evidence();
 
   [[nodiscard]] MissingCounts get_counts() const;
-  [[nodiscard]] std::optional<NeedEntry> find_need(RadioId subject) const;
-  /// Returns at most `max_count` ranges with a listener's most urgent needs, for a relay with the
+  [[nodiscard]] std::optional<NeedEntry> describe_need(RadioId subject) const;
+  /// Like `describe_need`, unless a frame of this cycle has listed the subject.
+  [[nodiscard]] std::optional<NeedEntry> find_need(RadioId subject) const {
+    return is_listed_[subject] ? std::nullopt : describe_need(subject);
+  }
+  /// Returns the ranges with a listener's most urgent needs, for a relay with the
   /// given `AdjacentRelay::deficit`.
-  [[nodiscard]] RangeNeedList list_ranges(int relay_deficit, std::size_t max_count) const;
+  [[nodiscard]] RangeNeedList list_ranges(int relay_deficit) const;
   /// True if a relay has lately lacked more than this radio's last report.
   [[nodiscard]] bool is_own_base_missing() const;
 

@@ -1,6 +1,7 @@
 #include "protocol/dissemination/neighbor_table.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace ridgeline::core {
 namespace {
@@ -8,6 +9,10 @@ namespace {
 constexpr std::size_t max_adjacent_count = 24;
 /// A relay sends in every cycle, so it is out of range after this many whole cycles of silence.
 constexpr int relay_timeout_cycles = 2;
+/// The share of a cycle that received frames take on an idle channel.
+constexpr float idle_busy_share = 0.03F;
+/// The weight of the last cycle in the backlog share.
+constexpr float backlog_gain = 0.3F;
 
 }  // namespace
 
@@ -18,9 +23,14 @@ NeighborTable::NeighborTable(const Schedule& schedule)
 
 void NeighborTable::start_cycle(Cycle cycle) {
   cycle_ = cycle;
+  last_busy_share_ = std::exchange(cycle_busy_share_, 0.0F);
   std::erase_if(relays_, [&](const AdjacentRelay& relay) {
     return entries_[relay.radio].heard_cycle < cycle - relay_timeout_cycles;
   });
+  const auto count =
+      static_cast<float>(std::ranges::count_if(relays_, &AdjacentRelay::has_backlog));
+  backlog_share_ +=
+      (count / std::max(1.0F, static_cast<float>(relays_.size())) - backlog_share_) * backlog_gain;
 }
 
 AdjacentRelay* NeighborTable::record_sender(RadioId sender, float margin_db, bool is_relay) {
@@ -52,6 +62,7 @@ void NeighborTable::record_uplink(RadioId sender, float margin_db, const FloodUp
   entry.uplink_cycle = cycle_;
   entry.coverage = uplink.coverage;
   entry.offer = uplink.offer;
+  entry.is_recovering = uplink.is_recovering;
 }
 
 void NeighborTable::record_frame(RadioId sender, float margin_db, const FloodHeader& header,
@@ -60,6 +71,7 @@ void NeighborTable::record_frame(RadioId sender, float margin_db, const FloodHea
   if (AdjacentRelay* relay = record_sender(sender, margin_db, header.is_relay)) {
     relay->frame_cycle = cycle_;
     relay->deficit = deficit;
+    relay->has_backlog = header.has_backlog;
     const int elapsed_cycles = cycle_ - relay->last_deficit_cycle;
     if (elapsed_cycles > shard_count_) {
       relay->deficit_cycles = 0;
@@ -71,6 +83,10 @@ void NeighborTable::record_frame(RadioId sender, float margin_db, const FloodHea
       relay->links = header.links;
     }
   }
+}
+
+bool NeighborTable::is_channel_idle() const {
+  return std::max(last_busy_share_, cycle_busy_share_) < idle_busy_share;
 }
 
 LabelSet NeighborTable::get_relay_labels() const {

@@ -17,6 +17,7 @@ struct NeighborEntry {
   std::uint8_t coverage = max_coverage;
   std::uint8_t offer = 0;
   bool is_relay = false;
+  bool is_recovering = false;
 };
 
 /// What a radio has heard from an adjacent relay, in addition.
@@ -29,6 +30,7 @@ struct AdjacentRelay {
   /// For this many cycles, each round has had a positive deficit. It reveals one missing subject.
   int deficit_cycles = 0;
   Cycle last_deficit_cycle = never;
+  bool has_backlog = false;
   std::optional<RelayLinks> links = std::nullopt;
 };
 
@@ -47,6 +49,8 @@ class NeighborTable {
 
   void start_cycle(Cycle cycle);
   void record_uplink(RadioId sender, float margin_db, const FloodUplink& uplink);
+  /// Call with the share of the cycle that each received frame of the relay phase has taken.
+  void record_airtime(float cycle_share) { cycle_busy_share_ += cycle_share; }
   void record_frame(RadioId sender, float margin_db, const FloodHeader& header, int deficit);
 
   const NeighborEntry& operator[](RadioId radio) const { return entries_[radio]; }
@@ -58,6 +62,10 @@ class NeighborTable {
   [[nodiscard]] LabelSet get_reached_labels(RadioId relay) const;
   /// Returns the number of listeners that have stated `coverage` after `since_cycle`.
   [[nodiscard]] int count_listeners(std::uint8_t coverage, Cycle since_cycle) const;
+  /// Returns the smoothed share of the adjacent relays that have ended a cycle with a backlog.
+  [[nodiscard]] float get_backlog_share() const { return backlog_share_; }
+  /// True if relay frames have lately taken so little time that other frames rarely disturb them.
+  [[nodiscard]] bool is_channel_idle() const;
   [[nodiscard]] Cycle get_heard_cycle() const { return heard_cycle_; }
   /// Returns the last cycle in which a neighbor became a relay, or invited one.
   [[nodiscard]] Cycle get_join_cycle() const { return join_cycle_; }
@@ -72,6 +80,9 @@ class NeighborTable {
   /// It never grows beyond its initial capacity.
   std::vector<AdjacentRelay> relays_;
   int shard_count_;
+  float backlog_share_ = 0;
+  float cycle_busy_share_ = 0;
+  float last_busy_share_ = 0;
   Cycle cycle_ = 0;
   Cycle heard_cycle_ = never;
   Cycle join_cycle_ = never;

@@ -6,34 +6,50 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr int lease_rounds = 6;
+constexpr int lease_rounds = 5;
 constexpr int crowded_lease_rounds = 2;
 /// A redundant relay resigns in one of this many cycles, so that two rarely rely on each other.
 constexpr int resignation_period = 4;
 constexpr int crowded_invitation_cycles = 8;
-constexpr int links_period_cycles = 4;
+/// On a crowded channel, a relay resigns at once if it hears this many with a lower number and at
+/// least this margin. Link lists are too short to show that such a dense group is redundant.
+constexpr int surplus_relay_count = 4;
+constexpr float surplus_margin_db = 20;
+constexpr int links_period_cycles = 8;
 
 /// Margins above the sensitivity. A relay states a link below the first as weak, a listener offers
 /// to bypass it with two links of the second, and a relay keeps a bypass down to the third.
-constexpr float strong_link_db = 6.5F;
-constexpr float bypass_offer_db = 7;
-constexpr float bypass_keep_db = 3;
+constexpr float strong_link_db = 7;
+constexpr float bypass_offer_db = 6;
+constexpr float bypass_keep_db = 2.5F;
 constexpr float link_hysteresis_db = 1.5F;
 /// A neighbor with this margin hears the same relays, so it is no evidence of a partition.
 constexpr float near_neighbor_db = 25;
-/// One with this margin could probably close the same gap.
-constexpr float competitor_margin_db = 15;
+/// A relay with this margin probably hears the same radios. For this many cycles after its join,
+/// their reports may still be on their way.
+constexpr float near_relay_db = 30;
+constexpr int near_join_cycles = 6;
+/// A listener with this margin has the same evidence, and would join at the same time.
+constexpr float competitor_margin_db = 50;
 /// An invitation values one level of an offer like this much margin, up to the second value.
 constexpr float offer_level_db = 4;
 constexpr float max_valued_margin_db = 8;
 
 /// Each of these justifies a relay: a share of a shard that hears only one relay, an absence score,
 /// and a deficit between relays that are not linked.
-constexpr float single_coverage_share = 0.3F;
-constexpr float full_absence_score = 16;
-constexpr float full_deficit = 8;
+constexpr float single_coverage_share = 1.0F;
+constexpr float full_absence_score = 10;
+constexpr float full_deficit = 6;
 /// The weight of evidence from before a join nearby, which may have closed the gap.
-constexpr float outdated_evidence_share = 0.1F;
+constexpr float outdated_evidence_share = 0.4F;
+/// A radio without a competitor joins by itself from this gain on, unless it hears more relays than
+/// this. Only invitations slow down on a crowded channel.
+constexpr float lone_gain = 0.45F;
+constexpr int max_lone_relay_count = 4;
+/// A backlog delays reports as a gap does, and leaves no room for optional relays. These weigh
+/// `NeighborTable::get_backlog_share` against coverage, and limit it for bypasses.
+constexpr float coverage_backlog_cost = 2;
+constexpr float bypass_backlog_share = 0.4F;
 
 /// Energy slack, as a share of the battery, below which a relay resigns, and an offer ranks last.
 constexpr double min_relay_slack = 0.001;
@@ -46,6 +62,12 @@ void RelaySelection::start_cycle(Cycle cycle, double energy_slack) {
   energy_slack_ = energy_slack;
   if (!neighbors_.get_relays().empty() || covered_cycle_ == never) {
     covered_cycle_ = cycle;
+  }
+  // An invitation only selects among competing offers.
+  const auto relay_count = std::ssize(neighbors_.get_relays());
+  if (!is_relay_ && relay_count > 0 && relay_count <= max_lone_relay_count &&
+      energy_slack_ >= min_offer_slack && !has_competitor() && estimate_gain() >= lone_gain) {
+    start_lease();
   }
 }
 
@@ -116,26 +138,38 @@ float RelaySelection::estimate_bridge_gain() const {
   }
   int deficit = 0;
   for (const AdjacentRelay& relay : neighbors_.get_relays()) {
-    deficit = std::max(deficit, relay.frame_cycle >= cycle_ - 2
-                                    ? std::max(relay.deficit, relay.deficit_cycles / 2)
-                                    : 0);
+    // A new relay only seems unconnected, until it has sent its links.
+    deficit = std::max(
+        deficit, relay.frame_cycle >= cycle_ - 2 && (relay.links || relay.first_cycle < cycle_ - 1)
+                     ? std::max(relay.deficit, relay.deficit_cycles / 2)
+                     : 0);
   }
   deficit = are_relays_connected(std::nullopt) ? 0 : deficit;
+  if (std::ranges::any_of(neighbors_.get_relays(), [&](const AdjacentRelay& relay) {
+        return relay.first_cycle > cycle_ - near_join_cycles &&
+               neighbors_[relay.radio].margin_db >= near_relay_db;
+      })) {
+    absence_score = 0;
+  }
+  const float backlog_share = neighbors_.get_backlog_share();
+  const float delayed_count = distant_count * backlog_share * backlog_share;
   // Few neighbors can give only little evidence.
-  return static_cast<float>(absence_score) /
+  return static_cast<float>(absence_score) / (1 + delayed_count) /
              std::clamp(distant_count / 2, 1.0F, full_absence_score) +
          static_cast<float>(deficit) / std::clamp(distant_count / 2, 1.0F, full_deficit);
 }
 
 float RelaySelection::estimate_gain() const {
   const Cycle join_cycle = neighbors_.get_join_cycle();
-  const float coverage_gain = estimate_coverage_gain(
-      std::max(join_cycle, cycle_ - context_.schedule.get_shard_count() - 1));
+  const float coverage_gain = estimate_coverage_gain(std::max(
+                                  join_cycle, cycle_ - context_.schedule.get_shard_count() - 1)) /
+                              (1 + coverage_backlog_cost * neighbors_.get_backlog_share());
   if (join_cycle >= cycle_ - 1) {
     return coverage_gain + outdated_evidence_share * estimate_bridge_gain();
   }
-  const bool has_weak_link =
-      are_relays_connected(std::nullopt) && !are_relays_connected(bypass_offer_db);
+  const bool has_weak_link = neighbors_.get_backlog_share() < bypass_backlog_share &&
+                             are_relays_connected(std::nullopt) &&
+                             !are_relays_connected(bypass_offer_db);
   return std::max(coverage_gain + estimate_bridge_gain(), has_weak_link ? 1.0F : 0.0F);
 }
 
@@ -157,10 +191,6 @@ void RelaySelection::fill_uplink(FloodUplink& uplink) {
     start_lease();
   }
   const float gain = is_relay_ || relay_count == 0 ? 0 : estimate_gain();
-  // An invitation only selects among competing offers.
-  if (gain > 1 && !has_competitor()) {
-    start_lease();
-  }
   uplink.is_relay = is_relay_;
   if (is_relay_) {
     return;
@@ -183,6 +213,21 @@ bool RelaySelection::is_redundant(bool is_crowded) const {
          are_relays_connected(std::nullopt) && (is_crowded || are_relays_connected(bypass_keep_db));
 }
 
+bool RelaySelection::is_resignation_due(bool is_crowded) const {
+  const auto is_senior = [&](const AdjacentRelay& relay) {
+    return relay.radio < context_.get_own_id() &&
+           neighbors_[relay.radio].margin_db >= surplus_margin_db;
+  };
+  if (is_crowded &&
+      std::ranges::count_if(neighbors_.get_relays(), is_senior) >= surplus_relay_count) {
+    return true;
+  }
+  const int lease_cycles =
+      (is_crowded ? crowded_lease_rounds : lease_rounds) * context_.schedule.get_shard_count();
+  return cycle_ > lease_cycle_ + lease_cycles && context_.draw_index(resignation_period) == 0 &&
+         (energy_slack_ < min_relay_slack || is_redundant(is_crowded));
+}
+
 std::optional<RadioId> RelaySelection::select_invitee() const {
   const auto entries = neighbors_.get_entries();
   const auto get_rank = [&](const NeighborEntry& entry) {
@@ -199,10 +244,7 @@ void RelaySelection::fill_header(bool is_crowded, FloodHeader& header) const {
   if (has_sent_in_cycle()) {
     return;
   }
-  const int lease_cycles =
-      (is_crowded ? crowded_lease_rounds : lease_rounds) * context_.schedule.get_shard_count();
-  if (cycle_ > lease_cycle_ + lease_cycles && context_.draw_index(resignation_period) == 0 &&
-      (energy_slack_ < min_relay_slack || is_redundant(is_crowded))) {
+  if (is_resignation_due(is_crowded)) {
     header.is_relay = false;
     return;
   }

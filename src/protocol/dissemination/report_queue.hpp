@@ -17,6 +17,8 @@ struct QueueEntry {
   IncidentTimeS carried_time_s = no_time;
   /// The relays that have sent the newest report, or hear one that has.
   LabelSet reached_labels = 0;
+  /// The last radio that has sent a step, and so holds its base.
+  RadioId source = 0;
   /// Not sent yet.
   ItemMask news = 0;
   /// Sent once. A second copy costs little in the next frame, and saves most requests.
@@ -31,6 +33,12 @@ struct QueueEntry {
   bool is_forwarded = false;
 };
 
+/// True if `track` is too old for steps to continue it.
+inline bool is_silent(const Schedule& schedule, Cycle cycle, const Track& track) {
+  return track.confirmed_time_s <
+         schedule.get_report_time_s(cycle) - request_depth * schedule.get_round_s();
+}
+
 /// Merges received reports into the subject table, and queues them for forwarding.
 class ReportQueue {
  public:
@@ -40,11 +48,17 @@ class ReportQueue {
   void start_cycle(Cycle cycle, bool is_relay, const Audience& audience);
   void merge_uplink(RadioId sender, const FloodUplink& uplink);
   /// `reached_labels` are those of the frame's sender, and of the relays that it hears.
-  void merge_frame(const Digest& digest, LabelSet reached_labels);
+  void merge_frame(RadioId sender, const Digest& digest, LabelSet reached_labels);
+  /// A peer's frame has not reached the relays, so it counts as no copy.
+  void merge_reply(const Digest& digest);
   void queue_answer(const NeedEntry& need);
   void queue_answer(const RangeNeed& need);
   void record_sent(const Digest& digest);
 
+  /// See `FloodUplink::has_last_known_news`.
+  [[nodiscard]] bool has_last_known_news() const {
+    return last_known_cycle_ >= cycle_ - context_.schedule.get_shard_count();
+  }
   const QueueEntry& operator[](RadioId subject) const { return entries_[subject]; }
   [[nodiscard]] ItemMask get_bit(IncidentTimeS time_s) const;
   /// Returns the items that a frame can carry. A step waits for its base, so that only the relay
@@ -67,6 +81,7 @@ class ReportQueue {
   SubjectTable& table_;
   std::vector<QueueEntry> entries_;
   Cycle cycle_ = 0;
+  Cycle last_known_cycle_ = never;
   Audience audience_;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "protocol/dissemination/load_level.hpp"
 #include "protocol/wire/flood_codec.hpp"
 
 namespace ridgeline::core {
@@ -11,21 +12,10 @@ namespace {
 /// Listeners rank their relays coarsely, so that neighbors ask the same one.
 constexpr int sufficient_surplus = 3;
 constexpr float reliable_margin_db = 3;
+/// Beyond this `NeighborTable::get_backlog_share`, a radio aboard widens its error bound.
+constexpr float loaded_backlog_share = 0.67F;
 
 }  // namespace
-
-std::uint8_t UplinkBuilder::estimate_load_level(IncidentTimeS time_s) const {
-  const IncidentTimeS oldest_s = std::max<IncidentTimeS>(0, time_s - stale_age_ms / 1000);
-  int live_count = 0;
-  int aboard_count = 0;
-  for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
-    if (const Track& track = table_[subject].track; track.confirmed_time_s >= oldest_s) {
-      ++live_count;
-      aboard_count += track.motion == foot_motion ? 0 : 1;
-    }
-  }
-  return get_load_level(context_, aboard_count, live_count);
-}
 
 bool UplinkBuilder::add_report(ReportInput input, ReportForm form, FloodUplink& uplink) const {
   const Subject& own = table_[context_.get_own_id()];
@@ -70,7 +60,12 @@ bool UplinkBuilder::add_optional_fields(Cycle cycle, std::size_t capacity_bytes,
                                         FloodUplink& uplink, Body& body) const {
   const auto fits_slot = [&] {
     encode_flood_uplink(context_.schedule, cycle, uplink, body);
-    return body.size <= capacity_bytes;
+    // An uplink that overhangs its slot collides with its neighbor's, which causes more needs.
+    const bool has_options = uplink.forwarded_step || uplink.needs.size() > 0;
+    return body.size + (has_options
+                            ? static_cast<std::size_t>(context_.settings.uplink_overhang_bytes)
+                            : 0) <=
+           capacity_bytes;
   };
   const auto relays = neighbors_.get_relays();
   if (uplink.is_relay || relays.empty()) {
@@ -82,14 +77,14 @@ bool UplinkBuilder::add_optional_fields(Cycle cycle, std::size_t capacity_bytes,
                           std::max(other.deficit, -sufficient_surplus),
                           neighbors_[other.radio].margin_db < reliable_margin_db, other.radio);
       });
-  uplink.needs = needs_.list_ranges(relay.deficit, RangeNeedList::capacity);
+  uplink.needs = needs_.list_ranges(relay.deficit);
   uplink.relay_label = get_label(relay.radio);
   uplink.forwarded_step = find_uncarried_step(cycle);
   while (!fits_slot()) {
     if (uplink.forwarded_step) {
       uplink.forwarded_step.reset();
     } else if (uplink.needs.size() > 0) {
-      uplink.needs = needs_.list_ranges(relay.deficit, uplink.needs.size() - 1);
+      uplink.needs.resize(uplink.needs.size() - 1);
     } else {
       return false;
     }
@@ -101,13 +96,16 @@ bool UplinkBuilder::build_uplink(Cycle cycle, const Observation& observation, bo
                                  std::size_t capacity_bytes, FloodUplink& uplink,
                                  Body& body) const {
   ReportInput input{observation};
-  input.load_level =
-      observation.motion == foot_motion ? 0 : estimate_load_level(observation.time_s);
+  if (observation.motion != foot_motion) {
+    input.load_level =
+        std::max<int>(estimate_load_level(context_, table_, observation.time_s, false),
+                      neighbors_.get_backlog_share() > loaded_backlog_share ? 1 : 0);
+  }
   input.attributes.has_emergency = has_emergency;
   input.attributes.sparseness = uplink.is_relay ? 1 : 0;
-  // Flag frames deliver a notice that does not fit.
-  for (const bool has_notice : {true, false}) {
-    uplink.notice = has_notice ? uplink.notice : std::nullopt;
+  for (const bool has_status : {true, false}) {
+    // Other frames deliver a notice that does not fit, and the status can wait for a round.
+    uplink = has_status ? uplink : FloodUplink{.is_relay = uplink.is_relay};
     for (const ReportForm form :
          {ReportForm::shortest, ReportForm::anchor, ReportForm::driftless_anchor}) {
       if (add_report(input, form, uplink) &&

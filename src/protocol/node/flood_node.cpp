@@ -19,15 +19,44 @@ FloodNode::FloodNode(const Provisioning& provisioning, const Settings& settings,
       notices_(context_, radio_.table, radio_.emergency),
       uplink_builder_(context_, radio_.table, neighbors_, queue_, needs_),
       frame_builder_(context_, radio_.table, queue_, needs_),
-      digest_(provisioning.radio_count) {}
+      digest_(provisioning.radio_count),
+      witnesses_(context_.schedule, neighbors_),
+      recovery_(radio_.table, radio_.view, witnesses_),
+      requester_(context_, radio_.table, radio_.view, neighbors_, queue_, needs_, witnesses_,
+                 notices_),
+      responder_(context_, radio_.table),
+      peers_(context_, radio_.link, access_, requester_, responder_, notices_, digest_) {}
 
 void FloodNode::handle_clock_step(LocalTimeUs now_us) {
   const Cycle cycle = context_.schedule.get_cycle(radio_.clock.get_slot_time_us(now_us));
   plan_action(Action::start_cycle, context_.schedule.get_slot(cycle, SlotKind::uplink, 0));
+  peers_.cancel_frames();
+  recovery_.restart_timers(now_us);
+}
+
+void FloodNode::handle_tick(LocalTimeUs now_us, bool was_paused) {
+  if (was_paused) {
+    recovery_.restart_timers(now_us);
+  }
+  recovery_.update_view(now_us);
+}
+
+void FloodNode::handle_conditional_result(const ConditionalFrame& frame, bool is_sent) {
+  if (frame.slot.cycle != cycle_) {
+    return;
+  }
+  if (frame.slot.turn >= relay_turn_count) {
+    peers_.handle_result(frame.start_us, is_sent);
+  } else if (const auto header =
+                 decode_flood_frame(context_.schedule, cycle_, frame.body.get_bytes(), digest_);
+             header && is_sent) {
+    record_sent(*header);
+  }
 }
 
 void FloodNode::update_action_time(LocalTimeUs now_us, bool /*has_stepped*/) {
   action_us_ = std::max(now_us, radio_.link.get_submit_time_us(action_slot_));
+  peers_.update_timeout();
 }
 
 void FloodNode::plan_action(Action action, const Slot& slot) {
@@ -59,7 +88,7 @@ void FloodNode::run_due_actions(LocalTimeUs now_us) {
   while (now_us >= action_us_) {
     switch (action_) {
       case Action::start_cycle:
-        start_cycle();
+        start_cycle(now_us);
         break;
       case Action::send_uplink:
         send_uplink(now_us);
@@ -74,15 +103,20 @@ void FloodNode::run_due_actions(LocalTimeUs now_us) {
     }
     plan_next_action(now_us);
   }
+  while (now_us >= peers_.get_next_timeout()) {
+    peers_.handle_timeout(now_us);
+  }
 }
 
-void FloodNode::start_cycle() {
+void FloodNode::start_cycle(LocalTimeUs now_us) {
   cycle_ = action_slot_.cycle;
   neighbors_.start_cycle(cycle_);
   selection_.start_cycle(cycle_, radio_.budget.get_energy().get_slack());
   queue_.start_cycle(cycle_, is_relay(), neighbors_.get_audience());
   needs_.start_cycle(cycle_);
   notices_.start_cycle(cycle_, is_relay());
+  recovery_.start_cycle(cycle_, now_us);
+  peers_.start_cycle(cycle_);
 }
 
 void FloodNode::send_uplink(LocalTimeUs now_us) {
@@ -97,6 +131,8 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
   }
   FloodUplink uplink;
   selection_.fill_uplink(uplink);
+  uplink.is_recovering = radio_.view.may_have_lost_positions();
+  uplink.has_last_known_news = queue_.has_last_known_news();
   uplink.notice = notices_.find_uplink_notice();
   needs_.update_evidence();
   Body body;
@@ -112,6 +148,9 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
   if (uplink.notice) {
     notices_.record_sent(*uplink.notice);
   }
+  if (notices_.find_uplink_notice()) {
+    requester_.queue_handover();
+  }
 }
 
 void FloodNode::send_frame(LocalTimeUs now_us) {
@@ -120,8 +159,11 @@ void FloodNode::send_frame(LocalTimeUs now_us) {
   }
   needs_.update_evidence();
   // A relay's neighbors rely on a frame in every cycle.
-  const bool is_forced = !selection_.has_sent_in_cycle() && !access_.find_slot();
+  const bool is_forced = !selection_.has_sent_in_cycle() && !access_.has_first_turn();
   if (!is_forced && !frame_builder_.is_frame_due(cycle_, neighbors_.get_relay_labels())) {
+    return;
+  }
+  if (action_slot_.turn > 0 && radio_.link.is_channel_busy()) {
     return;
   }
   FloodHeader header;
@@ -133,7 +175,12 @@ void FloodNode::send_frame(LocalTimeUs now_us) {
     return;
   }
   assert(body.size <= *capacity && "a frame stays inside its slot");
-  radio_.link.send(action_slot_, body, 0);
+  if (radio_.link.send_if_idle(now_us, action_slot_, body, 0)) {
+    record_sent(header);
+  }
+}
+
+void FloodNode::record_sent(const FloodHeader& header) {
   selection_.record_sent(header);
   queue_.record_sent(digest_);
   needs_.record_needs(digest_);
@@ -149,6 +196,9 @@ bool FloodNode::receive_uplink(const OpenedFrame& frame, float margin_db) {
     return false;
   }
   neighbors_.record_uplink(frame.sender, margin_db, *uplink);
+  if (uplink->has_last_known_news && !recovery_.is_complete()) {
+    witnesses_.record_offer(frame.sender);
+  }
   if (uplink->notice) {
     notices_.merge_notice(*uplink->notice, false);
   }
@@ -170,7 +220,8 @@ bool FloodNode::receive_relay_frame(const OpenedFrame& frame, float margin_db) {
   for (const NoticeEntry& entry : digest_.notices) {
     notices_.merge_notice(entry, true);
   }
-  queue_.merge_frame(digest_, neighbors_.get_reached_labels(frame.sender));
+  queue_.merge_frame(frame.sender, digest_, neighbors_.get_reached_labels(frame.sender));
+  responder_.record_anchors(digest_);
   needs_.record_needs(digest_);
   neighbors_.record_frame(frame.sender, margin_db, *header,
                           needs_.record_counts(header->missing_counts));
@@ -178,15 +229,40 @@ bool FloodNode::receive_relay_frame(const OpenedFrame& frame, float margin_db) {
   return true;
 }
 
-void FloodNode::receive_frame(LocalTimeUs /*now_us*/, const OpenedFrame& frame, float rssi_dbm) {
+bool FloodNode::receive_peer_frame(LocalTimeUs now_us, const OpenedFrame& frame) {
+  const std::optional<PeerHeader> header =
+      decode_peer_frame(context_.schedule, cycle_, frame.body, digest_);
+  if (!header || header->power_index >= context_.provisioning.radio.power_level_count) {
+    return false;
+  }
+  for (const NoticeEntry& entry : digest_.notices) {
+    notices_.merge_notice(entry, false);
+  }
+  queue_.merge_reply(digest_);
+  responder_.record_anchors(digest_);
+  peers_.record_received(now_us, frame.sender, *header);
+  return true;
+}
+
+void FloodNode::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm) {
   // Messages count times from their cycle, so one that a host delivers after it is dropped.
   if (frame.is_beacon || frame.slot.cycle != cycle_) {
     return;
   }
   const float margin_db =
       rssi_dbm - static_cast<float>(context_.provisioning.radio.sensitivity_dbm);
-  if (frame.slot.kind == SlotKind::uplink ? !receive_uplink(frame, margin_db)
-                                          : !receive_relay_frame(frame, margin_db)) {
+  bool is_valid = false;
+  if (frame.slot.kind == SlotKind::uplink) {
+    is_valid = receive_uplink(frame, margin_db);
+  } else {
+    neighbors_.record_airtime(
+        static_cast<float>(get_airtime_us(context_.provisioning.radio,
+                                          frame.body.size() + sender_bytes + tag_bytes)) /
+        1e6F / static_cast<float>(context_.schedule.get_cycle_s()));
+    is_valid = frame.slot.turn < relay_turn_count ? receive_relay_frame(frame, margin_db)
+                                                  : receive_peer_frame(now_us, frame);
+  }
+  if (!is_valid) {
     context_.platform.count_refusal(Refusal::malformed, 1);
   }
 }

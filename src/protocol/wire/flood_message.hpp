@@ -34,18 +34,22 @@ using RangeNeedList = InlineList<RangeNeed, 8>;
 /// All that a radio sends unless it is a relay. The slot gives the sender and the time.
 struct FloodUplink {
   /// If present, this is the report, and the steps are unused.
-  std::optional<Track> anchor;
-  Step step;
+  std::optional<Track> anchor{};
+  Step step{};
   /// The sender's steps that no relay has been heard to carry, newest first.
-  InlineList<Step, request_depth> previous_steps;
+  InlineList<Step, request_depth> previous_steps{};
   /// A neighbor's step of the previous cycle that no relay has been heard to carry.
-  std::optional<StepEntry> forwarded_step;
+  std::optional<StepEntry> forwarded_step{};
   /// The sender's own notice, or another that the relays may lack.
-  std::optional<NoticeEntry> notice;
-  RangeNeedList needs;
+  std::optional<NoticeEntry> notice{};
+  RangeNeedList needs{};
   /// The relay that is to answer `needs`.
   std::uint8_t relay_label = 0;
   bool is_relay = false;
+  /// The sender may have lost positions with its storage, and has not caught up yet.
+  bool is_recovering = false;
+  /// The sender has lately received a newer track of a silent subject.
+  bool has_last_known_news = false;
   /// The number of relays that a listener hears, up to `max_coverage`.
   std::uint8_t coverage = max_coverage;
   /// How much the sender would add as a relay, on a logarithmic scale. 0 is no offer.
@@ -61,6 +65,8 @@ using MissingCounts = std::array<std::uint16_t, 2>;
 struct FloodHeader {
   /// False in the frame with which the sender resigns.
   bool is_relay = true;
+  /// The frame has had no room for some new reports.
+  bool has_backlog = false;
   /// A listener that is to become a relay.
   std::optional<RadioId> invitee;
   /// The relays that the sender hears.
@@ -68,6 +74,25 @@ struct FloodHeader {
   /// The first count includes the reports that the sender holds and will still send.
   MissingCounts missing_counts{};
   friend bool operator==(const FloodHeader&, const FloodHeader&) = default;
+};
+
+/// The subjects from `first` up to, but without, `end`.
+struct SubjectRange {
+  RadioId first = 0;
+  RadioId end = 0;
+  friend bool operator==(const SubjectRange&, const SubjectRange&) = default;
+};
+
+/// Precedes the digest lists in a frame from one radio to another.
+struct PeerHeader {
+  RadioId peer = 0;
+  bool is_reply = false;
+  /// A reply uses the power of its request.
+  std::uint8_t power_index = 0;
+  /// In a *query*: the needs state the sender's version of each silent subject in this range. In
+  /// its answer: the sender holds no newer track of those, other than the frame's anchors.
+  std::optional<SubjectRange> range{};
+  friend bool operator==(const PeerHeader&, const PeerHeader&) = default;
 };
 
 }  // namespace ridgeline::core

@@ -1,0 +1,119 @@
+#include "protocol/dissemination/witness_table.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+namespace ridgeline::core {
+namespace {
+
+/// At 30% loss, the most of a connected link, this many exchanges fail in 0.5% of the cases.
+constexpr int max_query_count = 8;
+/// Until one witness has answered, a good link must fail for longer than a brief outage.
+constexpr int max_essential_query_count = 40;
+constexpr float essential_margin_db = 3;
+constexpr int recent_rounds = 2;
+constexpr int witness_timeout_rounds = 4;
+
+}  // namespace
+
+WitnessTable::WitnessTable(const Schedule& schedule, const NeighborTable& neighbors)
+    : neighbors_(neighbors),
+      shard_count_(schedule.get_shard_count()),
+      entries_(schedule.get_radio_count()) {}
+
+bool WitnessTable::is_responsive(RadioId radio) const {
+  const bool is_essential = !has_answer_ && neighbors_[radio].margin_db >= essential_margin_db;
+  return entries_[radio].query_count < (is_essential ? max_essential_query_count : max_query_count);
+}
+
+void WitnessTable::start_cycle(Cycle cycle, bool is_release_near) {
+  const auto is_heard = [&](RadioId radio, int round_count) {
+    return neighbors_[radio].heard_cycle >= cycle - round_count * shard_count_;
+  };
+  const auto get_rank = [&](RadioId radio) {
+    const Entry& entry = entries_[radio];
+    return std::tuple(!entry.has_restarted, entry.is_complete, is_heard(radio, recent_rounds),
+                      entry.cursor + entry.query_count > 0, neighbors_[radio].margin_db);
+  };
+  WitnessList& witnesses = witnesses_.emplace();
+  offerer_.reset();
+  for (RadioId radio = 0; radio < static_cast<RadioId>(entries_.size()); ++radio) {
+    entries_[radio].has_restarted |= neighbors_[radio].is_recovering;
+    if (entries_[radio].has_offer &&
+        (!offerer_ || neighbors_[radio].margin_db > neighbors_[*offerer_].margin_db)) {
+      offerer_ = radio;
+    }
+    if ((is_heard(radio, witness_timeout_rounds) || entries_[radio].is_complete) &&
+        !witnesses.append(radio)) {
+      RadioId& worst = *std::ranges::min_element(witnesses, {}, get_rank);
+      worst = std::ranges::max(worst, radio, {}, get_rank);
+    }
+  }
+  for (const RadioId radio : witnesses) {
+    entries_[radio].is_required |= !is_release_near || !has_answer_;
+  }
+}
+
+void WitnessTable::record_offer(RadioId neighbor) {
+  if (witnesses_) {
+    entries_[neighbor].cursor %= entries_.size();
+    entries_[neighbor].has_offer = true;
+  }
+}
+
+void WitnessTable::clear_offers() {
+  for (Entry& entry : entries_) {
+    entry.has_offer = false;
+  }
+}
+
+void WitnessTable::restart_queries() {
+  std::ranges::fill(entries_, Entry{});
+  witnesses_.reset();
+  has_answer_ = false;
+}
+
+void WitnessTable::record_query(RadioId witness) {
+  ++entries_[witness].query_count;
+  entries_[witness].has_offer &= is_responsive(witness);
+}
+
+void WitnessTable::record_answer(RadioId witness, SubjectRange range) {
+  Entry& entry = entries_[witness];
+  if (range.first <= entry.cursor && range.end > entry.cursor) {
+    entry.cursor = range.end;
+    entry.query_count = 0;
+    entry.is_complete |= range.end == entries_.size();
+    has_answer_ |= entry.is_complete;
+    entry.has_offer &= range.end < entries_.size();
+  }
+}
+
+std::optional<RadioId> WitnessTable::find_due_witness() const {
+  const auto get_order = [&](RadioId radio) {
+    return std::tuple(entries_[radio].is_complete, entries_[radio].query_count / 2,
+                      entries_[radio].has_restarted, -neighbors_[radio].margin_db);
+  };
+  std::optional<RadioId> due;
+  for (const RadioId radio : witnesses_.value_or(WitnessList{})) {
+    if (is_responsive(radio) && entries_[radio].cursor < entries_.size()) {
+      due = std::ranges::min(due.value_or(radio), radio, {}, get_order);
+    }
+  }
+  return !due && offerer_ && entries_[*offerer_].has_offer ? offerer_ : due;
+}
+
+RadioId WitnessTable::get_confirmed_end() const {
+  if (!witnesses_) {
+    return 0;
+  }
+  auto end = static_cast<RadioId>(entries_.size());
+  for (const RadioId radio : *witnesses_) {
+    if (entries_[radio].is_required && is_responsive(radio) && !entries_[radio].is_complete) {
+      end = std::min(end, entries_[radio].cursor);
+    }
+  }
+  return end;
+}
+
+}  // namespace ridgeline::core
