@@ -10,10 +10,10 @@
 namespace ridgeline::core {
 namespace {
 const int no_turn = 1 << 30;
-constexpr float pass_share = 0.25F;
-constexpr int progress_turns = 16;
-constexpr int jitter_turns = 8;
-constexpr int backup_turns = 8;
+constexpr float pass_share = 0.33F;
+constexpr int progress_turns = 44;
+constexpr int jitter_turns = 10;
+constexpr int backup_turns = 6;
 constexpr int rank_turns = 3;
 constexpr int poll_turns = 5;
 constexpr int request_turns = 40;
@@ -21,6 +21,13 @@ constexpr float hold_factor = 2;
 constexpr int repeat_turns = 30;
 constexpr int reliable_member_count = 3;
 constexpr int reliable_margin_db = 8;
+constexpr int strong_repair = 1;
+constexpr int use_passed = 0;
+constexpr int weak_db = -9;
+constexpr int weak_spread_db = -9;
+constexpr float member_power = 1;
+constexpr float full_share = 0.5F;
+constexpr float spread_share = 0.25F;
 constexpr int use_source = 1;
 constexpr int max_rank = 99;
 constexpr int trace_cycle = -1;
@@ -105,8 +112,8 @@ void FloodNode::start_phase() {
   const int count = context_.schedule.get_slot_count(SlotKind::relay);
   sweep_ = find_sweep_position(neighbors_, radio_.table.get_size());
   stage_ = 0;
-  stage_turns_ = {int(count * pass_share * sweep_.progress), int(count * pass_share * (2 - sweep_.progress)), no_turn};
-  request_turn_ = count * 0.5 + context_.draw_index(count * 0.42);
+  stage_turns_ = {int(count * pass_share * sweep_.progress), int(count * (pass_share + spread_share * (1 - sweep_.progress))), no_turn};
+  request_turn_ = count * (neighbors_.get_rank() == 0 ? 0.5 : 0.68) + context_.draw_index(count * 0.25);
   hold_turn_ = 0;
   last_covered_ = ~0U;
   heard_ = {};
@@ -123,8 +130,14 @@ void FloodNode::contend(int turn) {
   has_carrier_ = false;
   send_turn_ = poll_turn_ = no_turn;
   if (demand.is_due) {
-    const SiteSet sites = neighbors_.get_active_sites();
-    const float share = float(std::popcount(sites & ~last_covered_ & (stage_ == 1 ? sweep_.later_sites : ~0U))) / std::max(1, std::popcount(sites));
+    float total = 0.01F, gain = 0;
+    visit_sites(neighbors_.get_active_sites() & ~1U, [&](int index) {
+      const Site& site = neighbors_.get_site(index);
+      const float weight = std::pow(float(site.member_count), member_power) * std::clamp((site.margin_db + 2) / 10.0F, 0.05F, 1.0F);
+      total += weight;
+      gain += (get_site_bit(index) & ~last_covered_ & (stage_ == 1 ? sweep_.later_sites : ~0U)) != 0 ? weight : 0;
+    });
+    const float share = gain / total * 0.6F / full_share;
     const int rank = neighbors_.get_rank();
     if (rank > max_rank) return;
     const bool is_near = (demand.sites & asking_sites_ & 1) != 0;
@@ -207,6 +220,11 @@ int FloodNode::send_frame(LocalTimeUs now_us) {
   header.is_spreading = stage_ == 2;
   const bool is_local = is_request ? neighbors_.get_site(own_site).member_count > 0 && neighbors_.get_rank() > 0 && request_count_++ % 2 == 0 : demand.is_local;
   if (!is_local) header.coverage = neighbors_.get_coverage();
+  if (is_request) {
+    int count = 0;
+    for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) if (needs_.find_need(subject) && context_.draw_index(++count) == 0) header.peer = queue_[subject].source;
+    if (is_local) header.peer = neighbors_.get_leader();
+  }
   const std::optional<std::size_t> capacity = radio_.link.get_capacity(now_us, action_slot_, false);
   Body body;
   if (!capacity || !frame_builder_.build_frame(header, is_request, *capacity, digest_, body)) {
@@ -220,12 +238,13 @@ int FloodNode::send_frame(LocalTimeUs now_us) {
   radio_.link.send(action_slot_, body, is_local ? neighbors_.get_local_power_index() : 0);
   const int kind = is_request ? 6 + is_local : is_local ? 5 : demand.is_repeat ? 3 : header.has_whole_block ? stage_ == 2 : 2 * step_count > int(digest_.steps.size() + 4 * digest_.anchors.size()) ? 2 : 4;
   if (cycle_ >= stats.c0) { stats.c1 = cycle_ + 1; stats.n[kind]++; stats.b[kind] += body.size + 13; stats.late[kind] += digest_.steps.size() - step_count; stats.anchors[kind] += digest_.anchors.size(); }
-  if (cycle_ >= trace_cycle && cycle_ < trace_cycle + 2 && trace_cycle > 0) {
+  if (cycle_ >= trace_cycle && cycle_ < trace_cycle + 1 && trace_cycle > 0) {
     const Point p = neighbors_.get_site(0).center;
     fprintf(stderr, "c%d t%4d-%4d id%3d (%5.0f,%5.0f) rank%d/%d st%d kind%d cur%d late%d anc%zu need%zu B%zu r%.0f+%zu ->", cycle_, action_slot_.index, action_slot_.index + context_.schedule.count_frame_ticks(body.size + 6), context_.get_own_id(), p.east_m, p.north_m, neighbors_.get_rank(), neighbors_.get_site(0).member_count + 1, stage_, kind, step_count, int(digest_.steps.size()) - step_count, digest_.anchors.size(), digest_.needs.size(), body.size + 13, header.coverage ? 100 * std::exp2(header.coverage->radius_level / 7.0) : 0, header.coverage ? header.coverage->distant_radios.size() : 0);
-    visit_sites(demand.sites, [&](int s) { int n = 0; for (RadioId r : queue_.get_subjects()) visit_sites(queue_.get_sendable_items(r), [&](int i) { n += queue_[r].lacking_sites[i] >> s & 1; }); const Site& x = neighbors_.get_site(s); if (n > 3) { if (s < 2) fprintf(stderr, " %s:%d", s ? "unloc" : "own", n); else fprintf(stderr, " (%.0f,%.0f x%d %ddB):%d", x.center.east_m, x.center.north_m, x.member_count, x.margin_db, n); } });
+    visit_sites(demand.sites, [&](int s) { int n = 0; for (RadioId r : queue_.get_subjects()) visit_sites(queue_.get_sendable_items(r), [&](int i) { n += queue_[r].lacking_sites[i] >> s & 1; }); const Site& x = neighbors_.get_site(s); if (n > 9) { if (s < 2) fprintf(stderr, " %s:%d", s ? "unloc" : "own", n); else fprintf(stderr, " (%.0f,%.0f x%d %ddB):%d", x.center.east_m, x.center.north_m, x.member_count, x.margin_db, n); } });
     fprintf(stderr, "\n");
   }
+  if (header.has_whole_block) queue_.record_block(digest_, header.is_spreading);
   const SiteSet unreliable = neighbors_.select_sites([](const Site& site) { return site.member_count < reliable_member_count || site.margin_db < reliable_margin_db; });
   queue_.record_sent(digest_, is_local ? 1U : ~0U, unreliable & neighbors_.get_adjacent_sites());
   for (const NeedEntry& need : digest_.needs) needs_.record_need(need);
@@ -241,11 +260,13 @@ bool FloodNode::receive_uplink(const OpenedFrame& frame, float margin_db) {
     return false;
   }
   queue_.merge_uplink(frame.sender, *uplink);
+  queue_.record_source(frame.sender, frame.sender);
   neighbors_.record_sender(frame.sender, margin_db);
   const SiteSet site = neighbors_.get_site_of(frame.sender);
   const bool is_answerable = std::ranges::any_of(uplink->block_needs, [&](const BlockNeed& need) { return needs_.can_answer(need); });
   neighbors_.record_block_needs(frame.sender, uplink->block_needs.size() > 0, is_answerable);
   const bool is_fresh = (neighbors_.get_dependent_sites() & site) != 0;
+  if ((site & (neighbors_.get_adjacent_sites() | (strong_repair ? neighbors_.get_strong_sites() : 0))) == 0) return true;
   for (const BlockNeed& need : uplink->block_needs) {
     if (needs_.can_answer(need)) queue_.queue_block(need.cycle_age, site, is_fresh);
   }
@@ -276,11 +297,14 @@ bool FloodNode::receive_relay_frame(const OpenedFrame& frame, float margin_db) {
   int age = 0, step_count = 0;
   for (const StepEntry& entry : digest_.steps) {
     step_count += entry.cycle_age == 0;
+    queue_.record_source(entry.subject, frame.sender);
+    neighbors_.record_carried(entry.subject, frame.sender);
     if (entry.cycle_age != age && (age = entry.cycle_age) < 64 && needs_.find_block_need(age)) needed_ages |= 1ULL << age;
   }
+  if (header->has_whole_block) queue_.record_block(digest_, header->is_spreading);
   if (header->coverage) heard_.append({frame.sender, step_count});
   if (header->has_whole_block && site == 1) queue_.queue_block(0, site, true);
-  if (queue_.merge_frame(digest_, covered, needed_ages) > 2) last_covered_ = covered; else last_covered_ |= covered;
+  if (queue_.merge_frame(digest_, covered, needed_ages) > 2) last_covered_ = margin_db < (stage_ == 2 || header->is_spreading ? weak_spread_db : weak_db) ? ~0U : covered; else last_covered_ |= covered;
   if (const std::optional<Point> point = neighbors_.find_point(frame.sender); point && frame_cycle_ == cycle_ && digest_.needs.empty()) {
     const float d = get_squared_distance(*point, neighbors_.get_site(0).center);
     const SiteSet toward = neighbors_.select_sites([&](const Site& s) { return get_squared_distance(s.center, *point) < d; });
@@ -288,10 +312,13 @@ bool FloodNode::receive_relay_frame(const OpenedFrame& frame, float margin_db) {
     for (const AnchorEntry& e : digest_.anchors) if (queue_[e.subject].sent >> anchor_item & 1) queue_.dequeue_item(e.subject, anchor_item, toward);
   }
   for (const NeedEntry& need : digest_.needs) {
-    queue_.queue_answer(need, site, true);
-    asking_sites_ |= site;
-    if (site == 1) needs_.record_need(need);
+    if (header->peer == context_.get_own_id()) {
+      queue_.queue_answer(need, site, true);
+      asking_sites_ |= site;
+    }
+    if (site == 1 && header->peer != context_.get_own_id()) needs_.record_need(need);
   }
+  if (use_passed && header->has_whole_block && (site & (sweep_.later_sites | 1)) != 0) sweep_.later_sites &= ~covered;
   stage_ = std::max(stage_, header->is_spreading || frame_builder_.is_block_complete() ? 2 : 1);
   return true;
 }

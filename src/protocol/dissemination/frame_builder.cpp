@@ -8,13 +8,14 @@ namespace ridgeline::core {
 namespace {
 
 constexpr float base_frame_value = 0.5F;
-constexpr float frame_value_share = 0.12F;
-constexpr float late_value = 2;
+constexpr float frame_value_share = 0.13F;
+constexpr int durable = 0;
+constexpr float late_value = 1.5F;
 constexpr float anchor_value = 4;
 constexpr float asked_value = 100;
 constexpr float repeat_factor = 0.4F;
-constexpr float complete_share = 0.8F;
-constexpr float whole_block_share = 0.35F;
+constexpr float complete_share = 0.88F;
+constexpr float whole_block_share = 0.2F;
 
 constexpr std::size_t max_steps_per_byte = 4;
 
@@ -59,7 +60,7 @@ bool FrameBuilder::is_block_complete() const {
 Demand FrameBuilder::find_demand(SiteSet open_sites, SiteSet asking_sites) const {
   const IncidentTimeS now_s = context_.schedule.get_report_time_s(cycle_);
   const SiteSet sites = neighbors_.get_adjacent_sites() | asking_sites;
-  const bool is_leader = neighbors_.get_rank() == 0;
+  const bool is_leader = durable && neighbors_.get_rank() == 0;
   float open_value = 0, remote_value = 0, backlog_value = 0, first_value = 0;
   Demand demand;
   for (const RadioId subject : queue_.get_subjects()) {
@@ -79,7 +80,7 @@ Demand FrameBuilder::find_demand(SiteSet open_sites, SiteSet asking_sites) const
       demand.sites |= lacking;
     });
   }
-  const float frame_value = std::min(asked_value * repeat_factor, base_frame_value + frame_value_share * expected_count_);
+  const float frame_value = std::min(asked_value, base_frame_value + frame_value_share * expected_count_);
   demand.is_due = open_value >= frame_value || backlog_value >= asked_value;
   demand.is_local = remote_value < frame_value;
   demand.is_repeat = first_value < frame_value && backlog_value < asked_value;
@@ -138,7 +139,7 @@ void FrameBuilder::list_items(FloodHeader& header, bool is_request, std::size_t 
   });
   header.has_whole_block = is_whole && has_room;
   visit_subjects(schedule, cycle_, [&](RadioId subject) {
-    const ItemSet items = select_items(subject, sites);
+    const ItemSet items = select_items(subject, sites) | (is_whole && queue_[subject].late != 0 ? queue_[subject].late & queue_.get_sendable_items(subject) : 0);
     return add_items(subject, (items & get_item_bit(anchor_item)) != 0 ? 0 : items & step_bits & ~get_current(subject), weight_limit, digest);
   });
   visit_subjects(schedule, cycle_, [&](RadioId subject) {

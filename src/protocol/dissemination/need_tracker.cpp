@@ -5,7 +5,7 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr float block_need_share = 0.05F;
+constexpr float block_need_share = 0.04F;
 constexpr int request_need_count = 5;
 constexpr int urgent_age_s = 45;
 

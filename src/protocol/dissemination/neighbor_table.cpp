@@ -8,16 +8,20 @@ namespace ridgeline::core {
 namespace {
 
 constexpr int neighbor_timeout_rounds = 3;
-constexpr float site_radius_m = 200;
+constexpr float site_radius_m = 150;
 constexpr int own_site_margin_db = 18;
 constexpr int unlocated_own_site_margin_db = 35;
 constexpr int covered_margin_db = 3;
-constexpr int adjacent_margin_db = -9;
+constexpr int adjacent_margin_db = 9;
+constexpr float member_radius_m = 250;
+constexpr int lease_rounds = 3;
+constexpr int distant_margin_db = 9;
 constexpr int leader_term_cycles = 24;
-constexpr float cover_factor = 0.95F;
-constexpr float link_factor = 1.0F;
-constexpr float need_share_gain = 0.35F;
-constexpr int max_distant_count = 7;
+constexpr float cover_factor = 0.85F;
+constexpr float unheard_weight = 4;
+constexpr float link_factor = 1.1F;
+constexpr float need_share_gain = 0.18F;
+constexpr int max_distant_count = 12;
 constexpr float min_radius_m = 100;
 constexpr float radius_levels_per_octave = 7;
 
@@ -31,19 +35,19 @@ std::optional<Point> NeighborTable::find_point(RadioId radio) const {
 
 float NeighborTable::find_cover_radius_m() const {
   const Point own = sites_[own_site].center;
-  const SiteSet strong = select_sites([](const Site& site) { return site.margin_db >= covered_margin_db; });
-  float squared = 0;
-  visit_sites(strong, [&](int site) { squared = std::max(squared, 1.3F * get_squared_distance(own, sites_[site].center)); });
+  std::array<float, radius_level_count + 1> scores{};
   for (RadioId radio = 0; radio < table_.get_size(); ++radio) {
-    if (neighbors_[radio].heard_cycle != never) continue;
-    const std::optional<Point> point = find_point(radio);
-    if (!point) continue;
-    const float d = get_squared_distance(own, *point);
-    if (d < squared && d > site_radius_m * site_radius_m && select_sites([&](const Site& site) { return get_squared_distance(site.center, *point) < site_radius_m * site_radius_m; }) == 0) {
-      squared = d;
+    if (const std::optional<Point> point = find_point(radio)) {
+      const float level = radius_levels_per_octave / 2 * std::log2(std::max(1.0F, get_squared_distance(own, *point) / (min_radius_m * min_radius_m)));
+      scores[std::min<int>(level, radius_level_count)] += neighbors_[radio].heard_cycle != never ? 1 : -unheard_weight;
     }
   }
-  return cover_factor * std::sqrt(squared);
+  float sum = 0, best = 0;
+  int best_level = 0;
+  for (int level = 0; level < radius_level_count; ++level) {
+    if ((sum += scores[level]) > best) { best = sum; best_level = level; }
+  }
+  return cover_factor * min_radius_m * std::exp2((best_level + 1) / radius_levels_per_octave);
 }
 
 void NeighborTable::start_cycle(Cycle cycle) {
@@ -52,8 +56,10 @@ void NeighborTable::start_cycle(Cycle cycle) {
   const auto get_priority = [&](RadioId radio) { return mix_bits(std::uint64_t(cycle / leader_term_cycles) * max_radio_count + radio); };
   std::array<Point, max_site_count> sums{};
   for (Site& site : sites_) site.member_count = 0;
+  SiteSet uncarried = 0, carried = 0;
   active_sites_ = 0;
   rank_ = 0;
+  leader_ = own_id;
   local_margin_db_ = 127;
   for (RadioId radio = 0; radio < table_.get_size(); ++radio) {
     NeighborEntry& neighbor = neighbors_[radio];
@@ -62,6 +68,7 @@ void NeighborTable::start_cycle(Cycle cycle) {
       continue;
     }
     Site& site = sites_[neighbor.site];
+    if (context_.schedule.get_shard(radio) == (cycle - 1) % context_.schedule.get_shard_count() && neighbor.heard_cycle == cycle - 1) (neighbor.is_uncarried ? uncarried : carried) |= get_site_of(radio);
     if (site.member_count++ == 0 || neighbor.margin_db > site.margin_db) {
       site.margin_db = neighbor.margin_db;
       site.best_member = radio;
@@ -72,15 +79,22 @@ void NeighborTable::start_cycle(Cycle cycle) {
     active_sites_ |= get_site_bit(neighbor.site);
     if (neighbor.site == own_site) {
       rank_ += get_priority(radio) > get_priority(own_id) ? 1 : 0;
+      leader_ = get_priority(radio) > get_priority(leader_) ? radio : leader_;
       local_margin_db_ = std::min<int>(local_margin_db_, neighbor.margin_db);
     }
   }
   visit_sites(active_sites_, [&](int site) {
     sites_[site].center = {sums[site].east_m / sites_[site].member_count, sums[site].north_m / sites_[site].member_count};
   });
+  visit_sites(uncarried | carried, [&](int site) {
+    record_evidence(site, sites_[site].absence_share, (carried & get_site_bit(site)) == 0);
+    record_evidence(site, sites_[site].need_share, (served_sites_ & get_site_bit(site)) == 0);
+  });
+  served_sites_ = 0;
   const Point own = sites_[own_site].center = get_point(table_[own_id].track.cell);
   cover_radius_m_ = find_cover_radius_m();
-  dependent_sites_ &= active_sites_;
+  dependent_sites_ = select_sites([&](const Site& site) { return site.lease_end_cycle >= cycle; });
+  strong_sites_ = select_sites([&](const Site& site) { return site.margin_db >= adjacent_margin_db; });
   const float link_m = link_factor * cover_radius_m_;
   adjacent_sites_ = (active_sites_ & 3U) | select_sites([&](const Site& site) {
     const float d = get_squared_distance(own, site.center);
@@ -98,7 +112,7 @@ int NeighborTable::assign_site(RadioId radio) {
   }
   const auto is_near = [&](const Site& site) { return get_squared_distance(site.center, *point) < site_radius_m * site_radius_m; };
   const bool is_own_known = find_point(context_.get_own_id()) && !is_driving(table_[radio].track.motion);
-  if (margin_db >= (is_near(sites_[own_site]) ? own_site_margin_db : is_own_known ? 127 : unlocated_own_site_margin_db)) {
+  if (margin_db >= (is_near(sites_[own_site]) ? own_site_margin_db : unlocated_own_site_margin_db)) {
     return own_site;
   }
   if (const SiteSet near = select_sites(is_near); near != 0) {
@@ -131,9 +145,17 @@ void NeighborTable::record_sender(RadioId sender, float margin_db) {
 void NeighborTable::record_block_needs(RadioId sender, bool has_needs, bool is_answerable) {
   Site& site = sites_[neighbors_[sender].site];
   site.complete_cycle = has_needs ? site.complete_cycle : cycle_;
-  site.need_share += ((is_answerable ? 1.0F : 0.0F) - site.need_share) * need_share_gain;
-  dependent_sites_ &= ~get_site_of(sender);
-  dependent_sites_ |= site.need_share > 0.5F ? get_site_of(sender) : 0;
+  neighbors_[sender].is_uncarried = true;
+  served_sites_ |= is_answerable ? 0 : get_site_of(sender);
+}
+
+void NeighborTable::record_evidence(int site, float& share, bool is_positive) {
+  if (is_positive || sites_[site].lease_end_cycle < cycle_) share += ((is_positive ? 1.0F : 0.0F) - share) * need_share_gain;
+  if (is_positive && share > 0.5F) {
+    share = 0.3F;
+    sites_[site].lease_end_cycle = cycle_ + lease_rounds * context_.schedule.get_shard_count();
+    dependent_sites_ |= get_site_bit(site);
+  }
 }
 
 SiteSet NeighborTable::find_complete_sites(Cycle cycle) const {
@@ -150,7 +172,7 @@ SiteSet NeighborTable::find_covered_sites(RadioId sender, const Coverage& covera
   };
   add_sites(sender, min_radius_m * std::exp2(coverage.radius_level / radius_levels_per_octave));
   for (const RadioId radio : coverage.distant_radios) {
-    add_sites(radio, site_radius_m);
+    add_sites(radio, member_radius_m);
   }
   return covered;
 }
@@ -160,7 +182,7 @@ Coverage NeighborTable::get_coverage() const {
   coverage.radius_level = static_cast<std::uint8_t>(std::min<float>(radius_levels_per_octave * std::log2(std::max(1.0F, cover_radius_m_ / min_radius_m)), radius_level_count - 1));
   const float radius_m = min_radius_m * std::exp2(coverage.radius_level / radius_levels_per_octave);
   SiteSet distant = select_sites([&](const Site& site) { return get_squared_distance(site.center, sites_[own_site].center) >= radius_m * radius_m; }) | (sites_[unlocated_site].member_count > 0 ? 2 : 0);
-  for (const SiteSet sites : {distant & get_adjacent_sites(), distant & ~get_adjacent_sites() & select_sites([](const Site& site) { return site.margin_db >= covered_margin_db; })}) {
+  for (const SiteSet sites : {distant & get_adjacent_sites(), distant & ~get_adjacent_sites() & select_sites([](const Site& site) { return site.margin_db >= distant_margin_db; })}) {
     visit_sites(sites, [&](int site) { if (int(coverage.distant_radios.size()) < max_distant_count) coverage.distant_radios.append(sites_[site].best_member); });
   }
   return coverage;

@@ -40,6 +40,7 @@ struct NeighborEntry {
   Cycle heard_cycle = never;
   std::int8_t margin_db = 0;
   std::uint8_t site = unlocated_site;
+  bool is_uncarried = false;
 };
 
 struct Site {
@@ -50,6 +51,8 @@ struct Site {
   /// The smoothed share of its members' uplinks that have had a block need.
   float need_share = 0;
   Cycle complete_cycle = never;
+  float absence_share = 0;
+  Cycle lease_end_cycle = never;
 };
 
 class NeighborTable {
@@ -59,6 +62,9 @@ class NeighborTable {
 
   void start_cycle(Cycle cycle);
   void record_sender(RadioId sender, float margin_db);
+  void record_carried(RadioId subject, RadioId sender) { neighbors_[subject].is_uncarried &= neighbors_[subject].site == neighbors_[sender].site; }
+  [[nodiscard]] SiteSet get_strong_sites() const { return strong_sites_; }
+  void record_evidence(int site, float& share, bool is_positive);
   void record_block_needs(RadioId sender, bool has_needs, bool is_answerable);
 
   const NeighborEntry& operator[](RadioId radio) const { return neighbors_[radio]; }
@@ -70,6 +76,7 @@ class NeighborTable {
   [[nodiscard]] SiteSet find_complete_sites(Cycle cycle) const;
   [[nodiscard]] SiteSet find_covered_sites(RadioId sender, const Coverage& coverage) const;
   [[nodiscard]] Coverage get_coverage() const;
+  [[nodiscard]] RadioId get_leader() const { return leader_; }
   [[nodiscard]] int get_rank() const { return rank_; }
   [[nodiscard]] std::uint8_t get_local_power_index() const;
   [[nodiscard]] std::optional<Point> find_point(RadioId radio) const;
@@ -91,9 +98,12 @@ class NeighborTable {
   SiteSet active_sites_ = 0;
   SiteSet adjacent_sites_ = 0;
   SiteSet dependent_sites_ = 0;
+  SiteSet strong_sites_ = 0;
+  SiteSet served_sites_ = 0;
   Cycle cycle_ = 0;
   float cover_radius_m_ = 0;
   int rank_ = 0;
+  RadioId leader_ = 0;
   int local_margin_db_ = 0;
 };
 

@@ -4,6 +4,11 @@
 
 namespace ridgeline::core {
 
+namespace {
+constexpr float late_share = 0.25F;
+constexpr float late_section_share = 0.2F;
+}
+
 ReportQueue::ReportQueue(const Context& context, SubjectTable& table, const NeighborTable& neighbors)
     : context_(context), table_(table), neighbors_(neighbors), entries_(table.get_size()) {
   subjects_.reserve(table.get_size());
@@ -49,7 +54,30 @@ void ReportQueue::dequeue_item(RadioId subject, int item, SiteSet sites) {
   }
 }
 
+void ReportQueue::record_block(const Digest& digest, bool is_spreading) {
+  for (auto first = digest.steps.begin(); first != digest.steps.end();) {
+    const auto last = std::find_if(first, digest.steps.end(), [&](const StepEntry& e) { return e.cycle_age != first->cycle_age; });
+    const int item = get_item(context_.schedule.get_report_time_s(cycle_ - first->cycle_age));
+    const int carrier = first->cycle_age == 0 && is_spreading && block_counts_.append(last - first) ? 1 << (block_counts_.size() - 1) : 0;
+    const ItemSet late = first->cycle_age > 0 && last - first <= late_section_share * context_.schedule.get_shard_size(0) ? get_item_bit(item) : 0;
+    for (; first != last; ++first) {
+      entries_[first->subject].carrier_mask |= carrier;
+      entries_[first->subject].late |= late;
+    }
+  }
+}
+
 void ReportQueue::start_cycle(Cycle cycle) {
+  const IncidentTimeS time_s = context_.schedule.get_report_time_s(cycle_);
+  int held_count = 0, full_mask = 0;
+  for (RadioId subject = 0; subject < table_.get_size(); ++subject) held_count += table_[subject].track.confirmed_time_s == time_s;
+  for (std::size_t index = 0; index < block_counts_.size(); ++index) full_mask |= block_counts_[index] >= (1 - late_share) * held_count ? 1 << index : 0;
+  block_counts_ = {};
+  for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
+    QueueEntry& entry = entries_[subject];
+    entry.late = table_[subject].log_time_s == time_s && (entry.carrier_mask & full_mask) != full_mask ? get_item_bit(get_item(time_s)) : 0;
+    entry.carrier_mask = 0;
+  }
   cycle_ = cycle;
   requesting_sites_ = 0;
   std::erase_if(subjects_, [&](RadioId subject) {
@@ -60,7 +88,6 @@ void ReportQueue::start_cycle(Cycle cycle) {
     if (neighbors_.get_rank() > 0 && entry.queued != 0) {
       visit_sites(entry.queued & get_sendable_items(subject), [&](int item) { dequeue_item(subject, item, ~0U); });
     }
-    entry.fresh = 0;
     entry.is_listed = entry.queued != 0;
     return !entry.is_listed;
   });
@@ -97,16 +124,16 @@ void ReportQueue::merge_uplink(RadioId sender, const FloodUplink& uplink) {
   const int round_s = context_.schedule.get_round_s();
   for (auto age = static_cast<int>(uplink.previous_steps.size()); age > 0; --age) {
     if (time_s >= age * round_s) {
-      merge_step(sender, time_s - age * round_s, uplink.previous_steps[age - 1], ~0U, false);
+      if (merge_step(sender, time_s - age * round_s, uplink.previous_steps[age - 1], ~0U, neighbors_.get_rank() == 0)) entries_[sender].late |= get_item_bit(get_item(time_s - age * round_s));
     }
   }
   // Where its base is held, an anchor travels on as a step.
   const std::optional<Step> step =
       uplink.anchor ? context_.model.find_delta(table_[sender].track, *uplink.anchor) : uplink.step;
   if (step) {
-    merge_step(sender, time_s, *step, ~0U, false);
+    merge_step(sender, time_s, *step, ~0U, neighbors_.get_rank() == 0);
   } else if (uplink.anchor) {
-    merge_anchor(sender, *uplink.anchor, false);
+    merge_anchor(sender, *uplink.anchor, neighbors_.get_rank() == 0);
   }
 }
 

@@ -20,6 +20,9 @@ struct QueueEntry {
   ItemSet sent = 0;
   ItemSet fresh = 0;
   bool is_listed = false;
+  ItemSet late = 0;
+  std::uint8_t carrier_mask = 0;
+  RadioId source = 0;
 };
 
 class ReportQueue {
@@ -37,6 +40,8 @@ class ReportQueue {
   void record_sent(const Digest& digest, SiteSet covered_sites, SiteSet unreliable_sites);
   void record_acknowledgment(SiteSet sites);
   void clear_fresh();
+  void record_block(const Digest& digest, bool is_spreading);
+  void record_source(RadioId subject, RadioId source) { entries_[subject].source = source; }
 
   const QueueEntry& operator[](RadioId subject) const { return entries_[subject]; }
   [[nodiscard]] std::span<const RadioId> get_subjects() const { return subjects_; }
@@ -56,6 +61,7 @@ class ReportQueue {
   std::vector<QueueEntry> entries_;
   std::vector<RadioId> subjects_;
   Cycle cycle_ = 0;
+  InlineList<int, 8> block_counts_;
   IncidentTimeS own_carried_time_s_ = no_time;
   SiteSet requesting_sites_ = 0;
 };

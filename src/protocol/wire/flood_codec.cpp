@@ -77,6 +77,9 @@ void code_frame(Coder& coder, const Schedule& schedule, Cycle cycle, FloodHeader
     code_list(coder, header.coverage->distant_radios,
               [&](RadioId& radio) { code_index(coder, radio_count, radio); });
   }
+  if (code_presence(coder, 4, header.peer)) {
+    code_index(coder, radio_count, *header.peer);
+  }
   if (code_presence(coder, 3, header.source)) {
     code_index(coder, radio_count, *header.source);
   }

@@ -36,7 +36,7 @@ struct Coverage {
   /// Selects a distance within which it hears every site.
   std::uint8_t radius_level = 0;
   /// One member of each further site.
-  InlineList<RadioId, 7> distant_radios;
+  InlineList<RadioId, 12> distant_radios;
   friend bool operator==(const Coverage&, const Coverage&) = default;
 };
 
@@ -46,6 +46,8 @@ struct FloodHeader {
   std::optional<Coverage> coverage;
   /// The sender of an earlier frame with the same block.
   std::optional<RadioId> source;
+  /// The radio that is to answer the needs.
+  std::optional<RadioId> peer;
   /// The sender has ended the gather stage.
   bool is_spreading = false;
   /// The sender lacks each report of this cycle that the digest lacks.
