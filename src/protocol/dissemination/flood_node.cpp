@@ -252,7 +252,7 @@ void FloodNode::process_frame(RadioId sender, std::optional<float> margin_db, co
   Route route;
   route.is_own = header.principal.value_or(sender) == team && !header.is_local;
   route.is_downward_done = route.is_own && header.kind != FrameKind::gather;
-  route.is_upward_done = route.is_own ? header.kind == FrameKind::backlog || (header.kind == FrameKind::spread && !header.parent && header.tree.seniority == max_seniority) : is_parent || (overhear && !is_child && is_same_tree && (header.kind == FrameKind::gather || other->header.depth < own->header.depth));
+  route.is_upward_done = route.is_own ? header.kind == FrameKind::backlog || (header.kind == FrameKind::spread && !header.parent && header.tree.seniority == max_seniority) : is_parent || (!is_child && is_same_tree && (header.kind != FrameKind::gather || overhear));
   queue_.merge_frame(sender, header.kind, digest_, route);
   if (header.kind == FrameKind::spread) needs_.record_spread();
   if (sender == context_.get_own_id()) return;

@@ -14,7 +14,12 @@ constexpr float strong_link_db = 7;
 constexpr float link_cost_db = 2;
 constexpr int hop_cost = 2;
 constexpr int aboard_cost = 1;
-constexpr float parent_hysteresis = 0.5F;
+constexpr float parent_hysteresis = 0.2F;
+constexpr float firm_hysteresis = 4.5F;
+constexpr float switch_share = 0.25F;
+constexpr int min_foreign_count = 2;
+constexpr int dense_relay_count = 5;
+constexpr int side_wait_turns = 80;
 constexpr float size_bonus = 0.3F;
 constexpr float weak_link_db = 1;
 constexpr float bypass_db = 9;
@@ -64,7 +69,7 @@ std::optional<RadioId> RelaySelection::find_principal() const {
     return std::nullopt;
   }
   const bool hears_links = (!nearest->header.parent || relays_.find_entry(nearest->header.parent) != nullptr) &&
-                           count_subtree(nearest->radio) >= nearest->header.subtree_size - 1;
+                           count_subtree(nearest->radio) >= 0.7 * nearest->header.subtree_size && nearest->spread_cycle == cycle_ - 1;
   return hears_links ? std::optional(nearest->radio) : std::nullopt;
 }
 
@@ -72,6 +77,7 @@ void RelaySelection::start_cycle(Cycle cycle, const RelayFitness& fitness) {
   if (!relays_.get_entries().empty() || cycle != cycle_ + 1) {
     covered_cycle_ = cycle;
   }
+  if (const RelayEntry* own = relays_.find_entry(context_.get_own_id()); own != nullptr && own->header.tree.is_attached) attached_cycle_ = own->spread_cycle;
   cycle_ = cycle;
   fitness_ = fitness;
   const RadioId own_id = context_.get_own_id();
@@ -90,12 +96,15 @@ const RelayEntry* RelaySelection::select_parent(RadioId relay, TreeId tree) cons
   const RelayEntry* own = relays_.find_entry(relay);
   const RelayEntry* best = nullptr;
   float best_cost = 0;
+  const float hysteresis = relay == context_.get_own_id() && jitter_ < switch_share ? parent_hysteresis : firm_hysteresis;
   for (const RelayEntry& entry : relays_.get_entries()) {
     const bool is_current = own != nullptr && own->header.parent == entry.radio;
-    // A relay that has not sent yet may be a descendant, unless it was nearer to the root.
-    const bool is_feasible = entry.spread_cycle == cycle_ ? entry.header.parent != relay : own != nullptr && entry.spread_cycle == cycle_ - 1 && own->header.tree.number == tree.number && entry.header.depth < own->header.depth;
-    if (entry.radio == relay || entry.header.tree.number != tree.number || !is_feasible) continue;
-    const float cost = entry.header.depth + get_link_cost(entry) - (is_current ? parent_hysteresis : 0) + (entry.header.is_resigning ? max_depth : 0) - (entry.header.subtree_size > 1 + (is_current ? own->header.subtree_size : 0) ? size_bonus : 0);
+    const bool is_member = own != nullptr && own->header.tree.number == tree.number;
+    // A relay of the same tree may be a descendant, unless it is nearer to the root.
+    const bool is_feasible = !is_member ? entry.spread_cycle == cycle_ : is_current || (entry.spread_cycle >= cycle_ - 1 && entry.header.depth < own->header.depth) || (entry.spread_cycle == cycle_ && (entry.header.first_index < own->header.first_index || entry.header.first_index >= own->header.first_index + own->header.subtree_size || entry.first_cycle == cycle_ || own->header.subtree_size == 1));
+    if (entry.radio == relay || entry.header.parent == relay || entry.header.tree.number != tree.number || !is_feasible || (!is_current && !entry.header.tree.is_attached)) continue;
+    const int silent_cycles = cycle_ - std::max(entry.gather_cycle, entry.spread_cycle);
+    const float cost = entry.header.depth + get_link_cost(entry) - (is_current ? hysteresis : 0) + (entry.header.is_resigning ? max_depth : 0) + (silent_cycles > 1 ? 20 : 0) - (entry.header.subtree_size > 1 + (is_current ? own->header.subtree_size : 0) ? size_bonus : 0);
     if (best == nullptr || cost < best_cost) {
       best = &entry;
       best_cost = cost;
@@ -106,32 +115,29 @@ const RelayEntry* RelaySelection::select_parent(RadioId relay, TreeId tree) cons
 
 bool RelaySelection::is_redundant(const FloodHeader& header) const {
   if (fitness_.energy_slack < min_relay_slack) return true;
-  const bool is_leaf = header.parent ? header.subtree_size == 1 && cycle_ > parent_cycle_ + lease_cycles - 2 : header.subtree_size > 1 && header.grants.size() == 0;
+  const bool is_leaf = header.parent ? header.subtree_size == 1 : header.subtree_size > 1 && header.grants.size() == 0 && header.tree.seniority == max_seniority;
   const RelayEntry* own = relays_.find_entry(team_);
-  return is_leaf && cycle_ >= own->first_cycle + lease_cycles && !neighbors_.has_dependents() && relays_.get_leave_cycle() < cycle_ - context_.schedule.get_shard_count() && context_.draw_index(resignation_period) == 0;
+  const int quiet_cycles = int(relays_.get_entries().size()) > dense_relay_count ? -1 : context_.schedule.get_shard_count();
+  return is_leaf && header.tree.is_attached && cycle_ >= own->first_cycle + lease_cycles && !neighbors_.has_dependents() && relays_.get_leave_cycle() < cycle_ - quiet_cycles && context_.draw_index(resignation_period) == 0;
 }
 
 FloodHeader RelaySelection::make_header(const Intent& intent) const {
   const RadioId own_id = context_.get_own_id();
   const RadioId relay = intent.reason >= 5 ? own_id : *team_;
   const RelayEntry* own = relays_.find_entry(relay);
-  FloodHeader header;
+  FloodHeader header = own != nullptr ? own->header : FloodHeader{};
   header.kind = intent.kind;
   header.principal = relay == own_id ? std::nullopt : std::optional(relay);
   header.subtree_size = count_subtree(relay);
-  if (intent.kind == FrameKind::gather) {
-    header.parent = own->header.parent;
+  header.grants = {};
+  if (intent.kind == FrameKind::gather || intent.reason == 6) {
     return header;
   }
   const RelayEntry* best = relays_.find_best_spread();
   const bool is_root = own != nullptr && (!own->header.parent || inherited_cycle_ == cycle_ - 1);
-  const RelayEntry* parent = best == nullptr || (is_root && own->header.tree > best->header.tree) ? nullptr : select_parent(relay, best->header.tree);
-  if (own != nullptr && best != nullptr && own->spread_cycle == cycle_ && own->header.tree == best->header.tree) {
-    header = own->header;
-    header.principal.reset();
-    return header;
-  }
-  if (const RelayEntry* current = header.principal ? relays_.find_entry(own->header.parent) : nullptr; parent != nullptr && current != nullptr && current->header.tree.number == parent->header.tree.number && current->header.parent != relay) parent = current;
+  header.tree.is_attached = true;
+  const RelayEntry* parent = best == nullptr || !best->header.tree.is_attached || (is_root && header.tree > best->header.tree) ? nullptr : select_parent(relay, best->header.tree);
+  const RelayEntry* old_parent = relays_.find_entry(header.parent);
   if (parent != nullptr) {
     header.parent = parent->radio;
     header.tree = best->header.tree;
@@ -139,9 +145,14 @@ FloodHeader RelaySelection::make_header(const Intent& intent) const {
     header.depth = std::min(parent->header.depth + get_link_cost(*parent), max_depth);
     header.first_index = std::min(parent->header.first_index + count_earlier_relays(parent->header, relay), max_tree_size);
     header.has_weak_parent = !header.principal && parent->margin_db < weak_link_db;
+  } else if (!is_root && old_parent != nullptr && std::max(old_parent->gather_cycle, old_parent->spread_cycle) >= cycle_ - 1 && attached_cycle_ >= cycle_ - 2) {
+    header.tree.is_attached = false;
   } else {
-    header.tree = is_root ? TreeId{std::min<std::uint8_t>(own->header.tree.seniority + 1, max_seniority), own->header.tree.number} : TreeId{0, static_cast<std::uint8_t>(context_.draw_index(256))};
+    header.tree = is_root ? TreeId{true, std::min<std::uint8_t>(own->header.tree.seniority + 1, max_seniority), own->header.tree.number} : TreeId{true, own != nullptr, static_cast<std::uint8_t>(context_.draw_index(256))};
     header.tree_size = header.subtree_size;
+    header.parent.reset();
+    header.depth = header.first_index = 0;
+    header.has_weak_parent = false;
   }
   for (const RelayEntry& entry : relays_.get_entries()) {
     if (entry.header.parent == relay) header.grants.append({entry.radio, entry.header.subtree_size});
@@ -182,22 +193,24 @@ std::optional<Intent> RelaySelection::find_sweep_intent() const {
   const auto make_intent = [&](FrameKind kind, int turn, int reason, int jitter = 0) { return Intent{kind, turn, backoff + int((own->radio * 7 + cycle_ * 3) % (jitter + 1)), !is_relay(), reason}; };
   const bool has_spread = own->spread_cycle == cycle_;
   const bool has_parent_spread = parent != nullptr && parent->spread_cycle == cycle_;
-  if (!is_root && own->gather_cycle != cycle_ && !has_spread && !has_parent_spread && !is_gather_cancelled_) {
+  const bool is_waiting = std::ranges::any_of(relays_.get_entries(), [&](const RelayEntry& entry) { return entry.header.parent == own->radio && entry.gather_cycle != cycle_; });
+  if (!is_root && own->gather_cycle != cycle_ && !has_spread && !has_parent_spread && !is_gather_cancelled_ && (is_relay() || !is_waiting)) {
     return make_intent(FrameKind::gather, get_gather_turn(*own), 0);
   }
-  if (is_spread_cancelled_ || (has_spread && (own->header.tree >= best->header.tree || own->header.is_resigning))) return std::nullopt;
-  const bool is_foreign = best != nullptr && best->header.tree.number != own->header.tree.number;
-  const bool is_junior = is_foreign && best->header.tree < own->header.tree;
-  if (has_parent_spread && parent->header.tree == best->header.tree) {
-    return make_intent(FrameKind::spread, parent->spread_end_turn + get_spread_offset(*parent, count_earlier_relays(parent->header, own->radio)) + (is_junior && !parent->header.parent ? junior_wait_turns : 0), 1);
+  if (is_spread_cancelled_ || (has_spread && (own->header.tree >= best->header.tree || own->header.is_resigning || spread_count_ >= 3))) return std::nullopt;
+  const bool has_wave = best != nullptr && best->header.tree.is_attached;
+  const bool is_foreign = has_wave && best->header.tree.number != own->header.tree.number;
+  const bool is_junior = is_foreign && best->header.tree < TreeId{true, own->header.tree.seniority, own->header.tree.number};
+  if (has_wave && has_parent_spread && parent->header.tree == best->header.tree) {
+    return make_intent(FrameKind::spread, parent->spread_end_turn + get_spread_offset(*parent, count_earlier_relays(parent->header, own->radio)), 1);
   }
-  if (is_foreign && !is_junior) {
-    return is_relay() ? std::optional(make_intent(FrameKind::spread, best->spread_end_turn, 2, 15)) : std::nullopt;
-  }
-  if (is_root) return make_intent(FrameKind::spread, get_gather_turn(*own), 1);
-  if (best != nullptr && !is_foreign) return make_intent(FrameKind::spread, get_free_turn() + own->header.depth * 2, 3, 7);
+  if (is_root && !has_wave && !is_waiting) return make_intent(FrameKind::spread, get_gather_turn(*own), 1);
   if (!is_relay()) return std::nullopt;
-  return make_intent(FrameKind::spread, get_turn(orphan_share + std::min(0.2F, orphan_depth_share * own->header.depth)), 4, 7);
+  if ((is_foreign && !is_junior) || (has_wave && has_spread)) return make_intent(FrameKind::spread, best->spread_end_turn, 2, 15);
+  if (has_spread) return std::nullopt;
+  if (is_root) return make_intent(FrameKind::spread, get_gather_turn(*own), 1);
+  if (has_wave && !is_foreign) return make_intent(FrameKind::spread, get_free_turn() + side_wait_turns + own->header.depth * 4, 3, 7);
+  return make_intent(FrameKind::spread, get_turn(orphan_share + std::min(0.25F, orphan_depth_share * own->header.depth) + (parent != nullptr && parent->gather_cycle == cycle_ ? 0.05F : 0)), 4, 7);
 }
 
 std::optional<Intent> RelaySelection::find_join_intent() const {
@@ -212,7 +225,7 @@ std::optional<Intent> RelaySelection::find_join_intent() const {
     return covered_cycle_ < cycle_ && neighbors_.get_heard_cycle() >= covered_cycle_ ? std::optional(make_intent(get_turn(0.3F + 0.4F * jitter_), join_margin_db, 5)) : std::nullopt;
   }
   const RelayEntry* best = relays_.find_best_spread();
-  if (best == nullptr) return std::nullopt;
+  if (best == nullptr || !best->header.tree.is_attached) return std::nullopt;
   int last_turn = 0;
   float parent_db = -99, child_db = -99;
   const RelayEntry* weak = nullptr;
@@ -220,15 +233,18 @@ std::optional<Intent> RelaySelection::find_join_intent() const {
     if (entry.spread_cycle != cycle_) continue;
     last_turn = std::max(last_turn, entry.spread_end_turn);
     if (entry.header.is_resigning) continue;
-    float& margin_db = entry.header.tree.number == best->header.tree.number ? parent_db : child_db;
+    const TreeId tree = entry.header.tree;
+    const bool is_same = tree.number == best->header.tree.number;
+    if (!is_relay() && (is_same ? !tree.is_attached : tree.seniority < (team_ ? 2 : 1))) continue;
+    float& margin_db = is_same && tree.is_attached ? parent_db : child_db;
     margin_db = std::max(margin_db, entry.margin_db);
     weak = entry.header.has_weak_parent && entry.margin_db >= bypass_db ? &entry : weak;
   }
-  if (child_db > -99 && parent_db > -99) {
+  if (child_db > -99 && parent_db > -99 && (is_relay() || relays_.get_join_cycle() < cycle_)) {
     return make_intent(std::max(last_turn + (is_relay() ? repeat_wait_turns : bridge_wait_turns), get_free_turn()), std::min(parent_db, child_db), is_relay() ? 6 : 7);
   }
   if (is_relay() || relays_.get_join_cycle() >= cycle_ - 1) return std::nullopt;
-  if (foreign_cycle_ >= cycle_ - 1 && relays_.get_join_cycle() < foreign_cycle_ - context_.schedule.get_shard_count()) return make_intent(late_turn, parent_db, 8);
+  if (foreign_cycle_ >= cycle_ - 1 && foreign_count_ >= min_foreign_count && relays_.get_join_cycle() < foreign_cycle_ - context_.schedule.get_shard_count()) return make_intent(late_turn, parent_db, 8);
   if (const RelayEntry* parent = weak == nullptr ? nullptr : relays_.find_entry(weak->header.parent); parent != nullptr && parent->margin_db >= bypass_db && parent->spread_cycle == cycle_) {
     return make_intent(get_turn(0.9F), std::min(parent->margin_db, weak->margin_db), 9);
   }

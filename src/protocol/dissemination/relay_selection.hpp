@@ -29,7 +29,8 @@ class RelaySelection {
       : context_(context), neighbors_(neighbors), relays_(relays) {}
 
   void start_cycle(Cycle cycle, const RelayFitness& fitness);
-  void record_foreign_neighbor() { foreign_cycle_ = cycle_; }
+  void record_foreign_neighbor() { foreign_count_ = cycle_ - foreign_cycle_ > 4 ? 0 : foreign_count_ + cycle_ - foreign_cycle_; foreign_cycle_ = cycle_; }
+  int foreign_count_ = 0;
   void record_received(RadioId sender, const FloodHeader& header);
   void record_sent(const FloodHeader& header);
   void cancel_intent(const Intent& intent);
@@ -61,6 +62,7 @@ class RelaySelection {
   Cycle cycle_ = 0;
   Cycle covered_cycle_ = never;
   Cycle foreign_cycle_ = never;
+  Cycle attached_cycle_ = never;
   Cycle parent_cycle_ = never;
   Cycle inherited_cycle_ = never;
   float jitter_ = 0;

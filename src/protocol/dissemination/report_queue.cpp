@@ -5,7 +5,7 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr int max_gather_count = 3;
+constexpr int max_gather_count = 2;
 
 void clear_items(ItemMask& mask, unsigned items) { mask &= static_cast<ItemMask>(~items); }
 

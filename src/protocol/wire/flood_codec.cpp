@@ -106,6 +106,7 @@ void code_frame(Coder& coder, const Schedule& schedule, Cycle cycle, FloodHeader
   if (header.kind == FrameKind::gather) {
     code_block_needs(coder, schedule, header.block_needs);
   } else if (header.kind == FrameKind::spread) {
+    coder.code_fraction(1, 16, header.tree.is_attached);
     code_index(coder, max_seniority + 1, header.tree.seniority);
     code_index(coder, 256, header.tree.number);
     code_count(4, header.tree_size);

@@ -46,6 +46,8 @@ inline constexpr int max_depth = 127;
 
 /// Names a tree. Where trees touch, the greater one absorbs the other.
 struct TreeId {
+  /// False if the sender has missed the spread sweep of this cycle.
+  bool is_attached = true;
   std::uint8_t seniority = 0;
   std::uint8_t number = 0;
   friend auto operator<=>(const TreeId&, const TreeId&) = default;
