@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/dissemination/frame_builder.hpp"
-#include "protocol/dissemination/relay_selection.hpp"
+#include "protocol/dissemination/sweep.hpp"
 #include "protocol/dissemination/uplink_builder.hpp"
 #include "protocol/radio_node.hpp"
 
@@ -11,7 +11,7 @@ class FloodNode final : public RadioNode {
  public:
   FloodNode(const Provisioning& provisioning, const Settings& settings, Platform& platform);
 
-  [[nodiscard]] bool is_relay() const override { return selection_.is_relay(); }
+  [[nodiscard]] bool is_relay() const override { return frame_cycle_ == cycle_; }
 
  private:
   enum class Action : std::uint8_t { start_cycle, send_uplink, start_phase, relay };
@@ -30,8 +30,7 @@ class FloodNode final : public RadioNode {
   void plan_turn(LocalTimeUs now_us);
   void run_turn(LocalTimeUs now_us);
   void contend(int turn);
-  void cancel_intent(int turn);
-  void process_frame(RadioId sender, std::optional<float> margin_db, const FloodHeader& header, int start_turn, int end_turn);
+  Demand find_demand() const;
   void start_cycle();
   void start_phase();
   void send_uplink(LocalTimeUs now_us);
@@ -42,8 +41,6 @@ class FloodNode final : public RadioNode {
   RadioState& radio_;
   const Context& context_;
   NeighborTable neighbors_;
-  RelayTable relays_;
-  RelaySelection selection_;
   ReportQueue queue_;
   NeedTracker needs_;
   UplinkBuilder uplink_builder_;
@@ -56,18 +53,21 @@ class FloodNode final : public RadioNode {
   Slot action_slot_;
   LocalTimeUs action_us_ = no_timeout;
 
-  std::optional<Intent> intent_;
+  SweepPosition sweep_;
+  int stage_ = 0;
+  std::array<int, 3> stage_turns_{};
   int request_turn_ = 0;
   int send_turn_ = 0;
   int poll_turn_ = 0;
   int hold_turn_ = 0;
   int request_count_ = 0;
-  int cycle_request_count_ = 0;
+  int burst_bytes_ = 0;
   bool has_carrier_ = false;
   bool is_request_ = false;
-  bool is_reply_ = false;
-  bool is_reply_local_ = false;
-  std::uint8_t tree_number_ = 0;
+  SiteSet asking_sites_ = 0;
+  SiteSet last_covered_ = 0;
+  struct Heard { RadioId sender; int step_count; };
+  InlineList<Heard, 32> heard_;
 };
 
 }  // namespace ridgeline::core

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <cassert>
-#include <utility>
-#include <tuple>
 #include <cstdio>
 #include <cstdlib>
 
@@ -12,29 +10,40 @@
 namespace ridgeline::core {
 namespace {
 const int no_turn = 1 << 30;
-constexpr int poll_turns = 4;
-constexpr int request_turns = 30;
+constexpr float pass_share = 0.33F;
+constexpr int progress_turns = 44;
+constexpr int jitter_turns = 10;
+constexpr int backup_turns = 6;
+constexpr int rank_turns = 3;
+constexpr int poll_turns = 5;
+constexpr int request_turns = 40;
 constexpr float hold_factor = 2;
-constexpr int backlog_turns = 40;
-constexpr float request_share = 0.5F;
-constexpr int overhear = 1;
+constexpr int repeat_turns = 30;
+constexpr int reliable_member_count = 3;
+constexpr int reliable_margin_db = 8;
+constexpr int strong_repair = 1;
+constexpr int use_passed = 0;
+constexpr int weak_db = -9;
+constexpr int weak_spread_db = -9;
+constexpr float member_power = 1;
+constexpr float full_share = 0.5F;
+constexpr float spread_share = 0.25F;
+constexpr int use_source = 1;
+constexpr int max_rank = 99;
 constexpr int trace_cycle = -1;
-constexpr int trace_count = 1;
-const char* names[] = {"gather", "spread", "merge", "side", "orphan", "uncov", "repeat", "bridge", "foreign", "bypass", "backlog", "reply", "req", "up"};
-struct Stats { double n[14]{}, b[14]{}, late[14]{}, anchors[14]{}, backup = 0; int c0 = 36, c1 = 0; ~Stats() { if (!getenv("ST")) return;
- for (int i = 0; i < 13; ++i) { if (i < 2 || i == 10) fprintf(stderr, "%s %.1fx%.0f(l%.0f a%.1f) ", names[i], n[i] / (c1 - c0), b[i] / (n[i] + 1e-9), late[i] / (n[i] + 1e-9), anchors[i] / (n[i] + 1e-9)); else fprintf(stderr, "%s %.2f ", names[i], n[i] / (c1 - c0)); } fprintf(stderr, "x%.0f bk %.1f up %.2f\n", b[11]/n[11], backup / (c1 - c0), b[13]/n[13]); } } stats;
+struct Stats { double n[12]{}, b[12]{}, late[12]{}, anchors[12]{}; int c0 = 40, c1 = 0; ~Stats() { if (!getenv("ST")) return; const char* names[] = {"gather", "spread", "frag", "repeat", "other", "local", "req", "lreq", "up"};
+ for (int i = 0; i < 9; ++i) fprintf(stderr, "%s %.1fx%.0f(l%.0f a%.0f) ", names[i], n[i] / (c1 - c0), b[i] / (n[i] + 1e-9), late[i] / (n[i] + 1e-9), anchors[i] / (n[i] + 1e-9)); fprintf(stderr, "%.2f\n", b[8]/n[8]); } } stats;
 }
 
 FloodNode::FloodNode(const Provisioning& provisioning, const Settings& settings, Platform& platform)
     : RadioNode(provisioning, settings, platform),
       radio_(get_radio()),
       context_(radio_.context),
-      neighbors_(context_),
-      selection_(context_, neighbors_, relays_),
-      queue_(context_, radio_.table),
+      neighbors_(context_, radio_.table),
+      queue_(context_, radio_.table, neighbors_),
       needs_(context_, radio_.table),
-      uplink_builder_(context_, radio_.table, neighbors_, queue_, needs_),
-      frame_builder_(context_, radio_.table, queue_, needs_),
+      uplink_builder_(context_, radio_.table, queue_, needs_),
+      frame_builder_(context_, radio_.table, neighbors_, queue_, needs_),
       digest_(provisioning.radio_count) {}
 
 void FloodNode::handle_clock_step(LocalTimeUs now_us) {
@@ -54,7 +63,7 @@ void FloodNode::plan_action(Action action, const Slot& slot) {
 void FloodNode::plan_next_action(LocalTimeUs now_us) {
   const Schedule& schedule = context_.schedule;
   const RadioId own_id = context_.get_own_id();
-  const int turn = std::min({request_turn_, poll_turn_, schedule.get_slot_count(SlotKind::relay)});
+  const int turn = std::min({stage_turns_[stage_], request_turn_, poll_turn_, schedule.get_slot_count(SlotKind::relay)});
   if (action_ == Action::start_cycle &&
       schedule.get_shard(own_id) == cycle_ % schedule.get_shard_count()) {
     plan_action(Action::send_uplink, schedule.get_uplink_slot(cycle_, own_id));
@@ -91,40 +100,54 @@ void FloodNode::run_due_actions(LocalTimeUs now_us) {
 }
 
 void FloodNode::start_cycle() {
-  if (const RelayEntry* best = relays_.find_best_spread(); best != nullptr && std::exchange(tree_number_, best->header.tree.number) != tree_number_) needs_.forget_spreads();
   cycle_ = action_slot_.cycle;
   neighbors_.start_cycle(cycle_);
-  relays_.start_cycle(cycle_);
-  selection_.start_cycle(cycle_, {radio_.budget.get_energy().get_slack(), radio_.table[context_.get_own_id()].track.motion != foot_motion});
-  queue_.start_cycle(cycle_, is_relay());
+  queue_.start_cycle(cycle_);
   needs_.start_cycle(cycle_);
+  frame_builder_.start_cycle(cycle_);
+  asking_sites_ = 0;
 }
 
 void FloodNode::start_phase() {
   const int count = context_.schedule.get_slot_count(SlotKind::relay);
-  request_turn_ = count * (request_share + (is_relay() ? 0 : 0.15)) + context_.draw_index(count * (is_relay() ? 0.1 : 0.8 - request_share));
-  hold_turn_ = cycle_request_count_ = 0;
-  is_request_ = is_reply_ = false;
+  sweep_ = find_sweep_position(neighbors_, radio_.table.get_size());
+  stage_ = 0;
+  stage_turns_ = {int(count * pass_share * sweep_.progress), int(count * (pass_share + spread_share * (1 - sweep_.progress))), no_turn};
+  request_turn_ = count * (neighbors_.get_rank() == 0 ? 0.5 : 0.68) + context_.draw_index(count * 0.25);
+  hold_turn_ = 0;
+  last_covered_ = ~0U;
+  heard_ = {};
+  is_request_ = has_carrier_ = false;
   contend(0);
 }
 
-void FloodNode::contend(int turn) {
-  intent_ = selection_.find_intent();
-  const auto offer = [&](Intent intent) { if (!intent_ || std::max(turn, intent.turn) + intent.backoff_turns + 60 < std::max(turn, intent_->turn) + intent_->backoff_turns) intent_ = intent; };
-  if (is_reply_) offer({FrameKind::direct, turn, 0, false, 11});
-  if (is_request_) offer({FrameKind::direct, turn, (is_relay() ? 2 : request_turns) + context_.draw_index(request_turns), !is_relay(), 12});
-  if (is_relay() && !intent_ && frame_builder_.has_backlog()) offer({FrameKind::backlog, std::max(hold_turn_, selection_.get_free_turn()), 2 + context_.draw_index(backlog_turns), false, 10});
-  has_carrier_ = false;
-  send_turn_ = intent_ ? std::max(turn, intent_->turn) + intent_->backoff_turns : no_turn;
-  poll_turn_ = intent_ ? std::min(send_turn_, (intent_->reason >= 6 && intent_->reason <= 7 ? turn : std::max(turn, intent_->turn)) + poll_turns) : no_turn;
+Demand FloodNode::find_demand() const {
+  return frame_builder_.find_demand(stage_ == 0 ? 0 : stage_ == 1 ? sweep_.later_sites : ~0U, asking_sites_);
 }
 
-void FloodNode::cancel_intent(int turn) {
-  if (intent_->kind <= FrameKind::spread) selection_.cancel_intent(*intent_);
-  if (intent_->reason == 10) hold_turn_ = no_turn - 999;
-  if (intent_->reason == 11) is_reply_ = false;
-  if (intent_->reason == 12) is_request_ = false;
-  contend(turn + 1);
+void FloodNode::contend(int turn) {
+  const Demand demand = find_demand();
+  has_carrier_ = false;
+  send_turn_ = poll_turn_ = no_turn;
+  if (demand.is_due) {
+    float total = 0.01F, gain = 0;
+    visit_sites(neighbors_.get_active_sites() & ~1U, [&](int index) {
+      const Site& site = neighbors_.get_site(index);
+      const float weight = std::pow(float(site.member_count), member_power) * std::clamp((site.margin_db + 2) / 10.0F, 0.05F, 1.0F);
+      total += weight;
+      gain += (get_site_bit(index) & ~last_covered_ & (stage_ == 1 ? sweep_.later_sites : ~0U)) != 0 ? weight : 0;
+    });
+    const float share = gain / total * 0.6F / full_share;
+    const int rank = neighbors_.get_rank();
+    if (rank > max_rank) return;
+    const bool is_near = (demand.sites & asking_sites_ & 1) != 0;
+    send_turn_ = std::max(turn, hold_turn_) + (is_near ? 0 : int(progress_turns * std::max(0.0F, 1 - share / 0.6F))) + context_.draw_index(jitter_turns) + (rank > 0 ? backup_turns + int(rank_turns * 3 * std::log2(1 + rank / 2.0)) : 0) + (demand.is_repeat ? repeat_turns : 0);
+  } else if (is_request_) {
+    send_turn_ = turn + request_turns + context_.draw_index(request_turns);
+  } else {
+    return;
+  }
+  poll_turn_ = std::min(send_turn_, turn + poll_turns);
 }
 
 void FloodNode::run_turn(LocalTimeUs now_us) {
@@ -133,30 +156,34 @@ void FloodNode::run_turn(LocalTimeUs now_us) {
   if (turn >= poll_turn_) {
     if (radio_.link.is_channel_busy()) {
       has_carrier_ = true;
-      poll_turn_ = turn + (intent_->is_substitute ? poll_turns : 2);
+      poll_turn_ = turn + poll_turns;
     } else if (has_carrier_) {
-      if (intent_->is_substitute) cancel_intent(turn); else contend(turn + 1);
+      queue_.clear_fresh();
+      is_request_ = false;
+      last_covered_ = ~0U;
+      contend(turn + progress_turns);
     } else if (turn >= send_turn_) {
-      if (const int length = send_frame(now_us); length > 0) {
+      const int length = send_frame(now_us);
+      is_request_ = false;
+      if (length > 0) {
         hold_turn_ = turn + length + int(hold_factor * (length + 10));
-        if (intent_->reason == 12) {
-          is_request_ = false;
-          if (is_relay() && ++cycle_request_count_ < 3) request_turn_ = turn + 150 + context_.draw_index(100);
-        }
-        contend(turn + length + 1);
+        contend(turn + length + 2);
       } else {
-        cancel_intent(turn);
+        send_turn_ = poll_turn_ = no_turn;
       }
     } else {
       poll_turn_ = std::min(send_turn_, turn + poll_turns);
     }
   }
+  bool is_changed = false;
+  while (turn >= stage_turns_[stage_]) { ++stage_; is_changed = true; }
   if (turn >= request_turn_) {
     request_turn_ = no_turn;
     is_request_ = needs_.is_request_due();
     request_count_ = is_request_ ? request_count_ : 0;
-    if (is_request_ && !has_carrier_ && turn > hold_turn_ - 20) contend(turn + 1);
+    is_changed |= is_request_;
   }
+  if (is_changed && poll_turn_ == no_turn) contend(turn + 1);
 }
 
 void FloodNode::send_uplink(LocalTimeUs now_us) {
@@ -170,9 +197,6 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
     return;
   }
   FloodUplink uplink;
-  const auto relays = relays_.get_entries();
-  uplink.is_dependent = relays.size() <= 1;
-  if (!relays.empty()) uplink.relay_label = get_label(std::ranges::min_element(relays, {}, [&](const RelayEntry& e) { return std::tuple(e.radio == context_.get_own_id(), e.margin_db < 3, e.radio); })->radio);
   Body body;
   if (!uplink_builder_.build_uplink(cycle_, observation, radio_.emergency.is_raised_since_boot(),
                                     *capacity, uplink, body)) {
@@ -183,40 +207,50 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
   assert(track.confirmed_time_s == observation.time_s && "an own report applies to the own track");
   context_.platform.log_report(context_.model.get_fix(track), observation.time_s);
   radio_.link.send(action_slot_, body, 0);
-  if (cycle_ >= stats.c0) { stats.n[13]++; stats.b[13] += body.size + 11; }
+  if (cycle_ >= stats.c0) { stats.n[8]++; stats.b[8] += body.size + 11; }
 }
 
 int FloodNode::send_frame(LocalTimeUs now_us) {
-  const int reason = intent_->reason;
-  if (!radio_.clock.is_verified() || (reason == 12 && !needs_.is_request_due())) {
+  const Demand demand = find_demand();
+  const bool is_request = !demand.is_due;
+  if (!radio_.clock.is_verified() || (is_request && !(is_request_ && needs_.is_request_due()))) {
     return 0;
   }
-  FloodHeader header = intent_->kind <= FrameKind::spread ? selection_.make_header(*intent_) : FloodHeader{intent_->kind};
-  header.is_local = reason == 11 && is_reply_local_;
-  if (reason == 12) {
-    header.peer = !is_relay() && request_count_++ % 2 == 0 ? neighbors_.draw_near_neighbor() : std::nullopt;
-    header.is_local = header.peer.has_value();
+  FloodHeader header;
+  header.is_spreading = stage_ == 2;
+  const bool is_local = is_request ? neighbors_.get_site(own_site).member_count > 0 && neighbors_.get_rank() > 0 && request_count_++ % 2 == 0 : demand.is_local;
+  if (!is_local) header.coverage = neighbors_.get_coverage();
+  if (is_request) {
     int count = 0;
-    for (RadioId subject = 0; !header.is_local && subject < radio_.table.get_size(); ++subject) if (needs_.find_need(subject) && context_.draw_index(++count) == 0) header.peer = queue_[subject].source;
+    for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) if (needs_.find_need(subject) && context_.draw_index(++count) == 0) header.peer = queue_[subject].source;
+    if (is_local) header.peer = neighbors_.get_leader();
   }
   const std::optional<std::size_t> capacity = radio_.link.get_capacity(now_us, action_slot_, false);
   Body body;
-  if (!capacity || !frame_builder_.build_frame(cycle_, header, *capacity, digest_, body)) {
+  if (!capacity || !frame_builder_.build_frame(header, is_request, *capacity, digest_, body)) {
     return 0;
   }
-  radio_.link.send(action_slot_, body, header.is_local ? neighbors_.get_local_power_index() : 0);
-  const int length = context_.schedule.count_frame_ticks(body.size + sender_bytes + tag_bytes);
   const int step_count = std::ranges::count(digest_.steps, 0, &StepEntry::cycle_age);
-  if (cycle_ >= stats.c0) { stats.c1 = cycle_ + 1; stats.n[reason]++; stats.backup += header.principal.has_value(); stats.b[reason] += body.size + 13; stats.late[reason] += digest_.steps.size() - step_count; stats.anchors[reason] += digest_.anchors.size(); }
-  if (cycle_ >= trace_cycle && cycle_ < trace_cycle + trace_count && trace_cycle > 0 && !header.is_local) {
-    const Position p = get_cell_center(radio_.table[context_.get_own_id()].track.cell);
-    fprintf(stderr, "c%d %d-%d %s %d%s>%d (%d,%d) n%d", cycle_, action_slot_.index, action_slot_.index + length, names[reason], header.principal.value_or(context_.get_own_id()), header.principal ? "b" : "", header.parent ? *header.parent : header.peer ? *header.peer : -1, p.east_cm / 10000, p.north_cm / 10000, header.subtree_size);
-    if (header.kind == FrameKind::spread) fprintf(stderr, " T%d.%d d%d i%d %.0fdB%s%s", header.tree.seniority, header.tree.number, header.depth, header.first_index, relays_.find_entry(header.parent) ? relays_.find_entry(header.parent)->margin_db : 0, header.is_resigning ? " RESIGN" : "", neighbors_.has_dependents() ? " dep" : "");
-    fprintf(stderr, " s%d+%d a%zu n%zu B%zu\n", step_count, int(digest_.steps.size()) - step_count, digest_.anchors.size(), digest_.needs.size(), body.size + 13);
+  if (use_source && header.has_whole_block && !is_local && stage_ == 2) {
+    for (const Heard& heard : heard_) if (heard.step_count >= 0.9 * step_count && !header.source) header.source = heard.sender;
+    if (header.source && !frame_builder_.build_frame(header, is_request, *capacity, digest_, body)) return 0;
   }
-  if (header.kind <= FrameKind::spread) selection_.record_sent(header);
-  process_frame(context_.get_own_id(), std::nullopt, header, action_slot_.index, action_slot_.index + length);
-  return length;
+  radio_.link.send(action_slot_, body, is_local ? neighbors_.get_local_power_index() : 0);
+  const int kind = is_request ? 6 + is_local : is_local ? 5 : demand.is_repeat ? 3 : header.has_whole_block ? stage_ == 2 : 2 * step_count > int(digest_.steps.size() + 4 * digest_.anchors.size()) ? 2 : 4;
+  if (cycle_ >= stats.c0) { stats.c1 = cycle_ + 1; stats.n[kind]++; stats.b[kind] += body.size + 13; stats.late[kind] += digest_.steps.size() - step_count; stats.anchors[kind] += digest_.anchors.size(); }
+  if (cycle_ >= trace_cycle && cycle_ < trace_cycle + 1 && trace_cycle > 0) {
+    const Point p = neighbors_.get_site(0).center;
+    fprintf(stderr, "c%d t%4d-%4d id%3d (%5.0f,%5.0f) rank%d/%d st%d kind%d cur%d late%d anc%zu need%zu B%zu r%.0f+%zu ->", cycle_, action_slot_.index, action_slot_.index + context_.schedule.count_frame_ticks(body.size + 6), context_.get_own_id(), p.east_m, p.north_m, neighbors_.get_rank(), neighbors_.get_site(0).member_count + 1, stage_, kind, step_count, int(digest_.steps.size()) - step_count, digest_.anchors.size(), digest_.needs.size(), body.size + 13, header.coverage ? 100 * std::exp2(header.coverage->radius_level / 7.0) : 0, header.coverage ? header.coverage->distant_radios.size() : 0);
+    visit_sites(demand.sites, [&](int s) { int n = 0; for (RadioId r : queue_.get_subjects()) visit_sites(queue_.get_sendable_items(r), [&](int i) { n += queue_[r].lacking_sites[i] >> s & 1; }); const Site& x = neighbors_.get_site(s); if (n > 9) { if (s < 2) fprintf(stderr, " %s:%d", s ? "unloc" : "own", n); else fprintf(stderr, " (%.0f,%.0f x%d %ddB):%d", x.center.east_m, x.center.north_m, x.member_count, x.margin_db, n); } });
+    fprintf(stderr, "\n");
+  }
+  if (header.has_whole_block) queue_.record_block(digest_, header.is_spreading);
+  const SiteSet unreliable = neighbors_.select_sites([](const Site& site) { return site.member_count < reliable_member_count || site.margin_db < reliable_margin_db; });
+  queue_.record_sent(digest_, is_local ? 1U : ~0U, unreliable & neighbors_.get_adjacent_sites());
+  for (const NeedEntry& need : digest_.needs) needs_.record_need(need);
+  frame_cycle_ = is_local ? frame_cycle_ : cycle_;
+  last_covered_ = ~0U;
+  return context_.schedule.count_frame_ticks(body.size + sender_bytes + tag_bytes);
 }
 
 bool FloodNode::receive_uplink(const OpenedFrame& frame, float margin_db) {
@@ -225,50 +259,22 @@ bool FloodNode::receive_uplink(const OpenedFrame& frame, float margin_db) {
   if (!uplink) {
     return false;
   }
-  const int shard_count = context_.schedule.get_shard_count();
-  bool has_all = true;
-  for (int age = 1; age <= shard_count; ++age) has_all &= needs_.has_heard_spread(age);
-  if (has_all && !uplink->anchor && uplink->previous_steps.size() == 0 && queue_[frame.sender].carried_time_s < context_.schedule.get_report_time_s(cycle_ - shard_count)) selection_.record_foreign_neighbor();
   queue_.merge_uplink(frame.sender, *uplink);
+  queue_.record_source(frame.sender, frame.sender);
   neighbors_.record_sender(frame.sender, margin_db);
-  neighbors_.record_dependence(frame.sender, uplink->is_dependent);
-  for (const NeedEntry& need : uplink->needs) if (neighbors_.is_near(frame.sender) && !is_relay()) needs_.record_need(need);
-  if (!selection_.get_team() || get_label(*selection_.get_team()) != uplink->relay_label) return true;
+  const SiteSet site = neighbors_.get_site_of(frame.sender);
+  const bool is_answerable = std::ranges::any_of(uplink->block_needs, [&](const BlockNeed& need) { return needs_.can_answer(need); });
+  neighbors_.record_block_needs(frame.sender, uplink->block_needs.size() > 0, is_answerable);
+  const bool is_fresh = (neighbors_.get_dependent_sites() & site) != 0;
+  if ((site & (neighbors_.get_adjacent_sites() | (strong_repair ? neighbors_.get_strong_sites() : 0))) == 0) return true;
   for (const BlockNeed& need : uplink->block_needs) {
-    if (needs_.can_answer(need)) queue_.queue_block(need.cycle_age);
+    if (needs_.can_answer(need)) queue_.queue_block(need.cycle_age, site, is_fresh);
   }
-  for (const NeedEntry& need : uplink->needs) queue_.queue_answer(need, &QueueEntry::downward);
+  for (const NeedEntry& need : uplink->needs) {
+    queue_.queue_answer(need, site, is_fresh);
+    if (site == 1) needs_.record_need(need);
+  }
   return true;
-}
-
-void FloodNode::process_frame(RadioId sender, std::optional<float> margin_db, const FloodHeader& header, int start_turn, int end_turn) {
-  const std::optional<RadioId> team = selection_.get_team();
-  const bool is_child = team && header.parent == team;
-  if (header.kind <= FrameKind::spread) relays_.record_frame(sender, margin_db, header, start_turn, end_turn + 1);
-  const RelayEntry* own = relays_.find_entry(team);
-  const RelayEntry* other = relays_.find_entry(header.principal.value_or(sender));
-  const bool is_parent = own != nullptr && own->header.parent == header.principal.value_or(sender);
-  const bool is_same_tree = own != nullptr && other != nullptr && own->header.tree.number == other->header.tree.number;
-  Route route;
-  route.is_own = header.principal.value_or(sender) == team && !header.is_local;
-  route.is_downward_done = route.is_own && header.kind != FrameKind::gather;
-  route.is_upward_done = route.is_own ? header.kind == FrameKind::backlog || (header.kind == FrameKind::spread && !header.parent && header.tree.seniority == max_seniority) : is_parent || (!is_child && is_same_tree && (header.kind != FrameKind::gather || overhear));
-  queue_.merge_frame(sender, header.kind, digest_, route);
-  if (header.kind == FrameKind::spread) needs_.record_spread();
-  if (sender == context_.get_own_id()) return;
-  for (const BlockNeed& need : header.block_needs) {
-    if (is_child && needs_.can_answer(need)) queue_.queue_block(need.cycle_age);
-  }
-  for (const NeedEntry& need : digest_.needs) {
-    if (header.peer == context_.get_own_id()) {
-      queue_.queue_answer(need, &QueueEntry::replies);
-      is_reply_ = true;
-      is_reply_local_ = header.is_local;
-    } else if (header.kind <= FrameKind::spread && (is_child || is_parent)) {
-      queue_.queue_answer(need, is_child ? &QueueEntry::downward : &QueueEntry::upward);
-    }
-    if ((neighbors_.is_near(sender) && !is_relay() && header.peer != context_.get_own_id()) || (need.subject == context_.get_own_id() && !header.peer)) needs_.record_need(need);
-  }
 }
 
 bool FloodNode::receive_relay_frame(const OpenedFrame& frame, float margin_db) {
@@ -277,9 +283,43 @@ bool FloodNode::receive_relay_frame(const OpenedFrame& frame, float margin_db) {
   if (!header) {
     return false;
   }
-  if (!header->is_local) neighbors_.record_sender(frame.sender, margin_db);
-  selection_.record_received(frame.sender, *header);
-  process_frame(frame.sender, margin_db, *header, frame.slot.index, frame.slot.index + context_.schedule.count_frame_ticks(frame.body.size() + sender_bytes + tag_bytes));
+  SiteSet covered = 1;
+  if (header->coverage) {
+    neighbors_.record_sender(frame.sender, margin_db);
+    covered = neighbors_.find_covered_sites(frame.sender, *header->coverage);
+    if (header->source && header->source != context_.get_own_id() && std::ranges::count(heard_, *header->source, &Heard::sender) == 0) {
+      covered |= neighbors_.find_covered_sites(*header->source, {header->coverage->radius_level, {}});
+    }
+  }
+  const SiteSet site = neighbors_.get_site_of(frame.sender);
+  covered |= site;
+  std::uint64_t needed_ages = 0;
+  int age = 0, step_count = 0;
+  for (const StepEntry& entry : digest_.steps) {
+    step_count += entry.cycle_age == 0;
+    queue_.record_source(entry.subject, frame.sender);
+    neighbors_.record_carried(entry.subject, frame.sender);
+    if (entry.cycle_age != age && (age = entry.cycle_age) < 64 && needs_.find_block_need(age)) needed_ages |= 1ULL << age;
+  }
+  if (header->has_whole_block) queue_.record_block(digest_, header->is_spreading);
+  if (header->coverage) heard_.append({frame.sender, step_count});
+  if (header->has_whole_block && site == 1) queue_.queue_block(0, site, true);
+  if (queue_.merge_frame(digest_, covered, needed_ages) > 2) last_covered_ = margin_db < (stage_ == 2 || header->is_spreading ? weak_spread_db : weak_db) ? ~0U : covered; else last_covered_ |= covered;
+  if (const std::optional<Point> point = neighbors_.find_point(frame.sender); point && frame_cycle_ == cycle_ && digest_.needs.empty()) {
+    const float d = get_squared_distance(*point, neighbors_.get_site(0).center);
+    const SiteSet toward = neighbors_.select_sites([&](const Site& s) { return get_squared_distance(s.center, *point) < d; });
+    for (const StepEntry& e : digest_.steps) { const int item = queue_.get_item(context_.schedule.get_report_time_s(cycle_ - e.cycle_age)); if (queue_[e.subject].sent >> item & 1) queue_.dequeue_item(e.subject, item, toward); }
+    for (const AnchorEntry& e : digest_.anchors) if (queue_[e.subject].sent >> anchor_item & 1) queue_.dequeue_item(e.subject, anchor_item, toward);
+  }
+  for (const NeedEntry& need : digest_.needs) {
+    if (header->peer == context_.get_own_id()) {
+      queue_.queue_answer(need, site, true);
+      asking_sites_ |= site;
+    }
+    if (site == 1 && header->peer != context_.get_own_id()) needs_.record_need(need);
+  }
+  if (use_passed && header->has_whole_block && (site & (sweep_.later_sites | 1)) != 0) sweep_.later_sites &= ~covered;
+  stage_ = std::max(stage_, header->is_spreading || frame_builder_.is_block_complete() ? 2 : 1);
   return true;
 }
 
@@ -297,7 +337,7 @@ void FloodNode::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, floa
     const Slot first = context_.schedule.get_turn_slot(cycle_, 0);
     const int turn = context_.schedule.count_ticks(now_us + 1500 - radio_.link.get_submit_time_us(first));
     if (turn < context_.schedule.get_slot_count(SlotKind::relay)) {
-      is_request_ &= is_relay();
+      is_request_ = false;
       contend(turn);
       action_slot_.index = 0;
       plan_next_action(now_us);

@@ -13,7 +13,6 @@ constexpr int urgent_age_s = 45;
 
 void NeedTracker::start_cycle(Cycle cycle) {
   std::fill(is_listed_.begin(), is_listed_.end(), false);
-  spread_ages_ = cycle == cycle_ + 1 ? spread_ages_ << 1U : 0;
   cycle_ = cycle;
 }
 
@@ -29,7 +28,7 @@ NeedTracker::MissingCounts NeedTracker::count_missing(int cycle_age) const {
     const IncidentTimeS held_s = state.track.confirmed_time_s;
     if (held_s < time_s && (state.logged & table_.get_step_bit(state, time_s)) == 0) {
       ++counts.all;
-      counts.expected += held_s >= std::max(0, now_s - log_depth * round_s) && (state.has_gap() || (cycle_age <= shard_count && !has_heard_spread(cycle_age) && held_s == time_s - round_s)) ? 1 : 0;
+      counts.expected += held_s >= std::max(0, now_s - log_depth * round_s) && (state.has_gap() || (cycle_age <= shard_count && held_s == time_s - round_s)) ? 1 : 0;
     }
   }
   return counts;

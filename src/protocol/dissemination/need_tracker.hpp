@@ -13,9 +13,6 @@ class NeedTracker {
       : context_(context), table_(table), is_listed_(table.get_size()) {}
 
   void start_cycle(Cycle cycle);
-  void record_spread() { spread_ages_ |= 1U; }
-  [[nodiscard]] bool has_heard_spread(int cycle_age) const { return (spread_ages_ >> cycle_age & 1U) != 0; }
-  void forget_spreads() { spread_ages_ &= 1U; }
   void record_need(const NeedEntry& need);
   [[nodiscard]] std::optional<NeedEntry> find_need(RadioId subject) const;
   [[nodiscard]] std::optional<BlockNeed> find_block_need(int cycle_age) const;
@@ -31,7 +28,6 @@ class NeedTracker {
   const Context& context_;
   const SubjectTable& table_;
   Cycle cycle_ = 0;
-  std::uint64_t spread_ages_ = 0;
   Cycle own_need_cycle_ = never;
   std::vector<bool> is_listed_;
 };

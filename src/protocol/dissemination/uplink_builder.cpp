@@ -9,7 +9,7 @@ namespace ridgeline::core {
 namespace {
 
 /// Listeners rank their relays coarsely, so that neighbors ask the same one.
-constexpr int forward_margin_db = 15;
+constexpr int sufficient_surplus = 3;
 constexpr float reliable_margin_db = 3;
 
 }  // namespace
@@ -30,7 +30,7 @@ std::uint8_t UplinkBuilder::estimate_load_level(IncidentTimeS time_s) const {
 bool UplinkBuilder::add_report(ReportInput input, ReportForm form, FloodUplink& uplink) const {
   const Subject& own = table_[context_.get_own_id()];
   const IncidentTimeS carried_s =
-queue_[context_.get_own_id()].carried_time_s;
+queue_.get_own_carried_time_s();
   input.is_anchor_required =
       form != ReportForm::shortest ||
       (carried_s < own.track.confirmed_time_s && needs_.is_own_base_missing());
@@ -51,28 +51,12 @@ queue_[context_.get_own_id()].carried_time_s;
   return true;
 }
 
-std::optional<StepEntry> UplinkBuilder::find_uncarried_step(Cycle cycle) const {
-  const int shard_count = context_.schedule.get_shard_count();
-  const IncidentTimeS time_s = context_.schedule.get_report_time_s(cycle - 1);
-  std::optional<StepEntry> best;
-  for (auto subject = static_cast<RadioId>((cycle + shard_count - 1) % shard_count);
-       subject < table_.get_size(); subject += shard_count) {
-    if (table_[subject].log_time_s == time_s && queue_[subject].carried_time_s < time_s &&
-        queue_[subject].source == subject && needs_.has_heard_spread(1) && neighbors_[subject].margin_db >= forward_margin_db &&
-        (!best || neighbors_[subject].margin_db > neighbors_[best->subject].margin_db)) {
-      best = table_.make_step_entry(subject, 0, cycle);
-    }
-  }
-  return best;
-}
-
 bool UplinkBuilder::add_optional_fields(Cycle cycle, std::size_t capacity_bytes,
                                         FloodUplink& uplink, Body& body) const {
   const auto fits_slot = [&] {
     encode_flood_uplink(context_.schedule, cycle, uplink, body);
     return body.size <= capacity_bytes;
   };
-  uplink.forwarded_step = find_uncarried_step(cycle);
   uplink.needs = {};
   uplink.block_needs = {};
   for (int age = request_depth * context_.schedule.get_shard_count(); age > 0; --age) {
@@ -82,9 +66,7 @@ bool UplinkBuilder::add_optional_fields(Cycle cycle, std::size_t capacity_bytes,
     if (const std::optional<NeedEntry> need = needs_.find_need(subject)) uplink.needs.append(*need);
   }
   while (!fits_slot()) {
-    if (uplink.forwarded_step) {
-      uplink.forwarded_step.reset();
-    } else if (uplink.needs.size() > 0) {
+    if (uplink.needs.size() > 0) {
       uplink.needs.resize(uplink.needs.size() - 1);
     } else if (uplink.block_needs.size() > 0) {
       uplink.block_needs.resize(uplink.block_needs.size() - 1);

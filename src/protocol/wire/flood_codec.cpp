@@ -42,31 +42,16 @@ void code_report(Coder& coder, const Schedule& schedule, Cycle cycle, FloodUplin
 }
 
 template <typename Coder>
-void code_block_needs(Coder& coder, const Schedule& schedule, BlockNeedList& needs) {
+void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, FloodUplink& uplink) {
+  code_report(coder, schedule, cycle, uplink);
   NumberModel age_model;
-  code_rare_list(coder, 16, needs, [&](BlockNeed& need) {
+  code_rare_list(coder, 16, uplink.block_needs, [&](BlockNeed& need) {
     std::uint32_t age = need.cycle_age - 1U;
     code_number(coder, age_model, age);
     require(coder, age < static_cast<std::uint32_t>(request_depth * schedule.get_shard_count()));
     need.cycle_age = static_cast<std::uint8_t>(age + 1);
     code_index(coder, schedule.get_shard_size(0) + 1, need.missing_count);
   });
-}
-
-template <typename Coder>
-void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, FloodUplink& uplink) {
-  code_report(coder, schedule, cycle, uplink);
-  const int shard = (cycle + schedule.get_shard_count() - 1) % schedule.get_shard_count();
-  if (code_presence(coder, 32, uplink.forwarded_step) &&
-      require(coder, cycle > 0 && schedule.get_shard_size(shard) > 0)) {
-    StepEntry& entry = *uplink.forwarded_step;
-    int index = entry.subject / schedule.get_shard_count();
-    code_index(coder, schedule.get_shard_size(shard), index);
-    entry.subject = schedule.get_member(shard, index);
-    entry.cycle_age = 1;
-    ReportModel::for_digest(schedule.get_error_bound_m()).code_step(coder, entry.step);
-  }
-  code_block_needs(coder, schedule, uplink.block_needs);
   NumberModel mask_model;
   code_rare_list(coder, 16, uplink.needs, [&](NeedEntry& need) {
     code_index(coder, schedule.get_radio_count(), need.subject);
@@ -74,53 +59,29 @@ void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, FloodUplin
     require(coder, std::bit_width(need.step_mask) <= request_depth);
     need.kind = need.step_mask == 0 ? NeedKind::anchor : NeedKind::steps;
   });
-  if (uplink.needs.size() + uplink.block_needs.size() > 0) {
-    code_index(coder, label_count, uplink.relay_label);
-  }
   coder.account(Purpose::repair);
   if (code_presence(coder, 256, uplink.notice)) {
     code_uplink_notice(coder, schedule.get_report_time_s(cycle + 1), *uplink.notice);
   }
-  coder.code_flag(8, uplink.is_dependent);
   coder.account(Purpose::control);
 }
 
 template <typename Coder>
 void code_frame(Coder& coder, const Schedule& schedule, Cycle cycle, FloodHeader& header,
                 Digest& digest) {
-  const auto code_radio = [&](std::uint32_t period, std::optional<RadioId>& radio) {
-    if (code_presence(coder, period, radio)) {
-      code_index(coder, schedule.get_radio_count(), *radio);
-    }
-  };
-  const auto code_count = [&](std::size_t exponent, std::uint8_t& count) {
-    NumberModel model = NumberModel::centered_on(exponent);
-    code_number(coder, model, count);
-  };
-  code_index(coder, 4, header.kind);
-  if (header.kind <= FrameKind::spread) {
-    code_radio(6, header.principal);
-    code_radio(2, header.parent);
-    code_count(1, header.subtree_size);
+  const int radio_count = schedule.get_radio_count();
+  coder.code_flag(2, header.is_spreading);
+  coder.code_fraction(1, 4, header.has_whole_block);
+  if (code_presence(coder, 2, header.coverage)) {
+    code_index(coder, radius_level_count, header.coverage->radius_level);
+    code_list(coder, header.coverage->distant_radios,
+              [&](RadioId& radio) { code_index(coder, radio_count, radio); });
   }
-  if (header.kind == FrameKind::gather) {
-    code_block_needs(coder, schedule, header.block_needs);
-  } else if (header.kind == FrameKind::spread) {
-    coder.code_fraction(1, 16, header.tree.is_attached);
-    code_index(coder, max_seniority + 1, header.tree.seniority);
-    code_index(coder, 256, header.tree.number);
-    code_count(4, header.tree_size);
-    code_index(coder, max_depth + 1, header.depth);
-    code_count(1, header.first_index);
-    code_rare_list(coder, 4, header.grants, [&](Grant& grant) {
-      code_index(coder, schedule.get_radio_count(), grant.child);
-      code_count(1, grant.subtree_size);
-    });
-    coder.code_flag(32, header.is_resigning);
-    coder.code_flag(16, header.has_weak_parent);
-  } else if (header.kind == FrameKind::direct) {
-    code_radio(2, header.peer);
-    coder.code_flag(2, header.is_local);
+  if (code_presence(coder, 4, header.peer)) {
+    code_index(coder, radio_count, *header.peer);
+  }
+  if (code_presence(coder, 3, header.source)) {
+    code_index(coder, radio_count, *header.source);
   }
   coder.account(Purpose::control);
   code_digest_lists(coder, schedule, cycle, digest);

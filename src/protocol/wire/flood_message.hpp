@@ -15,11 +15,6 @@ struct BlockNeed {
   friend bool operator==(const BlockNeed&, const BlockNeed&) = default;
 };
 
-using BlockNeedList = InlineList<BlockNeed, 6>;
-
-inline constexpr std::uint8_t label_count = 16;
-constexpr std::uint8_t get_label(RadioId relay) { return relay % label_count; }
-
 /// A radio's frame in its own slot, which gives the sender and the time.
 struct FloodUplink {
   /// If present, this is the report, and the steps are unused.
@@ -29,58 +24,34 @@ struct FloodUplink {
   InlineList<Step, request_depth> previous_steps;
   /// The sender's own notice, until another radio has repeated it.
   std::optional<Notice> notice;
-  /// A neighbor's step of the previous cycle that no relay has been heard to carry.
-  std::optional<StepEntry> forwarded_step;
-  BlockNeedList block_needs;
+  InlineList<BlockNeed, 6> block_needs;
   InlineList<NeedEntry, 4> needs;
-  /// The `get_label` of the relay that is to answer the needs.
-  std::uint8_t relay_label = 0;
-  /// The sender hears at most one relay, which must so not resign.
-  bool is_dependent = false;
   friend bool operator==(const FloodUplink&, const FloodUplink&) = default;
 };
 
-inline constexpr std::uint8_t max_seniority = 3;
-inline constexpr int max_tree_size = 128;
-inline constexpr int max_depth = 127;
+inline constexpr int radius_level_count = 48;
 
-/// Names a tree. Where trees touch, the greater one absorbs the other.
-struct TreeId {
-  /// False if the sender has missed the spread sweep of this cycle.
-  bool is_attached = true;
-  std::uint8_t seniority = 0;
-  std::uint8_t number = 0;
-  friend auto operator<=>(const TreeId&, const TreeId&) = default;
+/// The radios that a frame's sender hears, and so expects to reach.
+struct Coverage {
+  /// Selects a distance within which it hears every site.
+  std::uint8_t radius_level = 0;
+  /// One member of each further site.
+  InlineList<RadioId, 12> distant_radios;
+  friend bool operator==(const Coverage&, const Coverage&) = default;
 };
 
-/// Reserves one turn in each sweep for each relay of a child's subtree.
-struct Grant {
-  RadioId child = 0;
-  std::uint8_t subtree_size = 1;
-  friend bool operator==(const Grant&, const Grant&) = default;
-};
-
-enum class FrameKind : std::uint8_t { gather, spread, backlog, direct };
-
-/// Precedes the digest in a frame of the relay phase.
+/// Precedes the digest in a relay frame.
 struct FloodHeader {
-  FrameKind kind = FrameKind::direct;
-  /// The relay for which a backup sends.
-  std::optional<RadioId> principal;
-  std::optional<RadioId> parent;
-  std::uint8_t subtree_size = 1;
-  BlockNeedList block_needs;
-
-  TreeId tree;
-  std::uint8_t tree_size = 1;
-  std::uint8_t depth = 0;
-  std::uint8_t first_index = 0;
-  InlineList<Grant, 8> grants;
-  bool is_resigning = false;
-  bool has_weak_parent = false;
-
+  /// Absent in a *local* frame, which has only enough power for the sender's own site.
+  std::optional<Coverage> coverage;
+  /// The sender of an earlier frame with the same block.
+  std::optional<RadioId> source;
+  /// The radio that is to answer the needs.
   std::optional<RadioId> peer;
-  bool is_local = false;
+  /// The sender has ended the gather stage.
+  bool is_spreading = false;
+  /// The sender lacks each report of this cycle that the digest lacks.
+  bool has_whole_block = false;
   friend bool operator==(const FloodHeader&, const FloodHeader&) = default;
 };
 
