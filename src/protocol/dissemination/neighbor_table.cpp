@@ -10,7 +10,7 @@ namespace {
 constexpr int neighbor_timeout_rounds = 3;
 constexpr float site_radius_m = 150;
 constexpr int own_site_margin_db = 18;
-constexpr int unlocated_own_site_margin_db = 35;
+constexpr int unlocated_own_site_margin_db = 30;
 constexpr int covered_margin_db = 3;
 constexpr int adjacent_margin_db = 9;
 constexpr float member_radius_m = 250;
