@@ -89,7 +89,6 @@ Schedule::Schedule(const Provisioning& provisioning, const Settings& settings)
            static_cast<int>((shared_us - contention_us) / uplinks.length_us)};
   if (settings.slotted_flood != 0) {
     // The relay phase lasts until the end of the cycle.
-    ticks = {ticks_offset_us, turn_us_, static_cast<int>(shared_us / turn_us_)};
     short_slots = long_slots = {cycle_us, ticks.length_us, 0};
     is_feasible_ = ticks.count >= 4 * min_team_count * count_frame_ticks(min_relay_payload_bytes);
     return;
@@ -240,13 +239,6 @@ Slot Schedule::get_relay_slot(Cycle cycle, int tick, int tick_count, int turn) c
   return delay_slot(slot, turn);
 }
 
-Slot Schedule::get_turn_slot(Cycle cycle, int turn) const {
-  Slot slot = get_slot(cycle, SlotKind::relay, turn);
-  slot.turn = turn % 8;
-  slot.length_us *= get_slot_count(SlotKind::relay) - turn;
-  return slot;
-}
-
 Slot Schedule::extend_slot(Slot slot, std::size_t payload_bytes) const {
   const Phase& phase = get_phase(slot.kind);
   slot.length_us = std::min(get_length_us(payload_bytes),
@@ -330,11 +322,6 @@ std::optional<Slot> Schedule::find_slot(IncidentTimeUs time_us, int turn) const 
     kind = offset_us >= get_phase(later).offset_us ? later : kind;
   }
   const Phase& phase = get_phase(kind);
-  if (kind == SlotKind::relay && phase.length_us == turn_us_) {
-    const int nearest = static_cast<int>((offset_us - tolerance_us - phase.offset_us + turn_us_ / 2) / turn_us_);
-    const int index = nearest + ((turn - nearest + 4) & 7) - 4;
-    return index >= 0 && index < phase.count ? std::optional(get_turn_slot(cycle, index)) : std::nullopt;
-  }
   turn = kind == SlotKind::relay || kind == SlotKind::long_contention ? turn : 0;
   const std::int64_t phase_us = offset_us - phase.offset_us - turn * turn_us_;
   const int index = std::min(static_cast<int>(phase_us / phase.length_us), phase.count - 1);

@@ -148,8 +148,6 @@ class Schedule {
   /// clock is off by `clock_error_us`.
   [[nodiscard]] std::size_t get_capacity_bytes(const Slot& slot, std::int64_t clock_error_us) const;
 
-  [[nodiscard]] int count_ticks(std::int64_t length_us) const;
-  [[nodiscard]] Slot get_turn_slot(Cycle cycle, int turn) const;
  private:
   /// Slots of equal length, from an offset in the cycle.
   struct Phase {
@@ -170,6 +168,7 @@ class Schedule {
   /// Returns the ticks of the relay phase that the sweeps may use.
   [[nodiscard]] int count_available_ticks() const;
   [[nodiscard]] int count_sweep_ticks(double bits_per_radio) const;
+  [[nodiscard]] int count_ticks(std::int64_t length_us) const;
   [[nodiscard]] SweepTicks get_sweep_ticks(SweepSize size) const;
   [[nodiscard]] std::int64_t get_length_us(std::size_t payload_bytes) const;
   /// Returns the part of an uplink slot that a frame leaves. It is negative for an overhang.

@@ -7,15 +7,15 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr float base_frame_value = 0.5F;
-constexpr float frame_value_share = 0.13F;
-constexpr int durable = 0;
-constexpr float late_value = 1.5F;
-constexpr float anchor_value = 4;
-constexpr float asked_value = 100;
-constexpr float repeat_factor = 0.4F;
-constexpr float complete_share = 0.88F;
-constexpr float whole_block_share = 0.2F;
+/// The value of sending an item now, if a new report that an adjacent relay may lack has 1. A frame
+/// is due at the base value plus a share of the reports of a cycle.
+constexpr float base_frame_value = 1;
+constexpr float frame_value_share = 0.14F;
+constexpr float listener_item_value = 0.05F;
+constexpr float request_value = 2;
+constexpr float repeat_value = 0.1F;
+constexpr float need_value = 0.1F;
+constexpr float driving_factor = 2;
 
 constexpr std::size_t max_steps_per_byte = 4;
 
@@ -24,135 +24,121 @@ std::size_t get_weight(const Digest& digest) {
          anchor_weight * (digest.notices.size() + digest.anchors.size());
 }
 
+/// Visits the subjects by shard, the one that has waited longest first, so that a full frame holds
+/// few sections. Stops and returns false when `visit` does.
 template <typename Visit>
-bool visit_shard(const Schedule& schedule, Cycle cycle, Visit visit) {
+bool visit_subjects(const Schedule& schedule, Cycle cycle, Visit visit) {
   const int shard_count = schedule.get_shard_count();
-  for (int subject = cycle % shard_count; subject < schedule.get_radio_count(); subject += shard_count) {
-    if (!visit(static_cast<RadioId>(subject))) return false;
+  for (int offset = 1; offset <= shard_count; ++offset) {
+    for (int subject = (cycle + offset) % shard_count; subject < schedule.get_radio_count();
+         subject += shard_count) {
+      if (!visit(static_cast<RadioId>(subject))) {
+        return false;
+      }
+    }
   }
   return true;
 }
 
-template <typename Visit>
-bool visit_subjects(const Schedule& schedule, Cycle cycle, Visit visit) {
-  for (int offset = 1; offset <= schedule.get_shard_count(); ++offset) {
-    if (!visit_shard(schedule, cycle + offset, visit)) return false;
+float get_value(const QueueEntry& entry, ItemMask sendable_items, LabelSet relay_labels) {
+  if ((entry.news & sendable_items) != 0) {
+    const bool is_for_relay = entry.copy_count == 0 || (relay_labels & ~entry.reached_labels) != 0;
+    return is_for_relay ? 1 : listener_item_value;
   }
-  return true;
+  if ((entry.requests & sendable_items) != 0) {
+    return request_value;
+  }
+  return (entry.repeats & sendable_items) != 0 ? repeat_value : 0;
 }
 
 }  // namespace
 
-void FrameBuilder::start_cycle(Cycle cycle) {
-  cycle_ = cycle;
-  expected_count_ = 0;
-  const IncidentTimeS recent_s = std::max(0, context_.schedule.get_report_time_s(cycle) - 2 * context_.schedule.get_round_s());
-  visit_shard(context_.schedule, cycle, [&](RadioId subject) { expected_count_ += table_[subject].track.confirmed_time_s >= recent_s ? 1 : 0; return true; });
-}
-
-bool FrameBuilder::is_block_complete() const {
-  int count = 0;
-  const IncidentTimeS now_s = context_.schedule.get_report_time_s(cycle_);
-  visit_shard(context_.schedule, cycle_, [&](RadioId subject) { count += table_[subject].track.confirmed_time_s >= now_s || table_[subject].log_time_s >= now_s ? 1 : 0; return true; });
-  return count >= complete_share * expected_count_;
-}
-
-Demand FrameBuilder::find_demand(SiteSet open_sites, SiteSet asking_sites) const {
-  const IncidentTimeS now_s = context_.schedule.get_report_time_s(cycle_);
-  const SiteSet sites = neighbors_.get_adjacent_sites() | asking_sites;
-  const bool is_leader = durable && neighbors_.get_rank() == 0;
-  float open_value = 0, remote_value = 0, backlog_value = 0, first_value = 0;
-  Demand demand;
-  for (const RadioId subject : queue_.get_subjects()) {
-    const QueueEntry& entry = queue_[subject];
-    const ItemSet items = is_leader ? entry.queued : entry.fresh;
-    if (items == 0) continue;
-    const int current_item = table_[subject].log_time_s == now_s ? queue_.get_item(now_s) : -1;
-    visit_sites(items & queue_.get_sendable_items(subject), [&](int item) {
-      const SiteSet lacking = entry.lacking_sites[item] & sites;
-      const bool is_sent = (entry.sent & get_item_bit(item)) != 0;
-      float value = item == notice_item || (item != current_item && !is_sent && (lacking & asking_sites) != 0 && (entry.fresh & get_item_bit(item))) ? asked_value : item == anchor_item ? anchor_value : item == current_item ? 1 : late_value;
-      value *= is_sent ? repeat_factor : 1;
-      backlog_value += lacking != 0 && item >= anchor_item ? value : 0;
-      open_value += (lacking & open_sites) != 0 ? value : 0;
-      first_value += (lacking & open_sites) != 0 && !is_sent ? value : 0;
-      remote_value += (lacking & ~1U) != 0 ? value : 0;
-      demand.sites |= lacking;
-    });
+bool FrameBuilder::is_frame_due(Cycle cycle, LabelSet relay_labels) const {
+  const Schedule& schedule = context_.schedule;
+  const IncidentTimeS recent_s = schedule.get_report_time_s(cycle) - 2 * schedule.get_round_s();
+  float value = 0;
+  int recent_count = 0;
+  for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
+    if (table_.has_notices() && table_.get_notice(subject).queued_count > 0) {
+      return true;
+    }
+    const Track& track = table_[subject].track;
+    if (queue_[subject].get_items() != 0) {
+      value += get_value(queue_[subject], queue_.get_sendable_items(subject), relay_labels) *
+               (is_driving(track.motion) ? driving_factor : 1);
+    }
+    value += needs_.find_need(subject) ? need_value : 0;
+    recent_count += track.confirmed_time_s > std::max(recent_s, no_time) ? 1 : 0;
   }
-  const float frame_value = std::min(asked_value, base_frame_value + frame_value_share * expected_count_);
-  demand.is_due = open_value >= frame_value || backlog_value >= asked_value;
-  demand.is_local = remote_value < frame_value;
-  demand.is_repeat = first_value < frame_value && backlog_value < asked_value;
-  return demand;
+  return value >= base_frame_value + frame_value_share * static_cast<float>(recent_count) /
+                                         static_cast<float>(schedule.get_shard_count());
 }
 
-ItemSet FrameBuilder::select_items(RadioId subject, SiteSet sites) const {
+bool FrameBuilder::add_items(Cycle cycle, RadioId subject, Priority priority,
+                             std::size_t weight_limit, Digest& digest) const {
   const QueueEntry& entry = queue_[subject];
-  ItemSet items = 0;
-  visit_sites(entry.queued, [&](int item) { items |= (entry.lacking_sites[item] & sites) != 0 ? get_item_bit(item) : 0; });
-  return items == 0 ? 0 : items & queue_.get_sendable_items(subject);
-}
-
-bool FrameBuilder::add_items(RadioId subject, ItemSet items, std::size_t weight_limit, Digest& digest) const {
-  if (items == 0) return true;
-  if ((items & get_item_bit(notice_item)) != 0) {
-    return get_weight(digest) < weight_limit && digest.notices.append({subject, table_.get_notice(subject).notice});
+  const ItemMask items =
+      entry.get_items() == 0 ? 0 : entry.get_items() & queue_.get_sendable_items(subject);
+  const bool is_anchor = (items & anchor_bit) != 0;
+  const ItemMask sent_items = is_anchor ? anchor_bit : items;
+  Priority own_priority = Priority::repeats;
+  if ((items & entry.news) != 0) {
+    own_priority = (entry.news & anchor_bit) != 0 ? Priority::new_anchors : Priority::new_steps;
+  } else if ((sent_items & entry.requests) != 0) {
+    own_priority = is_anchor ? Priority::requested_anchors : Priority::requested_steps;
   }
-  if ((items & get_item_bit(anchor_item)) != 0) {
-    return get_weight(digest) < weight_limit && digest.anchors.append({subject, table_[subject].track});
+  if (items == 0 || priority != own_priority) {
+    return true;
+  }
+  if (is_anchor && priority != Priority::new_steps) {
+    return get_weight(digest) < weight_limit &&
+           digest.anchors.append({subject, table_[subject].track});
   }
   for (int index = log_depth - 1; index >= 0; --index) {
-    const IncidentTimeS time_s = table_[subject].log_time_s - index * context_.schedule.get_round_s();
-    if (time_s >= 0 && (items & get_item_bit(queue_.get_item(time_s))) != 0 &&
-        (get_weight(digest) >= weight_limit || !digest.steps.append(table_.make_step_entry(subject, index, cycle_)))) {
+    const IncidentTimeS time_s =
+        table_[subject].log_time_s - index * context_.schedule.get_round_s();
+    if (time_s >= 0 && (items & queue_.get_bit(time_s)) != 0 &&
+        (get_weight(digest) >= weight_limit ||
+         !digest.steps.append(table_.make_step_entry(subject, index, cycle)))) {
       return false;
     }
   }
   return true;
 }
 
-void FrameBuilder::list_items(FloodHeader& header, bool is_request, std::size_t weight_limit, Digest& digest) const {
+bool FrameBuilder::list_items(Cycle cycle, std::size_t weight_limit, Digest& digest) const {
   const Schedule& schedule = context_.schedule;
-  const IncidentTimeS now_s = schedule.get_report_time_s(cycle_);
-  const SiteSet sites = is_request ? 0 : header.coverage ? ~0U : get_site_bit(own_site);
-  const auto get_current = [&](RadioId subject) -> ItemSet { return table_[subject].log_time_s == now_s ? get_item_bit(queue_.get_item(now_s)) : 0; };
   digest.clear();
-  header.has_whole_block = false;
-  visit_subjects(schedule, cycle_, [&](RadioId subject) {
-    return table_.has_notices() && add_items(subject, select_items(subject, sites) & get_item_bit(notice_item), weight_limit, digest);
-  });
-  visit_subjects(schedule, cycle_, [&](RadioId subject) {
+  // New notices come first. Repeated ones and needs leave half of the frame to the reports.
+  for (const bool is_new : {true, false}) {
+    visit_subjects(schedule, cycle, [&](RadioId subject) {
+      const NoticeState& state = table_.get_notice(subject);
+      return table_.has_notices() && get_weight(digest) < weight_limit / (is_new ? 1 : 4) &&
+             (state.queued_count == 0 || (state.queued_count > 1) != is_new ||
+              digest.notices.append({subject, state.notice}));
+    });
+  }
+  visit_subjects(schedule, cycle, [&](RadioId subject) {
     const std::optional<NeedEntry> need = needs_.find_need(subject);
-    return is_request && (!need || (get_weight(digest) < weight_limit && digest.needs.append(*need)));
+    return !need || (get_weight(digest) < weight_limit / 2 && digest.needs.append(*need));
   });
-  int held_count = 0, queued_count = 0;
-  visit_shard(schedule, cycle_, [&](RadioId subject) {
-    held_count += (queue_.get_sendable_items(subject) & get_current(subject)) != 0 ? 1 : 0;
-    queued_count += (select_items(subject, sites) & get_current(subject)) != 0 ? 1 : 0;
-    return true;
-  });
-  const bool is_whole = queued_count > whole_block_share * held_count;
-  const bool has_room = visit_shard(schedule, cycle_, [&](RadioId subject) {
-    const ItemSet items = is_whole ? queue_.get_sendable_items(subject) : select_items(subject, sites);
-    return add_items(subject, items & get_current(subject), weight_limit, digest);
-  });
-  header.has_whole_block = is_whole && has_room;
-  visit_subjects(schedule, cycle_, [&](RadioId subject) {
-    const ItemSet items = select_items(subject, sites) | (is_whole && queue_[subject].late != 0 ? queue_[subject].late & queue_.get_sendable_items(subject) : 0);
-    return add_items(subject, (items & get_item_bit(anchor_item)) != 0 ? 0 : items & step_bits & ~get_current(subject), weight_limit, digest);
-  });
-  visit_subjects(schedule, cycle_, [&](RadioId subject) {
-    return add_items(subject, select_items(subject, sites) & get_item_bit(anchor_item), weight_limit, digest);
-  });
+  return std::ranges::all_of(
+      std::array{Priority::new_steps, Priority::new_anchors, Priority::requested_steps,
+                 Priority::requested_anchors, Priority::repeats},
+      [&](Priority priority) {
+        return visit_subjects(schedule, cycle, [&](RadioId subject) {
+          return add_items(cycle, subject, priority, weight_limit, digest);
+        });
+      });
 }
 
-bool FrameBuilder::build_frame(FloodHeader& header, bool is_request, std::size_t capacity_bytes, Digest& digest, Body& body) const {
+bool FrameBuilder::build_frame(Cycle cycle, const FloodHeader& header, std::size_t capacity_bytes,
+                               Digest& digest, Body& body) const {
   for (std::size_t weight_limit = max_steps_per_byte * capacity_bytes;;) {
-    list_items(header, is_request, weight_limit, digest);
-    encode_flood_frame(context_.schedule, cycle_, header, digest, body);
+    list_items(cycle, weight_limit, digest);
+    encode_flood_frame(context_.schedule, cycle, header, digest, body);
     if (body.size <= capacity_bytes || weight_limit == 0) {
-      return body.size <= capacity_bytes && get_weight(digest) > 0;
+      return body.size <= capacity_bytes;
     }
     weight_limit = std::min(weight_limit, get_weight(digest)) * capacity_bytes / (body.size + 1);
   }

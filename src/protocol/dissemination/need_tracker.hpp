@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -7,29 +8,43 @@
 
 namespace ridgeline::core {
 
+/// Finds the reports that this radio lacks and a neighbor holds. It needs evidence for each: a
+/// later step, or a relay that lacks fewer reports of the same cycle. A loss upstream so causes no
+/// requests downstream.
 class NeedTracker {
  public:
-  NeedTracker(const Context& context, const SubjectTable& table)
-      : context_(context), table_(table), is_listed_(table.get_size()) {}
+  NeedTracker(const Context& context, const SubjectTable& table, const ReportQueue& queue);
 
   void start_cycle(Cycle cycle);
-  void record_need(const NeedEntry& need);
+  /// Call after merging a frame. Returns its sender's `AdjacentRelay::deficit`.
+  int record_counts(const MissingCounts& counts);
+  /// Call with each sent or received frame. Its needs are not listed again in this cycle.
+  void record_needs(const Digest& digest);
+  /// Compares this radio's counts with the relays'. Call before the methods that find needs.
+  void update_evidence();
+
+  [[nodiscard]] MissingCounts get_counts() const;
   [[nodiscard]] std::optional<NeedEntry> find_need(RadioId subject) const;
-  [[nodiscard]] std::optional<BlockNeed> find_block_need(int cycle_age) const;
-  [[nodiscard]] bool can_answer(const BlockNeed& need) const;
-  [[nodiscard]] bool is_request_due() const;
+  /// Returns at most `max_count` ranges with a listener's most urgent needs, for a relay with the
+  /// given `AdjacentRelay::deficit`.
+  [[nodiscard]] RangeNeedList list_ranges(int relay_deficit, std::size_t max_count) const;
+  /// True if a relay has lately lacked more than this radio's last report.
   [[nodiscard]] bool is_own_base_missing() const;
 
  private:
-  struct MissingCounts { int all = 0; int expected = 0; };
-  [[nodiscard]] MissingCounts count_missing(int cycle_age) const;
-  [[nodiscard]] int get_min_block_count() const;
+  [[nodiscard]] int count_missing(int age, bool includes_queued) const;
+  [[nodiscard]] std::optional<NeedEntry> find_listener_need(RadioId subject,
+                                                            int relay_deficit) const;
 
   const Context& context_;
   const SubjectTable& table_;
+  const ReportQueue& queue_;
   Cycle cycle_ = 0;
   Cycle own_need_cycle_ = never;
   std::vector<bool> is_listed_;
+  /// By cycle age: the lowest count that a relay has stated, and whether this radio's is higher.
+  std::array<int, max_shard_count + 1> least_counts_{};
+  std::array<bool, max_shard_count + 1> is_behind_{};
 };
 
 }  // namespace ridgeline::core

@@ -1,110 +1,81 @@
 #pragma once
 
-#include <array>
-#include <bit>
-#include <cmath>
 #include <cstdint>
-#include <optional>
+#include <span>
 #include <vector>
 
-#include "protocol/subject_table.hpp"
 #include "protocol/wire/flood_message.hpp"
 
 namespace ridgeline::core {
 
-struct Point {
-  float east_m = 0;
-  float north_m = 0;
-};
-inline Point get_point(Cell cell) {
-  return {6.9F * cell.column + 3.45F * cell.row, 5.976F * cell.row};
-}
-inline float get_squared_distance(Point a, Point b) {
-  return (a.east_m - b.east_m) * (a.east_m - b.east_m) + (a.north_m - b.north_m) * (a.north_m - b.north_m);
-}
-
-/// Has a bit for each site.
-using SiteSet = std::uint32_t;
-inline constexpr int max_site_count = 32;
-inline constexpr int own_site = 0;
-inline constexpr int unlocated_site = 1;
-constexpr SiteSet get_site_bit(int site) { return 1U << static_cast<unsigned>(site); }
-template <typename Visit>
-void visit_sites(SiteSet sites, Visit visit) {
-  for (; sites != 0; sites &= sites - 1) {
-    visit(std::countr_zero(sites));
-  }
-}
-
+/// What a radio has heard from one other radio.
 struct NeighborEntry {
   Cycle heard_cycle = never;
-  std::int8_t margin_db = 0;
-  std::uint8_t site = unlocated_site;
-  bool is_uncarried = false;
+  Cycle uplink_cycle = never;
+  /// The smoothed signal strength above the sensitivity.
+  float margin_db = 0;
+  std::uint8_t coverage = max_coverage;
+  std::uint8_t offer = 0;
+  bool is_relay = false;
 };
 
-struct Site {
-  Point center;
-  int member_count = 0;
-  RadioId best_member = 0;
-  int margin_db = 0;
-  /// The smoothed share of its members' uplinks that have had a block need.
-  float need_share = 0;
-  Cycle complete_cycle = never;
-  float absence_share = 0;
-  Cycle lease_end_cycle = never;
+/// What a radio has heard from an adjacent relay, in addition.
+struct AdjacentRelay {
+  RadioId radio = 0;
+  Cycle first_cycle = never;
+  Cycle frame_cycle = never;
+  /// At its last frame, it lacked this many more reports of one past cycle than this radio did.
+  int deficit = 0;
+  /// For this many cycles, each round has had a positive deficit. It reveals one missing subject.
+  int deficit_cycles = 0;
+  Cycle last_deficit_cycle = never;
+  std::optional<RelayLinks> links = std::nullopt;
 };
 
+/// Who depends on this radio's frames.
+struct Audience {
+  LabelSet relay_labels = 0;
+  /// The listeners that hear two relays, plus six times those that hear one: at 15% loss, that is
+  /// the ratio of their missed reports.
+  int listener_weight = 0;
+};
+
+/// Link evidence. It needs no frames of its own, and each fact expires unless it is heard again.
 class NeighborTable {
  public:
-  NeighborTable(const Context& context, const SubjectTable& table)
-      : context_(context), table_(table), neighbors_(table.get_size()) {}
+  explicit NeighborTable(const Schedule& schedule);
 
   void start_cycle(Cycle cycle);
-  void record_sender(RadioId sender, float margin_db);
-  void record_carried(RadioId subject, RadioId sender) { neighbors_[subject].is_uncarried &= neighbors_[subject].site == neighbors_[sender].site; }
-  [[nodiscard]] SiteSet get_strong_sites() const { return strong_sites_; }
-  void record_evidence(int site, float& share, bool is_positive);
-  void record_block_needs(RadioId sender, bool has_needs, bool is_answerable);
+  void record_uplink(RadioId sender, float margin_db, const FloodUplink& uplink);
+  void record_frame(RadioId sender, float margin_db, const FloodHeader& header, int deficit);
 
-  const NeighborEntry& operator[](RadioId radio) const { return neighbors_[radio]; }
-  [[nodiscard]] const Site& get_site(int site) const { return sites_[site]; }
-  [[nodiscard]] SiteSet get_site_of(RadioId radio) const { return get_site_bit(neighbors_[radio].site); }
-  [[nodiscard]] SiteSet get_active_sites() const { return active_sites_; }
-  [[nodiscard]] SiteSet get_adjacent_sites() const { return adjacent_sites_ | dependent_sites_; }
-  [[nodiscard]] SiteSet get_dependent_sites() const { return dependent_sites_; }
-  [[nodiscard]] SiteSet find_complete_sites(Cycle cycle) const;
-  [[nodiscard]] SiteSet find_covered_sites(RadioId sender, const Coverage& coverage) const;
-  [[nodiscard]] Coverage get_coverage() const;
-  [[nodiscard]] RadioId get_leader() const { return leader_; }
-  [[nodiscard]] int get_rank() const { return rank_; }
-  [[nodiscard]] std::uint8_t get_local_power_index() const;
-  [[nodiscard]] std::optional<Point> find_point(RadioId radio) const;
-  template <typename Predicate>
-  [[nodiscard]] SiteSet select_sites(Predicate is_selected) const {
-    SiteSet selected = 0;
-    visit_sites(active_sites_ & ~3U, [&](int site) { selected |= is_selected(sites_[site]) ? get_site_bit(site) : 0; });
-    return selected;
-  }
+  const NeighborEntry& operator[](RadioId radio) const { return entries_[radio]; }
+  [[nodiscard]] std::span<const NeighborEntry> get_entries() const { return entries_; }
+  [[nodiscard]] std::span<const AdjacentRelay> get_relays() const { return relays_; }
+  [[nodiscard]] LabelSet get_relay_labels() const;
+  [[nodiscard]] Audience get_audience() const;
+  /// Returns the labels of `relay` and of the relays that it hears.
+  [[nodiscard]] LabelSet get_reached_labels(RadioId relay) const;
+  /// Returns the number of listeners that have stated `coverage` after `since_cycle`.
+  [[nodiscard]] int count_listeners(std::uint8_t coverage, Cycle since_cycle) const;
+  [[nodiscard]] Cycle get_heard_cycle() const { return heard_cycle_; }
+  /// Returns the last cycle in which a neighbor became a relay, or invited one.
+  [[nodiscard]] Cycle get_join_cycle() const { return join_cycle_; }
+  /// Returns the last cycle in which an adjacent relay resigned.
+  [[nodiscard]] Cycle get_leave_cycle() const { return leave_cycle_; }
 
  private:
-  [[nodiscard]] int assign_site(RadioId radio);
-  [[nodiscard]] float find_cover_radius_m() const;
+  /// Returns null unless the sender is a relay, and there is room for it.
+  AdjacentRelay* record_sender(RadioId sender, float margin_db, bool is_relay);
 
-  const Context& context_;
-  const SubjectTable& table_;
-  std::vector<NeighborEntry> neighbors_;
-  std::array<Site, max_site_count> sites_{};
-  SiteSet active_sites_ = 0;
-  SiteSet adjacent_sites_ = 0;
-  SiteSet dependent_sites_ = 0;
-  SiteSet strong_sites_ = 0;
-  SiteSet served_sites_ = 0;
+  std::vector<NeighborEntry> entries_;
+  /// It never grows beyond its initial capacity.
+  std::vector<AdjacentRelay> relays_;
+  int shard_count_;
   Cycle cycle_ = 0;
-  float cover_radius_m_ = 0;
-  int rank_ = 0;
-  RadioId leader_ = 0;
-  int local_margin_db_ = 0;
+  Cycle heard_cycle_ = never;
+  Cycle join_cycle_ = never;
+  Cycle leave_cycle_ = never;
 };
 
 }  // namespace ridgeline::core

@@ -1,69 +1,73 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <vector>
 
 #include "protocol/dissemination/neighbor_table.hpp"
+#include "protocol/subject_table.hpp"
 
 namespace ridgeline::core {
 
-inline constexpr int anchor_item = log_depth;
-inline constexpr int notice_item = log_depth + 1;
-inline constexpr int item_count = log_depth + 2;
-using ItemSet = std::uint8_t;
-constexpr ItemSet get_item_bit(int item) { return static_cast<ItemSet>(1U << static_cast<unsigned>(item)); }
-
+/// What is to be forwarded of one subject. In the masks, a step's bit is `ReportQueue::get_bit` of
+/// its time, and `anchor_bit` is the track.
 struct QueueEntry {
-  std::array<SiteSet, item_count> lacking_sites{};
-  ItemSet queued = 0;
-  ItemSet sent = 0;
-  ItemSet fresh = 0;
-  bool is_listed = false;
-  ItemSet late = 0;
-  std::uint8_t carrier_mask = 0;
-  RadioId source = 0;
+  [[nodiscard]] ItemMask get_items() const { return news | repeats | requests; }
+
+  /// The time of the newest report in a relay's frame.
+  IncidentTimeS carried_time_s = no_time;
+  /// The relays that have sent the newest report, or hear one that has.
+  LabelSet reached_labels = 0;
+  /// Not sent yet.
+  ItemMask news = 0;
+  /// Sent once. A second copy costs little in the next frame, and saves most requests.
+  ItemMask repeats = 0;
+  /// A neighbor lacks them.
+  ItemMask requests = 0;
+  /// The number of received frames that have carried the newest report.
+  std::uint8_t copy_count = 0;
+  /// The number of consecutive uplinks that have reached only relays that this radio does not hear.
+  std::uint8_t absence_count = 0;
+  /// The newest step has been in another listener's uplink.
+  bool is_forwarded = false;
 };
 
+/// Merges received reports into the subject table, and queues them for forwarding.
 class ReportQueue {
  public:
-  ReportQueue(const Context& context, SubjectTable& table, const NeighborTable& neighbors);
+  ReportQueue(const Context& context, SubjectTable& table);
 
-  void start_cycle(Cycle cycle);
+  /// A listener keeps only the reports that no relay has carried, in case it becomes one.
+  void start_cycle(Cycle cycle, bool is_relay, const Audience& audience);
   void merge_uplink(RadioId sender, const FloodUplink& uplink);
-  /// Returns the number of new reports.
-  int merge_frame(const Digest& digest, SiteSet covered_sites, std::uint64_t needed_ages);
-  void queue_block(int cycle_age, SiteSet sites, bool is_fresh);
-  void queue_answer(const NeedEntry& need, SiteSet sites, bool is_fresh);
-  void queue_item(RadioId subject, int item, SiteSet sites, bool is_fresh);
-  void dequeue_item(RadioId subject, int item, SiteSet sites);
-  void record_sent(const Digest& digest, SiteSet covered_sites, SiteSet unreliable_sites);
-  void record_acknowledgment(SiteSet sites);
-  void clear_fresh();
-  void record_block(const Digest& digest, bool is_spreading);
-  void record_source(RadioId subject, RadioId source) { entries_[subject].source = source; }
+  /// `reached_labels` are those of the frame's sender, and of the relays that it hears.
+  void merge_frame(const Digest& digest, LabelSet reached_labels);
+  void queue_answer(const NeedEntry& need);
+  void queue_answer(const RangeNeed& need);
+  void record_sent(const Digest& digest);
 
   const QueueEntry& operator[](RadioId subject) const { return entries_[subject]; }
-  [[nodiscard]] std::span<const RadioId> get_subjects() const { return subjects_; }
-  [[nodiscard]] int get_item(IncidentTimeS time_s) const { return time_s / context_.schedule.get_round_s() % log_depth; }
-  [[nodiscard]] ItemSet get_sendable_items(RadioId subject) const;
-  [[nodiscard]] IncidentTimeS get_own_carried_time_s() const { return own_carried_time_s_; }
-  [[nodiscard]] SiteSet get_requesting_sites() const { return requesting_sites_; }
+  [[nodiscard]] ItemMask get_bit(IncidentTimeS time_s) const;
+  /// Returns the items that a frame can carry. A step waits for its base, so that only the relay
+  /// at a gap asks for the anchor.
+  [[nodiscard]] ItemMask get_sendable_items(RadioId subject) const;
+  /// Measures the subject's uplinks that this radio hears and its relays do not. One counts 1, and
+  /// consecutive ones up to 16, since loss rarely explains them.
+  [[nodiscard]] int get_absence_score(RadioId subject) const;
 
  private:
-  bool merge_step(RadioId subject, IncidentTimeS time_s, const Step& step, SiteSet sites, bool is_fresh);
-  bool merge_anchor(RadioId subject, const Track& track, bool is_fresh);
-  [[nodiscard]] SiteSet find_lacking_sites(RadioId subject, IncidentTimeS time_s) const;
+  void merge_step(RadioId subject, IncidentTimeS time_s, const Step& step);
+  void merge_anchor(RadioId subject, const Track& track);
+  void record_copy(RadioId subject, IncidentTimeS time_s, ItemMask item, LabelSet reached_labels);
+  [[nodiscard]] bool has_reached_relays(const QueueEntry& entry) const {
+    return (audience_.relay_labels & ~entry.reached_labels) == 0;
+  }
+  [[nodiscard]] bool needs_repeat(const QueueEntry& entry) const;
 
   const Context& context_;
   SubjectTable& table_;
-  const NeighborTable& neighbors_;
   std::vector<QueueEntry> entries_;
-  std::vector<RadioId> subjects_;
   Cycle cycle_ = 0;
-  InlineList<int, 8> block_counts_;
-  IncidentTimeS own_carried_time_s_ = no_time;
-  SiteSet requesting_sites_ = 0;
+  Audience audience_;
 };
 
 }  // namespace ridgeline::core

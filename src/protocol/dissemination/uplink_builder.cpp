@@ -30,7 +30,7 @@ std::uint8_t UplinkBuilder::estimate_load_level(IncidentTimeS time_s) const {
 bool UplinkBuilder::add_report(ReportInput input, ReportForm form, FloodUplink& uplink) const {
   const Subject& own = table_[context_.get_own_id()];
   const IncidentTimeS carried_s =
-queue_.get_own_carried_time_s();
+      uplink.is_relay ? own.track.confirmed_time_s : queue_[context_.get_own_id()].carried_time_s;
   input.is_anchor_required =
       form != ReportForm::shortest ||
       (carried_s < own.track.confirmed_time_s && needs_.is_own_base_missing());
@@ -51,25 +51,45 @@ queue_.get_own_carried_time_s();
   return true;
 }
 
+std::optional<StepEntry> UplinkBuilder::find_uncarried_step(Cycle cycle) const {
+  const int shard_count = context_.schedule.get_shard_count();
+  const IncidentTimeS time_s = context_.schedule.get_report_time_s(cycle - 1);
+  std::optional<StepEntry> best;
+  for (auto subject = static_cast<RadioId>((cycle + shard_count - 1) % shard_count);
+       subject < table_.get_size(); subject += shard_count) {
+    if (table_[subject].log_time_s == time_s && queue_[subject].carried_time_s < time_s &&
+        !queue_[subject].is_forwarded && !neighbors_[subject].is_relay &&
+        (!best || neighbors_[subject].margin_db > neighbors_[best->subject].margin_db)) {
+      best = table_.make_step_entry(subject, 0, cycle);
+    }
+  }
+  return best;
+}
+
 bool UplinkBuilder::add_optional_fields(Cycle cycle, std::size_t capacity_bytes,
                                         FloodUplink& uplink, Body& body) const {
   const auto fits_slot = [&] {
     encode_flood_uplink(context_.schedule, cycle, uplink, body);
     return body.size <= capacity_bytes;
   };
-  uplink.needs = {};
-  uplink.block_needs = {};
-  for (int age = request_depth * context_.schedule.get_shard_count(); age > 0; --age) {
-    if (const std::optional<BlockNeed> need = needs_.find_block_need(age)) uplink.block_needs.append(*need);
+  const auto relays = neighbors_.get_relays();
+  if (uplink.is_relay || relays.empty()) {
+    return fits_slot();
   }
-  for (RadioId subject = 0; uplink.block_needs.size() == 0 && subject < table_.get_size(); ++subject) {
-    if (const std::optional<NeedEntry> need = needs_.find_need(subject)) uplink.needs.append(*need);
-  }
+  const AdjacentRelay& relay =
+      *std::ranges::min_element(relays, {}, [&](const AdjacentRelay& other) {
+        return std::tuple(other.frame_cycle < cycle - 1,
+                          std::max(other.deficit, -sufficient_surplus),
+                          neighbors_[other.radio].margin_db < reliable_margin_db, other.radio);
+      });
+  uplink.needs = needs_.list_ranges(relay.deficit, RangeNeedList::capacity);
+  uplink.relay_label = get_label(relay.radio);
+  uplink.forwarded_step = find_uncarried_step(cycle);
   while (!fits_slot()) {
-    if (uplink.needs.size() > 0) {
-      uplink.needs.resize(uplink.needs.size() - 1);
-    } else if (uplink.block_needs.size() > 0) {
-      uplink.block_needs.resize(uplink.block_needs.size() - 1);
+    if (uplink.forwarded_step) {
+      uplink.forwarded_step.reset();
+    } else if (uplink.needs.size() > 0) {
+      uplink.needs = needs_.list_ranges(relay.deficit, uplink.needs.size() - 1);
     } else {
       return false;
     }
@@ -84,6 +104,7 @@ bool UplinkBuilder::build_uplink(Cycle cycle, const Observation& observation, bo
   input.load_level =
       observation.motion == foot_motion ? 0 : estimate_load_level(observation.time_s);
   input.attributes.has_emergency = has_emergency;
+  input.attributes.sparseness = uplink.is_relay ? 1 : 0;
   // Flag frames deliver a notice that does not fit.
   for (const bool has_notice : {true, false}) {
     uplink.notice = has_notice ? uplink.notice : std::nullopt;

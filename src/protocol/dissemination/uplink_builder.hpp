@@ -11,9 +11,9 @@ namespace ridgeline::core {
 /// else, so their requests cannot collide, and cannot add a frame.
 class UplinkBuilder {
  public:
-  UplinkBuilder(const Context& context, const SubjectTable& table, 
+  UplinkBuilder(const Context& context, const SubjectTable& table, const NeighborTable& neighbors,
                 const ReportQueue& queue, const NeedTracker& needs)
-      : context_(context), table_(table), queue_(queue), needs_(needs) {}
+      : context_(context), table_(table), neighbors_(neighbors), queue_(queue), needs_(needs) {}
 
   /// Completes `uplink` and encodes it, without the optional fields that exceed `capacity_bytes`.
   /// Returns false if `observation` is too inaccurate, or if no report fits.
@@ -28,9 +28,11 @@ class UplinkBuilder {
   bool add_optional_fields(Cycle cycle, std::size_t capacity_bytes, FloodUplink& uplink,
                            Body& body) const;
   [[nodiscard]] std::uint8_t estimate_load_level(IncidentTimeS time_s) const;
+  [[nodiscard]] std::optional<StepEntry> find_uncarried_step(Cycle cycle) const;
 
   const Context& context_;
   const SubjectTable& table_;
+  const NeighborTable& neighbors_;
   const ReportQueue& queue_;
   const NeedTracker& needs_;
 };

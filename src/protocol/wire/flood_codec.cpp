@@ -42,46 +42,78 @@ void code_report(Coder& coder, const Schedule& schedule, Cycle cycle, FloodUplin
 }
 
 template <typename Coder>
-void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, FloodUplink& uplink) {
-  code_report(coder, schedule, cycle, uplink);
-  NumberModel age_model;
-  code_rare_list(coder, 16, uplink.block_needs, [&](BlockNeed& need) {
-    std::uint32_t age = need.cycle_age - 1U;
-    code_number(coder, age_model, age);
-    require(coder, age < static_cast<std::uint32_t>(request_depth * schedule.get_shard_count()));
-    need.cycle_age = static_cast<std::uint8_t>(age + 1);
-    code_index(coder, schedule.get_shard_size(0) + 1, need.missing_count);
-  });
+void code_repair(Coder& coder, const Schedule& schedule, Cycle cycle, FloodUplink& uplink) {
+  const auto radio_count = static_cast<std::size_t>(schedule.get_radio_count());
+  const int shard = (cycle + schedule.get_shard_count() - 1) % schedule.get_shard_count();
+  if (code_presence(coder, 32, uplink.forwarded_step) &&
+      require(coder, cycle > 0 && schedule.get_shard_size(shard) > 0)) {
+    StepEntry& entry = *uplink.forwarded_step;
+    int index = entry.subject / schedule.get_shard_count();
+    code_index(coder, schedule.get_shard_size(shard), index);
+    entry.subject = schedule.get_member(shard, index);
+    entry.cycle_age = 1;
+    ReportModel::for_digest(schedule.get_error_bound_m()).code_step(coder, entry.step);
+  }
+  NumberModel size_model;
   NumberModel mask_model;
-  code_rare_list(coder, 16, uplink.needs, [&](NeedEntry& need) {
-    code_index(coder, schedule.get_radio_count(), need.subject);
+  code_rare_list(coder, 16, uplink.needs, [&](RangeNeed& need) {
+    code_index(coder, radio_count, need.first);
+    code_number(coder, size_model, need.size_class);
     code_number(coder, mask_model, need.step_mask);
-    require(coder, std::bit_width(need.step_mask) <= request_depth);
-    need.kind = need.step_mask == 0 ? NeedKind::anchor : NeedKind::steps;
+    require(coder, need.size_class <= std::bit_width(radio_count) &&
+                       std::bit_width(need.step_mask) <= request_depth);
   });
+  if (uplink.needs.size() > 0) {
+    code_index(coder, label_count, uplink.relay_label);
+  }
   coder.account(Purpose::repair);
+}
+
+template <typename Coder>
+void code_status(Coder& coder, const Schedule& schedule, Cycle cycle, FloodUplink& uplink) {
   if (code_presence(coder, 256, uplink.notice)) {
-    code_uplink_notice(coder, schedule.get_report_time_s(cycle + 1), *uplink.notice);
+    code_index(coder, schedule.get_radio_count(), uplink.notice->subject);
+    code_uplink_notice(coder, schedule.get_report_time_s(cycle + 1), uplink.notice->notice);
+  }
+  coder.code_flag(16, uplink.is_relay);
+  UnaryModel<max_coverage> model{{{{3, 1}, {3, 1}}}, {}};
+  std::uint32_t shortfall = max_coverage - uplink.coverage;
+  code_number(coder, model, shortfall);
+  uplink.coverage = require(coder, shortfall <= max_coverage) ? max_coverage - shortfall : 0;
+  bool has_offer = uplink.offer > 0;
+  coder.code_flag(16, has_offer);
+  if (has_offer) {
+    std::uint32_t index = uplink.offer - 1U;
+    coder.code_uniform(max_offer, index);
+    uplink.offer = static_cast<std::uint8_t>(index + 1);
   }
   coder.account(Purpose::control);
+}
+
+template <typename Coder>
+void code_uplink(Coder& coder, const Schedule& schedule, Cycle cycle, FloodUplink& uplink) {
+  code_report(coder, schedule, cycle, uplink);
+  code_repair(coder, schedule, cycle, uplink);
+  code_status(coder, schedule, cycle, uplink);
 }
 
 template <typename Coder>
 void code_frame(Coder& coder, const Schedule& schedule, Cycle cycle, FloodHeader& header,
                 Digest& digest) {
   const int radio_count = schedule.get_radio_count();
-  coder.code_flag(2, header.is_spreading);
-  coder.code_fraction(1, 4, header.has_whole_block);
-  if (code_presence(coder, 2, header.coverage)) {
-    code_index(coder, radius_level_count, header.coverage->radius_level);
-    code_list(coder, header.coverage->distant_radios,
-              [&](RadioId& radio) { code_index(coder, radio_count, radio); });
+  coder.code_fraction(1, 64, header.is_relay);
+  if (code_presence(coder, 32, header.invitee)) {
+    code_index(coder, radio_count, *header.invitee);
   }
-  if (code_presence(coder, 4, header.peer)) {
-    code_index(coder, radio_count, *header.peer);
+  if (code_presence(coder, 6, header.links)) {
+    code_list(coder, *header.links, [&](Link& link) {
+      code_index(coder, radio_count, link.radio);
+      coder.code_flag(3, link.is_weak);
+    });
   }
-  if (code_presence(coder, 3, header.source)) {
-    code_index(coder, radio_count, *header.source);
+  NumberModel model;
+  for (std::uint16_t& count : header.missing_counts) {
+    code_number(coder, model, count);
   }
   coder.account(Purpose::control);
   code_digest_lists(coder, schedule, cycle, digest);

@@ -1,0 +1,67 @@
+#include "protocol/dissemination/notice_queue.hpp"
+
+#include <algorithm>
+
+namespace ridgeline::core {
+
+/// Relays repeat a recent notice in each cycle, and an older one in each round unless it is a clear
+/// that the subject's track states too. A frame of any adjacent relay counts.
+void NoticeQueue::start_cycle(Cycle cycle, bool is_relay) {
+  const Schedule& schedule = context_.schedule;
+  cycle_ = cycle;
+  for (RadioId subject = 0; table_.has_notices() && subject < table_.get_size(); ++subject) {
+    NoticeState& state = table_.get_notice(subject);
+    const bool is_recent =
+        schedule.get_report_time_s(cycle) - state.notice.time_s <= urgent_notice_s;
+    const bool is_due = (state.notice.is_raised || !table_.is_notice_in_track(subject)) &&
+                        cycle - state.frame_cycle >= schedule.get_shard_count();
+    const int repeat_count = state.notice.time_s > 0 && (is_recent || is_due) ? 1 : 0;
+    state.queued_count = is_relay ? std::max<int>(state.queued_count, repeat_count) : 0;
+  }
+}
+
+void NoticeQueue::merge_notice(const NoticeEntry& entry, bool is_from_relay) {
+  if (entry.subject == context_.get_own_id()) {
+    own_.receive_notice(entry.notice, true);
+  } else {
+    table_.merge_notice(entry.subject, entry.notice);
+  }
+  NoticeState& state = table_.get_notice(entry.subject);
+  if (state.notice != entry.notice) {
+    state.handover_count = std::max<int>(state.handover_count, is_from_relay ? 1 : 0);
+  } else if (is_from_relay) {
+    state.frame_cycle = cycle_;
+    state.handover_count = 0;
+  }
+}
+
+bool NoticeQueue::is_unconfirmed(RadioId subject) const {
+  const NoticeState& state = table_.get_notice(subject);
+  return state.notice.is_raised &&
+         cycle_ - state.frame_cycle > request_depth * context_.schedule.get_shard_count();
+}
+
+std::optional<NoticeEntry> NoticeQueue::find_uplink_notice() const {
+  if (own_.get_notice().time_s > 0 && !own_.is_notice_echoed()) {
+    return NoticeEntry{context_.get_own_id(), own_.get_notice()};
+  }
+  for (int offset = 0; table_.has_notices() && offset < table_.get_size(); ++offset) {
+    const auto subject = static_cast<RadioId>((context_.get_own_id() + offset) % table_.get_size());
+    if (table_.get_notice(subject).handover_count > 0 || is_unconfirmed(subject)) {
+      return NoticeEntry{subject, table_.get_notice(subject).notice};
+    }
+  }
+  return std::nullopt;
+}
+
+void NoticeQueue::record_sent(const NoticeEntry& entry) {
+  NoticeState& state = table_.get_notice(entry.subject);
+  state.frame_cycle = cycle_;
+  state.queued_count -= state.queued_count > 0 ? 1 : 0;
+  state.handover_count -= state.handover_count > 0 ? 1 : 0;
+  if (entry.subject == context_.get_own_id()) {
+    own_.record_transmission();
+  }
+}
+
+}  // namespace ridgeline::core

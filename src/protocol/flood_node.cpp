@@ -1,0 +1,194 @@
+#include "protocol/flood_node.hpp"
+
+#include <algorithm>
+#include <cassert>
+
+#include "protocol/wire/flood_codec.hpp"
+
+namespace ridgeline::core {
+
+FloodNode::FloodNode(const Provisioning& provisioning, const Settings& settings, Platform& platform)
+    : RadioNode(provisioning, settings, platform),
+      radio_(get_radio()),
+      context_(radio_.context),
+      neighbors_(context_.schedule),
+      queue_(context_, radio_.table),
+      selection_(context_, radio_.table, neighbors_, queue_),
+      access_(context_, radio_.table, neighbors_),
+      needs_(context_, radio_.table, queue_),
+      notices_(context_, radio_.table, radio_.emergency),
+      uplink_builder_(context_, radio_.table, neighbors_, queue_, needs_),
+      frame_builder_(context_, radio_.table, queue_, needs_),
+      digest_(provisioning.radio_count) {}
+
+void FloodNode::handle_clock_step(LocalTimeUs now_us) {
+  const Cycle cycle = context_.schedule.get_cycle(radio_.clock.get_slot_time_us(now_us));
+  plan_action(Action::start_cycle, context_.schedule.get_slot(cycle, SlotKind::uplink, 0));
+}
+
+void FloodNode::update_action_time(LocalTimeUs now_us, bool /*has_stepped*/) {
+  action_us_ = std::max(now_us, radio_.link.get_submit_time_us(action_slot_));
+}
+
+void FloodNode::plan_action(Action action, const Slot& slot) {
+  action_ = action;
+  action_slot_ = slot;
+}
+
+void FloodNode::plan_next_action(LocalTimeUs now_us) {
+  const Schedule& schedule = context_.schedule;
+  const RadioId own_id = context_.get_own_id();
+  const std::optional<Slot> slot =
+      action_ >= Action::plan_slots ? access_.find_slot() : std::nullopt;
+  if (action_ == Action::start_cycle &&
+      schedule.get_shard(own_id) == cycle_ % schedule.get_shard_count()) {
+    plan_action(Action::send_uplink, schedule.get_uplink_slot(cycle_, own_id));
+  } else if (action_ < Action::plan_slots && selection_.needs_slots()) {
+    plan_action(Action::plan_slots, schedule.get_slot(cycle_, SlotKind::relay, 0));
+  } else if (slot) {
+    plan_action(Action::send_frame, *slot);
+  } else {
+    const Cycle cycle =
+        std::max(cycle_ + 1, schedule.get_cycle(radio_.clock.get_slot_time_us(now_us)));
+    plan_action(Action::start_cycle, schedule.get_slot(cycle, SlotKind::uplink, 0));
+  }
+  update_action_time(now_us, false);
+}
+
+void FloodNode::run_due_actions(LocalTimeUs now_us) {
+  while (now_us >= action_us_) {
+    switch (action_) {
+      case Action::start_cycle:
+        start_cycle();
+        break;
+      case Action::send_uplink:
+        send_uplink(now_us);
+        break;
+      case Action::plan_slots:
+        access_.plan_cycle(cycle_);
+        break;
+      case Action::send_frame:
+        access_.advance_slot();
+        send_frame(now_us);
+        break;
+    }
+    plan_next_action(now_us);
+  }
+}
+
+void FloodNode::start_cycle() {
+  cycle_ = action_slot_.cycle;
+  neighbors_.start_cycle(cycle_);
+  selection_.start_cycle(cycle_, radio_.budget.get_energy().get_slack());
+  queue_.start_cycle(cycle_, is_relay(), neighbors_.get_audience());
+  needs_.start_cycle(cycle_);
+  notices_.start_cycle(cycle_, is_relay());
+}
+
+void FloodNode::send_uplink(LocalTimeUs now_us) {
+  const std::optional<std::size_t> capacity = radio_.link.get_capacity(now_us, action_slot_, false);
+  if (capacity >= salt_bytes && !radio_.clock.is_verified()) {
+    radio_.link.send_beacon(action_slot_);
+  }
+  const Observation& observation = get_cycle_observation();
+  if (!capacity || !radio_.clock.is_verified() ||
+      observation.time_s != context_.schedule.get_report_time_s(cycle_)) {
+    return;
+  }
+  FloodUplink uplink;
+  selection_.fill_uplink(uplink);
+  uplink.notice = notices_.find_uplink_notice();
+  needs_.update_evidence();
+  Body body;
+  if (!uplink_builder_.build_uplink(cycle_, observation, radio_.emergency.is_raised_since_boot(),
+                                    *capacity, uplink, body)) {
+    return;
+  }
+  queue_.merge_uplink(context_.get_own_id(), uplink);
+  const Track& track = radio_.table[context_.get_own_id()].track;
+  assert(track.confirmed_time_s == observation.time_s && "an own report applies to the own track");
+  context_.platform.log_report(context_.model.get_fix(track), observation.time_s);
+  radio_.link.send(action_slot_, body, 0);
+  if (uplink.notice) {
+    notices_.record_sent(*uplink.notice);
+  }
+}
+
+void FloodNode::send_frame(LocalTimeUs now_us) {
+  if (!is_relay() || !radio_.clock.is_verified()) {
+    return;
+  }
+  needs_.update_evidence();
+  // A relay's neighbors rely on a frame in every cycle.
+  const bool is_forced = !selection_.has_sent_in_cycle() && !access_.find_slot();
+  if (!is_forced && !frame_builder_.is_frame_due(cycle_, neighbors_.get_relay_labels())) {
+    return;
+  }
+  FloodHeader header;
+  header.missing_counts = needs_.get_counts();
+  selection_.fill_header(access_.is_crowded(), header);
+  const std::optional<std::size_t> capacity = radio_.link.get_capacity(now_us, action_slot_, false);
+  Body body;
+  if (!capacity || !frame_builder_.build_frame(cycle_, header, *capacity, digest_, body)) {
+    return;
+  }
+  assert(body.size <= *capacity && "a frame stays inside its slot");
+  radio_.link.send(action_slot_, body, 0);
+  selection_.record_sent(header);
+  queue_.record_sent(digest_);
+  needs_.record_needs(digest_);
+  for (const NoticeEntry& entry : digest_.notices) {
+    notices_.record_sent(entry);
+  }
+}
+
+bool FloodNode::receive_uplink(const OpenedFrame& frame, float margin_db) {
+  const std::optional<FloodUplink> uplink =
+      decode_flood_uplink(context_.schedule, cycle_, frame.body);
+  if (!uplink) {
+    return false;
+  }
+  neighbors_.record_uplink(frame.sender, margin_db, *uplink);
+  if (uplink->notice) {
+    notices_.merge_notice(*uplink->notice, false);
+  }
+  queue_.merge_uplink(frame.sender, *uplink);
+  if (is_relay() && uplink->relay_label == get_label(context_.get_own_id())) {
+    for (const RangeNeed& need : uplink->needs) {
+      queue_.queue_answer(need);
+    }
+  }
+  return true;
+}
+
+bool FloodNode::receive_relay_frame(const OpenedFrame& frame, float margin_db) {
+  const std::optional<FloodHeader> header =
+      decode_flood_frame(context_.schedule, cycle_, frame.body, digest_);
+  if (!header) {
+    return false;
+  }
+  for (const NoticeEntry& entry : digest_.notices) {
+    notices_.merge_notice(entry, true);
+  }
+  queue_.merge_frame(digest_, neighbors_.get_reached_labels(frame.sender));
+  needs_.record_needs(digest_);
+  neighbors_.record_frame(frame.sender, margin_db, *header,
+                          needs_.record_counts(header->missing_counts));
+  selection_.record_received(*header);
+  return true;
+}
+
+void FloodNode::receive_frame(LocalTimeUs /*now_us*/, const OpenedFrame& frame, float rssi_dbm) {
+  // Messages count times from their cycle, so one that a host delivers after it is dropped.
+  if (frame.is_beacon || frame.slot.cycle != cycle_) {
+    return;
+  }
+  const float margin_db =
+      rssi_dbm - static_cast<float>(context_.provisioning.radio.sensitivity_dbm);
+  if (frame.slot.kind == SlotKind::uplink ? !receive_uplink(frame, margin_db)
+                                          : !receive_relay_frame(frame, margin_db)) {
+    context_.platform.count_refusal(Refusal::malformed, 1);
+  }
+}
+
+}  // namespace ridgeline::core
