@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/dissemination/digest_fitting.hpp"
 #include "protocol/wire/flood_codec.hpp"
 
 namespace ridgeline::core {
@@ -16,13 +17,6 @@ constexpr float request_value = 2;
 constexpr float repeat_value = 0.1F;
 constexpr float need_value = 0.1F;
 constexpr float driving_factor = 2;
-
-constexpr std::size_t max_steps_per_byte = 4;
-
-std::size_t get_weight(const Digest& digest) {
-  return digest.steps.size() + digest.needs.size() +
-         anchor_weight * (digest.notices.size() + digest.anchors.size());
-}
 
 /// Visits the subjects by shard, the one that has waited longest first, so that a full frame holds
 /// few sections. Stops and returns false when `visit` does.
@@ -106,7 +100,7 @@ bool FrameBuilder::add_items(Cycle cycle, RadioId subject, Priority priority,
   return true;
 }
 
-bool FrameBuilder::list_items(Cycle cycle, std::size_t weight_limit, Digest& digest) const {
+void FrameBuilder::list_items(Cycle cycle, std::size_t weight_limit, Digest& digest) const {
   const Schedule& schedule = context_.schedule;
   digest.clear();
   // New notices come first. Repeated ones and needs leave half of the frame to the reports.
@@ -122,26 +116,22 @@ bool FrameBuilder::list_items(Cycle cycle, std::size_t weight_limit, Digest& dig
     const std::optional<NeedEntry> need = needs_.find_need(subject);
     return !need || (get_weight(digest) < weight_limit / 2 && digest.needs.append(*need));
   });
-  return std::ranges::all_of(
-      std::array{Priority::new_steps, Priority::new_anchors, Priority::requested_steps,
-                 Priority::requested_anchors, Priority::repeats},
-      [&](Priority priority) {
-        return visit_subjects(schedule, cycle, [&](RadioId subject) {
+  for (const Priority priority : {Priority::new_steps, Priority::new_anchors, Priority::requested_steps,
+                 Priority::requested_anchors, Priority::repeats}) {
+    if (!visit_subjects(schedule, cycle, [&](RadioId subject) {
           return add_items(cycle, subject, priority, weight_limit, digest);
-        });
-      });
+        })) {
+      return;
+    }
+  }
 }
 
 bool FrameBuilder::build_frame(Cycle cycle, const FloodHeader& header, std::size_t capacity_bytes,
                                Digest& digest, Body& body) const {
-  for (std::size_t weight_limit = max_steps_per_byte * capacity_bytes;;) {
+  return fit_digest(capacity_bytes, digest, body, [&](std::size_t weight_limit) {
     list_items(cycle, weight_limit, digest);
     encode_flood_frame(context_.schedule, cycle, header, digest, body);
-    if (body.size <= capacity_bytes || weight_limit == 0) {
-      return body.size <= capacity_bytes;
-    }
-    weight_limit = std::min(weight_limit, get_weight(digest)) * capacity_bytes / (body.size + 1);
-  }
+  });
 }
 
 }  // namespace ridgeline::core

@@ -29,10 +29,10 @@ class FrameBuilder {
     repeats
   };
 
-  /// The methods below stop at `weight_limit`, which counts in steps. They then return false.
+  /// Returns false if it has stopped at `weight_limit`; see `get_weight`.
   bool add_items(Cycle cycle, RadioId subject, Priority priority, std::size_t weight_limit,
                  Digest& digest) const;
-  bool list_items(Cycle cycle, std::size_t weight_limit, Digest& digest) const;
+  void list_items(Cycle cycle, std::size_t weight_limit, Digest& digest) const;
 
   const Context& context_;
   const SubjectTable& table_;

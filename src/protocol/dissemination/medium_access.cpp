@@ -116,6 +116,13 @@ std::optional<Slot> MediumAccess::find_slot() const {
                                           slot_ticks_ * (wins_slot(slot_index_ + 1) ? 2 : 1), 0);
 }
 
+std::optional<Slot> MediumAccess::find_turn(Cycle cycle, int index, int turn) const {
+  if (index >= slot_count_) {
+    return std::nullopt;
+  }
+  return context_.schedule.get_relay_slot(cycle, index * slot_ticks_, slot_ticks_, turn);
+}
+
 bool MediumAccess::is_crowded() const {
   // A lower `max_payload_bytes` gives more slots, but no more capacity.
   const Schedule& schedule = context_.schedule;

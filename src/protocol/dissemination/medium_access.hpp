@@ -21,6 +21,9 @@ class MediumAccess {
   void advance_slot();
   /// Returns the current slot, joined with the next one if the radio wins both.
   [[nodiscard]] std::optional<Slot> find_slot() const;
+  /// Returns the slot with `index` from the start of `turn`, whoever wins it.
+  [[nodiscard]] std::optional<Slot> find_turn(Cycle cycle, int index, int turn) const;
+  [[nodiscard]] int get_slot_count() const { return slot_count_; }
   /// True if a relay here wins too few slots to send in most cycles.
   [[nodiscard]] bool is_crowded() const;
 

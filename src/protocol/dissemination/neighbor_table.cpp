@@ -52,6 +52,7 @@ void NeighborTable::record_uplink(RadioId sender, float margin_db, const FloodUp
   entry.uplink_cycle = cycle_;
   entry.coverage = uplink.coverage;
   entry.offer = uplink.offer;
+  entry.is_recovering = uplink.is_recovering;
 }
 
 void NeighborTable::record_frame(RadioId sender, float margin_db, const FloodHeader& header,

@@ -17,6 +17,7 @@ struct NeighborEntry {
   std::uint8_t coverage = max_coverage;
   std::uint8_t offer = 0;
   bool is_relay = false;
+  bool is_recovering = false;
 };
 
 /// What a radio has heard from an adjacent relay, in addition.

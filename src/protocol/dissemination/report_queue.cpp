@@ -12,6 +12,8 @@ constexpr int repeat_listener_weight = 12;
 /// It omits an anchor only if all three conditions hold, with this weight.
 constexpr int anchor_listener_weight = 6;
 /// The relays that hear an uplink have carried it within this many cycles.
+constexpr int skip_copy_count = 9;
+constexpr int skip_listener_weight = 12;
 constexpr int overdue_cycles = 2;
 constexpr int max_absence_count = 3;
 
@@ -44,7 +46,7 @@ ItemMask ReportQueue::get_sendable_items(RadioId subject) const {
   const Subject& state = table_[subject];
   const IncidentTimeS now_s = context_.schedule.get_report_time_s(cycle_);
   const int round_s = context_.schedule.get_round_s();
-  if (!table_.has_sendable_track(state, now_s)) {
+  if (!table_.has_sendable_track(state, context_.schedule.get_due_time_s(subject, cycle_))) {
     return 0;
   }
   ItemMask items = anchor_bit;
@@ -88,6 +90,7 @@ void ReportQueue::merge_uplink(RadioId sender, const FloodUplink& uplink) {
   const IncidentTimeS time_s = context_.schedule.get_report_time_s(cycle_);
   const int round_s = context_.schedule.get_round_s();
   QueueEntry& entry = entries_[sender];
+  entry.source = sender;
   if (entry.carried_time_s >= time_s - round_s && !entry.is_forwarded) {
     entry.absence_count = 0;
   } else if (!uplink.anchor && uplink.previous_steps.size() == 0) {
@@ -111,6 +114,7 @@ void ReportQueue::merge_uplink(RadioId sender, const FloodUplink& uplink) {
     const StepEntry& forwarded = *uplink.forwarded_step;
     merge_step(forwarded.subject, time_s - context_.schedule.get_cycle_s(), forwarded.step);
     entries_[forwarded.subject].is_forwarded = true;
+    entries_[forwarded.subject].source = sender;
   }
 }
 
@@ -133,13 +137,16 @@ void ReportQueue::record_copy(RadioId subject, IncidentTimeS time_s, ItemMask it
   if (!needs_repeat(entry)) {
     clear_items(entry.repeats, item);
   }
+  if (item != anchor_bit && entry.copy_count >= skip_copy_count && has_reached_relays(entry) && audience_.listener_weight < skip_listener_weight) {
+    clear_items(entry.news, item);
+  }
   if (item == anchor_bit && entry.copy_count >= sufficient_copy_count &&
       has_reached_relays(entry) && audience_.listener_weight < anchor_listener_weight) {
     clear_items(entry.news, item);
   }
 }
 
-void ReportQueue::merge_frame(const Digest& digest, LabelSet reached_labels) {
+void ReportQueue::merge_frame(RadioId sender, const Digest& digest, LabelSet reached_labels) {
   const RadioId own_id = context_.get_own_id();
   // Steps come first, oldest first, so that an anchor is news only where they do not suffice.
   for (std::size_t index = digest.steps.size(); index-- > 0;) {
@@ -148,6 +155,7 @@ void ReportQueue::merge_frame(const Digest& digest, LabelSet reached_labels) {
     if (entry.subject != own_id) {
       merge_step(entry.subject, time_s, entry.step);
     }
+    entries_[entry.subject].source = sender;
     record_copy(entry.subject, time_s, get_bit(time_s), reached_labels);
   }
   for (const AnchorEntry& entry : digest.anchors) {
@@ -158,6 +166,19 @@ void ReportQueue::merge_frame(const Digest& digest, LabelSet reached_labels) {
   }
   for (const NeedEntry& need : digest.needs) {
     queue_answer(need);
+  }
+}
+
+void ReportQueue::merge_reply(const Digest& digest) {
+  for (const StepEntry& entry : digest.steps) {
+    if (entry.subject != context_.get_own_id()) {
+      merge_step(entry.subject, context_.schedule.get_report_time_s(cycle_ - entry.cycle_age), entry.step);
+    }
+  }
+  for (const AnchorEntry& entry : digest.anchors) {
+    if (entry.subject != context_.get_own_id()) {
+      merge_anchor(entry.subject, entry.track);
+    }
   }
 }
 

@@ -17,6 +17,8 @@ struct QueueEntry {
   IncidentTimeS carried_time_s = no_time;
   /// The relays that have sent the newest report, or hear one that has.
   LabelSet reached_labels = 0;
+  /// The last radio that has sent a step, and so holds its base.
+  RadioId source = 0;
   /// Not sent yet.
   ItemMask news = 0;
   /// Sent once. A second copy costs little in the next frame, and saves most requests.
@@ -40,7 +42,9 @@ class ReportQueue {
   void start_cycle(Cycle cycle, bool is_relay, const Audience& audience);
   void merge_uplink(RadioId sender, const FloodUplink& uplink);
   /// `reached_labels` are those of the frame's sender, and of the relays that it hears.
-  void merge_frame(const Digest& digest, LabelSet reached_labels);
+  void merge_frame(RadioId sender, const Digest& digest, LabelSet reached_labels);
+  /// A peer's frame has not reached the relays, so it counts as no copy.
+  void merge_reply(const Digest& digest);
   void queue_answer(const NeedEntry& need);
   void queue_answer(const RangeNeed& need);
   void record_sent(const Digest& digest);

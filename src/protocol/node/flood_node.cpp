@@ -2,11 +2,20 @@
 
 #include <algorithm>
 #include <cassert>
+//DBG{
+#include <cstdio>
+#include <cstdlib>
+//DBG}
 
 #include "protocol/wire/flood_codec.hpp"
 
 namespace ridgeline::core {
 
+//DBG{
+double dbg[8];
+namespace { struct Stats { double v[16]{}; int c1 = 0; ~Stats() { if (!getenv("ST")) return; std::copy_n(dbg, 4, v + 11); const char* n[] = {"R", "frames", "bytes", "new", "newlate", "rep", "req", "anc", "needs", "upB", "ranges", "direct", "dB", "local", "lB"};
+ for (int i = 0; i < 15; ++i) { fprintf(stderr, "%s %.0f ", n[i], v[i] / (c1 - 36)); } } } stats; }
+//DBG}
 FloodNode::FloodNode(const Provisioning& provisioning, const Settings& settings, Platform& platform)
     : RadioNode(provisioning, settings, platform),
       radio_(get_radio()),
@@ -19,15 +28,32 @@ FloodNode::FloodNode(const Provisioning& provisioning, const Settings& settings,
       notices_(context_, radio_.table, radio_.emergency),
       uplink_builder_(context_, radio_.table, neighbors_, queue_, needs_),
       frame_builder_(context_, radio_.table, queue_, needs_),
-      digest_(provisioning.radio_count) {}
+      digest_(provisioning.radio_count),
+ witnesses_(context_.schedule, neighbors_), recovery_(radio_.table, radio_.view, witnesses_),
+ requester_(context_, radio_.table, radio_.view, neighbors_, queue_, needs_, witnesses_), responder_(context_, radio_.table),
+ peers_(context_, radio_.link, access_, requester_, responder_, digest_) {}
 
 void FloodNode::handle_clock_step(LocalTimeUs now_us) {
   const Cycle cycle = context_.schedule.get_cycle(radio_.clock.get_slot_time_us(now_us));
   plan_action(Action::start_cycle, context_.schedule.get_slot(cycle, SlotKind::uplink, 0));
+  peers_.cancel_frames();
+  recovery_.restart_timers(now_us);
+}
+
+void FloodNode::handle_tick(LocalTimeUs now_us, bool was_paused) {
+  if (was_paused) {
+    recovery_.restart_timers(now_us);
+  }
+  recovery_.update_view(now_us);
+}
+
+void FloodNode::handle_conditional_result(const ConditionalFrame& frame, bool is_sent) {
+  peers_.handle_result(frame.start_us, is_sent);
 }
 
 void FloodNode::update_action_time(LocalTimeUs now_us, bool /*has_stepped*/) {
   action_us_ = std::max(now_us, radio_.link.get_submit_time_us(action_slot_));
+  peers_.update_timeout();
 }
 
 void FloodNode::plan_action(Action action, const Slot& slot) {
@@ -59,7 +85,7 @@ void FloodNode::run_due_actions(LocalTimeUs now_us) {
   while (now_us >= action_us_) {
     switch (action_) {
       case Action::start_cycle:
-        start_cycle();
+        start_cycle(now_us);
         break;
       case Action::send_uplink:
         send_uplink(now_us);
@@ -74,15 +100,20 @@ void FloodNode::run_due_actions(LocalTimeUs now_us) {
     }
     plan_next_action(now_us);
   }
+  while (now_us >= peers_.get_next_timeout()) {
+    peers_.handle_timeout(now_us);
+  }
 }
 
-void FloodNode::start_cycle() {
+void FloodNode::start_cycle(LocalTimeUs now_us) {
   cycle_ = action_slot_.cycle;
   neighbors_.start_cycle(cycle_);
   selection_.start_cycle(cycle_, radio_.budget.get_energy().get_slack());
   queue_.start_cycle(cycle_, is_relay(), neighbors_.get_audience());
   needs_.start_cycle(cycle_);
   notices_.start_cycle(cycle_, is_relay());
+  recovery_.start_cycle(cycle_, now_us);
+  peers_.start_cycle(cycle_);
 }
 
 void FloodNode::send_uplink(LocalTimeUs now_us) {
@@ -109,6 +140,9 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
   assert(track.confirmed_time_s == observation.time_s && "an own report applies to the own track");
   context_.platform.log_report(context_.model.get_fix(track), observation.time_s);
   radio_.link.send(action_slot_, body, 0);
+//DBG{
+  if (cycle_ >= 36) { stats.v[9] += body.size + 11; stats.v[10] += uplink.needs.size(); }
+//DBG}
   if (uplink.notice) {
     notices_.record_sent(*uplink.notice);
   }
@@ -134,6 +168,10 @@ void FloodNode::send_frame(LocalTimeUs now_us) {
   }
   assert(body.size <= *capacity && "a frame stays inside its slot");
   radio_.link.send(action_slot_, body, 0);
+//DBG{
+  if (cycle_ >= 36) { stats.c1 = cycle_ + 1; stats.v[0] += !selection_.has_sent_in_cycle(); stats.v[1]++; stats.v[2] += body.size + 13; stats.v[7] += digest_.anchors.size(); stats.v[8] += digest_.needs.size();
+    for (const StepEntry& e : digest_.steps) { const ItemMask bit = queue_.get_bit(context_.schedule.get_report_time_s(cycle_ - e.cycle_age)); const QueueEntry& q = queue_[e.subject]; stats.v[q.news & bit ? (e.cycle_age ? 4 : 3) : q.requests & bit ? 6 : 5]++; } }
+//DBG}
   selection_.record_sent(header);
   queue_.record_sent(digest_);
   needs_.record_needs(digest_);
@@ -170,7 +208,8 @@ bool FloodNode::receive_relay_frame(const OpenedFrame& frame, float margin_db) {
   for (const NoticeEntry& entry : digest_.notices) {
     notices_.merge_notice(entry, true);
   }
-  queue_.merge_frame(digest_, neighbors_.get_reached_labels(frame.sender));
+  queue_.merge_frame(frame.sender, digest_, neighbors_.get_reached_labels(frame.sender));
+  responder_.record_anchors(digest_);
   needs_.record_needs(digest_);
   neighbors_.record_frame(frame.sender, margin_db, *header,
                           needs_.record_counts(header->missing_counts));
@@ -178,15 +217,34 @@ bool FloodNode::receive_relay_frame(const OpenedFrame& frame, float margin_db) {
   return true;
 }
 
-void FloodNode::receive_frame(LocalTimeUs /*now_us*/, const OpenedFrame& frame, float rssi_dbm) {
+bool FloodNode::receive_peer_frame(LocalTimeUs now_us, const OpenedFrame& frame) {
+  const std::optional<PeerHeader> header = decode_peer_frame(context_.schedule, cycle_, frame.body, digest_);
+  if (!header || header->power_index >= context_.provisioning.radio.power_level_count) {
+    return false;
+  }
+  for (const NoticeEntry& entry : digest_.notices) {
+    notices_.merge_notice(entry, false);
+  }
+  queue_.merge_reply(digest_);
+  responder_.record_anchors(digest_);
+  peers_.record_received(now_us, frame.sender, *header);
+  return true;
+}
+
+void FloodNode::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm) {
   // Messages count times from their cycle, so one that a host delivers after it is dropped.
   if (frame.is_beacon || frame.slot.cycle != cycle_) {
     return;
   }
   const float margin_db =
       rssi_dbm - static_cast<float>(context_.provisioning.radio.sensitivity_dbm);
-  if (frame.slot.kind == SlotKind::uplink ? !receive_uplink(frame, margin_db)
-                                          : !receive_relay_frame(frame, margin_db)) {
+  bool is_valid = false;
+  if (frame.slot.kind == SlotKind::uplink) {
+    is_valid = receive_uplink(frame, margin_db);
+  } else {
+    is_valid = frame.slot.turn == 0 ? receive_relay_frame(frame, margin_db) : receive_peer_frame(now_us, frame);
+  }
+  if (!is_valid) {
     context_.platform.count_refusal(Refusal::malformed, 1);
   }
 }

@@ -3,6 +3,8 @@
 #include "protocol/dissemination/frame_builder.hpp"
 #include "protocol/dissemination/medium_access.hpp"
 #include "protocol/dissemination/notice_queue.hpp"
+#include "protocol/dissemination/peer_access.hpp"
+#include "protocol/dissemination/recovery.hpp"
 #include "protocol/dissemination/relay_selection.hpp"
 #include "protocol/dissemination/uplink_builder.hpp"
 #include "protocol/node/radio_node.hpp"
@@ -24,20 +26,22 @@ class FloodNode final : public RadioNode {
   void update_action_time(LocalTimeUs now_us, bool has_stepped) override;
   void receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm) override;
   void run_due_actions(LocalTimeUs now_us) override;
-  [[nodiscard]] LocalTimeUs get_action_time_us() const override { return action_us_; }
-  /// No received frame adds an action.
-  [[nodiscard]] LocalTimeUs get_earliest_slot_access(LocalTimeUs /*now_us*/) const override {
-    return action_us_;
+  void handle_conditional_result(const ConditionalFrame& frame, bool is_sent) override;
+  void handle_tick(LocalTimeUs now_us, bool was_paused) override;
+  [[nodiscard]] LocalTimeUs get_action_time_us() const override { return std::min(action_us_, peers_.get_next_timeout()); }
+  [[nodiscard]] LocalTimeUs get_earliest_slot_access(LocalTimeUs now_us) const override {
+    return std::min(get_action_time_us(), now_us + PeerAccess::min_delay_us);
   }
 
   void plan_action(Action action, const Slot& slot);
   /// Plans the action that follows `action_`.
   void plan_next_action(LocalTimeUs now_us);
-  void start_cycle();
+  void start_cycle(LocalTimeUs now_us);
   void send_uplink(LocalTimeUs now_us);
   void send_frame(LocalTimeUs now_us);
   /// These return false for a malformed message.
   bool receive_uplink(const OpenedFrame& frame, float margin_db);
+  bool receive_peer_frame(LocalTimeUs now_us, const OpenedFrame& frame);
   bool receive_relay_frame(const OpenedFrame& frame, float margin_db);
 
   RadioState& radio_;
@@ -52,6 +56,11 @@ class FloodNode final : public RadioNode {
   FrameBuilder frame_builder_;
   /// The one digest that is being decoded or built.
   Digest digest_;
+  WitnessTable witnesses_;
+  Recovery recovery_;
+  PeerRequester requester_;
+  PeerResponder responder_;
+  PeerAccess peers_;
 
   Cycle cycle_ = never;
   Action action_ = Action::start_cycle;

@@ -88,7 +88,8 @@ Schedule::Schedule(const Provisioning& provisioning, const Settings& settings)
   ticks = {ticks_offset_us, uplinks.length_us,
            static_cast<int>((shared_us - contention_us) / uplinks.length_us)};
   if (settings.slotted_flood != 0) {
-    // The relay phase lasts until the end of the cycle.
+    // The relay phase lasts until the radios build the first uplinks of the next cycle.
+    ticks.count = static_cast<int>((shared_us - std::llround(settings.build_lead_ms * 2000) - uplink_overhang_us_ - turnaround_us_) / ticks.length_us);
     short_slots = long_slots = {cycle_us, ticks.length_us, 0};
     is_feasible_ = ticks.count >= 4 * min_team_count * count_frame_ticks(min_relay_payload_bytes);
     return;

@@ -76,6 +76,7 @@ void code_status(Coder& coder, const Schedule& schedule, Cycle cycle, FloodUplin
     code_uplink_notice(coder, schedule.get_report_time_s(cycle + 1), uplink.notice->notice);
   }
   coder.code_flag(16, uplink.is_relay);
+  coder.code_flag(32, uplink.is_recovering);
   UnaryModel<max_coverage> model{{{{3, 1}, {3, 1}}}, {}};
   std::uint32_t shortfall = max_coverage - uplink.coverage;
   code_number(coder, model, shortfall);
@@ -119,9 +120,42 @@ void code_frame(Coder& coder, const Schedule& schedule, Cycle cycle, FloodHeader
   code_digest_lists(coder, schedule, cycle, digest);
 }
 
+template <typename Coder>
+void code_frame(Coder& coder, const Schedule& schedule, Cycle cycle, PeerHeader& header,
+                Digest& digest) {
+  const int radio_count = schedule.get_radio_count();
+  code_index(coder, radio_count, header.peer);
+  coder.code_flag(2, header.is_reply);
+  code_index(coder, max_power_level_count, header.power_index);
+  if (code_presence(coder, 4, header.range)) {
+    code_index(coder, radio_count, header.range->first);
+    code_index(coder, radio_count + 1, header.range->end);
+    require(coder, header.range->first <= header.range->end);
+  }
+  coder.account(Purpose::repair);
+  code_digest_lists(coder, schedule, cycle, digest);
+}
+
 void finish_body(RangeEncoder& encoder, Body& body) {
   body.purpose_bytes = encoder.get_purpose_bytes();
   body.size = encoder.finish();
+}
+
+template <typename Header>
+void encode_frame(const Schedule& schedule, Cycle cycle, Header header, Digest& digest, Body& body) {
+  RangeEncoder encoder(body.buffer);
+  code_frame(encoder, schedule, cycle, header, digest);
+  finish_body(encoder, body);
+}
+
+template <typename Header>
+std::optional<Header> decode_frame(const Schedule& schedule, Cycle cycle,
+                                   std::span<const std::uint8_t> bytes, Digest& digest) {
+  Header header;
+  digest.clear();
+  RangeDecoder decoder(bytes);
+  code_frame(decoder, schedule, cycle, header, digest);
+  return decoder.is_valid() ? std::optional(header) : std::nullopt;
 }
 
 }  // namespace
@@ -134,9 +168,12 @@ void encode_flood_uplink(const Schedule& schedule, Cycle cycle, FloodUplink upli
 
 void encode_flood_frame(const Schedule& schedule, Cycle cycle, FloodHeader header, Digest& digest,
                         Body& body) {
-  RangeEncoder encoder(body.buffer);
-  code_frame(encoder, schedule, cycle, header, digest);
-  finish_body(encoder, body);
+  encode_frame(schedule, cycle, header, digest, body);
+}
+
+void encode_peer_frame(const Schedule& schedule, Cycle cycle, PeerHeader header, Digest& digest,
+                        Body& body) {
+  encode_frame(schedule, cycle, header, digest, body);
 }
 
 std::optional<FloodUplink> decode_flood_uplink(const Schedule& schedule, Cycle cycle,
@@ -152,11 +189,12 @@ std::optional<FloodUplink> decode_flood_uplink(const Schedule& schedule, Cycle c
 
 std::optional<FloodHeader> decode_flood_frame(const Schedule& schedule, Cycle cycle,
                                               std::span<const std::uint8_t> bytes, Digest& digest) {
-  FloodHeader header;
-  digest.clear();
-  RangeDecoder decoder(bytes);
-  code_frame(decoder, schedule, cycle, header, digest);
-  return decoder.is_valid() ? std::optional(header) : std::nullopt;
+  return decode_frame<FloodHeader>(schedule, cycle, bytes, digest);
+}
+
+std::optional<PeerHeader> decode_peer_frame(const Schedule& schedule, Cycle cycle,
+                                              std::span<const std::uint8_t> bytes, Digest& digest) {
+  return decode_frame<PeerHeader>(schedule, cycle, bytes, digest);
 }
 
 }  // namespace ridgeline::core

@@ -46,6 +46,8 @@ struct FloodUplink {
   /// The relay that is to answer `needs`.
   std::uint8_t relay_label = 0;
   bool is_relay = false;
+  /// The sender may have lost positions with its storage, and has not caught up yet.
+  bool is_recovering = false;
   /// The number of relays that a listener hears, up to `max_coverage`.
   std::uint8_t coverage = max_coverage;
   /// How much the sender would add as a relay, on a logarithmic scale. 0 is no offer.
@@ -68,6 +70,25 @@ struct FloodHeader {
   /// The first count includes the reports that the sender holds and will still send.
   MissingCounts missing_counts{};
   friend bool operator==(const FloodHeader&, const FloodHeader&) = default;
+};
+
+/// The subjects from `first` up to, but without, `end`.
+struct SubjectRange {
+  RadioId first = 0;
+  RadioId end = 0;
+  friend bool operator==(const SubjectRange&, const SubjectRange&) = default;
+};
+
+/// Precedes the digest lists in a frame from one radio to another.
+struct PeerHeader {
+  RadioId peer = 0;
+  bool is_reply = false;
+  /// A reply uses the power of its request.
+  std::uint8_t power_index = 0;
+  /// In a *query*: the needs state the sender's version of each silent subject in this range. In
+  /// its answer: the sender holds no newer track of those, other than the frame's anchors.
+  std::optional<SubjectRange> range;
+  friend bool operator==(const PeerHeader&, const PeerHeader&) = default;
 };
 
 }  // namespace ridgeline::core

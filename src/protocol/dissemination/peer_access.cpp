@@ -1,0 +1,127 @@
+#include "protocol/dissemination/peer_access.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace ridgeline::core {
+namespace {
+
+/// The named peer has the first turn after the relay's, and all other frames one of the next.
+constexpr int contention_turn_count = 4;
+/// Windows and timeouts, in slots.
+constexpr int busy_window = 12;
+constexpr int reply_timeout = 5;
+constexpr int retry_window = 4;
+constexpr int correction_window = 16;
+
+}  // namespace
+
+void PeerAccess::start_cycle(Cycle cycle) {
+  cycle_ = cycle;
+  requester_.start_cycle(cycle);
+  responder_.start_cycle(cycle);
+  reply_slot_.reset();
+  const int window_count = requester_.is_frame_due() ? busy_window : access_.get_slot_count();
+  request_slot_ = access_.find_turn(cycle, context_.draw_index(window_count),
+                                    2 + context_.draw_index(contention_turn_count));
+  update_timeout();
+}
+
+void PeerAccess::cancel_frames() {
+  request_slot_ = reply_slot_ = std::nullopt;
+  update_timeout();
+}
+
+void PeerAccess::update_timeout() {
+  timeout_us_ = no_timeout;
+  for (const std::optional<Slot>& slot : {request_slot_, reply_slot_}) {
+    timeout_us_ = slot ? std::min(timeout_us_, link_.get_submit_time_us(*slot)) : timeout_us_;
+  }
+}
+
+std::optional<Slot> PeerAccess::draw_slot(LocalTimeUs now_us, int skipped_count, int window_count,
+                                          bool is_answer) const {
+  const int turn = is_answer ? 1 : 2 + context_.draw_index(contention_turn_count);
+  int index = 0;
+  for (std::optional<Slot> slot = access_.find_turn(cycle_, index, turn);
+       slot && link_.get_submit_time_us(*slot) < now_us + min_delay_us;) {
+    slot = access_.find_turn(cycle_, ++index, turn);
+  }
+  return access_.find_turn(cycle_, index + skipped_count + context_.draw_index(window_count), turn);
+}
+
+void PeerAccess::plan_reply(LocalTimeUs now_us, int skipped_count) {
+  reply_slot_ = responder_.is_correction()
+                    ? draw_slot(now_us, skipped_count, correction_window, false)
+                    : draw_slot(now_us, 0, 1, true);
+}
+
+void PeerAccess::record_received(LocalTimeUs now_us, RadioId sender, const PeerHeader& header) {
+  const bool is_named = header.peer == context_.get_own_id();
+  if (!header.is_reply) {
+    responder_.record_request(sender, header, digest_);
+    if (responder_.is_frame_due() && (is_named || !reply_slot_)) {
+      plan_reply(now_us, reply_timeout);
+    }
+  } else if (is_named) {
+    requester_.record_reply(sender, header);
+    request_slot_ = draw_slot(now_us, 0, 1, false);
+  }
+  update_timeout();
+}
+
+void PeerAccess::handle_timeout(LocalTimeUs now_us) {
+  const bool is_reply =
+      reply_slot_ && (!request_slot_ || reply_slot_->start_us <= request_slot_->start_us);
+  const std::optional<Slot> slot = std::exchange(is_reply ? reply_slot_ : request_slot_, {});
+  update_timeout();
+  if (!slot || !(is_reply ? responder_.is_frame_due() : requester_.is_frame_due())) {
+    return;
+  }
+  const std::optional<std::size_t> capacity =
+      link_.has_slots(now_us) ? link_.get_capacity(now_us, *slot, false) : std::nullopt;
+  if (!capacity || link_.is_channel_busy()) {
+    defer_frame(now_us, is_reply);
+    return;
+  }
+  Body body;
+  const std::optional<PeerHeader> header = is_reply
+                                               ? responder_.build_frame(*capacity, digest_, body)
+                                               : requester_.build_frame(*capacity, digest_, body);
+  if (header) {
+    sent_header_ = *header;
+//DBG{
+    extern double dbg[8]; if (cycle_ >= 36) { dbg[header->power_index ? 2 : 0]++; dbg[header->power_index ? 3 : 1] += body.size + 13; }
+//DBG}
+    if (link_.send_if_idle(now_us, *slot, body, header->power_index)) {
+      handle_result(now_us, true);
+    }
+  } else if (is_reply) {
+    responder_.cancel_reply();
+  } else {
+    defer_frame(now_us, false);
+  }
+}
+
+void PeerAccess::defer_frame(LocalTimeUs now_us, bool is_reply) {
+  if (is_reply) {
+    plan_reply(now_us, 0);
+  } else {
+    request_slot_ = draw_slot(now_us, 0, busy_window, false);
+  }
+  update_timeout();
+}
+
+void PeerAccess::handle_result(LocalTimeUs now_us, bool is_sent) {
+  if (!is_sent) {
+    defer_frame(now_us, sent_header_.is_reply);
+  } else if (sent_header_.is_reply) {
+    responder_.cancel_reply();
+  } else {
+    requester_.record_sent(sent_header_);
+    request_slot_ = draw_slot(now_us, reply_timeout, retry_window, false);
+    update_timeout();
+  }
+}
+
+}  // namespace ridgeline::core

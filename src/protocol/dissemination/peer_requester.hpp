@@ -1,0 +1,53 @@
+#pragma once
+
+#include "protocol/dissemination/need_tracker.hpp"
+#include "protocol/dissemination/witness_table.hpp"
+#include "protocol/state/map_view.hpp"
+#include "protocol/wire/frame_link.hpp"
+
+namespace ridgeline::core {
+
+/// Builds the frames in which any radio asks one neighbor, its *peer*: requests for the bases of
+/// steps that it holds, and queries to its witnesses.
+class PeerRequester {
+ public:
+  PeerRequester(const Context& context, const SubjectTable& table, const MapView& view,
+                const NeighborTable& neighbors, const ReportQueue& queue, const NeedTracker& needs,
+                WitnessTable& witnesses)
+      : context_(context),
+        table_(table),
+        view_(view),
+        neighbors_(neighbors),
+        queue_(queue),
+        needs_(needs),
+        witnesses_(witnesses) {}
+
+  void start_cycle(Cycle cycle);
+  [[nodiscard]] bool is_frame_due() const;
+  /// Sets `digest` and `body`. Returns `nullopt` if there is nothing to ask, or no need fits.
+  std::optional<PeerHeader> build_frame(std::size_t capacity_bytes, Digest& digest, Body& body);
+  void record_sent(const PeerHeader& header);
+  void record_reply(RadioId sender, const PeerHeader& header);
+
+ private:
+  [[nodiscard]] std::optional<NeedEntry> find_gap(RadioId subject) const;
+  [[nodiscard]] bool is_request_due() const;
+  [[nodiscard]] RadioId select_peer() const;
+  [[nodiscard]] std::uint8_t select_power(RadioId peer) const;
+
+  const Context& context_;
+  const SubjectTable& table_;
+  const MapView& view_;
+  const NeighborTable& neighbors_;
+  const ReportQueue& queue_;
+  const NeedTracker& needs_;
+  WitnessTable& witnesses_;
+  Cycle cycle_ = 0;
+  /// The number of requests since the last reply.
+  int unanswered_count_ = 0;
+  /// The numbers of requests and of queries in this cycle that have had no reply.
+  int failed_request_count_ = 0;
+  int failed_query_count_ = 0;
+};
+
+}  // namespace ridgeline::core

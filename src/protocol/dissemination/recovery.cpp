@@ -1,0 +1,65 @@
+#include "protocol/dissemination/recovery.hpp"
+
+#include <algorithm>
+
+namespace ridgeline::core {
+namespace {
+
+/// A map must be whole 120 s after the boot. Until shortly before, newer tracks can still arrive.
+constexpr int release_s = 116;
+/// Before its first query, a radio hears its neighbors and the subjects that still report.
+constexpr int listening_s = 35;
+constexpr int min_query_s = 20;
+
+}  // namespace
+
+void Recovery::restart_timers(LocalTimeUs now_us) {
+  if (is_complete_) {
+    return;
+  }
+  query_us_ = now_us + listening_s * microseconds_per_second;
+  release_us_ = std::max(release_s * microseconds_per_second,
+                         query_us_ + min_query_s * microseconds_per_second);
+  witnesses_.restart_queries();
+  view_.check_storage_age();
+}
+
+bool Recovery::is_withheld(RadioId subject) const {
+  const Track& track = table_[subject].track;
+  return !view_.is_recovered(subject) && track.confirmed_time_s != no_time &&
+         !view_.is_confirmed_since_boot(track);
+}
+
+void Recovery::start_cycle(Cycle cycle, LocalTimeUs now_us) {
+  if (view_.is_first_run() || now_us < query_us_) {
+    return;
+  }
+  // The first holder to come into range later may not have the newest track.
+  for (RadioId subject = 0; is_complete_ && subject < table_.get_size(); ++subject) {
+    if (is_withheld(subject)) {
+      is_complete_ = false;
+      release_us_ = now_us + min_query_s * microseconds_per_second;
+      witnesses_.restart_queries();
+    }
+  }
+  witnesses_.start_cycle(cycle);
+}
+
+void Recovery::update_view(LocalTimeUs now_us) {
+  if (is_complete_ || now_us < release_us_) {
+    return;
+  }
+  // No track is older than the incident, so a radio that has run since then withholds none.
+  const RadioId end = view_.is_first_run() ? table_.get_size() : witnesses_.get_confirmed_end();
+  for (RadioId subject = 0; subject < end; ++subject) {
+    if (table_[subject].track.confirmed_time_s != no_time) {
+      view_.show_recovered(subject);
+    }
+  }
+  if (end == table_.get_size()) {
+    is_complete_ = true;
+    view_.mark_complete();
+  }
+}
+
+}  // namespace ridgeline::core

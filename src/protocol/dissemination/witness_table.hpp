@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/dissemination/neighbor_table.hpp"
+
+namespace ridgeline::core {
+
+/// Collects the evidence that a restarted radio needs before it shows a last known position. A
+/// *witness* is a neighbor that is asked for newer tracks, and must also say that it has none.
+class WitnessTable {
+ public:
+  WitnessTable(const Schedule& schedule, const NeighborTable& neighbors);
+
+  /// Selects the witnesses. Until the first call there are none, and nothing is confirmed.
+  void start_cycle(Cycle cycle);
+  /// Discards all answers.
+  void restart_queries();
+  void record_query(RadioId witness);
+  /// The witness has sent each newer track that it holds of the subjects in `range`.
+  void record_answer(RadioId witness, SubjectRange range);
+
+  /// Returns the witness that is to be asked next.
+  [[nodiscard]] std::optional<RadioId> find_due_witness() const;
+  /// Returns the first subject that the witness has yet to answer for.
+  [[nodiscard]] RadioId get_cursor(RadioId witness) const { return entries_[witness].cursor; }
+  /// All witnesses have answered for the subjects below the returned one.
+  [[nodiscard]] RadioId get_confirmed_end() const;
+
+ private:
+  struct Entry {
+    RadioId cursor = 0;
+    /// The number of queries since its last answer.
+    std::uint8_t query_count = 0;
+    /// It has answered for all subjects at least once.
+    bool is_complete = false;
+  };
+
+  [[nodiscard]] bool is_responsive(RadioId radio) const;
+
+  const NeighborTable& neighbors_;
+  int shard_count_;
+  std::vector<Entry> entries_;
+  std::optional<InlineList<RadioId, 4>> witnesses_;
+};
+
+}  // namespace ridgeline::core
