@@ -100,7 +100,7 @@ bool FrameBuilder::add_items(Cycle cycle, RadioId subject, Priority priority,
   return true;
 }
 
-void FrameBuilder::list_items(Cycle cycle, std::size_t weight_limit, Digest& digest) const {
+bool FrameBuilder::list_items(Cycle cycle, std::size_t weight_limit, Digest& digest) const {
   const Schedule& schedule = context_.schedule;
   digest.clear();
   // New notices come first. Repeated ones and needs leave half of the frame to the reports.
@@ -121,15 +121,16 @@ void FrameBuilder::list_items(Cycle cycle, std::size_t weight_limit, Digest& dig
     if (!visit_subjects(schedule, cycle, [&](RadioId subject) {
           return add_items(cycle, subject, priority, weight_limit, digest);
         })) {
-      return;
+      return priority > Priority::new_anchors;
     }
   }
+  return true;
 }
 
-bool FrameBuilder::build_frame(Cycle cycle, const FloodHeader& header, std::size_t capacity_bytes,
+bool FrameBuilder::build_frame(Cycle cycle, FloodHeader& header, std::size_t capacity_bytes,
                                Digest& digest, Body& body) const {
   return fit_digest(capacity_bytes, digest, body, [&](std::size_t weight_limit) {
-    list_items(cycle, weight_limit, digest);
+    header.has_backlog = !list_items(cycle, weight_limit, digest);
     encode_flood_frame(context_.schedule, cycle, header, digest, body);
   });
 }

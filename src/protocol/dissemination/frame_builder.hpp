@@ -17,7 +17,7 @@ class FrameBuilder {
   /// `relay_labels` are those of the adjacent relays.
   [[nodiscard]] bool is_frame_due(Cycle cycle, LabelSet relay_labels) const;
   /// Sets `digest` and `body`. Returns false if even `header` exceeds `capacity_bytes`.
-  bool build_frame(Cycle cycle, const FloodHeader& header, std::size_t capacity_bytes,
+  bool build_frame(Cycle cycle, FloodHeader& header, std::size_t capacity_bytes,
                    Digest& digest, Body& body) const;
 
  private:
@@ -32,7 +32,8 @@ class FrameBuilder {
   /// Returns false if it has stopped at `weight_limit`; see `get_weight`.
   bool add_items(Cycle cycle, RadioId subject, Priority priority, std::size_t weight_limit,
                  Digest& digest) const;
-  void list_items(Cycle cycle, std::size_t weight_limit, Digest& digest) const;
+  /// Returns false if it has left out new reports.
+  bool list_items(Cycle cycle, std::size_t weight_limit, Digest& digest) const;
 
   const Context& context_;
   const SubjectTable& table_;

@@ -14,6 +14,7 @@ constexpr double slot_base_bytes = 32;
 constexpr double slot_bytes_per_radio = 0.73;
 /// Relays on the map are rivals up to this multiple of the estimated range.
 constexpr double rival_range_factor = 1.1;
+constexpr float reserved_share = 0.1F;
 constexpr float min_slots_per_relay = 3;
 
 std::size_t get_nominal_slot_bytes(const Schedule& schedule) {
@@ -91,13 +92,15 @@ void MediumAccess::plan_cycle(Cycle cycle) {
   advance_slot();
 }
 
+int MediumAccess::get_relay_slot_count() const { return slot_count_ - static_cast<int>(reserved_share * slot_count_); }
+
 bool MediumAccess::wins_slot(int index) const {
   const auto get_priority = [&](RadioId radio) {
     return mix_bits((static_cast<std::uint64_t>(cycle_) * slot_count_ + index) * max_radio_count +
                     radio);
   };
   const std::uint64_t own_priority = get_priority(context_.get_own_id());
-  return index < slot_count_ && std::ranges::none_of(rivals_, [&](RadioId radio) {
+  return index < get_relay_slot_count() && std::ranges::none_of(rivals_, [&](RadioId radio) {
            return get_priority(radio) > own_priority;
          });
 }

@@ -16,6 +16,7 @@ constexpr int min_anchor_surplus = 10;
 constexpr int max_step_range_gap = 20;
 constexpr int max_anchor_range_gap = 4;
 /// A subject with a gap is a round closer to turning stale than one without.
+constexpr int anchor_ranges = 1;
 constexpr int gap_urgency = 4;
 
 struct Range {
@@ -143,6 +144,7 @@ RangeNeedList NeedTracker::list_ranges(int relay_deficit, std::size_t max_count)
       continue;
     }
     const bool is_step = need->kind == NeedKind::steps;
+    if (!is_step && !anchor_ranges) continue;
     Range& range = is_step ? steps : anchors;
     if (index - range.last_index > (is_step ? max_step_range_gap : max_anchor_range_gap) ||
         (is_step && schedule.get_shard(*subject) != schedule.get_shard(range.need.first))) {

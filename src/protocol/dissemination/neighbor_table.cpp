@@ -8,6 +8,7 @@ namespace {
 constexpr std::size_t max_adjacent_count = 24;
 /// A relay sends in every cycle, so it is out of range after this many whole cycles of silence.
 constexpr int relay_timeout_cycles = 2;
+constexpr float backlog_gain = 0.3F;
 
 }  // namespace
 
@@ -21,6 +22,8 @@ void NeighborTable::start_cycle(Cycle cycle) {
   std::erase_if(relays_, [&](const AdjacentRelay& relay) {
     return entries_[relay.radio].heard_cycle < cycle - relay_timeout_cycles;
   });
+  const auto count = static_cast<float>(std::ranges::count_if(relays_, &AdjacentRelay::has_backlog));
+  backlog_share_ += (count / std::max(1.0F, static_cast<float>(relays_.size())) - backlog_share_) * backlog_gain;
 }
 
 AdjacentRelay* NeighborTable::record_sender(RadioId sender, float margin_db, bool is_relay) {
@@ -61,6 +64,7 @@ void NeighborTable::record_frame(RadioId sender, float margin_db, const FloodHea
   if (AdjacentRelay* relay = record_sender(sender, margin_db, header.is_relay)) {
     relay->frame_cycle = cycle_;
     relay->deficit = deficit;
+    relay->has_backlog = header.has_backlog;
     const int elapsed_cycles = cycle_ - relay->last_deficit_cycle;
     if (elapsed_cycles > shard_count_) {
       relay->deficit_cycles = 0;

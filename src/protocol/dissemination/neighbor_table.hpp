@@ -30,6 +30,7 @@ struct AdjacentRelay {
   /// For this many cycles, each round has had a positive deficit. It reveals one missing subject.
   int deficit_cycles = 0;
   Cycle last_deficit_cycle = never;
+  bool has_backlog = false;
   std::optional<RelayLinks> links = std::nullopt;
 };
 
@@ -59,6 +60,8 @@ class NeighborTable {
   [[nodiscard]] LabelSet get_reached_labels(RadioId relay) const;
   /// Returns the number of listeners that have stated `coverage` after `since_cycle`.
   [[nodiscard]] int count_listeners(std::uint8_t coverage, Cycle since_cycle) const;
+  /// Returns the smoothed share of the adjacent relays that have ended a cycle with a backlog.
+  [[nodiscard]] float get_backlog_share() const { return backlog_share_; }
   [[nodiscard]] Cycle get_heard_cycle() const { return heard_cycle_; }
   /// Returns the last cycle in which a neighbor became a relay, or invited one.
   [[nodiscard]] Cycle get_join_cycle() const { return join_cycle_; }
@@ -73,6 +76,7 @@ class NeighborTable {
   /// It never grows beyond its initial capacity.
   std::vector<AdjacentRelay> relays_;
   int shard_count_;
+  float backlog_share_ = 0;
   Cycle cycle_ = 0;
   Cycle heard_cycle_ = never;
   Cycle join_cycle_ = never;

@@ -9,6 +9,7 @@ namespace {
 /// The named peer has the first turn after the relay's, and all other frames one of the next.
 constexpr int contention_turn_count = 4;
 /// Windows and timeouts, in slots.
+constexpr int local_power_index = 2;
 constexpr int busy_window = 12;
 constexpr int reply_timeout = 5;
 constexpr int retry_window = 4;
@@ -88,9 +89,14 @@ void PeerAccess::handle_timeout(LocalTimeUs now_us) {
   const std::optional<PeerHeader> header = is_reply
                                                ? responder_.build_frame(*capacity, digest_, body)
                                                : requester_.build_frame(*capacity, digest_, body);
-  if (header) {
+  if (header && header->power_index < local_power_index && !access_.is_reserved(*slot)) {
+    if (is_reply) { responder_.cancel_reply(); return; }
+    request_slot_ = access_.find_turn(cycle_, access_.get_relay_slot_count() + context_.draw_index(std::max(1, access_.get_slot_count() - access_.get_relay_slot_count() - 1)), slot->turn);
+    update_timeout();
+  } else if (header) {
     sent_header_ = *header;
 //DBG{
+    bool dbg_on(const Context&, Cycle); if (dbg_on(context_, cycle_)) fprintf(stderr, "%.2f %s %d >%d pw%d [%d,%d) s%zu a%zu n%zu B%zu\n", slot->start_us / 1e6, is_reply ? "P" : "Q", context_.get_own_id(), header->peer, header->power_index, header->range ? header->range->first : -1, header->range ? header->range->end : -1, digest_.steps.size(), digest_.anchors.size(), digest_.needs.size(), body.size);
     extern double dbg[8]; if (cycle_ >= 36) { dbg[header->power_index ? 2 : 0]++; dbg[header->power_index ? 3 : 1] += body.size + 13; }
 //DBG}
     if (link_.send_if_idle(now_us, *slot, body, header->power_index)) {

@@ -11,6 +11,10 @@ constexpr int crowded_lease_rounds = 2;
 /// A redundant relay resigns in one of this many cycles, so that two rarely rely on each other.
 constexpr int resignation_period = 4;
 constexpr int crowded_invitation_cycles = 8;
+constexpr float coverage_backlog_cost = 0;
+constexpr float absence_backlog_cost = 0;
+constexpr float bypass_backlog_share = 2;
+constexpr int cycle_join = 1;
 constexpr int links_period_cycles = 4;
 
 /// Margins above the sensitivity. A relay states a link below the first as weak, a listener offers
@@ -46,6 +50,10 @@ void RelaySelection::start_cycle(Cycle cycle, double energy_slack) {
   energy_slack_ = energy_slack;
   if (!neighbors_.get_relays().empty() || covered_cycle_ == never) {
     covered_cycle_ = cycle;
+  }
+  // An invitation only selects among competing offers.
+  if (cycle_join && !is_relay_ && !neighbors_.get_relays().empty() && !has_competitor() && estimate_gain() > 1) {
+    start_lease();
   }
 }
 
@@ -123,18 +131,18 @@ float RelaySelection::estimate_bridge_gain() const {
   deficit = are_relays_connected(std::nullopt) ? 0 : deficit;
   // Few neighbors can give only little evidence.
   return static_cast<float>(absence_score) /
-             std::clamp(distant_count / 2, 1.0F, full_absence_score) +
+             std::clamp(distant_count / 2, 1.0F, full_absence_score) / (1 + absence_backlog_cost * distant_count * neighbors_.get_backlog_share() * neighbors_.get_backlog_share()) +
          static_cast<float>(deficit) / std::clamp(distant_count / 2, 1.0F, full_deficit);
 }
 
 float RelaySelection::estimate_gain() const {
   const Cycle join_cycle = neighbors_.get_join_cycle();
   const float coverage_gain = estimate_coverage_gain(
-      std::max(join_cycle, cycle_ - context_.schedule.get_shard_count() - 1));
+      std::max(join_cycle, cycle_ - context_.schedule.get_shard_count() - 1)) / (1 + coverage_backlog_cost * neighbors_.get_backlog_share());
   if (join_cycle >= cycle_ - 1) {
     return coverage_gain + outdated_evidence_share * estimate_bridge_gain();
   }
-  const bool has_weak_link =
+  const bool has_weak_link = neighbors_.get_backlog_share() < bypass_backlog_share &&
       are_relays_connected(std::nullopt) && !are_relays_connected(bypass_offer_db);
   return std::max(coverage_gain + estimate_bridge_gain(), has_weak_link ? 1.0F : 0.0F);
 }

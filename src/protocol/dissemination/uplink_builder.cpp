@@ -10,6 +10,9 @@ namespace {
 
 /// Listeners rank their relays coarsely, so that neighbors ask the same one.
 constexpr int sufficient_surplus = 3;
+constexpr float backlog_levels = 0;
+constexpr float congested_share = 2;
+constexpr float range_backlog_share = 2;
 constexpr float reliable_margin_db = 3;
 
 }  // namespace
@@ -24,7 +27,7 @@ std::uint8_t UplinkBuilder::estimate_load_level(IncidentTimeS time_s) const {
       aboard_count += track.motion == foot_motion ? 0 : 1;
     }
   }
-  return get_load_level(context_, aboard_count, live_count);
+  return std::max<int>(get_load_level(context_, aboard_count, live_count), backlog_levels * neighbors_.get_backlog_share());
 }
 
 bool UplinkBuilder::add_report(ReportInput input, ReportForm form, FloodUplink& uplink) const {
@@ -82,7 +85,7 @@ bool UplinkBuilder::add_optional_fields(Cycle cycle, std::size_t capacity_bytes,
                           std::max(other.deficit, -sufficient_surplus),
                           neighbors_[other.radio].margin_db < reliable_margin_db, other.radio);
       });
-  uplink.needs = needs_.list_ranges(relay.deficit, RangeNeedList::capacity);
+  uplink.needs = needs_.list_ranges(relay.deficit, neighbors_.get_backlog_share() > range_backlog_share ? 0 : RangeNeedList::capacity);
   uplink.relay_label = get_label(relay.radio);
   uplink.forwarded_step = find_uncarried_step(cycle);
   while (!fits_slot()) {
@@ -103,6 +106,7 @@ bool UplinkBuilder::build_uplink(Cycle cycle, const Observation& observation, bo
   ReportInput input{observation};
   input.load_level =
       observation.motion == foot_motion ? 0 : estimate_load_level(observation.time_s);
+  input.congestion_level = neighbors_.get_backlog_share() > congested_share;
   input.attributes.has_emergency = has_emergency;
   input.attributes.sparseness = uplink.is_relay ? 1 : 0;
   // Flag frames deliver a notice that does not fit.

@@ -13,6 +13,7 @@ namespace ridgeline::core {
 
 //DBG{
 double dbg[8];
+bool dbg_on(const Context& c, Cycle cycle) { static const int a = getenv("T0") ? atoi(getenv("T0")) : 1 << 30, b = getenv("T1") ? atoi(getenv("T1")) : 0; const int t = c.schedule.get_report_time_s(cycle); return t >= a && t < b; }
 namespace { struct Stats { double v[16]{}; int c1 = 0; ~Stats() { if (!getenv("ST")) return; std::copy_n(dbg, 4, v + 11); const char* n[] = {"R", "frames", "bytes", "new", "newlate", "rep", "req", "anc", "needs", "upB", "ranges", "direct", "dB", "local", "lB"};
  for (int i = 0; i < 15; ++i) { fprintf(stderr, "%s %.0f ", n[i], v[i] / (c1 - 36)); } } } stats; }
 //DBG}
@@ -128,6 +129,7 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
   }
   FloodUplink uplink;
   selection_.fill_uplink(uplink);
+  uplink.is_recovering = radio_.view.may_have_lost_positions();
   uplink.notice = notices_.find_uplink_notice();
   needs_.update_evidence();
   Body body;
@@ -141,6 +143,7 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
   context_.platform.log_report(context_.model.get_fix(track), observation.time_s);
   radio_.link.send(action_slot_, body, 0);
 //DBG{
+  if (dbg_on(context_, cycle_)) { const Position p = get_cell_center(track.cell); fprintf(stderr, "%.2f U %d (%d,%d) %s p%zu cov%d off%d rng%zu%s\n", action_slot_.start_us / 1e6, context_.get_own_id(), p.east_cm / 10000, p.north_cm / 10000, uplink.anchor ? "A" : "s", uplink.previous_steps.size(), uplink.coverage, uplink.offer, uplink.needs.size(), uplink.is_relay ? " R" : ""); }
   if (cycle_ >= 36) { stats.v[9] += body.size + 11; stats.v[10] += uplink.needs.size(); }
 //DBG}
   if (uplink.notice) {
@@ -169,6 +172,7 @@ void FloodNode::send_frame(LocalTimeUs now_us) {
   assert(body.size <= *capacity && "a frame stays inside its slot");
   radio_.link.send(action_slot_, body, 0);
 //DBG{
+  if (dbg_on(context_, cycle_)) { const Position p = get_cell_center(radio_.table[context_.get_own_id()].track.cell); fprintf(stderr, "%.2f F %d (%d,%d) s%zu a%zu n%zu e%zu B%zu/%zu m%d,%d inv%d%s%s |", action_slot_.start_us / 1e6, context_.get_own_id(), p.east_cm / 10000, p.north_cm / 10000, digest_.steps.size(), digest_.anchors.size(), digest_.needs.size(), digest_.notices.size(), body.size, *capacity, header.missing_counts[0], header.missing_counts[1], header.invitee ? *header.invitee : -1, header.is_relay ? "" : " RESIGN", access_.is_crowded() ? " crowded" : ""); for (auto& r : neighbors_.get_relays()) fprintf(stderr, " %d:%.0f", r.radio, neighbors_[r.radio].margin_db); fprintf(stderr, "\n"); }
   if (cycle_ >= 36) { stats.c1 = cycle_ + 1; stats.v[0] += !selection_.has_sent_in_cycle(); stats.v[1]++; stats.v[2] += body.size + 13; stats.v[7] += digest_.anchors.size(); stats.v[8] += digest_.needs.size();
     for (const StepEntry& e : digest_.steps) { const ItemMask bit = queue_.get_bit(context_.schedule.get_report_time_s(cycle_ - e.cycle_age)); const QueueEntry& q = queue_[e.subject]; stats.v[q.news & bit ? (e.cycle_age ? 4 : 3) : q.requests & bit ? 6 : 5]++; } }
 //DBG}

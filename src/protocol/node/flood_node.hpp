@@ -30,7 +30,7 @@ class FloodNode final : public RadioNode {
   void handle_tick(LocalTimeUs now_us, bool was_paused) override;
   [[nodiscard]] LocalTimeUs get_action_time_us() const override { return std::min(action_us_, peers_.get_next_timeout()); }
   [[nodiscard]] LocalTimeUs get_earliest_slot_access(LocalTimeUs now_us) const override {
-    return std::min(get_action_time_us(), now_us + PeerAccess::min_delay_us);
+    return std::clamp(get_action_time_us(), now_us, now_us + PeerAccess::min_delay_us);
   }
 
   void plan_action(Action action, const Slot& slot);

@@ -103,6 +103,7 @@ void code_frame(Coder& coder, const Schedule& schedule, Cycle cycle, FloodHeader
                 Digest& digest) {
   const int radio_count = schedule.get_radio_count();
   coder.code_fraction(1, 64, header.is_relay);
+  coder.code_flag(8, header.has_backlog);
   if (code_presence(coder, 32, header.invitee)) {
     code_index(coder, radio_count, *header.invitee);
   }

@@ -63,6 +63,8 @@ using MissingCounts = std::array<std::uint16_t, 2>;
 struct FloodHeader {
   /// False in the frame with which the sender resigns.
   bool is_relay = true;
+  /// The frame has had no room for some new reports.
+  bool has_backlog = false;
   /// A listener that is to become a relay.
   std::optional<RadioId> invitee;
   /// The relays that the sender hears.
