@@ -10,16 +10,17 @@ namespace ridgeline::core {
 namespace {
 
 /// A slot's payload has a fixed part, and a part per radio of a shard.
-constexpr double slot_base_bytes = 32;
-constexpr double slot_bytes_per_radio = 0.73;
+constexpr double min_slot_bytes = 64;
+constexpr double slot_base_bytes = 36;
+constexpr double slot_bytes_per_radio = 0.78;
 /// Relays on the map are rivals up to this multiple of the estimated range.
 constexpr double rival_range_factor = 1.1;
-constexpr float reserved_share = 0.1F;
+constexpr float idle_backlog_share = 0;
+constexpr float reserved_share = 0.06F;
 constexpr float min_slots_per_relay = 3;
 
 std::size_t get_nominal_slot_bytes(const Schedule& schedule) {
-  return static_cast<std::size_t>(slot_base_bytes +
-                                  slot_bytes_per_radio * schedule.get_shard_size(0));
+  return static_cast<std::size_t>(std::max(min_slot_bytes, slot_base_bytes + slot_bytes_per_radio * schedule.get_shard_size(0)));
 }
 
 int count_slot_ticks(const Context& context) {
@@ -93,6 +94,8 @@ void MediumAccess::plan_cycle(Cycle cycle) {
 }
 
 int MediumAccess::get_relay_slot_count() const { return slot_count_ - static_cast<int>(reserved_share * slot_count_); }
+
+bool MediumAccess::is_reserved(const Slot& slot) const { return slot.index >= get_relay_slot_count() * slot_ticks_ || neighbors_.get_backlog_share() < idle_backlog_share; }
 
 bool MediumAccess::wins_slot(int index) const {
   const auto get_priority = [&](RadioId radio) {

@@ -24,7 +24,7 @@ class MediumAccess {
   /// Returns the slot with `index` from the start of `turn`, whoever wins it.
   [[nodiscard]] std::optional<Slot> find_turn(Cycle cycle, int index, int turn) const;
   [[nodiscard]] int get_relay_slot_count() const;
-  [[nodiscard]] bool is_reserved(const Slot& slot) const { return slot.index >= get_relay_slot_count() * slot_ticks_; }
+  [[nodiscard]] bool is_reserved(const Slot& slot) const;
   [[nodiscard]] int get_slot_count() const { return slot_count_; }
   /// True if a relay here wins too few slots to send in most cycles.
   [[nodiscard]] bool is_crowded() const;

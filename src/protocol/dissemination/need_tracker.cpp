@@ -8,7 +8,7 @@ namespace ridgeline::core {
 namespace {
 
 /// A smaller difference of counts is repaired when the subjects' next steps reveal the gaps.
-constexpr int min_count_difference = 6;
+constexpr int min_count_difference = 9;
 /// Without such a gap, a listener's relay must lack this many fewer reports, for steps and anchors.
 constexpr int min_step_surplus = 4;
 constexpr int min_anchor_surplus = 10;
@@ -17,6 +17,8 @@ constexpr int max_step_range_gap = 20;
 constexpr int max_anchor_range_gap = 4;
 /// A subject with a gap is a round closer to turning stale than one without.
 constexpr int anchor_ranges = 1;
+constexpr int quiet = 1;
+constexpr int silent_needs = 1;
 constexpr int gap_urgency = 4;
 
 struct Range {
@@ -64,8 +66,8 @@ MissingCounts NeedTracker::get_counts() const {
           static_cast<std::uint16_t>(count_missing(2, false))};
 }
 
-int NeedTracker::record_counts(const MissingCounts& counts) {
-  for (std::size_t age = 1; age <= counts.size(); ++age) {
+int NeedTracker::record_counts(const MissingCounts& counts, bool has_backlog) {
+  for (std::size_t age = 1; !(has_backlog && quiet) && age <= counts.size(); ++age) {
     least_counts_[age] = std::min<int>(least_counts_[age], counts[age - 1]);
   }
   return counts.back() - count_missing(static_cast<int>(counts.size()), false);
@@ -106,6 +108,7 @@ std::optional<NeedEntry> NeedTracker::find_need(RadioId subject) const {
     return std::nullopt;
   }
   std::optional<NeedEntry> need = table_.find_need(subject, due_s);
+  if (need && need->kind == NeedKind::silent && !silent_needs) return std::nullopt;
   if (need) {
     need->kind = need->kind == NeedKind::steps ? need->kind : NeedKind::anchor;
     need->step_mask -= due_s == now_s && need->step_mask > 1 ? need->step_mask % 2 : 0;

@@ -17,7 +17,7 @@ class NeedTracker {
 
   void start_cycle(Cycle cycle);
   /// Call after merging a frame. Returns its sender's `AdjacentRelay::deficit`.
-  int record_counts(const MissingCounts& counts);
+  int record_counts(const MissingCounts& counts, bool has_backlog);
   /// Call with each sent or received frame. Its needs are not listed again in this cycle.
   void record_needs(const Digest& digest);
   /// Compares this radio's counts with the relays'. Call before the methods that find needs.

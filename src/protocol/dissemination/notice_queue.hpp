@@ -16,9 +16,17 @@ class NoticeQueue {
   void merge_notice(const NoticeEntry& entry, bool is_from_relay);
   /// Returns a notice that the relays may lack, for an uplink.
   [[nodiscard]] std::optional<NoticeEntry> find_uplink_notice() const;
+  /// Appends at most `max_count` such notices to `digest`.
+  void list_handovers(std::size_t max_count, Digest& digest) const;
   void record_sent(const NoticeEntry& entry);
 
  private:
+  /// True if the track states the flag, and a raised one keeps arriving with new reports.
+  [[nodiscard]] bool is_delivered_by_track(RadioId subject) const;
+  [[nodiscard]] bool needs_handover(RadioId subject) const;
+  /// Starts with this radio's own notice.
+  template <typename Visit>
+  void visit_handovers(std::size_t max_count, Visit visit) const;
   /// True if no frame has stated a raised flag for so long that it may have been cleared unheard.
   [[nodiscard]] bool is_unconfirmed(RadioId subject) const;
 

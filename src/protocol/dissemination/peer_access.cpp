@@ -12,7 +12,7 @@ constexpr int contention_turn_count = 4;
 constexpr int local_power_index = 2;
 constexpr int busy_window = 12;
 constexpr int reply_timeout = 5;
-constexpr int retry_window = 4;
+constexpr int retry_window = 16;
 constexpr int correction_window = 16;
 
 }  // namespace
@@ -64,6 +64,9 @@ void PeerAccess::record_received(LocalTimeUs now_us, RadioId sender, const PeerH
     if (responder_.is_frame_due() && (is_named || !reply_slot_)) {
       plan_reply(now_us, reply_timeout);
     }
+    if (header.range) {
+      requester_.record_query(sender, *header.range, digest_);
+    }
   } else if (is_named) {
     requester_.record_reply(sender, header);
     request_slot_ = draw_slot(now_us, 0, 1, false);
@@ -89,12 +92,14 @@ void PeerAccess::handle_timeout(LocalTimeUs now_us) {
   const std::optional<PeerHeader> header = is_reply
                                                ? responder_.build_frame(*capacity, digest_, body)
                                                : requester_.build_frame(*capacity, digest_, body);
-  if (header && header->power_index < local_power_index && !access_.is_reserved(*slot)) {
-    if (is_reply) { responder_.cancel_reply(); return; }
+  if (header && !is_reply && !header->range && header->power_index < local_power_index && !access_.is_reserved(*slot)) {
     request_slot_ = access_.find_turn(cycle_, access_.get_relay_slot_count() + context_.draw_index(std::max(1, access_.get_slot_count() - access_.get_relay_slot_count() - 1)), slot->turn);
     update_timeout();
   } else if (header) {
     sent_header_ = *header;
+    for (const NoticeEntry& entry : digest_.notices) {
+      notices_.record_sent(entry);
+    }
 //DBG{
     bool dbg_on(const Context&, Cycle); if (dbg_on(context_, cycle_)) fprintf(stderr, "%.2f %s %d >%d pw%d [%d,%d) s%zu a%zu n%zu B%zu\n", slot->start_us / 1e6, is_reply ? "P" : "Q", context_.get_own_id(), header->peer, header->power_index, header->range ? header->range->first : -1, header->range ? header->range->end : -1, digest_.steps.size(), digest_.anchors.size(), digest_.needs.size(), body.size);
     extern double dbg[8]; if (cycle_ >= 36) { dbg[header->power_index ? 2 : 0]++; dbg[header->power_index ? 3 : 1] += body.size + 13; }

@@ -15,12 +15,12 @@ class PeerAccess {
 
   /// `digest` is a buffer that other components use too.
   PeerAccess(const Context& context, FrameLink& link, const MediumAccess& access,
-             PeerRequester& requester, PeerResponder& responder, Digest& digest)
+             PeerRequester& requester, PeerResponder& responder, NoticeQueue& notices, Digest& digest)
       : context_(context),
         link_(link),
         access_(access),
         requester_(requester),
-        responder_(responder),
+        responder_(responder), notices_(notices),
         digest_(digest) {}
 
   void start_cycle(Cycle cycle);
@@ -46,6 +46,7 @@ class PeerAccess {
   const MediumAccess& access_;
   PeerRequester& requester_;
   PeerResponder& responder_;
+  NoticeQueue& notices_;
   Digest& digest_;
   Cycle cycle_ = 0;
   std::optional<Slot> request_slot_;

@@ -1,7 +1,9 @@
 #include "protocol/dissemination/peer_requester.hpp"
 
 #include <algorithm>
+#include <utility>
 
+#include "protocol/dissemination/digest_fitting.hpp"
 #include "protocol/wire/flood_codec.hpp"
 
 namespace ridgeline::core {
@@ -10,10 +12,10 @@ namespace {
 /// A need in an uplink is cheaper, so a request waits for an entry of this age, or this many gaps.
 constexpr int urgent_age_s = 45;
 constexpr int request_gap_count = 30;
-constexpr int max_failed_request_count = 2;
-constexpr int max_failed_query_count = 8;
+constexpr int max_failed_request_count = 1;
+constexpr int max_failed_query_count = 5;
 /// A frame has the least power that leaves its peer this margin.
-constexpr float peer_margin_db = 12;
+constexpr float peer_margin_db = 8;
 
 }  // namespace
 
@@ -43,9 +45,12 @@ bool PeerRequester::is_request_due() const {
   return false;
 }
 
+std::optional<RadioId> PeerRequester::find_witness() const {
+  return failed_query_count_ < max_failed_query_count ? witnesses_.find_due_witness() : std::nullopt;
+}
+
 bool PeerRequester::is_frame_due() const {
-  return (failed_query_count_ < max_failed_query_count && witnesses_.find_due_witness()) ||
-         is_request_due();
+  return is_handover_due_ || find_witness() || is_request_due();
 }
 
 std::uint8_t PeerRequester::select_power(RadioId peer) const {
@@ -83,49 +88,72 @@ RadioId PeerRequester::select_peer() const {
   return peer;
 }
 
-std::optional<PeerHeader> PeerRequester::build_frame(std::size_t capacity_bytes, Digest& digest,
-                                                     Body& body) {
-  const std::optional<RadioId> witness = witnesses_.find_due_witness();
-  PeerHeader header;
-  if (is_request_due()) {
-    header.peer = select_peer();
-  } else if (witness) {
-    header.peer = *witness;
-    header.range = {witnesses_.get_cursor(*witness), table_.get_size()};
-  } else {
+std::optional<NeedEntry> PeerRequester::find_version(RadioId subject) const {
+  const Track& track = table_[subject].track;
+  if (view_.is_confirmed_since_boot(track) || subject == context_.get_own_id()) {
     return std::nullopt;
   }
-  header.power_index = select_power(header.peer);
-  digest.clear();
-  for (RadioId subject = header.range ? header.range->first : 0; subject < table_.get_size();
-       ++subject) {
-    const Track& track = table_[subject].track;
-    std::optional<NeedEntry> need = header.range ? std::nullopt : find_gap(subject);
-    if (header.range && !view_.is_confirmed_since_boot(track) && subject != context_.get_own_id()) {
-      const IncidentTimeS due_s = context_.schedule.get_due_time_s(subject, cycle_);
-      need = {subject, NeedKind::last_known, 0,
-              std::clamp(due_s, no_time, track.confirmed_time_s)};
-    }
-    if (need && !digest.needs.append(*need) && header.range) {
-      header.range->end = std::min(header.range->end, subject);
+  const IncidentTimeS due_s = context_.schedule.get_due_time_s(subject, cycle_);
+  return NeedEntry{subject, NeedKind::last_known, 0,
+                   std::clamp(due_s, no_time, track.confirmed_time_s)};
+}
+
+void PeerRequester::list_needs(std::size_t weight_limit, PeerHeader& header, Digest& digest) const {
+  RadioId subject = header.range ? header.range->first : 0;
+  for (; subject < table_.get_size(); ++subject) {
+    const std::optional<NeedEntry> need = header.range ? find_version(subject) : find_gap(subject);
+    if (need && (get_weight(digest) >= weight_limit || !digest.needs.append(*need))) {
+      break;
     }
   }
+  if (header.range) {
+    header.range->end = subject;
+  }
+}
+
+std::optional<PeerHeader> PeerRequester::build_frame(std::size_t capacity_bytes, Digest& digest,
+                                                     Body& body) {
+  const std::optional<RadioId> witness = find_witness();
+  const bool is_handover = std::exchange(is_handover_due_, false);
+  PeerHeader header{context_.get_own_id()};
+  if (!is_handover) {
+    header.peer = witness ? *witness : select_peer();
+    header.power_index = select_power(header.peer);
+  }
+  if (witness && !is_handover) {
+    header.range = SubjectRange{witnesses_.get_cursor(*witness)};
+  }
+  const bool fits_slot = fit_digest(capacity_bytes, digest, body, [&](std::size_t weight_limit) {
+    digest.clear();
+    if (is_handover) {
+      notices_.list_handovers(weight_limit / anchor_weight, digest);
+    } else {
+      list_needs(weight_limit, header, digest);
+    }
+    encode_peer_frame(context_.schedule, cycle_, header, digest, body);
+  });
   if (digest.needs.empty() && header.range) {
     witnesses_.record_answer(header.peer, *header.range);
   }
-  while (!digest.needs.empty()) {
-    encode_peer_frame(context_.schedule, cycle_, header, digest, body);
-    if (body.size <= capacity_bytes) {
-      return header;
-    }
-    std::ranges::sort(digest.needs, {}, &NeedEntry::subject);
-    const std::size_t count = digest.needs.size() * capacity_bytes / (body.size + 1);
-    if (header.range) {
-      header.range->end = digest.needs[count].subject;
-    }
-    digest.needs.truncate(count);
+  return fits_slot && get_weight(digest) > 0 ? std::optional(header) : std::nullopt;
+}
+
+void PeerRequester::record_query(RadioId sender, SubjectRange range, Digest& digest) {
+  if (!witnesses_.is_active()) {
+    return;
   }
-  return std::nullopt;
+  std::ranges::sort(digest.needs, {}, &NeedEntry::subject);
+  auto stated = digest.needs.begin();
+  for (RadioId subject = range.first; subject < range.end; ++subject) {
+    const bool is_stated = stated != digest.needs.end() && stated->subject == subject;
+    const std::optional<NeedEntry> own = find_version(subject);
+    if (own && (!is_stated || stated->held_time_s > own->held_time_s)) {
+      witnesses_.record_offer(sender);
+      return;
+    }
+    stated += is_stated ? 1 : 0;
+  }
+  witnesses_.record_answer(sender, range);
 }
 
 void PeerRequester::record_sent(const PeerHeader& header) {

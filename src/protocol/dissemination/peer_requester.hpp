@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/dissemination/need_tracker.hpp"
+#include "protocol/dissemination/notice_queue.hpp"
 #include "protocol/dissemination/witness_table.hpp"
 #include "protocol/state/map_view.hpp"
 #include "protocol/wire/frame_link.hpp"
@@ -13,24 +14,32 @@ class PeerRequester {
  public:
   PeerRequester(const Context& context, const SubjectTable& table, const MapView& view,
                 const NeighborTable& neighbors, const ReportQueue& queue, const NeedTracker& needs,
-                WitnessTable& witnesses)
+                WitnessTable& witnesses, NoticeQueue& notices)
       : context_(context),
         table_(table),
         view_(view),
         neighbors_(neighbors),
         queue_(queue),
         needs_(needs),
-        witnesses_(witnesses) {}
+        witnesses_(witnesses), notices_(notices) {}
 
   void start_cycle(Cycle cycle);
   [[nodiscard]] bool is_frame_due() const;
   /// Sets `digest` and `body`. Returns `nullopt` if there is nothing to ask, or no need fits.
   std::optional<PeerHeader> build_frame(std::size_t capacity_bytes, Digest& digest, Body& body);
   void record_sent(const PeerHeader& header);
+  /// An overheard query states its sender's versions, and so stands in for an answer.
+  void record_query(RadioId sender, SubjectRange range, Digest& digest);
+  /// The next frame is to carry the notices that the relays may lack.
+  void queue_handover() { is_handover_due_ = true; }
   void record_reply(RadioId sender, const PeerHeader& header);
 
  private:
   [[nodiscard]] std::optional<NeedEntry> find_gap(RadioId subject) const;
+  /// Returns the version that a query states, if the subject has been silent since the boot.
+  [[nodiscard]] std::optional<NeedEntry> find_version(RadioId subject) const;
+  void list_needs(std::size_t weight_limit, PeerHeader& header, Digest& digest) const;
+  [[nodiscard]] std::optional<RadioId> find_witness() const;
   [[nodiscard]] bool is_request_due() const;
   [[nodiscard]] RadioId select_peer() const;
   [[nodiscard]] std::uint8_t select_power(RadioId peer) const;
@@ -42,7 +51,9 @@ class PeerRequester {
   const ReportQueue& queue_;
   const NeedTracker& needs_;
   WitnessTable& witnesses_;
+  NoticeQueue& notices_;
   Cycle cycle_ = 0;
+  bool is_handover_due_ = false;
   /// The number of requests since the last reply.
   int unanswered_count_ = 0;
   /// The numbers of requests and of queries in this cycle that have had no reply.

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "protocol/dissemination/digest_fitting.hpp"
+#include "protocol/dissemination/report_queue.hpp"
 #include "protocol/wire/flood_codec.hpp"
 
 namespace ridgeline::core {
@@ -28,7 +29,7 @@ void PeerResponder::record_request(RadioId sender, const PeerHeader& header, con
     // A newer confirmation of the same fix does not change a last known position.
     const bool is_relevant =
         !is_correction || (track.fix_time_s > need.held_time_s &&
-                           track.confirmed_time_s < due_s - request_depth * schedule.get_round_s());
+                           is_silent(schedule, cycle_, track));
     if (is_relevant && table_.has_sendable_track(table_[need.subject], due_s)) {
       items_[need.subject] = table_.find_answer(need, due_s);
       has_items |= items_[need.subject] != 0;

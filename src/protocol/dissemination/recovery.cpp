@@ -42,6 +42,9 @@ void Recovery::start_cycle(Cycle cycle, LocalTimeUs now_us) {
       witnesses_.restart_queries();
     }
   }
+  if (is_complete_) {
+    witnesses_.clear_offers();
+  }
   witnesses_.start_cycle(cycle);
 }
 

@@ -16,6 +16,7 @@ class Recovery {
   void start_cycle(Cycle cycle, LocalTimeUs now_us);
   /// Call once per second.
   void update_view(LocalTimeUs now_us);
+  [[nodiscard]] bool is_complete() const { return is_complete_; }
 
  private:
   /// True if the subject's track is from before the boot, and is not shown.

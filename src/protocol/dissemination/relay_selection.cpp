@@ -6,27 +6,36 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr int lease_rounds = 6;
+constexpr int lease_rounds = 4;
 constexpr int crowded_lease_rounds = 2;
 /// A redundant relay resigns in one of this many cycles, so that two rarely rely on each other.
 constexpr int resignation_period = 4;
 constexpr int crowded_invitation_cycles = 8;
-constexpr float coverage_backlog_cost = 0;
-constexpr float absence_backlog_cost = 0;
-constexpr float bypass_backlog_share = 2;
+constexpr float coverage_backlog_cost = 2;
+constexpr float absence_backlog_cost = 0.9F;
+constexpr float bypass_backlog_share = 0.2F;
 constexpr int cycle_join = 1;
+constexpr float surplus_margin_db = 20;
+constexpr int surplus_relay_count = 4;
+constexpr int moving_motion = 2;
+constexpr float dominating_margin_db = 30;
+constexpr int dominated_cycles = 4;
+constexpr int near_join_cycles = 6;
+constexpr float absent_margin_db = -9;
+constexpr int needs_base = 1;
+constexpr int self_join = 0;
 constexpr int links_period_cycles = 4;
 
 /// Margins above the sensitivity. A relay states a link below the first as weak, a listener offers
 /// to bypass it with two links of the second, and a relay keeps a bypass down to the third.
-constexpr float strong_link_db = 6.5F;
-constexpr float bypass_offer_db = 7;
-constexpr float bypass_keep_db = 3;
+constexpr float strong_link_db = 7;
+constexpr float bypass_offer_db = 6;
+constexpr float bypass_keep_db = 2.5F;
 constexpr float link_hysteresis_db = 1.5F;
 /// A neighbor with this margin hears the same relays, so it is no evidence of a partition.
 constexpr float near_neighbor_db = 25;
 /// One with this margin could probably close the same gap.
-constexpr float competitor_margin_db = 15;
+constexpr float competitor_margin_db = 40;
 /// An invitation values one level of an offer like this much margin, up to the second value.
 constexpr float offer_level_db = 4;
 constexpr float max_valued_margin_db = 8;
@@ -34,10 +43,10 @@ constexpr float max_valued_margin_db = 8;
 /// Each of these justifies a relay: a share of a shard that hears only one relay, an absence score,
 /// and a deficit between relays that are not linked.
 constexpr float single_coverage_share = 0.3F;
-constexpr float full_absence_score = 16;
-constexpr float full_deficit = 8;
+constexpr float full_absence_score = 10;
+constexpr float full_deficit = 4;
 /// The weight of evidence from before a join nearby, which may have closed the gap.
-constexpr float outdated_evidence_share = 0.1F;
+constexpr float outdated_evidence_share = 0.7F;
 
 /// Energy slack, as a share of the battery, below which a relay resigns, and an offer ranks last.
 constexpr double min_relay_slack = 0.001;
@@ -64,8 +73,8 @@ void RelaySelection::start_lease() {
 }
 
 bool RelaySelection::is_strong(RadioId radio, float margin_db) const {
-  return neighbors_[radio].margin_db >= margin_db && !is_driving(table_[radio].track.motion) &&
-         !is_driving(table_[context_.get_own_id()].track.motion);
+  return neighbors_[radio].margin_db >= margin_db && table_[radio].track.motion < moving_motion &&
+         table_[context_.get_own_id()].track.motion < moving_motion;
 }
 
 bool RelaySelection::are_relays_connected(std::optional<float> min_margin_db) const {
@@ -119,7 +128,7 @@ float RelaySelection::estimate_bridge_gain() const {
     if (neighbors_[radio].heard_cycle >= round_cycle &&
         neighbors_[radio].margin_db < near_neighbor_db) {
       ++distant_count;
-      absence_score += queue_.get_absence_score(radio);
+      absence_score += neighbors_[radio].margin_db >= absent_margin_db && !(needs_base && table_[radio].has_gap()) ? queue_.get_absence_score(radio) : 0;
     }
   }
   int deficit = 0;
@@ -129,6 +138,10 @@ float RelaySelection::estimate_bridge_gain() const {
                                     : 0);
   }
   deficit = are_relays_connected(std::nullopt) ? 0 : deficit;
+  // A near relay that has just joined probably hears the same radios, and needs time.
+  for (const AdjacentRelay& relay : neighbors_.get_relays()) {
+    if (relay.first_cycle > cycle_ - near_join_cycles && neighbors_[relay.radio].margin_db >= dominating_margin_db) absence_score = 0;
+  }
   // Few neighbors can give only little evidence.
   return static_cast<float>(absence_score) /
              std::clamp(distant_count / 2, 1.0F, full_absence_score) / (1 + absence_backlog_cost * distant_count * neighbors_.get_backlog_share() * neighbors_.get_backlog_share()) +
@@ -166,7 +179,7 @@ void RelaySelection::fill_uplink(FloodUplink& uplink) {
   }
   const float gain = is_relay_ || relay_count == 0 ? 0 : estimate_gain();
   // An invitation only selects among competing offers.
-  if (gain > 1 && !has_competitor()) {
+  if ((gain > 1 && (self_join || !has_competitor())) || (self_join > 1 && gain >= 1)) {
     start_lease();
   }
   uplink.is_relay = is_relay_;
@@ -191,6 +204,19 @@ bool RelaySelection::is_redundant(bool is_crowded) const {
          are_relays_connected(std::nullopt) && (is_crowded || are_relays_connected(bypass_keep_db));
 }
 
+bool RelaySelection::is_dominated() const {
+  const auto relays = neighbors_.get_relays();
+  return std::ranges::any_of(relays, [&](const AdjacentRelay& near) {
+    const auto is_replaced = [&](const AdjacentRelay& relay) {
+      const auto link = std::ranges::find(*near.links, relay.radio, &Link::radio);
+      return relay.radio == near.radio ||
+             (link != near.links->end() && (!link->is_weak || !is_strong(relay.radio, strong_link_db)));
+    };
+    return near.links && near.frame_cycle >= cycle_ - 1 && neighbors_[near.radio].margin_db >= dominating_margin_db &&
+           std::ranges::all_of(relays, is_replaced);
+  }) && neighbors_.count_listeners(1, cycle_ - 2 * context_.schedule.get_shard_count()) == 0;
+}
+
 std::optional<RadioId> RelaySelection::select_invitee() const {
   const auto entries = neighbors_.get_entries();
   const auto get_rank = [&](const NeighborEntry& entry) {
@@ -209,6 +235,13 @@ void RelaySelection::fill_header(bool is_crowded, FloodHeader& header) const {
   }
   const int lease_cycles =
       (is_crowded ? crowded_lease_rounds : lease_rounds) * context_.schedule.get_shard_count();
+  const auto senior_count = std::ranges::count_if(neighbors_.get_relays(), [&](const AdjacentRelay& relay) {
+    return relay.radio < context_.get_own_id() && neighbors_[relay.radio].margin_db >= surplus_margin_db;
+  });
+  if ((is_crowded && senior_count >= surplus_relay_count) || (cycle_ > lease_cycle_ + dominated_cycles && is_dominated() && context_.draw_index(2) == 0)) {
+    header.is_relay = false;
+    return;
+  }
   if (cycle_ > lease_cycle_ + lease_cycles && context_.draw_index(resignation_period) == 0 &&
       (energy_slack_ < min_relay_slack || is_redundant(is_crowded))) {
     header.is_relay = false;

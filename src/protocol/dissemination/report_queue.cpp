@@ -8,13 +8,13 @@ namespace {
 /// A relay omits a step's second copy after this many copies from others, or if the step has
 /// reached all adjacent relays and the `Audience::listener_weight` is below the second value.
 constexpr int sufficient_copy_count = 4;
-constexpr int repeat_listener_weight = 12;
+constexpr int repeat_listener_weight = 18;
 /// It omits an anchor only if all three conditions hold, with this weight.
 constexpr int anchor_listener_weight = 6;
 /// The relays that hear an uplink have carried it within this many cycles.
-constexpr int absent_rounds = 3;
-constexpr int anchor_copy_count = 4;
-constexpr int anchor_repeat = 1;
+constexpr int absent_rounds = 99;
+constexpr int anchor_copy_count = 3;
+constexpr int anchor_repeat = 0;
 constexpr int overdue_cycles = 2;
 constexpr int max_absence_count = 3;
 
@@ -84,6 +84,7 @@ void ReportQueue::merge_step(RadioId subject, IncidentTimeS time_s, const Step& 
 void ReportQueue::merge_anchor(RadioId subject, const Track& track) {
   if (table_.merge_anchor(subject, track)) {
     queue_news(entries_[subject], anchor_bit);
+    last_known_cycle_ = is_silent(context_.schedule, cycle_, track) ? cycle_ : last_known_cycle_;
   }
 }
 

@@ -33,6 +33,11 @@ struct QueueEntry {
   bool is_forwarded = false;
 };
 
+/// True if `track` is too old for steps to continue it.
+inline bool is_silent(const Schedule& schedule, Cycle cycle, const Track& track) {
+  return track.confirmed_time_s < schedule.get_report_time_s(cycle) - request_depth * schedule.get_round_s();
+}
+
 /// Merges received reports into the subject table, and queues them for forwarding.
 class ReportQueue {
  public:
@@ -49,6 +54,8 @@ class ReportQueue {
   void queue_answer(const RangeNeed& need);
   void record_sent(const Digest& digest);
 
+  /// See `FloodUplink::has_last_known_news`.
+  [[nodiscard]] bool has_last_known_news() const { return last_known_cycle_ >= cycle_ - context_.schedule.get_shard_count(); }
   const QueueEntry& operator[](RadioId subject) const { return entries_[subject]; }
   [[nodiscard]] ItemMask get_bit(IncidentTimeS time_s) const;
   /// Returns the items that a frame can carry. A step waits for its base, so that only the relay
@@ -71,6 +78,7 @@ class ReportQueue {
   SubjectTable& table_;
   std::vector<QueueEntry> entries_;
   Cycle cycle_ = 0;
+  Cycle last_known_cycle_ = never;
   Audience audience_;
 };
 

@@ -10,7 +10,7 @@ namespace {
 
 /// Listeners rank their relays coarsely, so that neighbors ask the same one.
 constexpr int sufficient_surplus = 3;
-constexpr float backlog_levels = 0;
+constexpr float backlog_levels = 1.5F;
 constexpr float congested_share = 2;
 constexpr float range_backlog_share = 2;
 constexpr float reliable_margin_db = 3;
@@ -109,9 +109,9 @@ bool UplinkBuilder::build_uplink(Cycle cycle, const Observation& observation, bo
   input.congestion_level = neighbors_.get_backlog_share() > congested_share;
   input.attributes.has_emergency = has_emergency;
   input.attributes.sparseness = uplink.is_relay ? 1 : 0;
-  // Flag frames deliver a notice that does not fit.
-  for (const bool has_notice : {true, false}) {
-    uplink.notice = has_notice ? uplink.notice : std::nullopt;
+  for (const bool has_status : {true, false}) {
+    // Other frames deliver a notice that does not fit, and the status can wait for a round.
+    uplink = has_status ? uplink : FloodUplink{.is_relay = uplink.is_relay};
     for (const ReportForm form :
          {ReportForm::shortest, ReportForm::anchor, ReportForm::driftless_anchor}) {
       if (add_report(input, form, uplink) &&

@@ -6,8 +6,9 @@
 namespace ridgeline::core {
 namespace {
 
-/// At 30% loss, the most of a connected link, this many exchanges fail in 0.1% of the cases.
-constexpr int max_query_count = 10;
+/// At 30% loss, the most of a connected link, this many exchanges fail in 0.5% of the cases.
+constexpr int max_query_count = 8;
+constexpr int recent_rounds = 2;
 constexpr int witness_timeout_rounds = 4;
 
 }  // namespace
@@ -22,26 +23,40 @@ bool WitnessTable::is_responsive(RadioId radio) const {
 }
 
 void WitnessTable::start_cycle(Cycle cycle) {
+  const auto is_heard = [&](RadioId radio, int round_count) {
+    return neighbors_[radio].heard_cycle >= cycle - round_count * shard_count_;
+  };
   const auto get_rank = [&](RadioId radio) {
-    return std::tuple(is_responsive(radio), !neighbors_[radio].is_recovering,
-                      entries_[radio].is_complete, entries_[radio].cursor,
+    const Entry& entry = entries_[radio];
+    return std::tuple(!entry.has_restarted, entry.is_complete,
+                      is_heard(radio, recent_rounds), entry.cursor + entry.query_count > 0,
                       neighbors_[radio].margin_db);
   };
-  auto& witnesses = witnesses_.emplace();
+  WitnessList& witnesses = witnesses_.emplace();
+  offerer_.reset();
   for (RadioId radio = 0; radio < static_cast<RadioId>(entries_.size()); ++radio) {
-    Entry& entry = entries_[radio];
-    // An uplink shows that the link works, and a recovering radio may have got newer tracks.
-    if (neighbors_[radio].uplink_cycle == cycle - 1) {
-      entry.query_count = std::min<int>(entry.query_count, max_query_count - 1);
-      const bool is_outdated = entry.cursor == entries_.size() && neighbors_[radio].is_recovering;
-      entry.cursor = is_outdated ? 0 : entry.cursor;
+    entries_[radio].has_restarted |= neighbors_[radio].is_recovering;
+    if (entries_[radio].has_offer && (!offerer_ || neighbors_[radio].margin_db > neighbors_[*offerer_].margin_db)) {
+      offerer_ = radio;
     }
-    const bool is_heard =
-        neighbors_[radio].heard_cycle >= cycle - witness_timeout_rounds * shard_count_;
-    if ((is_heard || entry.is_complete) && !witnesses.append(radio)) {
+    if ((is_heard(radio, witness_timeout_rounds) || entries_[radio].is_complete) &&
+        !witnesses.append(radio)) {
       RadioId& worst = *std::ranges::min_element(witnesses, {}, get_rank);
       worst = std::ranges::max(worst, radio, {}, get_rank);
     }
+  }
+}
+
+void WitnessTable::record_offer(RadioId neighbor) {
+  if (witnesses_) {
+    entries_[neighbor].cursor = entries_[neighbor].has_offer ? entries_[neighbor].cursor : 0;
+    entries_[neighbor].has_offer = true;
+  }
+}
+
+void WitnessTable::clear_offers() {
+  for (Entry& entry : entries_) {
+    entry.has_offer = false;
   }
 }
 
@@ -50,27 +65,33 @@ void WitnessTable::restart_queries() {
   witnesses_.reset();
 }
 
-void WitnessTable::record_query(RadioId witness) { ++entries_[witness].query_count; }
+void WitnessTable::record_query(RadioId witness) {
+  ++entries_[witness].query_count;
+  entries_[witness].has_offer &= is_responsive(witness);
+}
 
 void WitnessTable::record_answer(RadioId witness, SubjectRange range) {
   Entry& entry = entries_[witness];
   if (range.first <= entry.cursor && range.end > entry.cursor) {
-    entry = {range.end, 0, entry.is_complete || range.end == entries_.size()};
+    entry.cursor = range.end;
+    entry.query_count = 0;
+    entry.is_complete |= range.end == entries_.size();
+    entry.has_offer &= range.end < entries_.size();
   }
 }
 
 std::optional<RadioId> WitnessTable::find_due_witness() const {
   const auto get_order = [&](RadioId radio) {
     return std::tuple(entries_[radio].is_complete, entries_[radio].query_count / 2,
-                      neighbors_[radio].is_recovering, -neighbors_[radio].margin_db);
+                      entries_[radio].has_restarted, -neighbors_[radio].margin_db);
   };
   std::optional<RadioId> due;
-  for (const RadioId radio : witnesses_.value_or(InlineList<RadioId, 4>{})) {
+  for (const RadioId radio : witnesses_.value_or(WitnessList{})) {
     if (is_responsive(radio) && entries_[radio].cursor < entries_.size()) {
       due = std::ranges::min(due.value_or(radio), radio, {}, get_order);
     }
   }
-  return due;
+  return !due && offerer_ && entries_[*offerer_].has_offer ? offerer_ : due;
 }
 
 RadioId WitnessTable::get_confirmed_end() const {

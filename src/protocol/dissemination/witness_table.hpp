@@ -17,10 +17,14 @@ class WitnessTable {
   void start_cycle(Cycle cycle);
   /// Discards all answers.
   void restart_queries();
+  /// The neighbor may hold newer tracks than it has answered with.
+  void record_offer(RadioId neighbor);
+  void clear_offers();
   void record_query(RadioId witness);
   /// The witness has sent each newer track that it holds of the subjects in `range`.
   void record_answer(RadioId witness, SubjectRange range);
 
+  [[nodiscard]] bool is_active() const { return witnesses_.has_value(); }
   /// Returns the witness that is to be asked next.
   [[nodiscard]] std::optional<RadioId> find_due_witness() const;
   /// Returns the first subject that the witness has yet to answer for.
@@ -29,12 +33,16 @@ class WitnessTable {
   [[nodiscard]] RadioId get_confirmed_end() const;
 
  private:
+  using WitnessList = InlineList<RadioId, 4>;
   struct Entry {
     RadioId cursor = 0;
     /// The number of queries since its last answer.
     std::uint8_t query_count = 0;
     /// It has answered for all subjects at least once.
-    bool is_complete = false;
+    bool is_complete : 1 = false;
+    bool has_offer : 1 = false;
+    /// It may have lost positions too, so other witnesses are preferred.
+    bool has_restarted : 1 = false;
   };
 
   [[nodiscard]] bool is_responsive(RadioId radio) const;
@@ -42,7 +50,9 @@ class WitnessTable {
   const NeighborTable& neighbors_;
   int shard_count_;
   std::vector<Entry> entries_;
-  std::optional<InlineList<RadioId, 4>> witnesses_;
+  std::optional<WitnessList> witnesses_;
+  /// The strongest neighbor with an offer. It is asked too, but delays no position.
+  std::optional<RadioId> offerer_;
 };
 
 }  // namespace ridgeline::core

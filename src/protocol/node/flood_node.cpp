@@ -31,8 +31,8 @@ FloodNode::FloodNode(const Provisioning& provisioning, const Settings& settings,
       frame_builder_(context_, radio_.table, queue_, needs_),
       digest_(provisioning.radio_count),
  witnesses_(context_.schedule, neighbors_), recovery_(radio_.table, radio_.view, witnesses_),
- requester_(context_, radio_.table, radio_.view, neighbors_, queue_, needs_, witnesses_), responder_(context_, radio_.table),
- peers_(context_, radio_.link, access_, requester_, responder_, digest_) {}
+ requester_(context_, radio_.table, radio_.view, neighbors_, queue_, needs_, witnesses_, notices_), responder_(context_, radio_.table),
+ peers_(context_, radio_.link, access_, requester_, responder_, notices_, digest_) {}
 
 void FloodNode::handle_clock_step(LocalTimeUs now_us) {
   const Cycle cycle = context_.schedule.get_cycle(radio_.clock.get_slot_time_us(now_us));
@@ -130,6 +130,7 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
   FloodUplink uplink;
   selection_.fill_uplink(uplink);
   uplink.is_recovering = radio_.view.may_have_lost_positions();
+  uplink.has_last_known_news = queue_.has_last_known_news();
   uplink.notice = notices_.find_uplink_notice();
   needs_.update_evidence();
   Body body;
@@ -148,6 +149,9 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
 //DBG}
   if (uplink.notice) {
     notices_.record_sent(*uplink.notice);
+  }
+  if (notices_.find_uplink_notice()) {
+    requester_.queue_handover();
   }
 }
 
@@ -191,6 +195,9 @@ bool FloodNode::receive_uplink(const OpenedFrame& frame, float margin_db) {
     return false;
   }
   neighbors_.record_uplink(frame.sender, margin_db, *uplink);
+  if (uplink->has_last_known_news && !recovery_.is_complete()) {
+    witnesses_.record_offer(frame.sender);
+  }
   if (uplink->notice) {
     notices_.merge_notice(*uplink->notice, false);
   }
@@ -216,7 +223,7 @@ bool FloodNode::receive_relay_frame(const OpenedFrame& frame, float margin_db) {
   responder_.record_anchors(digest_);
   needs_.record_needs(digest_);
   neighbors_.record_frame(frame.sender, margin_db, *header,
-                          needs_.record_counts(header->missing_counts));
+                          needs_.record_counts(header->missing_counts, header->has_backlog));
   selection_.record_received(*header);
   return true;
 }

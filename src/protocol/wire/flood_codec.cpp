@@ -75,8 +75,10 @@ void code_status(Coder& coder, const Schedule& schedule, Cycle cycle, FloodUplin
     code_index(coder, schedule.get_radio_count(), uplink.notice->subject);
     code_uplink_notice(coder, schedule.get_report_time_s(cycle + 1), uplink.notice->notice);
   }
-  coder.code_flag(16, uplink.is_relay);
-  coder.code_flag(32, uplink.is_recovering);
+  // An anchor leaves few bits, and mostly follows a boot.
+  coder.code_flag(uplink.anchor ? 2 : 16, uplink.is_relay);
+  coder.code_flag(uplink.anchor ? 2 : 32, uplink.is_recovering);
+  coder.code_flag(uplink.is_recovering ? 2 : 32, uplink.has_last_known_news);
   UnaryModel<max_coverage> model{{{{3, 1}, {3, 1}}}, {}};
   std::uint32_t shortfall = max_coverage - uplink.coverage;
   code_number(coder, model, shortfall);

@@ -34,20 +34,22 @@ using RangeNeedList = InlineList<RangeNeed, 8>;
 /// All that a radio sends unless it is a relay. The slot gives the sender and the time.
 struct FloodUplink {
   /// If present, this is the report, and the steps are unused.
-  std::optional<Track> anchor;
-  Step step;
+  std::optional<Track> anchor{};
+  Step step{};
   /// The sender's steps that no relay has been heard to carry, newest first.
-  InlineList<Step, request_depth> previous_steps;
+  InlineList<Step, request_depth> previous_steps{};
   /// A neighbor's step of the previous cycle that no relay has been heard to carry.
-  std::optional<StepEntry> forwarded_step;
+  std::optional<StepEntry> forwarded_step{};
   /// The sender's own notice, or another that the relays may lack.
-  std::optional<NoticeEntry> notice;
-  RangeNeedList needs;
+  std::optional<NoticeEntry> notice{};
+  RangeNeedList needs{};
   /// The relay that is to answer `needs`.
   std::uint8_t relay_label = 0;
   bool is_relay = false;
   /// The sender may have lost positions with its storage, and has not caught up yet.
   bool is_recovering = false;
+  /// The sender has lately received a newer track of a silent subject.
+  bool has_last_known_news = false;
   /// The number of relays that a listener hears, up to `max_coverage`.
   std::uint8_t coverage = max_coverage;
   /// How much the sender would add as a relay, on a logarithmic scale. 0 is no offer.
