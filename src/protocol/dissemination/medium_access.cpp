@@ -11,12 +11,11 @@ namespace {
 
 /// A slot's payload has a fixed part, and a part per radio of a shard.
 constexpr double min_slot_bytes = 64;
-constexpr double slot_base_bytes = 36;
+constexpr double slot_base_bytes = 48;
 constexpr double slot_bytes_per_radio = 0.78;
 /// Relays on the map are rivals up to this multiple of the estimated range.
 constexpr double rival_range_factor = 1.1;
-constexpr float idle_backlog_share = 0;
-constexpr float reserved_share = 0.06F;
+constexpr float reserved_share = 0.04F;
 constexpr float min_slots_per_relay = 3;
 
 std::size_t get_nominal_slot_bytes(const Schedule& schedule) {
@@ -93,25 +92,31 @@ void MediumAccess::plan_cycle(Cycle cycle) {
   advance_slot();
 }
 
-int MediumAccess::get_relay_slot_count() const { return slot_count_ - static_cast<int>(reserved_share * slot_count_); }
+int MediumAccess::get_relay_slot_count() const { return slot_count_ - std::max(2, static_cast<int>(reserved_share * slot_count_)); }
 
-bool MediumAccess::is_reserved(const Slot& slot) const { return slot.index >= get_relay_slot_count() * slot_ticks_ || neighbors_.get_backlog_share() < idle_backlog_share; }
+bool MediumAccess::is_reserved(const Slot& slot) const { return slot.index >= get_relay_slot_count() * slot_ticks_; }
 
-bool MediumAccess::wins_slot(int index) const {
+std::optional<int> MediumAccess::find_own_turn(int index) const {
   const auto get_priority = [&](RadioId radio) {
     return mix_bits((static_cast<std::uint64_t>(cycle_) * slot_count_ + index) * max_radio_count +
                     radio);
   };
   const std::uint64_t own_priority = get_priority(context_.get_own_id());
-  return index < get_relay_slot_count() && std::ranges::none_of(rivals_, [&](RadioId radio) {
-           return get_priority(radio) > own_priority;
-         });
+  int turn = 0;
+  for (const RadioId radio : rivals_) {
+    // Carrier sense shows only whether an adjacent relay uses its turn.
+    if (get_priority(radio) > own_priority &&
+        (++turn >= relay_turn_count || std::ranges::count(neighbors_.get_relays(), radio, &AdjacentRelay::radio) == 0)) {
+      return std::nullopt;
+    }
+  }
+  return index < get_relay_slot_count() ? std::optional(turn) : std::nullopt;
 }
 
 void MediumAccess::advance_slot() {
   do {
     ++slot_index_;
-  } while (slot_index_ < slot_count_ && !wins_slot(slot_index_));
+  } while (slot_index_ < slot_count_ && !find_own_turn(slot_index_));
 }
 
 std::optional<Slot> MediumAccess::find_slot() const {
@@ -119,7 +124,15 @@ std::optional<Slot> MediumAccess::find_slot() const {
     return std::nullopt;
   }
   return context_.schedule.get_relay_slot(cycle_, slot_index_ * slot_ticks_,
-                                          slot_ticks_ * (wins_slot(slot_index_ + 1) ? 2 : 1), 0);
+                                          slot_ticks_ * (find_own_turn(slot_index_ + 1) == 0 ? 2 : 1), find_own_turn(slot_index_).value_or(relay_turn_count - 1));
+}
+
+bool MediumAccess::has_first_turn() const {
+  int index = slot_index_;
+  while (index < slot_count_ && find_own_turn(index) != 0) {
+    ++index;
+  }
+  return index < slot_count_;
 }
 
 std::optional<Slot> MediumAccess::find_turn(Cycle cycle, int index, int turn) const {

@@ -8,6 +8,9 @@
 
 namespace ridgeline::core {
 
+/// Relays use the first turns of a slot, and peer frames the others.
+inline constexpr int relay_turn_count = 3;
+
 /// Divides the relay phase into equal slots. Each goes to the relay with the highest hash of slot
 /// and radio number among its *rivals*: the relays whose frames could collide with its own. Radios
 /// need not agree: an unknown rival collides only in the slots that both win.
@@ -21,6 +24,8 @@ class MediumAccess {
   void advance_slot();
   /// Returns the current slot, joined with the next one if the radio wins both.
   [[nodiscard]] std::optional<Slot> find_slot() const;
+  /// True if the radio has the first turn in the current slot or a later one.
+  [[nodiscard]] bool has_first_turn() const;
   /// Returns the slot with `index` from the start of `turn`, whoever wins it.
   [[nodiscard]] std::optional<Slot> find_turn(Cycle cycle, int index, int turn) const;
   [[nodiscard]] int get_relay_slot_count() const;
@@ -32,7 +37,7 @@ class MediumAccess {
  private:
   [[nodiscard]] std::uint32_t get_distance_to_cm(RadioId radio) const;
   [[nodiscard]] std::uint32_t estimate_range_cm() const;
-  [[nodiscard]] bool wins_slot(int index) const;
+  [[nodiscard]] std::optional<int> find_own_turn(int index) const;
 
   const Context& context_;
   const SubjectTable& table_;

@@ -16,9 +16,6 @@ constexpr int min_anchor_surplus = 10;
 constexpr int max_step_range_gap = 20;
 constexpr int max_anchor_range_gap = 4;
 /// A subject with a gap is a round closer to turning stale than one without.
-constexpr int anchor_ranges = 1;
-constexpr int quiet = 1;
-constexpr int silent_needs = 1;
 constexpr int gap_urgency = 4;
 
 struct Range {
@@ -66,8 +63,8 @@ MissingCounts NeedTracker::get_counts() const {
           static_cast<std::uint16_t>(count_missing(2, false))};
 }
 
-int NeedTracker::record_counts(const MissingCounts& counts, bool has_backlog) {
-  for (std::size_t age = 1; !(has_backlog && quiet) && age <= counts.size(); ++age) {
+int NeedTracker::record_counts(const MissingCounts& counts) {
+  for (std::size_t age = 1; age <= counts.size(); ++age) {
     least_counts_[age] = std::min<int>(least_counts_[age], counts[age - 1]);
   }
   return counts.back() - count_missing(static_cast<int>(counts.size()), false);
@@ -108,7 +105,6 @@ std::optional<NeedEntry> NeedTracker::find_need(RadioId subject) const {
     return std::nullopt;
   }
   std::optional<NeedEntry> need = table_.find_need(subject, due_s);
-  if (need && need->kind == NeedKind::silent && !silent_needs) return std::nullopt;
   if (need) {
     need->kind = need->kind == NeedKind::steps ? need->kind : NeedKind::anchor;
     need->step_mask -= due_s == now_s && need->step_mask > 1 ? need->step_mask % 2 : 0;
@@ -130,7 +126,7 @@ std::optional<NeedEntry> NeedTracker::find_listener_need(RadioId subject, int re
   return is_held_by_relay ? need : std::nullopt;
 }
 
-RangeNeedList NeedTracker::list_ranges(int relay_deficit, std::size_t max_count) const {
+RangeNeedList NeedTracker::list_ranges(int relay_deficit) const {
   const Schedule& schedule = context_.schedule;
   std::array<Range, RangeNeedList::capacity + 1> best{};
   const auto close_range = [&](Range& range) {
@@ -147,7 +143,6 @@ RangeNeedList NeedTracker::list_ranges(int relay_deficit, std::size_t max_count)
       continue;
     }
     const bool is_step = need->kind == NeedKind::steps;
-    if (!is_step && !anchor_ranges) continue;
     Range& range = is_step ? steps : anchors;
     if (index - range.last_index > (is_step ? max_step_range_gap : max_anchor_range_gap) ||
         (is_step && schedule.get_shard(*subject) != schedule.get_shard(range.need.first))) {
@@ -164,7 +159,7 @@ RangeNeedList NeedTracker::list_ranges(int relay_deficit, std::size_t max_count)
   close_range(steps);
   close_range(anchors);
   RangeNeedList needs;
-  while (needs.size() < max_count && best[needs.size()].urgency > 0) {
+  while (needs.size() < RangeNeedList::capacity && best[needs.size()].urgency > 0) {
     needs.append(best[needs.size()].need);
   }
   return needs;

@@ -17,7 +17,7 @@ class NeedTracker {
 
   void start_cycle(Cycle cycle);
   /// Call after merging a frame. Returns its sender's `AdjacentRelay::deficit`.
-  int record_counts(const MissingCounts& counts, bool has_backlog);
+  int record_counts(const MissingCounts& counts);
   /// Call with each sent or received frame. Its needs are not listed again in this cycle.
   void record_needs(const Digest& digest);
   /// Compares this radio's counts with the relays'. Call before the methods that find needs.
@@ -25,9 +25,9 @@ class NeedTracker {
 
   [[nodiscard]] MissingCounts get_counts() const;
   [[nodiscard]] std::optional<NeedEntry> find_need(RadioId subject) const;
-  /// Returns at most `max_count` ranges with a listener's most urgent needs, for a relay with the
+  /// Returns the ranges with a listener's most urgent needs, for a relay with the
   /// given `AdjacentRelay::deficit`.
-  [[nodiscard]] RangeNeedList list_ranges(int relay_deficit, std::size_t max_count) const;
+  [[nodiscard]] RangeNeedList list_ranges(int relay_deficit) const;
   /// True if a relay has lately lacked more than this radio's last report.
   [[nodiscard]] bool is_own_base_missing() const;
 

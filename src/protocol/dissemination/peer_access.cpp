@@ -15,6 +15,10 @@ constexpr int reply_timeout = 5;
 constexpr int retry_window = 16;
 constexpr int correction_window = 16;
 
+int draw_contention_turn(const Context& context) {
+  return relay_turn_count + 1 + context.draw_index(contention_turn_count);
+}
+
 }  // namespace
 
 void PeerAccess::start_cycle(Cycle cycle) {
@@ -24,7 +28,7 @@ void PeerAccess::start_cycle(Cycle cycle) {
   reply_slot_.reset();
   const int window_count = requester_.is_frame_due() ? busy_window : access_.get_slot_count();
   request_slot_ = access_.find_turn(cycle, context_.draw_index(window_count),
-                                    2 + context_.draw_index(contention_turn_count));
+                                    draw_contention_turn(context_));
   update_timeout();
 }
 
@@ -42,7 +46,7 @@ void PeerAccess::update_timeout() {
 
 std::optional<Slot> PeerAccess::draw_slot(LocalTimeUs now_us, int skipped_count, int window_count,
                                           bool is_answer) const {
-  const int turn = is_answer ? 1 : 2 + context_.draw_index(contention_turn_count);
+  const int turn = is_answer ? relay_turn_count : draw_contention_turn(context_);
   int index = 0;
   for (std::optional<Slot> slot = access_.find_turn(cycle_, index, turn);
        slot && link_.get_submit_time_us(*slot) < now_us + min_delay_us;) {

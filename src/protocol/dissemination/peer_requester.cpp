@@ -11,7 +11,7 @@ namespace {
 
 /// A need in an uplink is cheaper, so a request waits for an entry of this age, or this many gaps.
 constexpr int urgent_age_s = 45;
-constexpr int request_gap_count = 30;
+constexpr int request_gap_count = 8;
 constexpr int max_failed_request_count = 1;
 constexpr int max_failed_query_count = 5;
 /// A frame has the least power that leaves its peer this margin.

@@ -12,18 +12,13 @@ constexpr int crowded_lease_rounds = 2;
 constexpr int resignation_period = 4;
 constexpr int crowded_invitation_cycles = 8;
 constexpr float coverage_backlog_cost = 2;
-constexpr float absence_backlog_cost = 0.9F;
-constexpr float bypass_backlog_share = 0.2F;
-constexpr int cycle_join = 1;
+constexpr float absence_backlog_cost = 2;
+constexpr float bypass_backlog_share = 0.4F;
 constexpr float surplus_margin_db = 20;
 constexpr int surplus_relay_count = 4;
 constexpr int moving_motion = 2;
 constexpr float dominating_margin_db = 30;
-constexpr int dominated_cycles = 4;
 constexpr int near_join_cycles = 6;
-constexpr float absent_margin_db = -9;
-constexpr int needs_base = 1;
-constexpr int self_join = 0;
 constexpr int links_period_cycles = 4;
 
 /// Margins above the sensitivity. A relay states a link below the first as weak, a listener offers
@@ -35,7 +30,7 @@ constexpr float link_hysteresis_db = 1.5F;
 /// A neighbor with this margin hears the same relays, so it is no evidence of a partition.
 constexpr float near_neighbor_db = 25;
 /// One with this margin could probably close the same gap.
-constexpr float competitor_margin_db = 40;
+constexpr float competitor_margin_db = 45;
 /// An invitation values one level of an offer like this much margin, up to the second value.
 constexpr float offer_level_db = 4;
 constexpr float max_valued_margin_db = 8;
@@ -44,9 +39,9 @@ constexpr float max_valued_margin_db = 8;
 /// and a deficit between relays that are not linked.
 constexpr float single_coverage_share = 0.3F;
 constexpr float full_absence_score = 10;
-constexpr float full_deficit = 4;
+constexpr float full_deficit = 6;
 /// The weight of evidence from before a join nearby, which may have closed the gap.
-constexpr float outdated_evidence_share = 0.7F;
+constexpr float outdated_evidence_share = 0.4F;
 
 /// Energy slack, as a share of the battery, below which a relay resigns, and an offer ranks last.
 constexpr double min_relay_slack = 0.001;
@@ -61,7 +56,7 @@ void RelaySelection::start_cycle(Cycle cycle, double energy_slack) {
     covered_cycle_ = cycle;
   }
   // An invitation only selects among competing offers.
-  if (cycle_join && !is_relay_ && !neighbors_.get_relays().empty() && !has_competitor() && estimate_gain() > 1) {
+  if (!is_relay_ && !neighbors_.get_relays().empty() && !has_competitor() && estimate_gain() > 1) {
     start_lease();
   }
 }
@@ -128,12 +123,12 @@ float RelaySelection::estimate_bridge_gain() const {
     if (neighbors_[radio].heard_cycle >= round_cycle &&
         neighbors_[radio].margin_db < near_neighbor_db) {
       ++distant_count;
-      absence_score += neighbors_[radio].margin_db >= absent_margin_db && !(needs_base && table_[radio].has_gap()) ? queue_.get_absence_score(radio) : 0;
+      absence_score += queue_.get_absence_score(radio);
     }
   }
   int deficit = 0;
   for (const AdjacentRelay& relay : neighbors_.get_relays()) {
-    deficit = std::max(deficit, relay.frame_cycle >= cycle_ - 2
+    deficit = std::max(deficit, relay.frame_cycle >= cycle_ - 2 && relay.links
                                     ? std::max(relay.deficit, relay.deficit_cycles / 2)
                                     : 0);
   }
@@ -178,10 +173,6 @@ void RelaySelection::fill_uplink(FloodUplink& uplink) {
     start_lease();
   }
   const float gain = is_relay_ || relay_count == 0 ? 0 : estimate_gain();
-  // An invitation only selects among competing offers.
-  if ((gain > 1 && (self_join || !has_competitor())) || (self_join > 1 && gain >= 1)) {
-    start_lease();
-  }
   uplink.is_relay = is_relay_;
   if (is_relay_) {
     return;
@@ -202,19 +193,6 @@ bool RelaySelection::is_redundant(bool is_crowded) const {
   return !neighbors_.get_relays().empty() && estimate_coverage_gain(since_cycle) < 1 &&
          estimate_bridge_gain() < 1 && neighbors_.get_leave_cycle() < cycle_ - quiet_cycles &&
          are_relays_connected(std::nullopt) && (is_crowded || are_relays_connected(bypass_keep_db));
-}
-
-bool RelaySelection::is_dominated() const {
-  const auto relays = neighbors_.get_relays();
-  return std::ranges::any_of(relays, [&](const AdjacentRelay& near) {
-    const auto is_replaced = [&](const AdjacentRelay& relay) {
-      const auto link = std::ranges::find(*near.links, relay.radio, &Link::radio);
-      return relay.radio == near.radio ||
-             (link != near.links->end() && (!link->is_weak || !is_strong(relay.radio, strong_link_db)));
-    };
-    return near.links && near.frame_cycle >= cycle_ - 1 && neighbors_[near.radio].margin_db >= dominating_margin_db &&
-           std::ranges::all_of(relays, is_replaced);
-  }) && neighbors_.count_listeners(1, cycle_ - 2 * context_.schedule.get_shard_count()) == 0;
 }
 
 std::optional<RadioId> RelaySelection::select_invitee() const {
@@ -238,7 +216,7 @@ void RelaySelection::fill_header(bool is_crowded, FloodHeader& header) const {
   const auto senior_count = std::ranges::count_if(neighbors_.get_relays(), [&](const AdjacentRelay& relay) {
     return relay.radio < context_.get_own_id() && neighbors_[relay.radio].margin_db >= surplus_margin_db;
   });
-  if ((is_crowded && senior_count >= surplus_relay_count) || (cycle_ > lease_cycle_ + dominated_cycles && is_dominated() && context_.draw_index(2) == 0)) {
+  if (is_crowded && senior_count >= surplus_relay_count) {
     header.is_relay = false;
     return;
   }

@@ -38,8 +38,6 @@ class RelaySelection {
   [[nodiscard]] float estimate_bridge_gain() const;
   [[nodiscard]] float estimate_coverage_gain(Cycle since_cycle) const;
   [[nodiscard]] bool has_competitor() const;
-  /// True if a near relay has all links and listeners of this one.
-  [[nodiscard]] bool is_dominated() const;
   [[nodiscard]] bool is_redundant(bool is_crowded) const;
   [[nodiscard]] std::optional<RadioId> select_invitee() const;
 

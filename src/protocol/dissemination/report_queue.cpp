@@ -12,9 +12,6 @@ constexpr int repeat_listener_weight = 18;
 /// It omits an anchor only if all three conditions hold, with this weight.
 constexpr int anchor_listener_weight = 6;
 /// The relays that hear an uplink have carried it within this many cycles.
-constexpr int absent_rounds = 99;
-constexpr int anchor_copy_count = 3;
-constexpr int anchor_repeat = 0;
 constexpr int overdue_cycles = 2;
 constexpr int max_absence_count = 3;
 
@@ -139,7 +136,7 @@ void ReportQueue::record_copy(RadioId subject, IncidentTimeS time_s, ItemMask it
   if (!needs_repeat(entry)) {
     clear_items(entry.repeats, item);
   }
-  if (item == anchor_bit && entry.copy_count >= anchor_copy_count &&
+  if (item == anchor_bit && entry.copy_count >= sufficient_copy_count &&
       has_reached_relays(entry) && audience_.listener_weight < anchor_listener_weight) {
     clear_items(entry.news, item);
   }
@@ -212,11 +209,8 @@ void ReportQueue::record_sent(const Digest& digest) {
     entry.carried_time_s = std::max(entry.carried_time_s, time_s);
   }
   for (const AnchorEntry& anchor : digest.anchors) {
-    // A listener that misses the answer can ask again only a round later.
     QueueEntry& entry = entries_[anchor.subject];
-    const ItemMask repeat = anchor_repeat ? entry.requests & anchor_bit : 0;
     dequeue_items(entry, get_sendable_items(anchor.subject));
-    entry.repeats |= repeat;
     entry.carried_time_s = anchor.track.confirmed_time_s;
   }
 }
@@ -230,9 +224,6 @@ int ReportQueue::get_absence_score(RadioId subject) const {
     return 0;
   }
   const bool is_overdue = time_s <= context_.schedule.get_report_time_s(cycle_ - overdue_cycles);
-  if (is_overdue && absent_rounds < 99 && entry.carried_time_s <= std::max(no_time, time_s - absent_rounds * context_.schedule.get_round_s())) {
-    return scores.back();
-  }
   return scores.at(entry.absence_count + (is_overdue ? 1 : 0));
 }
 

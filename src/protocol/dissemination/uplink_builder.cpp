@@ -11,8 +11,6 @@ namespace {
 /// Listeners rank their relays coarsely, so that neighbors ask the same one.
 constexpr int sufficient_surplus = 3;
 constexpr float backlog_levels = 1.5F;
-constexpr float congested_share = 2;
-constexpr float range_backlog_share = 2;
 constexpr float reliable_margin_db = 3;
 
 }  // namespace
@@ -85,14 +83,14 @@ bool UplinkBuilder::add_optional_fields(Cycle cycle, std::size_t capacity_bytes,
                           std::max(other.deficit, -sufficient_surplus),
                           neighbors_[other.radio].margin_db < reliable_margin_db, other.radio);
       });
-  uplink.needs = needs_.list_ranges(relay.deficit, neighbors_.get_backlog_share() > range_backlog_share ? 0 : RangeNeedList::capacity);
+  uplink.needs = needs_.list_ranges(relay.deficit);
   uplink.relay_label = get_label(relay.radio);
   uplink.forwarded_step = find_uncarried_step(cycle);
   while (!fits_slot()) {
     if (uplink.forwarded_step) {
       uplink.forwarded_step.reset();
     } else if (uplink.needs.size() > 0) {
-      uplink.needs = needs_.list_ranges(relay.deficit, uplink.needs.size() - 1);
+      uplink.needs.resize(uplink.needs.size() - 1);
     } else {
       return false;
     }
@@ -106,7 +104,6 @@ bool UplinkBuilder::build_uplink(Cycle cycle, const Observation& observation, bo
   ReportInput input{observation};
   input.load_level =
       observation.motion == foot_motion ? 0 : estimate_load_level(observation.time_s);
-  input.congestion_level = neighbors_.get_backlog_share() > congested_share;
   input.attributes.has_emergency = has_emergency;
   input.attributes.sparseness = uplink.is_relay ? 1 : 0;
   for (const bool has_status : {true, false}) {

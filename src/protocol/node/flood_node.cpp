@@ -49,7 +49,14 @@ void FloodNode::handle_tick(LocalTimeUs now_us, bool was_paused) {
 }
 
 void FloodNode::handle_conditional_result(const ConditionalFrame& frame, bool is_sent) {
-  peers_.handle_result(frame.start_us, is_sent);
+  if (frame.slot.cycle != cycle_) {
+    return;
+  }
+  if (frame.slot.turn >= relay_turn_count) {
+    peers_.handle_result(frame.start_us, is_sent);
+  } else if (const auto header = decode_flood_frame(context_.schedule, cycle_, frame.body.get_bytes(), digest_); header && is_sent) {
+    record_sent(*header);
+  }
 }
 
 void FloodNode::update_action_time(LocalTimeUs now_us, bool /*has_stepped*/) {
@@ -161,8 +168,11 @@ void FloodNode::send_frame(LocalTimeUs now_us) {
   }
   needs_.update_evidence();
   // A relay's neighbors rely on a frame in every cycle.
-  const bool is_forced = !selection_.has_sent_in_cycle() && !access_.find_slot();
+  const bool is_forced = !selection_.has_sent_in_cycle() && !access_.has_first_turn();
   if (!is_forced && !frame_builder_.is_frame_due(cycle_, neighbors_.get_relay_labels())) {
+    return;
+  }
+  if (action_slot_.turn > 0 && radio_.link.is_channel_busy()) {
     return;
   }
   FloodHeader header;
@@ -174,12 +184,17 @@ void FloodNode::send_frame(LocalTimeUs now_us) {
     return;
   }
   assert(body.size <= *capacity && "a frame stays inside its slot");
-  radio_.link.send(action_slot_, body, 0);
 //DBG{
   if (dbg_on(context_, cycle_)) { const Position p = get_cell_center(radio_.table[context_.get_own_id()].track.cell); fprintf(stderr, "%.2f F %d (%d,%d) s%zu a%zu n%zu e%zu B%zu/%zu m%d,%d inv%d%s%s |", action_slot_.start_us / 1e6, context_.get_own_id(), p.east_cm / 10000, p.north_cm / 10000, digest_.steps.size(), digest_.anchors.size(), digest_.needs.size(), digest_.notices.size(), body.size, *capacity, header.missing_counts[0], header.missing_counts[1], header.invitee ? *header.invitee : -1, header.is_relay ? "" : " RESIGN", access_.is_crowded() ? " crowded" : ""); for (auto& r : neighbors_.get_relays()) fprintf(stderr, " %d:%.0f", r.radio, neighbors_[r.radio].margin_db); fprintf(stderr, "\n"); }
   if (cycle_ >= 36) { stats.c1 = cycle_ + 1; stats.v[0] += !selection_.has_sent_in_cycle(); stats.v[1]++; stats.v[2] += body.size + 13; stats.v[7] += digest_.anchors.size(); stats.v[8] += digest_.needs.size();
     for (const StepEntry& e : digest_.steps) { const ItemMask bit = queue_.get_bit(context_.schedule.get_report_time_s(cycle_ - e.cycle_age)); const QueueEntry& q = queue_[e.subject]; stats.v[q.news & bit ? (e.cycle_age ? 4 : 3) : q.requests & bit ? 6 : 5]++; } }
 //DBG}
+  if (radio_.link.send_if_idle(now_us, action_slot_, body, 0)) {
+    record_sent(header);
+  }
+}
+
+void FloodNode::record_sent(const FloodHeader& header) {
   selection_.record_sent(header);
   queue_.record_sent(digest_);
   needs_.record_needs(digest_);
@@ -223,7 +238,7 @@ bool FloodNode::receive_relay_frame(const OpenedFrame& frame, float margin_db) {
   responder_.record_anchors(digest_);
   needs_.record_needs(digest_);
   neighbors_.record_frame(frame.sender, margin_db, *header,
-                          needs_.record_counts(header->missing_counts, header->has_backlog));
+                          needs_.record_counts(header->missing_counts));
   selection_.record_received(*header);
   return true;
 }
@@ -253,7 +268,7 @@ void FloodNode::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, floa
   if (frame.slot.kind == SlotKind::uplink) {
     is_valid = receive_uplink(frame, margin_db);
   } else {
-    is_valid = frame.slot.turn == 0 ? receive_relay_frame(frame, margin_db) : receive_peer_frame(now_us, frame);
+    is_valid = frame.slot.turn < relay_turn_count ? receive_relay_frame(frame, margin_db) : receive_peer_frame(now_us, frame);
   }
   if (!is_valid) {
     context_.platform.count_refusal(Refusal::malformed, 1);

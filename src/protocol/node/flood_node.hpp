@@ -39,6 +39,8 @@ class FloodNode final : public RadioNode {
   void start_cycle(LocalTimeUs now_us);
   void send_uplink(LocalTimeUs now_us);
   void send_frame(LocalTimeUs now_us);
+  /// The frame is in `digest_`.
+  void record_sent(const FloodHeader& header);
   /// These return false for a malformed message.
   bool receive_uplink(const OpenedFrame& frame, float margin_db);
   bool receive_peer_frame(LocalTimeUs now_us, const OpenedFrame& frame);
