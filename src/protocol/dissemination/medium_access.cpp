@@ -94,7 +94,7 @@ void MediumAccess::plan_cycle(Cycle cycle) {
 
 int MediumAccess::get_relay_slot_count() const { return slot_count_ - std::max(2, static_cast<int>(reserved_share * slot_count_)); }
 
-bool MediumAccess::is_reserved(const Slot& slot) const { return slot.index >= get_relay_slot_count() * slot_ticks_; }
+bool MediumAccess::is_reserved(const Slot& slot) const { return slot.index >= get_relay_slot_count() * slot_ticks_ || neighbors_.is_channel_idle(); }
 
 std::optional<int> MediumAccess::find_own_turn(int index) const {
   const auto get_priority = [&](RadioId radio) {

@@ -7,11 +7,11 @@
 namespace ridgeline::core {
 namespace {
 
-/// A smaller difference of counts is repaired when the subjects' next steps reveal the gaps.
-constexpr int min_count_difference = 9;
-/// Without such a gap, a listener's relay must lack this many fewer reports, for steps and anchors.
-constexpr int min_step_surplus = 4;
-constexpr int min_anchor_surplus = 10;
+/// These are shares of a shard. A smaller difference of counts is repaired when the subjects' next steps reveal the gaps.
+constexpr float min_difference_share = 0.06F;
+/// Without such a gap, a listener's relay must lack this much less, for steps and anchors.
+constexpr float step_surplus_share = 0.025F;
+constexpr float anchor_surplus_share = 0.07F;
 /// A range continues over this many subjects without a need.
 constexpr int max_step_range_gap = 20;
 constexpr int max_anchor_range_gap = 4;
@@ -24,6 +24,10 @@ struct Range {
   int last_index = 0;
   int urgency = 0;
 };
+
+int scale_shard(const Schedule& schedule, float share) {
+  return 1 + static_cast<int>(share * static_cast<float>(schedule.get_shard_size(0)));
+}
 
 }  // namespace
 
@@ -85,16 +89,16 @@ bool NeedTracker::is_own_base_missing() const {
 
 void NeedTracker::update_evidence() {
   for (int age = 1; age <= context_.schedule.get_shard_count(); ++age) {
-    is_behind_[age] = count_missing(age, false) - least_counts_[age] >= min_count_difference;
+    is_behind_[age] = count_missing(age, false) - least_counts_[age] >= scale_shard(context_.schedule, min_difference_share);
   }
 }
 
-std::optional<NeedEntry> NeedTracker::find_need(RadioId subject) const {
+std::optional<NeedEntry> NeedTracker::describe_need(RadioId subject) const {
   const Schedule& schedule = context_.schedule;
   const Subject& state = table_[subject];
   const IncidentTimeS now_s = schedule.get_report_time_s(cycle_);
   if (state.track.confirmed_time_s >= now_s - schedule.get_round_s() ||
-      subject == context_.get_own_id() || is_listed_[subject]) {
+      subject == context_.get_own_id()) {
     return std::nullopt;
   }
   // The reports of this cycle are still on their way, so those of a round earlier count instead.
@@ -122,7 +126,7 @@ std::optional<NeedEntry> NeedTracker::find_listener_need(RadioId subject, int re
       state.has_gap()
           ? relay_deficit < 0 || queue_[subject].carried_time_s > state.track.confirmed_time_s
           : -relay_deficit >=
-                (need->kind == NeedKind::steps ? min_step_surplus : min_anchor_surplus);
+                scale_shard(context_.schedule, need->kind == NeedKind::steps ? step_surplus_share : anchor_surplus_share);
   return is_held_by_relay ? need : std::nullopt;
 }
 

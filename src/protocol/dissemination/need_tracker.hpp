@@ -24,7 +24,9 @@ class NeedTracker {
   void update_evidence();
 
   [[nodiscard]] MissingCounts get_counts() const;
-  [[nodiscard]] std::optional<NeedEntry> find_need(RadioId subject) const;
+  [[nodiscard]] std::optional<NeedEntry> describe_need(RadioId subject) const;
+  /// Like `describe_need`, unless a frame of this cycle has listed the subject.
+  [[nodiscard]] std::optional<NeedEntry> find_need(RadioId subject) const { return is_listed_[subject] ? std::nullopt : describe_need(subject); }
   /// Returns the ranges with a listener's most urgent needs, for a relay with the
   /// given `AdjacentRelay::deficit`.
   [[nodiscard]] RangeNeedList list_ranges(int relay_deficit) const;

@@ -1,6 +1,7 @@
 #include "protocol/dissemination/neighbor_table.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace ridgeline::core {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 constexpr std::size_t max_adjacent_count = 24;
 /// A relay sends in every cycle, so it is out of range after this many whole cycles of silence.
 constexpr int relay_timeout_cycles = 2;
+constexpr float idle_busy_share = 0.06F;
 constexpr float backlog_gain = 0.3F;
 
 }  // namespace
@@ -19,6 +21,7 @@ NeighborTable::NeighborTable(const Schedule& schedule)
 
 void NeighborTable::start_cycle(Cycle cycle) {
   cycle_ = cycle;
+  last_busy_share_ = std::exchange(cycle_busy_share_, 0.0F);
   std::erase_if(relays_, [&](const AdjacentRelay& relay) {
     return entries_[relay.radio].heard_cycle < cycle - relay_timeout_cycles;
   });
@@ -76,6 +79,10 @@ void NeighborTable::record_frame(RadioId sender, float margin_db, const FloodHea
       relay->links = header.links;
     }
   }
+}
+
+bool NeighborTable::is_channel_idle() const {
+  return std::max(last_busy_share_, cycle_busy_share_) < idle_busy_share;
 }
 
 LabelSet NeighborTable::get_relay_labels() const {

@@ -49,6 +49,8 @@ class NeighborTable {
 
   void start_cycle(Cycle cycle);
   void record_uplink(RadioId sender, float margin_db, const FloodUplink& uplink);
+  /// Call with the share of the cycle that each received frame of the relay phase has taken.
+  void record_airtime(float cycle_share) { cycle_busy_share_ += cycle_share; }
   void record_frame(RadioId sender, float margin_db, const FloodHeader& header, int deficit);
 
   const NeighborEntry& operator[](RadioId radio) const { return entries_[radio]; }
@@ -62,6 +64,8 @@ class NeighborTable {
   [[nodiscard]] int count_listeners(std::uint8_t coverage, Cycle since_cycle) const;
   /// Returns the smoothed share of the adjacent relays that have ended a cycle with a backlog.
   [[nodiscard]] float get_backlog_share() const { return backlog_share_; }
+  /// True if relay frames have lately taken so little time that other frames rarely disturb them.
+  [[nodiscard]] bool is_channel_idle() const;
   [[nodiscard]] Cycle get_heard_cycle() const { return heard_cycle_; }
   /// Returns the last cycle in which a neighbor became a relay, or invited one.
   [[nodiscard]] Cycle get_join_cycle() const { return join_cycle_; }
@@ -77,6 +81,8 @@ class NeighborTable {
   std::vector<AdjacentRelay> relays_;
   int shard_count_;
   float backlog_share_ = 0;
+  float cycle_busy_share_ = 0;
+  float last_busy_share_ = 0;
   Cycle cycle_ = 0;
   Cycle heard_cycle_ = never;
   Cycle join_cycle_ = never;

@@ -12,8 +12,7 @@ namespace {
 /// A need in an uplink is cheaper, so a request waits for an entry of this age, or this many gaps.
 constexpr int urgent_age_s = 45;
 constexpr int request_gap_count = 8;
-constexpr int max_failed_request_count = 1;
-constexpr int max_failed_query_count = 5;
+constexpr int max_failure_count = 5;
 /// A frame has the least power that leaves its peer this margin.
 constexpr float peer_margin_db = 8;
 
@@ -25,19 +24,18 @@ void PeerRequester::start_cycle(Cycle cycle) {
 }
 
 std::optional<NeedEntry> PeerRequester::find_gap(RadioId subject) const {
-  return table_[subject].has_gap() ? needs_.find_need(subject) : std::nullopt;
+  return table_[subject].has_gap() ? needs_.describe_need(subject) : std::nullopt;
 }
 
 bool PeerRequester::is_request_due() const {
-  if (failed_request_count_ >= max_failed_request_count) {
+  if (failed_request_count_ >= (neighbors_.is_channel_idle() ? max_failure_count : 1)) {
     return false;
   }
   const IncidentTimeS now_s = context_.schedule.get_report_time_s(cycle_);
   int gap_count = 0;
   for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
     const Subject& state = table_[subject];
-    // The base of this cycle's step may still be on its way.
-    if (find_gap(subject) && state.log_time_s >= now_s - context_.schedule.get_round_s() &&
+    if (find_gap(subject) &&
         (++gap_count >= request_gap_count || state.track.confirmed_time_s <= now_s - urgent_age_s)) {
       return true;
     }
@@ -46,7 +44,7 @@ bool PeerRequester::is_request_due() const {
 }
 
 std::optional<RadioId> PeerRequester::find_witness() const {
-  return failed_query_count_ < max_failed_query_count ? witnesses_.find_due_witness() : std::nullopt;
+  return failed_query_count_ < max_failure_count ? witnesses_.find_due_witness() : std::nullopt;
 }
 
 bool PeerRequester::is_frame_due() const {

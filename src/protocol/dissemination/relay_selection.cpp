@@ -19,6 +19,8 @@ constexpr int surplus_relay_count = 4;
 constexpr int moving_motion = 2;
 constexpr float dominating_margin_db = 30;
 constexpr int near_join_cycles = 6;
+constexpr float lone_gain = 1.01F;
+constexpr float distant_divisor = 2;
 constexpr int links_period_cycles = 4;
 
 /// Margins above the sensitivity. A relay states a link below the first as weak, a listener offers
@@ -56,7 +58,7 @@ void RelaySelection::start_cycle(Cycle cycle, double energy_slack) {
     covered_cycle_ = cycle;
   }
   // An invitation only selects among competing offers.
-  if (!is_relay_ && !neighbors_.get_relays().empty() && !has_competitor() && estimate_gain() > 1) {
+  if (!is_relay_ && !neighbors_.get_relays().empty() && !has_competitor() && estimate_gain() >= lone_gain) {
     start_lease();
   }
 }
@@ -139,8 +141,8 @@ float RelaySelection::estimate_bridge_gain() const {
   }
   // Few neighbors can give only little evidence.
   return static_cast<float>(absence_score) /
-             std::clamp(distant_count / 2, 1.0F, full_absence_score) / (1 + absence_backlog_cost * distant_count * neighbors_.get_backlog_share() * neighbors_.get_backlog_share()) +
-         static_cast<float>(deficit) / std::clamp(distant_count / 2, 1.0F, full_deficit);
+             std::clamp(distant_count / distant_divisor, 1.0F, full_absence_score) / (1 + absence_backlog_cost * distant_count * neighbors_.get_backlog_share() * neighbors_.get_backlog_share()) +
+         static_cast<float>(deficit) / std::clamp(distant_count / distant_divisor, 1.0F, full_deficit);
 }
 
 float RelaySelection::estimate_gain() const {

@@ -46,6 +46,10 @@ void FloodNode::handle_tick(LocalTimeUs now_us, bool was_paused) {
     recovery_.restart_timers(now_us);
   }
   recovery_.update_view(now_us);
+//DBG{
+  static const int subj = getenv("SUBJ") ? atoi(getenv("SUBJ")) : -1; static char seen[9000]; static char rel[9000];
+  if (subj >= 0 && dbg_on(context_, cycle_)) { const char st = radio_.view.is_confirmed_since_boot(radio_.table[subj].track) ? 2 : radio_.table[subj].has_gap(); const int id = context_.get_own_id(); const double t = radio_.clock.get_time_us(now_us) / 1e6; if (st != seen[id]) fprintf(stderr, "%.0f X %d%s%s\n", t, id, is_relay() ? "R" : "", st == 2 ? "" : "g"); seen[id] = st; if (rel[id] != is_relay()) fprintf(stderr, "%.0f X %s%d\n", t, is_relay() ? "+" : "-", id); rel[id] = is_relay(); }
+//DBG}
 }
 
 void FloodNode::handle_conditional_result(const ConditionalFrame& frame, bool is_sent) {
@@ -268,6 +272,7 @@ void FloodNode::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, floa
   if (frame.slot.kind == SlotKind::uplink) {
     is_valid = receive_uplink(frame, margin_db);
   } else {
+    neighbors_.record_airtime(static_cast<float>(get_airtime_us(context_.provisioning.radio, frame.body.size() + sender_bytes + tag_bytes)) / 1e6F / static_cast<float>(context_.schedule.get_cycle_s()));
     is_valid = frame.slot.turn < relay_turn_count ? receive_relay_frame(frame, margin_db) : receive_peer_frame(now_us, frame);
   }
   if (!is_valid) {
