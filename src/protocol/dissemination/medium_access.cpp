@@ -14,7 +14,8 @@ constexpr double min_slot_bytes = 64;
 constexpr double slot_base_bytes = 48;
 constexpr double slot_bytes_per_radio = 0.78;
 /// Relays on the map are rivals up to this multiple of the estimated range.
-constexpr double rival_range_factor = 1.1;
+constexpr double rival_range_factor = 1.2;
+constexpr int avoid_hidden = 1;
 constexpr float reserved_share = 0.04F;
 constexpr float min_slots_per_relay = 3;
 
@@ -96,17 +97,39 @@ int MediumAccess::get_relay_slot_count() const { return slot_count_ - std::max(2
 
 bool MediumAccess::is_reserved(const Slot& slot) const { return slot.index >= get_relay_slot_count() * slot_ticks_ || neighbors_.is_channel_idle(); }
 
+std::uint64_t MediumAccess::get_priority(Cycle cycle, int index, RadioId radio) const {
+  return mix_bits((static_cast<std::uint64_t>(cycle) * slot_count_ + index) * max_radio_count + radio);
+}
+
+int MediumAccess::count_slots(std::int64_t duration_us) const {
+  const std::int64_t slot_us = context_.schedule.get_relay_slot(0, 0, slot_ticks_, 0).length_us;
+  return static_cast<int>(std::clamp<std::int64_t>((duration_us + slot_us - 1) / slot_us, 0, slot_count_));
+}
+
+bool MediumAccess::is_adjacent(RadioId radio) const {
+  return std::ranges::count(neighbors_.get_relays(), radio, &AdjacentRelay::radio) > 0;
+}
+
+bool MediumAccess::has_hidden_winner(Cycle cycle, int index) const {
+  std::uint64_t audible_priority = 0;
+  std::uint64_t hidden_priority = 0;
+  for (const AdjacentRelay& relay : neighbors_.get_relays()) {
+    audible_priority = std::max(audible_priority, get_priority(cycle, index, relay.radio));
+    for (const Link& link : relay.links.value_or(RelayLinks{})) {
+      std::uint64_t& priority = link.radio == context_.get_own_id() ? audible_priority : hidden_priority;
+      priority = std::max(priority, get_priority(cycle, index, link.radio));
+    }
+  }
+  return avoid_hidden && index < get_relay_slot_count() && hidden_priority > audible_priority;
+}
+
 std::optional<int> MediumAccess::find_own_turn(int index) const {
-  const auto get_priority = [&](RadioId radio) {
-    return mix_bits((static_cast<std::uint64_t>(cycle_) * slot_count_ + index) * max_radio_count +
-                    radio);
-  };
-  const std::uint64_t own_priority = get_priority(context_.get_own_id());
+  const std::uint64_t own_priority = get_priority(cycle_, index, context_.get_own_id());
   int turn = 0;
   for (const RadioId radio : rivals_) {
     // Carrier sense shows only whether an adjacent relay uses its turn.
-    if (get_priority(radio) > own_priority &&
-        (++turn >= relay_turn_count || std::ranges::count(neighbors_.get_relays(), radio, &AdjacentRelay::radio) == 0)) {
+    if (get_priority(cycle_, index, radio) > own_priority &&
+        (++turn >= relay_turn_count || !is_adjacent(radio))) {
       return std::nullopt;
     }
   }
@@ -136,6 +159,9 @@ bool MediumAccess::has_first_turn() const {
 }
 
 std::optional<Slot> MediumAccess::find_turn(Cycle cycle, int index, int turn) const {
+  while (has_hidden_winner(cycle, index)) {
+    ++index;
+  }
   if (index >= slot_count_) {
     return std::nullopt;
   }

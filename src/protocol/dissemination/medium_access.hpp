@@ -26,15 +26,20 @@ class MediumAccess {
   [[nodiscard]] std::optional<Slot> find_slot() const;
   /// True if the radio has the first turn in the current slot or a later one.
   [[nodiscard]] bool has_first_turn() const;
-  /// Returns the slot with `index` from the start of `turn`, whoever wins it.
+  /// Returns `turn` of the first slot from `index` on whose winner this radio can sense.
   [[nodiscard]] std::optional<Slot> find_turn(Cycle cycle, int index, int turn) const;
   [[nodiscard]] int get_relay_slot_count() const;
   [[nodiscard]] bool is_reserved(const Slot& slot) const;
+  /// Returns the number of slots that start within `duration_us` of the first.
+  [[nodiscard]] int count_slots(std::int64_t duration_us) const;
   [[nodiscard]] int get_slot_count() const { return slot_count_; }
   /// True if a relay here wins too few slots to send in most cycles.
   [[nodiscard]] bool is_crowded() const;
 
  private:
+  [[nodiscard]] std::uint64_t get_priority(Cycle cycle, int index, RadioId radio) const;
+  [[nodiscard]] bool is_adjacent(RadioId radio) const;
+  [[nodiscard]] bool has_hidden_winner(Cycle cycle, int index) const;
   [[nodiscard]] std::uint32_t get_distance_to_cm(RadioId radio) const;
   [[nodiscard]] std::uint32_t estimate_range_cm() const;
   [[nodiscard]] std::optional<int> find_own_turn(int index) const;

@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t max_adjacent_count = 24;
 /// A relay sends in every cycle, so it is out of range after this many whole cycles of silence.
 constexpr int relay_timeout_cycles = 2;
-constexpr float idle_busy_share = 0.06F;
+constexpr float idle_busy_share = 0.03F;
 constexpr float backlog_gain = 0.3F;
 
 }  // namespace

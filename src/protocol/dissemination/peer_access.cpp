@@ -11,7 +11,7 @@ constexpr int contention_turn_count = 4;
 /// Windows and timeouts, in slots.
 constexpr int local_power_index = 2;
 constexpr int busy_window = 12;
-constexpr int reply_timeout = 5;
+constexpr int reply_timeout = 8;
 constexpr int retry_window = 16;
 constexpr int correction_window = 16;
 
@@ -47,11 +47,8 @@ void PeerAccess::update_timeout() {
 std::optional<Slot> PeerAccess::draw_slot(LocalTimeUs now_us, int skipped_count, int window_count,
                                           bool is_answer) const {
   const int turn = is_answer ? relay_turn_count : draw_contention_turn(context_);
-  int index = 0;
-  for (std::optional<Slot> slot = access_.find_turn(cycle_, index, turn);
-       slot && link_.get_submit_time_us(*slot) < now_us + min_delay_us;) {
-    slot = access_.find_turn(cycle_, ++index, turn);
-  }
+  const Slot first = context_.schedule.get_relay_slot(cycle_, 0, 1, turn);
+  const int index = access_.count_slots(now_us + min_delay_us - link_.get_submit_time_us(first));
   return access_.find_turn(cycle_, index + skipped_count + context_.draw_index(window_count), turn);
 }
 

@@ -10,11 +10,11 @@ namespace ridgeline::core {
 namespace {
 
 /// A need in an uplink is cheaper, so a request waits for an entry of this age, or this many gaps.
-constexpr int urgent_age_s = 45;
-constexpr int request_gap_count = 8;
+constexpr int urgent_age_s = 50;
+constexpr int request_gap_count = 20;
 constexpr int max_failure_count = 5;
 /// A frame has the least power that leaves its peer this margin.
-constexpr float peer_margin_db = 8;
+constexpr float peer_margin_db = 12;
 
 }  // namespace
 

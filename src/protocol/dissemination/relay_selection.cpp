@@ -12,14 +12,14 @@ constexpr int crowded_lease_rounds = 2;
 constexpr int resignation_period = 4;
 constexpr int crowded_invitation_cycles = 8;
 constexpr float coverage_backlog_cost = 2;
-constexpr float absence_backlog_cost = 2;
+constexpr float absence_backlog_cost = 1;
 constexpr float bypass_backlog_share = 0.4F;
 constexpr float surplus_margin_db = 20;
 constexpr int surplus_relay_count = 4;
 constexpr int moving_motion = 2;
 constexpr float dominating_margin_db = 30;
 constexpr int near_join_cycles = 6;
-constexpr float lone_gain = 1.01F;
+constexpr float lone_gain = 0.45F;
 constexpr float distant_divisor = 2;
 constexpr int links_period_cycles = 4;
 
@@ -32,7 +32,7 @@ constexpr float link_hysteresis_db = 1.5F;
 /// A neighbor with this margin hears the same relays, so it is no evidence of a partition.
 constexpr float near_neighbor_db = 25;
 /// One with this margin could probably close the same gap.
-constexpr float competitor_margin_db = 45;
+constexpr float competitor_margin_db = 50;
 /// An invitation values one level of an offer like this much margin, up to the second value.
 constexpr float offer_level_db = 4;
 constexpr float max_valued_margin_db = 8;
