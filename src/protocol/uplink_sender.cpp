@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "protocol/dissemination/load_level.hpp"
 #include "protocol/uplink_codec.hpp"
 
 namespace ridgeline::core {
@@ -138,22 +139,7 @@ std::uint8_t UplinkSender::measure_load_level(const Observation& observation) co
   if (state_.context.is_large()) {
     return get_load_level(state_.context, state_.table.get_size() / 2, state_.table.get_size()) + 1;
   }
-  int live_count = 0;
-  int aboard_count = 0;
-  for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
-    const Track& track = state_.table[subject].track;
-    if (track.confirmed_time_s != no_time &&
-        std::int64_t{observation.time_s - track.confirmed_time_s} * 1000 < stale_age_ms) {
-      ++live_count;
-      aboard_count += track.motion != foot_motion ? 1 : 0;
-    }
-  }
-  // A radio that has only a part of the map assumes that the rest is alike.
-  const int radio_count = state_.table.get_size();
-  const bool is_partial = state_.is_catching_up || state_.neighborhood.has_backlog();
-  return is_partial && live_count > 0
-             ? get_load_level(state_.context, aboard_count * radio_count / live_count, radio_count)
-             : get_load_level(state_.context, aboard_count, live_count);
+  return estimate_load_level(state_.context, state_.table, observation.time_s);
 }
 
 /// True if a subject is reporting, but requests have not brought its anchor for rounds.

@@ -10,12 +10,12 @@ namespace ridgeline::core {
 namespace {
 
 /// A slot's payload has a fixed part, and a part per radio of a shard.
-constexpr double min_slot_bytes = 64;
 constexpr double slot_base_bytes = 48;
 constexpr double slot_bytes_per_radio = 0.78;
+constexpr double min_slot_bytes = 64;
 /// Relays on the map are rivals up to this multiple of the estimated range.
 constexpr double rival_range_factor = 1.2;
-constexpr int avoid_hidden = 1;
+/// The last slots of a cycle are reserved for peer frames.
 constexpr float reserved_share = 0.04F;
 constexpr float min_slots_per_relay = 3;
 
@@ -93,9 +93,9 @@ void MediumAccess::plan_cycle(Cycle cycle) {
   advance_slot();
 }
 
-int MediumAccess::get_relay_slot_count() const { return slot_count_ - std::max(2, static_cast<int>(reserved_share * slot_count_)); }
+int MediumAccess::get_relay_slot_count() const { return slot_count_ - std::max(std::min(2, slot_count_ / 4), static_cast<int>(reserved_share * static_cast<float>(slot_count_))); }
 
-bool MediumAccess::is_reserved(const Slot& slot) const { return slot.index >= get_relay_slot_count() * slot_ticks_ || neighbors_.is_channel_idle(); }
+bool MediumAccess::has_spare_time(const Slot& slot) const { return slot.index >= get_relay_slot_count() * slot_ticks_ || neighbors_.is_channel_idle(); }
 
 std::uint64_t MediumAccess::get_priority(Cycle cycle, int index, RadioId radio) const {
   return mix_bits((static_cast<std::uint64_t>(cycle) * slot_count_ + index) * max_radio_count + radio);
@@ -120,7 +120,7 @@ bool MediumAccess::has_hidden_winner(Cycle cycle, int index) const {
       priority = std::max(priority, get_priority(cycle, index, link.radio));
     }
   }
-  return avoid_hidden && index < get_relay_slot_count() && hidden_priority > audible_priority;
+  return index < get_relay_slot_count() && hidden_priority > audible_priority;
 }
 
 std::optional<int> MediumAccess::find_own_turn(int index) const {
@@ -166,6 +166,11 @@ std::optional<Slot> MediumAccess::find_turn(Cycle cycle, int index, int turn) co
     return std::nullopt;
   }
   return context_.schedule.get_relay_slot(cycle, index * slot_ticks_, slot_ticks_, turn);
+}
+
+std::optional<Slot> MediumAccess::draw_reserved_slot(Cycle cycle, int turn) const {
+  const int first_index = get_relay_slot_count();
+  return find_turn(cycle, first_index + context_.draw_index(std::max(1, slot_count_ - first_index - 1)), turn);
 }
 
 bool MediumAccess::is_crowded() const {

@@ -13,7 +13,8 @@ inline constexpr int relay_turn_count = 3;
 
 /// Divides the relay phase into equal slots. Each goes to the relay with the highest hash of slot
 /// and radio number among its *rivals*: the relays whose frames could collide with its own. Radios
-/// need not agree: an unknown rival collides only in the slots that both win.
+/// need not agree: an unknown rival collides only in the slots that both win. The relays with
+/// the next hashes have the next turns, if they can sense those before them.
 class MediumAccess {
  public:
   MediumAccess(const Context& context, const SubjectTable& table, const NeighborTable& neighbors);
@@ -28,8 +29,10 @@ class MediumAccess {
   [[nodiscard]] bool has_first_turn() const;
   /// Returns `turn` of the first slot from `index` on whose winner this radio can sense.
   [[nodiscard]] std::optional<Slot> find_turn(Cycle cycle, int index, int turn) const;
-  [[nodiscard]] int get_relay_slot_count() const;
-  [[nodiscard]] bool is_reserved(const Slot& slot) const;
+  /// True if no relay may use the slot, or the channel is idle.
+  [[nodiscard]] bool has_spare_time(const Slot& slot) const;
+  /// Returns `turn` of a slot that no relay may use, and that leaves another one for a reply.
+  [[nodiscard]] std::optional<Slot> draw_reserved_slot(Cycle cycle, int turn) const;
   /// Returns the number of slots that start within `duration_us` of the first.
   [[nodiscard]] int count_slots(std::int64_t duration_us) const;
   [[nodiscard]] int get_slot_count() const { return slot_count_; }
@@ -37,6 +40,7 @@ class MediumAccess {
   [[nodiscard]] bool is_crowded() const;
 
  private:
+  [[nodiscard]] int get_relay_slot_count() const;
   [[nodiscard]] std::uint64_t get_priority(Cycle cycle, int index, RadioId radio) const;
   [[nodiscard]] bool is_adjacent(RadioId radio) const;
   [[nodiscard]] bool has_hidden_winner(Cycle cycle, int index) const;

@@ -9,7 +9,9 @@ namespace {
 constexpr std::size_t max_adjacent_count = 24;
 /// A relay sends in every cycle, so it is out of range after this many whole cycles of silence.
 constexpr int relay_timeout_cycles = 2;
+/// The share of a cycle that received frames take on an idle channel.
 constexpr float idle_busy_share = 0.03F;
+/// The weight of the last cycle in the backlog share.
 constexpr float backlog_gain = 0.3F;
 
 }  // namespace

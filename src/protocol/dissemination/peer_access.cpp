@@ -6,10 +6,11 @@
 namespace ridgeline::core {
 namespace {
 
-/// The named peer has the first turn after the relay's, and all other frames one of the next.
+/// The named peer has the first turn after the relays', and all other frames one of the next.
 constexpr int contention_turn_count = 4;
+/// A request with this much less than full power disturbs only its sender's crew.
+constexpr double local_attenuation_db = 20;
 /// Windows and timeouts, in slots.
-constexpr int local_power_index = 2;
 constexpr int busy_window = 12;
 constexpr int reply_timeout = 8;
 constexpr int retry_window = 16;
@@ -17,6 +18,12 @@ constexpr int correction_window = 16;
 
 int draw_contention_turn(const Context& context) {
   return relay_turn_count + 1 + context.draw_index(contention_turn_count);
+}
+
+/// Carrier sense cannot keep a strong frame from colliding with distant relays' frames.
+bool needs_reserved_slot(const RadioParameters& radio, const PeerHeader& header) {
+  return !header.is_reply && !header.range &&
+         radio.tx_power_dbm[0] - radio.tx_power_dbm[header.power_index] < local_attenuation_db;
 }
 
 }  // namespace
@@ -93,8 +100,8 @@ void PeerAccess::handle_timeout(LocalTimeUs now_us) {
   const std::optional<PeerHeader> header = is_reply
                                                ? responder_.build_frame(*capacity, digest_, body)
                                                : requester_.build_frame(*capacity, digest_, body);
-  if (header && !is_reply && !header->range && header->power_index < local_power_index && !access_.is_reserved(*slot)) {
-    request_slot_ = access_.find_turn(cycle_, access_.get_relay_slot_count() + context_.draw_index(std::max(1, access_.get_slot_count() - access_.get_relay_slot_count() - 1)), slot->turn);
+  if (header && needs_reserved_slot(context_.provisioning.radio, *header) && !access_.has_spare_time(*slot)) {
+    request_slot_ = access_.draw_reserved_slot(cycle_, slot->turn);
     update_timeout();
   } else if (header) {
     sent_header_ = *header;

@@ -12,6 +12,7 @@ namespace {
 /// A need in an uplink is cheaper, so a request waits for an entry of this age, or this many gaps.
 constexpr int urgent_age_s = 50;
 constexpr int request_gap_count = 20;
+/// The unanswered frames per cycle. On a busy channel, a radio sends only one such request.
 constexpr int max_failure_count = 5;
 /// A frame has the least power that leaves its peer this margin.
 constexpr float peer_margin_db = 12;

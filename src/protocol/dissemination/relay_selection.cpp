@@ -11,16 +11,10 @@ constexpr int crowded_lease_rounds = 2;
 /// A redundant relay resigns in one of this many cycles, so that two rarely rely on each other.
 constexpr int resignation_period = 4;
 constexpr int crowded_invitation_cycles = 8;
-constexpr float coverage_backlog_cost = 2;
-constexpr float absence_backlog_cost = 1;
-constexpr float bypass_backlog_share = 0.4F;
-constexpr float surplus_margin_db = 20;
+/// On a crowded channel, a relay resigns at once if it hears this many with a lower number and at
+/// least this margin. Link lists are too short to show that such a dense group is redundant.
 constexpr int surplus_relay_count = 4;
-constexpr int moving_motion = 2;
-constexpr float dominating_margin_db = 30;
-constexpr int near_join_cycles = 6;
-constexpr float lone_gain = 0.45F;
-constexpr float distant_divisor = 2;
+constexpr float surplus_margin_db = 20;
 constexpr int links_period_cycles = 4;
 
 /// Margins above the sensitivity. A relay states a link below the first as weak, a listener offers
@@ -31,7 +25,11 @@ constexpr float bypass_keep_db = 2.5F;
 constexpr float link_hysteresis_db = 1.5F;
 /// A neighbor with this margin hears the same relays, so it is no evidence of a partition.
 constexpr float near_neighbor_db = 25;
-/// One with this margin could probably close the same gap.
+/// A relay with this margin probably hears the same radios. For this many cycles after its join,
+/// their reports may still be on their way.
+constexpr float near_relay_db = 30;
+constexpr int near_join_cycles = 6;
+/// A listener with this margin has the same evidence, and would join at the same time.
 constexpr float competitor_margin_db = 50;
 /// An invitation values one level of an offer like this much margin, up to the second value.
 constexpr float offer_level_db = 4;
@@ -44,6 +42,12 @@ constexpr float full_absence_score = 10;
 constexpr float full_deficit = 6;
 /// The weight of evidence from before a join nearby, which may have closed the gap.
 constexpr float outdated_evidence_share = 0.4F;
+/// A radio without a competitor joins by itself from this gain on.
+constexpr float lone_gain = 0.45F;
+/// A backlog delays reports as a gap does, and leaves no room for optional relays. These weigh
+/// `NeighborTable::get_backlog_share` against coverage, and limit it for bypasses.
+constexpr float coverage_backlog_cost = 2;
+constexpr float bypass_backlog_share = 0.4F;
 
 /// Energy slack, as a share of the battery, below which a relay resigns, and an offer ranks last.
 constexpr double min_relay_slack = 0.001;
@@ -58,7 +62,7 @@ void RelaySelection::start_cycle(Cycle cycle, double energy_slack) {
     covered_cycle_ = cycle;
   }
   // An invitation only selects among competing offers.
-  if (!is_relay_ && !neighbors_.get_relays().empty() && !has_competitor() && estimate_gain() >= lone_gain) {
+  if (!is_relay_ && !neighbors_.get_relays().empty() && energy_slack_ >= min_offer_slack && !has_competitor() && estimate_gain() >= lone_gain) {
     start_lease();
   }
 }
@@ -70,8 +74,8 @@ void RelaySelection::start_lease() {
 }
 
 bool RelaySelection::is_strong(RadioId radio, float margin_db) const {
-  return neighbors_[radio].margin_db >= margin_db && table_[radio].track.motion < moving_motion &&
-         table_[context_.get_own_id()].track.motion < moving_motion;
+  return neighbors_[radio].margin_db >= margin_db && !is_driving(table_[radio].track.motion) &&
+         !is_driving(table_[context_.get_own_id()].track.motion);
 }
 
 bool RelaySelection::are_relays_connected(std::optional<float> min_margin_db) const {
@@ -135,14 +139,18 @@ float RelaySelection::estimate_bridge_gain() const {
                                     : 0);
   }
   deficit = are_relays_connected(std::nullopt) ? 0 : deficit;
-  // A near relay that has just joined probably hears the same radios, and needs time.
-  for (const AdjacentRelay& relay : neighbors_.get_relays()) {
-    if (relay.first_cycle > cycle_ - near_join_cycles && neighbors_[relay.radio].margin_db >= dominating_margin_db) absence_score = 0;
+  if (std::ranges::any_of(neighbors_.get_relays(), [&](const AdjacentRelay& relay) {
+        return relay.first_cycle > cycle_ - near_join_cycles &&
+               neighbors_[relay.radio].margin_db >= near_relay_db;
+      })) {
+    absence_score = 0;
   }
+  const float backlog_share = neighbors_.get_backlog_share();
+  const float delayed_count = distant_count * backlog_share * backlog_share;
   // Few neighbors can give only little evidence.
-  return static_cast<float>(absence_score) /
-             std::clamp(distant_count / distant_divisor, 1.0F, full_absence_score) / (1 + absence_backlog_cost * distant_count * neighbors_.get_backlog_share() * neighbors_.get_backlog_share()) +
-         static_cast<float>(deficit) / std::clamp(distant_count / distant_divisor, 1.0F, full_deficit);
+  return static_cast<float>(absence_score) / (1 + delayed_count) /
+             std::clamp(distant_count / 2, 1.0F, full_absence_score) +
+         static_cast<float>(deficit) / std::clamp(distant_count / 2, 1.0F, full_deficit);
 }
 
 float RelaySelection::estimate_gain() const {
@@ -197,6 +205,19 @@ bool RelaySelection::is_redundant(bool is_crowded) const {
          are_relays_connected(std::nullopt) && (is_crowded || are_relays_connected(bypass_keep_db));
 }
 
+bool RelaySelection::is_resignation_due(bool is_crowded) const {
+  const auto is_senior = [&](const AdjacentRelay& relay) {
+    return relay.radio < context_.get_own_id() && neighbors_[relay.radio].margin_db >= surplus_margin_db;
+  };
+  if (is_crowded && std::ranges::count_if(neighbors_.get_relays(), is_senior) >= surplus_relay_count) {
+    return true;
+  }
+  const int lease_cycles =
+      (is_crowded ? crowded_lease_rounds : lease_rounds) * context_.schedule.get_shard_count();
+  return cycle_ > lease_cycle_ + lease_cycles && context_.draw_index(resignation_period) == 0 &&
+      (energy_slack_ < min_relay_slack || is_redundant(is_crowded));
+}
+
 std::optional<RadioId> RelaySelection::select_invitee() const {
   const auto entries = neighbors_.get_entries();
   const auto get_rank = [&](const NeighborEntry& entry) {
@@ -213,17 +234,7 @@ void RelaySelection::fill_header(bool is_crowded, FloodHeader& header) const {
   if (has_sent_in_cycle()) {
     return;
   }
-  const int lease_cycles =
-      (is_crowded ? crowded_lease_rounds : lease_rounds) * context_.schedule.get_shard_count();
-  const auto senior_count = std::ranges::count_if(neighbors_.get_relays(), [&](const AdjacentRelay& relay) {
-    return relay.radio < context_.get_own_id() && neighbors_[relay.radio].margin_db >= surplus_margin_db;
-  });
-  if (is_crowded && senior_count >= surplus_relay_count) {
-    header.is_relay = false;
-    return;
-  }
-  if (cycle_ > lease_cycle_ + lease_cycles && context_.draw_index(resignation_period) == 0 &&
-      (energy_slack_ < min_relay_slack || is_redundant(is_crowded))) {
+  if (is_resignation_due(is_crowded)) {
     header.is_relay = false;
     return;
   }

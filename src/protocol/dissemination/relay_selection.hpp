@@ -12,7 +12,7 @@ class RelaySelection {
                  const ReportQueue& queue)
       : context_(context), table_(table), neighbors_(neighbors), queue_(queue) {}
 
-  /// For `energy_slack`, see `EnergyBudget::get_slack`.
+  /// A radio without a competitor joins here. For `energy_slack`, see `EnergyBudget::get_slack`.
   void start_cycle(Cycle cycle, double energy_slack);
   /// Sets the role, the coverage and the offer. A radio that hears no relay becomes one here.
   void fill_uplink(FloodUplink& uplink);
@@ -39,6 +39,7 @@ class RelaySelection {
   [[nodiscard]] float estimate_coverage_gain(Cycle since_cycle) const;
   [[nodiscard]] bool has_competitor() const;
   [[nodiscard]] bool is_redundant(bool is_crowded) const;
+  [[nodiscard]] bool is_resignation_due(bool is_crowded) const;
   [[nodiscard]] std::optional<RadioId> select_invitee() const;
 
   const Context& context_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "protocol/dissemination/load_level.hpp"
 #include "protocol/wire/flood_codec.hpp"
 
 namespace ridgeline::core {
@@ -10,23 +11,11 @@ namespace {
 
 /// Listeners rank their relays coarsely, so that neighbors ask the same one.
 constexpr int sufficient_surplus = 3;
-constexpr float backlog_levels = 1.5F;
 constexpr float reliable_margin_db = 3;
+/// Beyond this `NeighborTable::get_backlog_share`, a radio aboard widens its error bound.
+constexpr float loaded_backlog_share = 0.67F;
 
 }  // namespace
-
-std::uint8_t UplinkBuilder::estimate_load_level(IncidentTimeS time_s) const {
-  const IncidentTimeS oldest_s = std::max<IncidentTimeS>(0, time_s - stale_age_ms / 1000);
-  int live_count = 0;
-  int aboard_count = 0;
-  for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
-    if (const Track& track = table_[subject].track; track.confirmed_time_s >= oldest_s) {
-      ++live_count;
-      aboard_count += track.motion == foot_motion ? 0 : 1;
-    }
-  }
-  return std::max<int>(get_load_level(context_, aboard_count, live_count), backlog_levels * neighbors_.get_backlog_share());
-}
 
 bool UplinkBuilder::add_report(ReportInput input, ReportForm form, FloodUplink& uplink) const {
   const Subject& own = table_[context_.get_own_id()];
@@ -102,8 +91,10 @@ bool UplinkBuilder::build_uplink(Cycle cycle, const Observation& observation, bo
                                  std::size_t capacity_bytes, FloodUplink& uplink,
                                  Body& body) const {
   ReportInput input{observation};
-  input.load_level =
-      observation.motion == foot_motion ? 0 : estimate_load_level(observation.time_s);
+  if (observation.motion != foot_motion) {
+    input.load_level = std::max<int>(estimate_load_level(context_, table_, observation.time_s),
+                                     neighbors_.get_backlog_share() > loaded_backlog_share ? 1 : 0);
+  }
   input.attributes.has_emergency = has_emergency;
   input.attributes.sparseness = uplink.is_relay ? 1 : 0;
   for (const bool has_status : {true, false}) {

@@ -27,7 +27,6 @@ class UplinkBuilder {
   /// Adds as many of the optional fields as fit. Returns false if the report alone is too long.
   bool add_optional_fields(Cycle cycle, std::size_t capacity_bytes, FloodUplink& uplink,
                            Body& body) const;
-  [[nodiscard]] std::uint8_t estimate_load_level(IncidentTimeS time_s) const;
   [[nodiscard]] std::optional<StepEntry> find_uncarried_step(Cycle cycle) const;
 
   const Context& context_;
