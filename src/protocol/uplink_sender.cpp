@@ -139,7 +139,7 @@ std::uint8_t UplinkSender::measure_load_level(const Observation& observation) co
   if (state_.context.is_large()) {
     return get_load_level(state_.context, state_.table.get_size() / 2, state_.table.get_size()) + 1;
   }
-  return estimate_load_level(state_.context, state_.table, observation.time_s);
+  return estimate_load_level(state_.context, state_.table, observation.time_s, state_.is_catching_up || state_.neighborhood.has_backlog());
 }
 
 /// True if a subject is reporting, but requests have not brought its anchor for rounds.

@@ -10,9 +10,10 @@ namespace {
 TEST(MassEmergencyTest, SoleHolderReturnsAllFlagsToEveryMap) {
   SimulationOptions options;
   options.thread_count = 1;
-  const Report report =
-      run_simulation(draw_scenario(131'679), Protocol(default_protocol_name), options);
-  EXPECT_EQ(report.violations.counts.at(static_cast<std::size_t>(Check::emergency)), 0);
+  for (const std::string_view name : {default_protocol_name, std::string_view("slotted")}) {
+    const Report report = run_simulation(draw_scenario(131'679), Protocol(name), options);
+    EXPECT_EQ(report.violations.get_count(Check::emergency), 0) << name;
+  }
 }
 
 }  // namespace

@@ -244,6 +244,8 @@ FloodUplink draw_flood_uplink(const Schedule& schedule, Cycle cycle) {
     uplink.relay_label = draw_integer(0, label_count - 1);
   }
   uplink.is_relay = draw_flag();
+  uplink.is_recovering = draw_flag();
+  uplink.has_last_known_news = draw_flag();
   uplink.coverage = draw_integer(0, max_coverage);
   uplink.offer = draw_integer(0, max_offer);
   return uplink;
@@ -252,6 +254,7 @@ FloodUplink draw_flood_uplink(const Schedule& schedule, Cycle cycle) {
 FloodHeader draw_flood_header(const Schedule& schedule) {
   FloodHeader header;
   header.is_relay = draw_flag();
+  header.has_backlog = draw_flag();
   header.invitee = draw_flag() ? std::optional(draw_radio(schedule)) : std::nullopt;
   if (draw_flag()) {
     RelayLinks& links = header.links.emplace();

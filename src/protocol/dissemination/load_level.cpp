@@ -4,7 +4,7 @@
 
 namespace ridgeline::core {
 
-std::uint8_t estimate_load_level(const Context& context, const SubjectTable& table, IncidentTimeS time_s) {
+std::uint8_t estimate_load_level(const Context& context, const SubjectTable& table, IncidentTimeS time_s, bool is_partial) {
   int live_count = 0;
   int aboard_count = 0;
   for (RadioId subject = 0; subject < table.get_size(); ++subject) {
@@ -17,7 +17,6 @@ std::uint8_t estimate_load_level(const Context& context, const SubjectTable& tab
   }
   // A radio that has only a part of the map assumes that the rest is alike.
   const int radio_count = table.get_size();
-  const bool is_partial = is_catching_up || neighborhood.has_backlog();
   return is_partial && live_count > 0
              ? get_load_level(context, aboard_count * radio_count / live_count, radio_count)
              : get_load_level(context, aboard_count, live_count);

@@ -134,7 +134,8 @@ float RelaySelection::estimate_bridge_gain() const {
   }
   int deficit = 0;
   for (const AdjacentRelay& relay : neighbors_.get_relays()) {
-    deficit = std::max(deficit, relay.frame_cycle >= cycle_ - 2 && relay.links
+    // A new relay only seems unconnected, until it has sent its links.
+    deficit = std::max(deficit, relay.frame_cycle >= cycle_ - 2 && (relay.links || relay.first_cycle < cycle_ - 1)
                                     ? std::max(relay.deficit, relay.deficit_cycles / 2)
                                     : 0);
   }

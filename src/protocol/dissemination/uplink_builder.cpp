@@ -92,7 +92,7 @@ bool UplinkBuilder::build_uplink(Cycle cycle, const Observation& observation, bo
                                  Body& body) const {
   ReportInput input{observation};
   if (observation.motion != foot_motion) {
-    input.load_level = std::max<int>(estimate_load_level(context_, table_, observation.time_s),
+    input.load_level = std::max<int>(estimate_load_level(context_, table_, observation.time_s, false),
                                      neighbors_.get_backlog_share() > loaded_backlog_share ? 1 : 0);
   }
   input.attributes.has_emergency = has_emergency;

@@ -91,7 +91,7 @@ struct PeerHeader {
   std::uint8_t power_index = 0;
   /// In a *query*: the needs state the sender's version of each silent subject in this range. In
   /// its answer: the sender holds no newer track of those, other than the frame's anchors.
-  std::optional<SubjectRange> range;
+  std::optional<SubjectRange> range{};
   friend bool operator==(const PeerHeader&, const PeerHeader&) = default;
 };
 

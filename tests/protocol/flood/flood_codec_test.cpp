@@ -63,6 +63,24 @@ RC_GTEST_PROP(FloodCodecTest, FrameRoundTripsWheneverItIsReportedToFit, ()) {
   RC_ASSERT(std::ranges::is_permutation(decoded.notices, digest.notices));
 }
 
+RC_GTEST_PROP(FloodCodecTest, PeerHeaderRoundTrips, ()) {
+  const Schedule schedule = draw_schedule();
+  const int radio_count = schedule.get_radio_count();
+  PeerHeader header;
+  header.peer = draw_integer(0, radio_count - 1);
+  header.is_reply = draw_flag();
+  header.power_index = draw_integer(0, max_power_level_count - 1);
+  if (draw_flag()) {
+    SubjectRange& range = header.range.emplace();
+    range.first = draw_integer(0, radio_count - 1);
+    range.end = draw_integer(range.first, radio_count);
+  }
+  Digest digest(radio_count);
+  Body body;
+  encode_peer_frame(schedule, 100, header, digest, body);
+  RC_ASSERT(decode_peer_frame(schedule, 100, body.get_bytes(), digest) == header);
+}
+
 bool is_in_range(const Schedule& schedule, Cycle cycle, const FloodUplink& uplink) {
   const auto radio_count = static_cast<unsigned>(schedule.get_radio_count());
   return uplink.coverage <= max_coverage && uplink.offer <= max_offer &&

@@ -15,7 +15,7 @@ class FrameBuilderTest : public FloodComponentTest {
     Digest received(radio_count);
     received.anchors.append({subject, make_anchor(subject)});
     received.anchors[0].track.cell = make_cell(subject * 37 % 1000, subject * 91 % 1000);
-    queue.merge_frame(received, 0);
+    queue.merge_frame(4, received, 0);
   }
   bool build_frame(std::size_t capacity_bytes) {
     return builder.build_frame(cycle, header, capacity_bytes, digest, body);

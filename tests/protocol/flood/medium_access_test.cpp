@@ -7,9 +7,9 @@ namespace {
 
 class MediumAccessTest : public FloodComponentTest {
  protected:
-  /// Returns the slots of `radio` in `cycle`, if it hears the relay `adjacent` with `links`.
+  /// Returns the slots of `cycle` in which `radio` has `turn`, if it hears the relay `adjacent` with `links`.
   std::vector<Slot> list_slots(RadioId radio, std::optional<RadioId> adjacent = {},
-                               const RelayLinks& links = {}) {
+                               const RelayLinks& links = {}, int turn = 0) {
     Context radio_context = context;
     radio_context.provisioning.radio_id = radio;
     NeighborTable radio_neighbors(schedule);
@@ -24,7 +24,9 @@ class MediumAccessTest : public FloodComponentTest {
     std::vector<Slot> slots;
     access.plan_cycle(cycle);
     while (const std::optional<Slot> slot = access.find_slot()) {
-      slots.push_back(*slot);
+      if (slot->turn == turn) {
+ slots.push_back(*slot);
+}
       access.advance_slot();
     }
     return slots;
@@ -106,6 +108,44 @@ TEST_F(MediumAccessTest, ShortFramesDoNotRaiseTheRivalCountAtWhichTheChannelIsCr
     ASSERT_EQ(short_frame_access.is_crowded(), access.is_crowded()) << "rival count " << radio + 1;
   }
   EXPECT_TRUE(access.is_crowded());
+}
+
+TEST_F(MediumAccessTest, SecondTurnFollowsOnlyARelayThatCanBeSensed) {
+  const RelayLinks links = make_links({1, 3});
+  std::vector<Slot> second_turns = list_slots(1, 2, links, 1);
+  for (Slot& slot : second_turns) {
+    slot.length_us = 1;
+  }
+  EXPECT_TRUE(has_overlap(second_turns, list_slots(2, 1, make_links({2, 3}))));
+  EXPECT_FALSE(has_overlap(second_turns, list_slots(3, 2, links)));
+}
+
+TEST_F(MediumAccessTest, PeerFramesAvoidTheSlotsOfAHiddenRelay) {
+  record_relay(2, make_links({3}));
+  const MediumAccess access(context, table, neighbors);
+  std::vector<Slot> slots;
+  for (int index = 0; const std::optional<Slot> slot = access.find_turn(cycle, index, 4); ++index) {
+    slots.push_back(*slot);
+  }
+  EXPECT_TRUE(has_overlap(slots, list_slots(2, 3)));
+  EXPECT_FALSE(has_overlap(slots, list_slots(3, 2)));
+}
+
+TEST_F(MediumAccessTest, BusyChannelHasSpareTimeOnlyInSlotsThatNoRelayUses) {
+  const MediumAccess access(context, table, neighbors);
+  const Slot relay_slot = list_slots(1).front();
+  const Slot reserved_slot = access.draw_reserved_slot(cycle, 4).value_or(relay_slot);
+  EXPECT_FALSE(has_overlap({reserved_slot}, list_slots(1)));
+  EXPECT_TRUE(access.has_spare_time(relay_slot));
+  neighbors.record_airtime(0.5F);
+  EXPECT_FALSE(access.has_spare_time(relay_slot));
+  EXPECT_TRUE(access.has_spare_time(reserved_slot));
+}
+
+// A quarter of the relay phase once stayed unused.
+TEST_F(MediumAccessTest, RelaySlotsLastAlmostUntilTheNextCycle) {
+  const std::int64_t unused_us = schedule.get_slot(cycle + 1, SlotKind::uplink, 0).start_us - list_slots(1).back().start_us;
+  EXPECT_LT(unused_us, schedule.get_cycle_s() * microseconds_per_second / 10);
 }
 
 }  // namespace

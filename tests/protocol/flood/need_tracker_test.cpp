@@ -14,7 +14,7 @@ class NeedTrackerTest : public FloodComponentTest {
   /// Receives the subject's last step from a relay, without the step before it.
   void create_gap(RadioId subject) {
     store_track(subject, 2);
-    queue.merge_frame(make_step_digest(subject, (cycle - subject) % shard_count), 0);
+    queue.merge_frame(4, make_step_digest(subject, (cycle - subject) % shard_count), 0);
   }
   [[nodiscard]] std::vector<RangeNeed> list_ranges(int deficit = 0, std::size_t max_count = 8) {
     return copy_to_vector(needs.list_ranges(deficit, max_count));
@@ -61,7 +61,7 @@ TEST_F(NeedTrackerTest, GapIsListedOncePerCycle) {
 TEST_F(NeedTrackerTest, FirstCountIncludesQueuedReports) {
   store_track(3, 1);
   store_track(2);
-  queue.merge_frame(make_step_digest(3, 1), 0);
+  queue.merge_frame(4, make_step_digest(3, 1), 0);
   EXPECT_THAT(needs.get_counts(), ElementsAre(40, 39));
   queue.record_sent(make_step_digest(3, 1));
   EXPECT_THAT(needs.get_counts(), ElementsAre(39, 39));
@@ -78,7 +78,7 @@ TEST_F(NeedTrackerTest, RangesMergeNearbySubjectsOfOneShardInOrderOfUrgency) {
 }
 
 TEST_F(NeedTrackerTest, StepWithoutATrackRequestsTheAnchor) {
-  queue.merge_frame(make_step_digest(3, 1), 0);
+  queue.merge_frame(4, make_step_digest(3, 1), 0);
   EXPECT_THAT(list_ranges(), ElementsAre(RangeNeed{3, 0, 0}));
 }
 

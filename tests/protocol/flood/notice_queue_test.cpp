@@ -60,5 +60,13 @@ TEST_F(NoticeQueueTest, ListenerSendsARaiseThatNoRelayHasStatedForThreeRounds) {
   EXPECT_EQ(notices.find_uplink_notice(), raised);
 }
 
+TEST_F(NoticeQueueTest, RelayRepeatsARaiseInTheTrackOnlyOnceTheSubjectIsSilent) {
+  Track track = make_anchor(raised.subject);
+  track.attributes.has_emergency = true;
+  notices.merge_notice(raised, false);
+  table.merge_anchor(raised.subject, track);
+  EXPECT_THAT(count_copies(raised, 11), testing::ElementsAre(2, 1, 1, 1, 0, 0, 0, 0, 0, 0, 1));
+}
+
 }  // namespace
 }  // namespace ridgeline::core

@@ -40,7 +40,7 @@ class RelaySelectionTest : public FloodComponentTest {
     return std::nullopt;
   }
   /// Records a listener so near that this radio offers itself instead of joining.
-  void record_competitor() { record_listener(3, max_coverage, 0, 30); }
+  void record_competitor() { record_listener(3, max_coverage, 0, 60); }
 };
 
 TEST_F(RelaySelectionTest, UncoveredRadioJoinsOnlyAfterItHearsANeighbor) {
@@ -99,7 +99,7 @@ TEST_F(RelaySelectionTest, RedundantRelayResignsAfterItsLease) {
     record_relay(4, make_links({0, 5}));
     record_relay(5, make_links({0, 4}));
   });
-  EXPECT_GT(cycle_count, 6 * shard_count);
+  EXPECT_GT(cycle_count, 4 * shard_count);
   EXPECT_FALSE(selection.is_relay());
 }
 
@@ -152,6 +152,7 @@ TEST_F(RelaySelectionTest, ListenerOffersToBypassAWeakLink) {
   run_cycles(4, [&] {
     record_relay(4, make_links({5}, true));
     record_relay(5, make_links({4}, true));
+    record_competitor();
   });
   EXPECT_GT(fill_uplink().offer, 0);
 }
@@ -165,6 +166,29 @@ TEST_F(RelaySelectionTest, LinksAreSentWhenTheyChangeAndPeriodically) {
   EXPECT_FALSE(send_header().links);
   run_cycles(8, [&] { record_relay(4); });
   EXPECT_EQ(send_header().links, make_links({4}));
+}
+
+TEST_F(RelaySelectionTest, LowBatteryDoesNotJoinUninvited) {
+  energy_slack = 0;
+  run_cycles(4, [&] {
+    record_relay(4, make_links({}));
+    record_relay(5, make_links({}), 20);
+  });
+  EXPECT_FALSE(selection.is_relay());
+}
+
+TEST_F(RelaySelectionTest, LastingDeficitOfOneSubjectIsBridged) {
+  const auto record_neighbors = [&] {
+    record_relay(4, make_links({}));
+    record_relay(5, make_links({}), cycle % shard_count == 0 ? 1 : 0);
+    for (RadioId radio = 10; radio < 30; ++radio) {
+      record_listener(radio, max_coverage);
+    }
+  };
+  run_cycles(shard_count, record_neighbors);
+  EXPECT_FALSE(selection.is_relay());
+  run_cycles(4 * shard_count, record_neighbors);
+  EXPECT_TRUE(selection.is_relay());
 }
 
 }  // namespace

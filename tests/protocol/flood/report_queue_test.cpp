@@ -25,7 +25,7 @@ TEST_F(ReportQueueTest, StepIsNotSendableUntilItsBaseArrives) {
   store_track(subject, 2);
   queue.merge_uplink(subject, make_step_uplink());
   EXPECT_EQ(queue[subject].news & queue.get_sendable_items(subject), 0);
-  queue.merge_frame(make_step_digest(subject, shard_count), 0);
+  queue.merge_frame(4, make_step_digest(subject, shard_count), 0);
   EXPECT_EQ(queue[subject].news & queue.get_sendable_items(subject),
             get_step_bit(0) | get_step_bit(1));
 }
@@ -57,9 +57,9 @@ TEST_F(ReportQueueTest, SecondCopyIsCanceledOnceAllAdjacentRelaysAreReached) {
   start_cycle();
   receive_step_with_base();
   queue.record_sent(make_step_digest(subject));
-  queue.merge_frame(make_step_digest(subject), get_label_bit(4));
+  queue.merge_frame(4, make_step_digest(subject), get_label_bit(4));
   EXPECT_EQ(queue[subject].get_items(), get_step_bit());
-  queue.merge_frame(make_step_digest(subject), get_label_bit(5));
+  queue.merge_frame(4, make_step_digest(subject), get_label_bit(5));
   EXPECT_EQ(queue[subject].get_items(), 0);
 }
 
@@ -82,7 +82,7 @@ TEST_F(ReportQueueTest, ListenerKeepsOnlyTheStepsThatNoRelayHasCarried) {
   receive_step_with_base();
   advance_cycles(1);
   EXPECT_EQ(queue[subject].news, get_step_bit());
-  queue.merge_frame(make_step_digest(subject, 1), 0);
+  queue.merge_frame(4, make_step_digest(subject, 1), 0);
   advance_cycles(1);
   EXPECT_EQ(queue[subject].get_items(), 0);
 }
@@ -93,7 +93,7 @@ TEST_F(ReportQueueTest, AbsenceScoreGrowsUntilARelayCarriesTheStep) {
   advance_cycles(shard_count);
   queue.merge_uplink(subject, make_step_uplink());
   EXPECT_GT(queue.get_absence_score(subject), 1);
-  queue.merge_frame(make_step_digest(subject), 0);
+  queue.merge_frame(4, make_step_digest(subject), 0);
   EXPECT_EQ(queue.get_absence_score(subject), 0);
 }
 
@@ -103,7 +103,7 @@ TEST_F(ReportQueueTest, StepThatAListenerForwardedStillCountsAsAbsent) {
   FloodUplink uplink;
   uplink.forwarded_step = {subject, 1, delta};
   queue.merge_uplink(4, uplink);
-  queue.merge_frame(make_step_digest(subject, 1), 0);
+  queue.merge_frame(4, make_step_digest(subject, 1), 0);
   EXPECT_EQ(queue.get_absence_score(subject), 1);
   advance_cycles(shard_count - 1);
   queue.merge_uplink(subject, make_step_uplink());
@@ -111,7 +111,7 @@ TEST_F(ReportQueueTest, StepThatAListenerForwardedStillCountsAsAbsent) {
 }
 
 TEST_F(ReportQueueTest, NewAnchorIsSentOnceAndARequestedAnchorTwice) {
-  queue.merge_frame(make_anchor_digest(), 0);
+  queue.merge_frame(4, make_anchor_digest(), 0);
   EXPECT_EQ(queue[subject].news, anchor_bit);
   queue.record_sent(make_anchor_digest());
   EXPECT_EQ(queue[subject].get_items(), 0);
@@ -127,7 +127,7 @@ TEST_F(ReportQueueTest, AnswerOfAnotherRelayCancelsTheRequest) {
   receive_step_with_base();
   queue.queue_answer(NeedEntry{subject, NeedKind::steps, 1});
   EXPECT_EQ(queue[subject].requests, get_step_bit());
-  queue.merge_frame(make_step_digest(subject), 0);
+  queue.merge_frame(4, make_step_digest(subject), 0);
   EXPECT_EQ(queue[subject].requests, 0);
 }
 
@@ -150,7 +150,7 @@ TEST_F(ReportQueueTest, FrameNeverChangesTheOwnTrack) {
   store_track(0, 1);
   Digest digest = make_step_digest(0);
   digest.anchors.append({0, make_anchor(0)});
-  queue.merge_frame(digest, 0);
+  queue.merge_frame(4, digest, 0);
   EXPECT_EQ(table[0].track, make_anchor(0, 1));
   EXPECT_EQ(queue[0].carried_time_s, get_time_s(0));
 }

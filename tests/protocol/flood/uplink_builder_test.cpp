@@ -23,7 +23,7 @@ class UplinkBuilderTest : public FloodComponentTest {
     ASSERT_TRUE(build_uplink());
     queue.merge_uplink(0, uplink);
     if (is_carried) {
-      queue.merge_frame(make_step_digest(0), 0);
+      queue.merge_frame(4, make_step_digest(0), 0);
     }
     advance_cycles(shard_count);
   }
@@ -75,7 +75,7 @@ TEST_F(UplinkBuilderTest, ForwardsTheUncarriedStepOfTheStrongestNeighbor) {
   store_neighbor_step(2, 5);
   store_neighbor_step(5, 10);
   store_neighbor_step(8, 20);
-  queue.merge_frame(make_step_digest(8, 1), 0);
+  queue.merge_frame(4, make_step_digest(8, 1), 0);
   ASSERT_TRUE(build_uplink());
   EXPECT_EQ(uplink.forwarded_step, (StepEntry{5, 1, delta}));
 }
@@ -83,7 +83,7 @@ TEST_F(UplinkBuilderTest, ForwardsTheUncarriedStepOfTheStrongestNeighbor) {
 TEST_F(UplinkBuilderTest, NeedsAddressTheRelayThatLacksTheFewestReports) {
   record_relay(4, {}, 5);
   record_relay(37, {}, -5);
-  queue.merge_frame(make_step_digest(8, 1), 0);
+  queue.merge_frame(4, make_step_digest(8, 1), 0);
   ASSERT_TRUE(build_uplink());
   EXPECT_THAT(copy_to_vector(uplink.needs), testing::ElementsAre(RangeNeed{8, 0, 0}));
   EXPECT_EQ(uplink.relay_label, get_label(37));
@@ -92,7 +92,7 @@ TEST_F(UplinkBuilderTest, NeedsAddressTheRelayThatLacksTheFewestReports) {
 TEST_F(UplinkBuilderTest, DropsTheForwardedStepThenTheNeedsThenTheNotice) {
   record_relay(4);
   store_neighbor_step(2, 5);
-  queue.merge_frame(make_step_digest(8, 1), 0);
+  queue.merge_frame(4, make_step_digest(8, 1), 0);
   emergency.handle_request(true, get_time_s(0));
   using Fields = std::tuple<bool, bool, bool>;
   std::vector<Fields> field_sets;

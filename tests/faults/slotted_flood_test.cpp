@@ -1,0 +1,45 @@
+#include <gtest/gtest.h>
+
+#include <filesystem>
+
+#include "fuzz/fault_search.hpp"
+#include "fuzz/random_scenario.hpp"
+#include "simulator/simulation.hpp"
+
+namespace ridgeline {
+namespace {
+
+void expect_no_failure(const Scenario& scenario) {
+  SimulationOptions options;
+  options.thread_count = 1;
+  const Report report = run_simulation(scenario, Protocol("slotted"), options);
+  for (const SearchFailure& failure : find_failures(report)) {
+    ADD_FAILURE() << failure.description;
+  }
+}
+
+class SlottedFloodScenarioTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(SlottedFloodScenarioTest, KeepsEveryPromiseAndRecovers) {
+  expect_no_failure(
+      load_scenario(std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY) / GetParam()));
+}
+
+// docs/slotted-flood.md lists the misses in overlapping.toml.
+INSTANTIATE_TEST_SUITE_P(Files, SlottedFloodScenarioTest,
+                         testing::Values("all-restart.toml", "restart-old.toml",
+                                         "restart-empty.toml", "partition-heals.toml",
+                                         "relays-killed.toml", "emergency.toml"));
+
+/// Over 200 radios of a camp once became relays, and none could resign.
+TEST(SlottedFloodSearchTest, CampRecoversFromMassRestartsWith308Emergencies) {
+  expect_no_failure(draw_scenario(12));
+}
+
+/// The status flags once made the first anchor too long for its uplink, 26 km from the origin.
+TEST(SlottedFloodSearchTest, RestartedRadioFarFromTheOriginIsShown) {
+  expect_no_failure(draw_scenario(244));
+}
+
+}  // namespace
+}  // namespace ridgeline

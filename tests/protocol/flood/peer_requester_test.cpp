@@ -1,0 +1,95 @@
+#include "protocol/flood/peer_fixture.hpp"
+
+namespace ridgeline::core {
+namespace {
+
+class PeerRequesterTest : public PeerTest {
+ protected:
+  static constexpr RadioId relay = 4;
+  static constexpr RadioId crewmate = 7;
+
+  void SetUp() override {
+    PeerTest::SetUp();
+    requester.start_cycle(cycle);
+    record_relay(relay);
+  }
+  void create_gap(int held_round_age) {
+    store_track(3, held_round_age);
+    queue.merge_frame(relay, make_step_digest(3), 0);
+  }
+  PeerHeader send_frame(std::size_t capacity_bytes = 200) {
+    const std::optional<PeerHeader> header = requester.build_frame(capacity_bytes, digest, body);
+    EXPECT_TRUE(header);
+    requester.record_sent(header.value_or(PeerHeader{}));
+    return header.value_or(PeerHeader{});
+  }
+};
+
+TEST_F(PeerRequesterTest, RecentGapWaitsForTheUplink) {
+  create_gap(2);
+  EXPECT_FALSE(requester.is_frame_due());
+}
+
+TEST_F(PeerRequesterTest, AsksACrewmateAtLowPowerAndThenTheSourceOfTheGap) {
+  create_gap(4);
+  record_listener(crewmate, 1, 0, 60);
+  ASSERT_TRUE(requester.is_frame_due());
+  EXPECT_EQ(send_frame(), (PeerHeader{.peer = crewmate, .power_index = 3}));
+  EXPECT_THAT(copy_to_vector(digest.needs), testing::ElementsAre(NeedEntry{3, NeedKind::anchor}));
+  EXPECT_EQ(send_frame(), (PeerHeader{.peer = relay, .power_index = 0}));
+}
+
+// A relay once never asked a peer, because its own frame had listed the need.
+TEST_F(PeerRequesterTest, NeedInARelayFrameDoesNotSuppressTheRequest) {
+  create_gap(4);
+  digest.needs.append({3, NeedKind::anchor});
+  needs.record_needs(digest);
+  EXPECT_TRUE(requester.is_frame_due());
+}
+
+TEST_F(PeerRequesterTest, BusyChannelAllowsOneUnansweredRequestPerCycle) {
+  create_gap(4);
+  send_frame();
+  EXPECT_TRUE(requester.is_frame_due());
+  neighbors.record_airtime(0.5F);
+  EXPECT_FALSE(requester.is_frame_due());
+  requester.record_reply(relay, {.is_reply = true});
+  EXPECT_TRUE(requester.is_frame_due());
+}
+
+TEST_F(PeerRequesterTest, QueryStatesEachVersionOfItsRangeAndContinuesAfterTheAnswer) {
+  store_all_tracks(silent_round_age);
+  witnesses.start_cycle(cycle);
+  const SubjectRange first = send_frame(20).range.value_or(all_subjects);
+  EXPECT_LT(first.end, radio_count);
+  EXPECT_EQ(digest.needs.size(), first.end - 1U);
+  for (const NeedEntry& need : digest.needs) {
+    EXPECT_EQ(need.held_time_s, get_time_s(need.subject, silent_round_age));
+  }
+  requester.record_reply(relay, {.is_reply = true, .range = first});
+  EXPECT_EQ(send_frame().range, (SubjectRange{first.end, radio_count}));
+}
+
+TEST_F(PeerRequesterTest, OverheardQueryIsAnAnswerUnlessItStatesANewerTrack) {
+  store_all_tracks(silent_round_age);
+  witnesses.start_cycle(cycle);
+  Digest newer = make_query(silent_round_age - 1);
+  requester.record_query(relay, all_subjects, newer);
+  EXPECT_EQ(witnesses.get_confirmed_end(), 0);
+  Digest equal = make_query(silent_round_age);
+  requester.record_query(relay, all_subjects, equal);
+  EXPECT_EQ(witnesses.get_confirmed_end(), radio_count);
+}
+
+TEST_F(PeerRequesterTest, HandoverCarriesAllPendingNoticesAtFullPower) {
+  for (const RadioId subject : {3, 5}) {
+    table.merge_notice(subject, {1500, true});
+  }
+  requester.queue_handover();
+  EXPECT_EQ(send_frame().power_index, 0);
+  EXPECT_EQ(digest.notices.size(), 2U);
+  EXPECT_FALSE(requester.is_frame_due());
+}
+
+}  // namespace
+}  // namespace ridgeline::core
