@@ -16,8 +16,8 @@ class NeedTrackerTest : public FloodComponentTest {
     store_track(subject, 2);
     queue.merge_frame(4, make_step_digest(subject, (cycle - subject) % shard_count), 0);
   }
-  [[nodiscard]] std::vector<RangeNeed> list_ranges(int deficit = 0, std::size_t max_count = 8) {
-    return copy_to_vector(needs.list_ranges(deficit, max_count));
+  [[nodiscard]] std::vector<RangeNeed> list_ranges(int deficit = 0) {
+    return copy_to_vector(needs.list_ranges(deficit));
   }
 };
 
@@ -74,7 +74,6 @@ TEST_F(NeedTrackerTest, RangesMergeNearbySubjectsOfOneShardInOrderOfUrgency) {
   }
   EXPECT_THAT(list_ranges(),
               ElementsAre(RangeNeed{3, 3, 0b10}, RangeNeed{1, 1, 0b10}, RangeNeed{117, 0, 0b10}));
-  EXPECT_THAT(list_ranges(0, 1), ElementsAre(RangeNeed{3, 3, 0b10}));
 }
 
 TEST_F(NeedTrackerTest, StepWithoutATrackRequestsTheAnchor) {
