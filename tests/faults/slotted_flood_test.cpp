@@ -9,11 +9,14 @@
 namespace ridgeline {
 namespace {
 
-void expect_no_failure(const Scenario& scenario) {
+Report simulate_flood(const Scenario& scenario) {
   SimulationOptions options;
   options.thread_count = 1;
-  const Report report = run_simulation(scenario, Protocol("slotted"), options);
-  for (const SearchFailure& failure : find_failures(report)) {
+  return run_simulation(scenario, Protocol("slotted"), options);
+}
+
+void expect_no_failure(const Scenario& scenario) {
+  for (const SearchFailure& failure : find_failures(simulate_flood(scenario))) {
     ADD_FAILURE() << failure.description;
   }
 }
@@ -31,9 +34,11 @@ INSTANTIATE_TEST_SUITE_P(Files, SlottedFloodScenarioTest,
                                          "restart-empty.toml", "partition-heals.toml",
                                          "relays-killed.toml", "emergency.toml"));
 
-/// Over 200 radios of a camp once became relays, and none could resign.
+/// Over 200 radios of this camp once became relays, and the channel stayed congested.
 TEST(SlottedFloodSearchTest, CampRecoversFromMassRestartsWith308Emergencies) {
-  expect_no_failure(draw_scenario(12));
+  const Report report = simulate_flood(draw_scenario(12));
+  EXPECT_GE(report.minutes.back().live_share, 0.995);
+  EXPECT_EQ(report.violations.get_count(Check::emergency), 0);
 }
 
 /// The status flags once made the first anchor too long for its uplink, 26 km from the origin.

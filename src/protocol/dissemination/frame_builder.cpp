@@ -11,7 +11,7 @@ namespace {
 /// The value of sending an item now, if a new report that an adjacent relay may lack has 1. A frame
 /// is due at the base value plus a share of the reports of a cycle.
 constexpr float base_frame_value = 1;
-constexpr float frame_value_share = 0.16F;
+constexpr float frame_value_share = 0.22F;
 constexpr float listener_item_value = 0.05F;
 constexpr float request_value = 2.5F;
 constexpr float repeat_value = 0.1F;

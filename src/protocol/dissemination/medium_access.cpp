@@ -10,8 +10,8 @@ namespace ridgeline::core {
 namespace {
 
 /// A slot's payload has a fixed part, and a part per radio of a shard.
-constexpr double slot_base_bytes = 48;
-constexpr double slot_bytes_per_radio = 0.78;
+constexpr double slot_base_bytes = 44;
+constexpr double slot_bytes_per_radio = 0.6;
 constexpr double min_slot_bytes = 64;
 /// Relays on the map are rivals up to this multiple of the estimated range.
 constexpr double rival_range_factor = 1.2;

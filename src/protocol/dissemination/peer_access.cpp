@@ -11,9 +11,9 @@ constexpr int contention_turn_count = 4;
 /// A request with this much less than full power disturbs only its sender's crew.
 constexpr double local_attenuation_db = 20;
 /// Windows and timeouts, in slots.
-constexpr int busy_window = 12;
+constexpr int busy_window = 4;
 constexpr int reply_timeout = 8;
-constexpr int retry_window = 16;
+constexpr int retry_window = 4;
 constexpr int correction_window = 16;
 
 int draw_contention_turn(const Context& context) {

@@ -21,7 +21,9 @@ constexpr float peer_margin_db = 12;
 
 void PeerRequester::start_cycle(Cycle cycle) {
   cycle_ = cycle;
-  failed_request_count_ = failed_query_count_ = 0;
+  failed_query_count_ = 0;
+  // Under a backlog, the neighbors mostly lack the same reports.
+  failed_request_count_ = context_.draw_event(neighbors_.get_backlog_share()) ? max_failure_count : 0;
 }
 
 std::optional<NeedEntry> PeerRequester::find_gap(RadioId subject) const {

@@ -9,6 +9,8 @@ namespace {
 constexpr int release_s = 116;
 /// Before its first query, a radio hears its neighbors and the subjects that still report.
 constexpr int listening_s = 35;
+/// An earlier answer would be outdated at the release.
+constexpr int first_query_s = 65;
 constexpr int min_query_s = 20;
 
 }  // namespace
@@ -17,7 +19,7 @@ void Recovery::restart_timers(LocalTimeUs now_us) {
   if (is_complete_) {
     return;
   }
-  query_us_ = now_us + listening_s * microseconds_per_second;
+  query_us_ = std::max(first_query_s * microseconds_per_second, now_us + listening_s * microseconds_per_second);
   release_us_ = std::max(release_s * microseconds_per_second,
                          query_us_ + min_query_s * microseconds_per_second);
   witnesses_.restart_queries();
@@ -45,7 +47,7 @@ void Recovery::start_cycle(Cycle cycle, LocalTimeUs now_us) {
   if (is_complete_) {
     witnesses_.clear_offers();
   }
-  witnesses_.start_cycle(cycle);
+  witnesses_.start_cycle(cycle, now_us + min_query_s * microseconds_per_second > release_us_);
 }
 
 void Recovery::update_view(LocalTimeUs now_us) {

@@ -6,7 +6,7 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr int lease_rounds = 4;
+constexpr int lease_rounds = 5;
 constexpr int crowded_lease_rounds = 2;
 /// A redundant relay resigns in one of this many cycles, so that two rarely rely on each other.
 constexpr int resignation_period = 4;
@@ -15,7 +15,7 @@ constexpr int crowded_invitation_cycles = 8;
 /// least this margin. Link lists are too short to show that such a dense group is redundant.
 constexpr int surplus_relay_count = 4;
 constexpr float surplus_margin_db = 20;
-constexpr int links_period_cycles = 4;
+constexpr int links_period_cycles = 8;
 
 /// Margins above the sensitivity. A relay states a link below the first as weak, a listener offers
 /// to bypass it with two links of the second, and a relay keeps a bypass down to the third.
@@ -37,13 +37,14 @@ constexpr float max_valued_margin_db = 8;
 
 /// Each of these justifies a relay: a share of a shard that hears only one relay, an absence score,
 /// and a deficit between relays that are not linked.
-constexpr float single_coverage_share = 0.3F;
+constexpr float single_coverage_share = 1.0F;
 constexpr float full_absence_score = 10;
 constexpr float full_deficit = 6;
 /// The weight of evidence from before a join nearby, which may have closed the gap.
 constexpr float outdated_evidence_share = 0.4F;
-/// A radio without a competitor joins by itself from this gain on.
+/// A radio without a competitor joins by itself from this gain on, unless it hears more relays than this. Only invitations slow down on a crowded channel.
 constexpr float lone_gain = 0.45F;
+constexpr int max_lone_relay_count = 4;
 /// A backlog delays reports as a gap does, and leaves no room for optional relays. These weigh
 /// `NeighborTable::get_backlog_share` against coverage, and limit it for bypasses.
 constexpr float coverage_backlog_cost = 2;
@@ -62,7 +63,8 @@ void RelaySelection::start_cycle(Cycle cycle, double energy_slack) {
     covered_cycle_ = cycle;
   }
   // An invitation only selects among competing offers.
-  if (!is_relay_ && !neighbors_.get_relays().empty() && energy_slack_ >= min_offer_slack && !has_competitor() && estimate_gain() >= lone_gain) {
+  const auto relay_count = std::ssize(neighbors_.get_relays());
+  if (!is_relay_ && relay_count > 0 && relay_count <= max_lone_relay_count && energy_slack_ >= min_offer_slack && !has_competitor() && estimate_gain() >= lone_gain) {
     start_lease();
   }
 }

@@ -60,7 +60,9 @@ bool UplinkBuilder::add_optional_fields(Cycle cycle, std::size_t capacity_bytes,
                                         FloodUplink& uplink, Body& body) const {
   const auto fits_slot = [&] {
     encode_flood_uplink(context_.schedule, cycle, uplink, body);
-    return body.size <= capacity_bytes;
+    // An uplink that overhangs its slot collides with its neighbor's, which causes more needs.
+    const bool has_options = uplink.forwarded_step || uplink.needs.size() > 0;
+    return body.size + (has_options ? static_cast<std::size_t>(context_.settings.uplink_overhang_bytes) : 0) <= capacity_bytes;
   };
   const auto relays = neighbors_.get_relays();
   if (uplink.is_relay || relays.empty()) {

@@ -8,6 +8,9 @@ namespace {
 
 /// At 30% loss, the most of a connected link, this many exchanges fail in 0.5% of the cases.
 constexpr int max_query_count = 8;
+/// Until one witness has answered, a good link must fail for longer than a brief outage.
+constexpr int max_essential_query_count = 40;
+constexpr float essential_margin_db = 3;
 constexpr int recent_rounds = 2;
 constexpr int witness_timeout_rounds = 4;
 
@@ -19,10 +22,11 @@ WitnessTable::WitnessTable(const Schedule& schedule, const NeighborTable& neighb
       entries_(schedule.get_radio_count()) {}
 
 bool WitnessTable::is_responsive(RadioId radio) const {
-  return entries_[radio].query_count < max_query_count;
+  const bool is_essential = !has_answer_ && neighbors_[radio].margin_db >= essential_margin_db;
+  return entries_[radio].query_count < (is_essential ? max_essential_query_count : max_query_count);
 }
 
-void WitnessTable::start_cycle(Cycle cycle) {
+void WitnessTable::start_cycle(Cycle cycle, bool is_release_near) {
   const auto is_heard = [&](RadioId radio, int round_count) {
     return neighbors_[radio].heard_cycle >= cycle - round_count * shard_count_;
   };
@@ -45,11 +49,14 @@ void WitnessTable::start_cycle(Cycle cycle) {
       worst = std::ranges::max(worst, radio, {}, get_rank);
     }
   }
+  for (const RadioId radio : witnesses) {
+    entries_[radio].is_required |= !is_release_near || !has_answer_;
+  }
 }
 
 void WitnessTable::record_offer(RadioId neighbor) {
   if (witnesses_) {
-    entries_[neighbor].cursor = entries_[neighbor].has_offer ? entries_[neighbor].cursor : 0;
+    entries_[neighbor].cursor %= entries_.size();
     entries_[neighbor].has_offer = true;
   }
 }
@@ -63,6 +70,7 @@ void WitnessTable::clear_offers() {
 void WitnessTable::restart_queries() {
   std::ranges::fill(entries_, Entry{});
   witnesses_.reset();
+  has_answer_ = false;
 }
 
 void WitnessTable::record_query(RadioId witness) {
@@ -76,6 +84,7 @@ void WitnessTable::record_answer(RadioId witness, SubjectRange range) {
     entry.cursor = range.end;
     entry.query_count = 0;
     entry.is_complete |= range.end == entries_.size();
+    has_answer_ |= entry.is_complete;
     entry.has_offer &= range.end < entries_.size();
   }
 }
@@ -100,7 +109,7 @@ RadioId WitnessTable::get_confirmed_end() const {
   }
   auto end = static_cast<RadioId>(entries_.size());
   for (const RadioId radio : *witnesses_) {
-    if (is_responsive(radio) && !entries_[radio].is_complete) {
+    if (entries_[radio].is_required && is_responsive(radio) && !entries_[radio].is_complete) {
       end = std::min(end, entries_[radio].cursor);
     }
   }

@@ -13,8 +13,8 @@ class WitnessTable {
  public:
   WitnessTable(const Schedule& schedule, const NeighborTable& neighbors);
 
-  /// Selects the witnesses. Until the first call there are none, and nothing is confirmed.
-  void start_cycle(Cycle cycle);
+  /// Selects the witnesses. Until the first call there are none, and nothing is confirmed. With `is_release_near`, a new witness delays positions only if no other has answered.
+  void start_cycle(Cycle cycle, bool is_release_near);
   /// Discards all answers.
   void restart_queries();
   /// The neighbor may hold newer tracks than it has answered with.
@@ -40,6 +40,7 @@ class WitnessTable {
     std::uint8_t query_count = 0;
     /// It has answered for all subjects at least once.
     bool is_complete : 1 = false;
+    bool is_required : 1 = false;
     bool has_offer : 1 = false;
     /// It may have lost positions too, so other witnesses are preferred.
     bool has_restarted : 1 = false;
@@ -51,6 +52,8 @@ class WitnessTable {
   int shard_count_;
   std::vector<Entry> entries_;
   std::optional<WitnessList> witnesses_;
+  /// Some entry is complete.
+  bool has_answer_ = false;
   /// The strongest neighbor with an offer. It is asked too, but delays no position.
   std::optional<RadioId> offerer_;
 };

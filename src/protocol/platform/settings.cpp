@@ -162,8 +162,10 @@ Settings make_flood_settings(const Provisioning& provisioning) {
   const double uplink_s = frame_s * provisioning.radio_count;
   const double load = std::clamp((uplink_s - 3.9) / 2.6, 0.0, 1.0);
   Settings settings = make_default_settings(provisioning);
-  divide_round(std::max(15 + 13 * load, uplink_s * 1.6), load < 0.5 ? 5 : 4, frame_s, settings);
-  settings.error_bound_m = 9.95 + 18 * load;
+  // The relays need twice the uplinks' time, but entries turn stale after 60 s.
+  const double round_s = std::max({15 + 13 * load, uplink_s + std::min(2 * uplink_s, 27.0), uplink_s * 1.6});
+  divide_round(round_s, std::max(5.0, std::round(round_s / 5)), frame_s, settings);
+  settings.error_bound_m = 9.95 + 1.3 * (std::min(round_s, 40.0) - 15);
   settings.velocity_gain = 0.8 - 0.2 * load;
   settings.uplink_bytes = std::round(11 + load);
   settings.uplink_overhang_bytes = std::round(std::clamp(uplink_s - 7, 0.0, 6.0));

@@ -59,7 +59,7 @@ TEST_F(PeerRequesterTest, BusyChannelAllowsOneUnansweredRequestPerCycle) {
 
 TEST_F(PeerRequesterTest, QueryStatesEachVersionOfItsRangeAndContinuesAfterTheAnswer) {
   store_all_tracks(silent_round_age);
-  witnesses.start_cycle(cycle);
+  witnesses.start_cycle(cycle, false);
   const SubjectRange first = send_frame(20).range.value_or(all_subjects);
   EXPECT_LT(first.end, radio_count);
   EXPECT_EQ(digest.needs.size(), first.end - 1U);
@@ -72,7 +72,7 @@ TEST_F(PeerRequesterTest, QueryStatesEachVersionOfItsRangeAndContinuesAfterTheAn
 
 TEST_F(PeerRequesterTest, OverheardQueryIsAnAnswerUnlessItStatesANewerTrack) {
   store_all_tracks(silent_round_age);
-  witnesses.start_cycle(cycle);
+  witnesses.start_cycle(cycle, false);
   Digest newer = make_query(silent_round_age - 1);
   requester.record_query(relay, all_subjects, newer);
   EXPECT_EQ(witnesses.get_confirmed_end(), 0);

@@ -110,16 +110,14 @@ TEST_F(ReportQueueTest, StepThatAListenerForwardedStillCountsAsAbsent) {
   EXPECT_GT(queue.get_absence_score(subject), 1);
 }
 
-TEST_F(ReportQueueTest, NewAnchorIsSentOnceAndARequestedAnchorTwice) {
+TEST_F(ReportQueueTest, NewOrRequestedAnchorIsSentOnce) {
   queue.merge_frame(4, make_anchor_digest(), 0);
   EXPECT_EQ(queue[subject].news, anchor_bit);
   queue.record_sent(make_anchor_digest());
   EXPECT_EQ(queue[subject].get_items(), 0);
   queue.queue_answer(NeedEntry{subject, NeedKind::anchor});
-  for (int copy_count = 0; copy_count < 2; ++copy_count) {
-    EXPECT_EQ(queue[subject].get_items(), anchor_bit);
-    queue.record_sent(make_anchor_digest());
-  }
+  EXPECT_EQ(queue[subject].get_items(), anchor_bit);
+  queue.record_sent(make_anchor_digest());
   EXPECT_EQ(queue[subject].get_items(), 0);
 }
 

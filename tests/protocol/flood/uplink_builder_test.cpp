@@ -115,5 +115,15 @@ TEST_F(UplinkBuilderTest, FailsIfNoGnssLevelCoversTheObservation) {
   EXPECT_FALSE(build_uplink());
 }
 
+TEST_F(UplinkBuilderTest, OnlyTheReportMayOverhangTheSlot) {
+  queue.merge_frame(4, make_step_digest(3), 0);
+  record_relay(4);
+  ASSERT_TRUE(build_uplink(16));
+  ASSERT_EQ(uplink.needs.size(), 1U);
+  context.settings.uplink_overhang_bytes = 14;
+  ASSERT_TRUE(build_uplink(16));
+  EXPECT_EQ(uplink.needs.size(), 0U);
+}
+
 }  // namespace
 }  // namespace ridgeline::core

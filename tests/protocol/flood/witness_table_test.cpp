@@ -13,7 +13,7 @@ class WitnessTableTest : public FloodComponentTest {
   }
   /// Answers each query in full. Returns the witnesses in the order of their queries.
   std::vector<RadioId> answer_queries() {
-    witnesses.start_cycle(cycle);
+    witnesses.start_cycle(cycle, false);
     std::vector<RadioId> radios;
     while (const std::optional<RadioId> witness = witnesses.find_due_witness()) {
       radios.push_back(*witness);
@@ -27,7 +27,7 @@ class WitnessTableTest : public FloodComponentTest {
 
 TEST_F(WitnessTableTest, IsolatedRadioNeedsNoAnswerOnceItHasListened) {
   EXPECT_EQ(witnesses.get_confirmed_end(), 0);
-  witnesses.start_cycle(cycle);
+  witnesses.start_cycle(cycle, false);
   EXPECT_EQ(witnesses.get_confirmed_end(), radio_count);
 }
 
@@ -51,7 +51,7 @@ TEST_F(WitnessTableTest, NeighborThatHasRecoveredReplacesNoWitness) {
 TEST_F(WitnessTableTest, SubjectIsConfirmedOnceAllWitnessesHaveAnsweredWithoutAGap) {
   record_neighbor(1, 10);
   record_neighbor(2, 10);
-  witnesses.start_cycle(cycle);
+  witnesses.start_cycle(cycle, false);
   witnesses.record_answer(1, all_subjects);
   witnesses.record_answer(2, {50, radio_count});
   EXPECT_EQ(witnesses.get_confirmed_end(), 0);
@@ -65,12 +65,23 @@ TEST_F(WitnessTableTest, SubjectIsConfirmedOnceAllWitnessesHaveAnsweredWithoutAG
 
 TEST_F(WitnessTableTest, WitnessCountsAsDisconnectedAfterEightUnansweredQueries) {
   record_neighbor(1, 10);
-  witnesses.start_cycle(cycle);
+  record_neighbor(2, 10);
+  witnesses.start_cycle(cycle, false);
+  witnesses.record_answer(2, all_subjects);
   for (int query_count = 0; query_count < 8; ++query_count) {
     EXPECT_EQ(witnesses.get_confirmed_end(), 0);
     witnesses.record_query(1);
   }
   EXPECT_FALSE(witnesses.find_due_witness());
+  EXPECT_EQ(witnesses.get_confirmed_end(), radio_count);
+}
+
+TEST_F(WitnessTableTest, NewWitnessShortlyBeforeTheReleaseIsAskedButNotAwaited) {
+  record_neighbor(1, 10);
+  ASSERT_THAT(answer_queries(), testing::ElementsAre(1));
+  record_neighbor(2, 10);
+  witnesses.start_cycle(cycle, true);
+  EXPECT_EQ(witnesses.find_due_witness(), 2);
   EXPECT_EQ(witnesses.get_confirmed_end(), radio_count);
 }
 
