@@ -6,17 +6,32 @@
 
 namespace ridgeline::core {
 
-/// Relays repeat a recent notice in each cycle, and an older one in each round unless the subject's
-/// track delivers it. A frame of any adjacent relay counts.
+namespace {
+
+/// Limits the repeated raises per cycle that tracks deliver too. A radio that has learned a flag
+/// from a track still needs the notice's time, or an older clear would override it.
+constexpr int max_refresh_count = 4;
+
+}  // namespace
+
+/// Relays repeat a recent notice in each cycle, and an older one in each round unless it is a clear
+/// that the subject's track states too. A frame of any adjacent relay counts.
 void NoticeQueue::start_cycle(Cycle cycle, bool is_relay) {
   const Schedule& schedule = context_.schedule;
   cycle_ = cycle;
-  for (RadioId subject = 0; table_.has_notices() && subject < table_.get_size(); ++subject) {
+  int refresh_count = 0;
+  const int first_subject = refreshed_subject_ + 1;
+  for (int offset = 0; table_.has_notices() && offset < table_.get_size(); ++offset) {
+    const auto subject = static_cast<RadioId>((first_subject + offset) % table_.get_size());
     NoticeState& state = table_.get_notice(subject);
     const bool is_recent =
         schedule.get_report_time_s(cycle) - state.notice.time_s <= urgent_notice_s;
-    const bool is_due =
-        !is_delivered_by_track(subject) && cycle - state.frame_cycle >= schedule.get_shard_count();
+    bool is_due = (state.notice.is_raised || !table_.is_notice_in_track(subject)) &&
+                  cycle - state.frame_cycle >= schedule.get_shard_count();
+    if (is_due && is_delivered_by_track(subject)) {
+      is_due = ++refresh_count <= max_refresh_count;
+      refreshed_subject_ = is_due ? subject : refreshed_subject_;
+    }
     const int repeat_count = state.notice.time_s > 0 && (is_recent || is_due) ? 1 : 0;
     state.queued_count = is_relay ? std::max<int>(state.queued_count, repeat_count) : 0;
   }

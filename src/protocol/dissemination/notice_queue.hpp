@@ -34,6 +34,7 @@ class NoticeQueue {
   SubjectTable& table_;
   OwnEmergency& own_;
   Cycle cycle_ = 0;
+  RadioId refreshed_subject_ = 0;
 };
 
 }  // namespace ridgeline::core

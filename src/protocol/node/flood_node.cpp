@@ -125,25 +125,31 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
     radio_.link.send_beacon(action_slot_);
   }
   const Observation& observation = get_cycle_observation();
-  if (!capacity || !radio_.clock.is_verified() ||
-      observation.time_s != context_.schedule.get_report_time_s(cycle_)) {
+  if (observation.time_s != context_.schedule.get_report_time_s(cycle_)) {
     return;
   }
+  // A report that cannot be sent still updates the radio's own entry.
+  const bool can_send = capacity && radio_.clock.is_verified();
   FloodUplink uplink;
-  selection_.fill_uplink(uplink);
+  if (can_send) {
+    selection_.fill_uplink(uplink);
+  }
   uplink.is_recovering = radio_.view.may_have_lost_positions();
   uplink.has_last_known_news = queue_.has_last_known_news();
   uplink.notice = notices_.find_uplink_notice();
   needs_.update_evidence();
   Body body;
   if (!uplink_builder_.build_uplink(cycle_, observation, radio_.emergency.is_raised_since_boot(),
-                                    *capacity, uplink, body)) {
+                                    capacity.value_or(body.buffer.size()), uplink, body)) {
     return;
   }
   queue_.merge_uplink(context_.get_own_id(), uplink);
   const Track& track = radio_.table[context_.get_own_id()].track;
   assert(track.confirmed_time_s == observation.time_s && "an own report applies to the own track");
   context_.platform.log_report(context_.model.get_fix(track), observation.time_s);
+  if (!can_send) {
+    return;
+  }
   radio_.link.send(action_slot_, body, 0);
   if (uplink.notice) {
     notices_.record_sent(*uplink.notice);

@@ -57,6 +57,31 @@ TEST_F(FloodMeshTest, RaiseAndClearReachEveryMap) {
   }
 }
 
+TEST_F(FloodMeshTest, ClearFromOldStorageDoesNotOverrideAFlagLearnedFromATrack) {
+  mesh.set_emergency(0, true);
+  mesh.run_until(warm_up_s + 30);
+  mesh.set_emergency(0, false);
+  mesh.run_until(warm_up_s + 60);
+  const Bytes old_storage = mesh.get_radio(0).platform.get_durable_storage();
+  mesh.set_emergency(0, true);
+  for (RadioId radio = radio_count; radio-- > 0;) {
+    mesh.run_until(mesh.get_time_s() + 120);
+    mesh.crash_radio(radio);
+    mesh.boot_radio(radio, radio == 0 ? old_storage : Bytes{});
+  }
+  mesh.run_until(mesh.get_time_s() + 200, [&] {
+    ASSERT_GE(count_maps_with_emergency(0), radio_count - 1) << "time_s=" << mesh.get_time_s();
+  });
+}
+
+TEST_F(FloodMeshTest, RadioWithoutNeighborsShowsItsOwnPosition) {
+  mesh.get_radio(0).is_isolated = true;
+  mesh.crash_radio(0);
+  mesh.boot_radio(0);
+  mesh.run_until(warm_up_s + 60);
+  EXPECT_EQ(mesh.get_entry(0, 0).status, EntryStatus::live);
+}
+
 TEST_F(FloodMeshTest, BlackoutAddsNoRelayAndAllMapsRecover) {
   const int relay_count = count_relays();
   const auto set_isolated = [&](bool is_isolated) {
