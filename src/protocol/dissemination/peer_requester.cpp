@@ -128,7 +128,9 @@ std::optional<PeerHeader> PeerRequester::build_frame(std::size_t capacity_bytes,
   const bool fits_slot = fit_digest(capacity_bytes, digest, body, [&](std::size_t weight_limit) {
     digest.clear();
     if (is_handover) {
-      notices_.list_handovers(weight_limit / anchor_weight, digest);
+      const std::size_t max_count = weight_limit / anchor_weight;
+      notices_.list_handovers(max_count, digest);
+      is_handover_due_ = max_count > 1 && digest.notices.size() == max_count;
     } else {
       list_needs(weight_limit, header, digest);
     }

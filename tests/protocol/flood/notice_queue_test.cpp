@@ -60,12 +60,20 @@ TEST_F(NoticeQueueTest, ListenerSendsARaiseThatNoRelayHasStatedForThreeRounds) {
   EXPECT_EQ(notices.find_uplink_notice(), raised);
 }
 
-TEST_F(NoticeQueueTest, RelayRepeatsARaiseInTheTrackOnlyOnceTheSubjectIsSilent) {
-  Track track = make_anchor(raised.subject);
-  track.attributes.has_emergency = true;
-  notices.merge_notice(raised, false);
-  table.merge_anchor(raised.subject, track);
-  EXPECT_THAT(count_copies(raised, 11), testing::ElementsAre(2, 1, 1, 1, 0, 0, 0, 0, 0, 0, 1));
+TEST_F(NoticeQueueTest, RaisesThatTracksDeliverTakeTurns) {
+  for (RadioId subject = 1; subject <= 40; ++subject) {
+    Track track = make_anchor(subject);
+    track.attributes.has_emergency = true;
+    table.merge_anchor(subject, track);
+  }
+  for (const int expected_count : {4, 8, 12}) {
+    advance_cycles(1);
+    int queued_count = 0;
+    for (RadioId subject = 0; subject < radio_count; ++subject) {
+      queued_count += table.get_notice(subject).queued_count;
+    }
+    EXPECT_EQ(queued_count, expected_count);
+  }
 }
 
 }  // namespace
