@@ -28,7 +28,7 @@ TEST_P(SlottedFloodScenarioTest, KeepsEveryPromiseAndRecovers) {
       load_scenario(std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY) / GetParam()));
 }
 
-// docs/slotted-flood.md lists the misses in overlapping.toml.
+// overlapping.toml fails, and so do other seeds of all-restart.toml; see docs/slotted-flood.md.
 INSTANTIATE_TEST_SUITE_P(Files, SlottedFloodScenarioTest,
                          testing::Values("all-restart.toml", "restart-old.toml",
                                          "restart-empty.toml", "partition-heals.toml",

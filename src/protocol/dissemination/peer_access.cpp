@@ -6,18 +6,22 @@
 namespace ridgeline::core {
 namespace {
 
-/// The named peer has the first turn after the relays', and all other frames one of the next.
-constexpr int contention_turn_count = 4;
+/// The turns after the relays' go to named peers, and the last ones to all other frames. Two
+/// replies often wait for the same idle slot.
+constexpr int answer_turn_count = 2;
+constexpr int contention_turn_count = 3;
 /// A request with this much less than full power disturbs only its sender's crew.
 constexpr double local_attenuation_db = 20;
 /// Windows and timeouts, in slots.
-constexpr int busy_window = 4;
+constexpr int min_window = 4;
+constexpr int max_window = 16;
+/// Each request doubles the window, and each reply divides it by this.
+constexpr int success_divisor = 4;
 constexpr int reply_timeout = 8;
-constexpr int retry_window = 4;
 constexpr int correction_window = 16;
 
 int draw_contention_turn(const Context& context) {
-  return relay_turn_count + 1 + context.draw_index(contention_turn_count);
+  return relay_turn_count + answer_turn_count + context.draw_index(contention_turn_count);
 }
 
 /// Carrier sense cannot keep a strong frame from colliding with distant relays' frames.
@@ -33,11 +37,15 @@ void PeerAccess::start_cycle(Cycle cycle) {
   requester_.start_cycle(cycle);
   responder_.start_cycle(cycle);
   reply_slot_.reset();
-  const int window_count = requester_.is_frame_due() ? busy_window : access_.get_slot_count();
+  const int window_count = requester_.is_frame_due()
+                               ? std::min(get_window(), access_.get_slot_count())
+                               : access_.get_slot_count();
   request_slot_ =
       access_.find_turn(cycle, context_.draw_index(window_count), draw_contention_turn(context_));
   update_timeout();
 }
+
+int PeerAccess::get_window() const { return std::clamp(window_, min_window, max_window); }
 
 void PeerAccess::cancel_frames() {
   request_slot_ = reply_slot_ = std::nullopt;
@@ -53,7 +61,8 @@ void PeerAccess::update_timeout() {
 
 std::optional<Slot> PeerAccess::draw_slot(LocalTimeUs now_us, int skipped_count, int window_count,
                                           bool is_answer) const {
-  const int turn = is_answer ? relay_turn_count : draw_contention_turn(context_);
+  const int turn = is_answer ? relay_turn_count + context_.draw_index(answer_turn_count)
+                             : draw_contention_turn(context_);
   const Slot first = context_.schedule.get_relay_slot(cycle_, 0, 1, turn);
   const int index = access_.count_slots(now_us + min_delay_us - link_.get_submit_time_us(first));
   return access_.find_turn(cycle_, index + skipped_count + context_.draw_index(window_count), turn);
@@ -75,9 +84,12 @@ void PeerAccess::record_received(LocalTimeUs now_us, RadioId sender, const PeerH
     if (header.range) {
       requester_.record_query(sender, *header.range, digest_);
     }
-  } else if (is_named) {
+  } else {
     requester_.record_reply(sender, header);
-    request_slot_ = draw_slot(now_us, 0, 1, false);
+  }
+  if (header.is_reply && is_named) {
+    window_ /= success_divisor;
+    request_slot_ = draw_slot(now_us, 0, get_window() / min_window, false);
   }
   update_timeout();
 }
@@ -123,7 +135,7 @@ void PeerAccess::defer_frame(LocalTimeUs now_us, bool is_reply) {
   if (is_reply) {
     plan_reply(now_us, 0);
   } else {
-    request_slot_ = draw_slot(now_us, 0, busy_window, false);
+    request_slot_ = draw_slot(now_us, 0, get_window(), false);
   }
   update_timeout();
 }
@@ -135,7 +147,8 @@ void PeerAccess::handle_result(LocalTimeUs now_us, bool is_sent) {
     responder_.cancel_reply();
   } else {
     requester_.record_sent(sent_header_);
-    request_slot_ = draw_slot(now_us, reply_timeout, retry_window, false);
+    window_ = 2 * get_window();
+    request_slot_ = draw_slot(now_us, reply_timeout, get_window(), false);
     update_timeout();
   }
 }

@@ -40,6 +40,7 @@ class PeerAccess {
   /// Returns one of the `window_count` slots that follow `skipped_count` others from now.
   [[nodiscard]] std::optional<Slot> draw_slot(LocalTimeUs now_us, int skipped_count,
                                               int window_count, bool is_answer) const;
+  [[nodiscard]] int get_window() const;
   void defer_frame(LocalTimeUs now_us, bool is_reply);
   void plan_reply(LocalTimeUs now_us, int skipped_count);
 
@@ -51,6 +52,8 @@ class PeerAccess {
   NoticeQueue& notices_;
   Digest& digest_;
   Cycle cycle_ = 0;
+  /// The number of slots among which the next request draws, before its limits.
+  int window_ = 0;
   std::optional<Slot> request_slot_;
   std::optional<Slot> reply_slot_;
   LocalTimeUs timeout_us_ = no_timeout;

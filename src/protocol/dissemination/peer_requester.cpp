@@ -171,9 +171,18 @@ void PeerRequester::record_sent(const PeerHeader& header) {
 }
 
 void PeerRequester::record_reply(RadioId sender, const PeerHeader& header) {
-  if (header.range) {
+  if (header.peer != context_.get_own_id()) {
+    // The sender's answer to a neighbor has delivered what it offers.
+    if (header.range == SubjectRange{0, table_.get_size()}) {
+      witnesses_.clear_offer(sender);
+    }
+  } else if (header.range) {
     failed_query_count_ = std::max(0, failed_query_count_ - 1);
     witnesses_.record_answer(sender, *header.range);
+    // Neighbors mostly offer the same tracks.
+    if (header.range->end == table_.get_size()) {
+      witnesses_.clear_offers();
+    }
   } else {
     failed_request_count_ = std::max(0, failed_request_count_ - 1);
     unanswered_count_ = 0;

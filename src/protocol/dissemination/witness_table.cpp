@@ -11,6 +11,7 @@ constexpr int max_query_count = 8;
 /// Until one witness has answered, a good link must fail for longer than a brief outage.
 constexpr int max_essential_query_count = 40;
 constexpr float essential_margin_db = 3;
+constexpr int max_offer_query_count = 2;
 constexpr int recent_rounds = 2;
 constexpr int witness_timeout_rounds = 4;
 
@@ -75,7 +76,7 @@ void WitnessTable::restart_queries() {
 
 void WitnessTable::record_query(RadioId witness) {
   ++entries_[witness].query_count;
-  entries_[witness].has_offer &= is_responsive(witness);
+  entries_[witness].has_offer &= entries_[witness].query_count < max_offer_query_count;
 }
 
 void WitnessTable::record_answer(RadioId witness, SubjectRange range) {

@@ -20,6 +20,7 @@ class WitnessTable {
   void restart_queries();
   /// The neighbor may hold newer tracks than it has answered with.
   void record_offer(RadioId neighbor);
+  void clear_offer(RadioId neighbor) { entries_[neighbor].has_offer = false; }
   void clear_offers();
   void record_query(RadioId witness);
   /// The witness has sent each newer track that it holds of the subjects in `range`.

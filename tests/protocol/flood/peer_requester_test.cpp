@@ -81,6 +81,19 @@ TEST_F(PeerRequesterTest, OverheardQueryIsAnAnswerUnlessItStatesANewerTrack) {
   EXPECT_EQ(witnesses.get_confirmed_end(), radio_count);
 }
 
+// After a mass restart, the queries for offers once filled all idle slots.
+TEST_F(PeerRequesterTest, OverheardAnswerSettlesAnOffer) {
+  witnesses.start_cycle(cycle, false);
+  for (RadioId radio = 1; radio <= 4; ++radio) {
+    witnesses.record_answer(radio, all_subjects);
+  }
+  witnesses.record_offer(crewmate);
+  witnesses.start_cycle(cycle, false);
+  EXPECT_TRUE(requester.is_frame_due());
+  requester.record_reply(crewmate, {.peer = relay, .is_reply = true, .range = all_subjects});
+  EXPECT_FALSE(requester.is_frame_due());
+}
+
 TEST_F(PeerRequesterTest, HandoverCarriesAllPendingNoticesAtFullPower) {
   for (const RadioId subject : {3, 5}) {
     table.merge_notice(subject, {1500, true});
