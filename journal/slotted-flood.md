@@ -58,11 +58,36 @@ Widening a listener's ranges until all needs fit cost 15% of the bytes.
   relays at 0.40 and 0.77 live. Invitations now slow down once a relay would win less than three slots of the nominal size. On seed 21 they keep 0.916 and 1.000 live.
 - Turning an uplink's anchor into a step cleared an emergency after a quick restart. The [independent check](independent-check.md) found it.
 
+## Peers, witnesses and shared slots
+
+The flood then violated `rebuild` in 13 of 15 cases, showed no last known position, and failed 30% of the fault search's seeds.
+Rows are from seeds 11 to 13, in runs of 190 to 700 s, or from the fault search's seeds below 1,500.
+
+| change alone | effect |
+|---|---|
+| Using the last quarter of the relay phase, which a bug left idle, together with the first requests to peers | `range-1500` from 262 B and 80 m to 237 B and 75 m; failing seeds to 6% |
+| Strong requests only in reserved slots on a busy channel | Most of the `rebuild` violations that those requests had caused in cold starts; 7 to 31% fewer bytes then |
+| Turns for the second and third relay | Median radius 0 to 9 m lower, on the reference from 65 to 60 m, at equal bytes |
+| Peer frames avoid a hidden relay's slots | Half as many entries not live on `ridges-c`, and no gain elsewhere |
+| A radio without a competitor joins at 0.45 of the full gain | 4 instead of 17 of 1,235 small seeds fail; up to 13% more bytes |
+| Optional fields never overhang the uplink slot | 2,000 radios: uplinks from 18 to 13 B |
+| A round of 36 instead of 28 s for 2,000 radios | From 309 B and 0.71 live to 120 B and 0.97; 76 B and 0.99 at 40 s with fewer requests. The median radius is then 216 m |
+| One answer settles all offers of newer tracks | 5 of 20 instead of 8 of 16 seeds of `all-restart.toml` are late |
+
+What failed:
+
+- **Joining without an invitation runs away** (535 B on the reference), and so did lone joins in a camp until they were limited to four heard relays.
+- **Skipping what other relays have sent,** or what a near one has, saves new steps but costs more in repeats and requests: 0 to 10% more bytes.
+- **A quorum of two witnesses** cut the vanished entries of `overlapping.toml` from about 600 to 60 to 190 per seed, but one of 32 runs violated `ordering`. Late is better.
+- **Asking all witnesses again in each round** congested mass restarts. They now say in their uplink that they have news.
+- **Not repeating a raised flag that the track carries** let a clear from old storage override it. The default protocol's tests, run on the flood, found that.
+- No gain: resigning in favor of a near relay with the same links; wider bounds on foot under a backlog; sending requested anchors twice, now that peers repair the tail.
+  Exponential backoff and a second turn for replies showed no measurable gain either, and were kept as protection.
+
 ## What remains
 
-- **2,000 radios.** A relay wins about 1.3 slots per cycle, and steps alone fill them. Rounds of 36 and 44 s reached only 0.66 and 0.80 live in 260 s.
-  They need about 12 relays instead of 30, or whole blocks.
-- **Overload.** Nothing lowers the offered load during a backlog. The next step is a slack level for vehicles from the measured age of the map.
-- **`rebuild`.** A listener can ask only once per round, so each lost request costs 15 s. Granting it a relay's slot for an exact list is untried.
-- **Last known positions** need an exchange with capacity of its own; see [last-known-evidence.md](last-known-evidence.md).
-- **Latency** is about 1 s per hop, which puts the median radius at 65 m on flat ground and 80 m at six hops.
+- **The 120 B limit on the 14-hour reference,** which the default must meet. [Two other designs](opportunistic-forwarding.md) did no better.
+- **The removal of the old layer** is prepared in commit `8ccad69`, with a conversion of stored records. It predates this section's changes. Of 275 tests of
+  behavior that I ran on the flood, 22 failed before the last fixes: 8 on leap seconds, 6 in the daemon, 3 on storage, 2 on low batteries, 2 fault searches and the flag above.
+- **Cold starts over many hops** are limited by throughput: a bridge wins a twentieth of the slots, because relays in the same crew count as rivals.
+- **Witnesses** share the few idle slots of a crew. One broadcast query with several answers would need fewer.
