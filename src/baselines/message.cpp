@@ -6,6 +6,7 @@
 #include <bit>
 #include <stdexcept>
 
+#include "protocol/platform/key_derivation.hpp"
 #include "protocol/platform/position_parameters.hpp"
 #include "protocol/wire/frame_cipher.hpp"
 

@@ -17,7 +17,6 @@ namespace ridgeline {
 namespace {
 
 constexpr std::array full_fix_settings = {SettingValue{"full_fix", 1}};
-constexpr std::array flood_settings = {SettingValue{"slotted_flood", 1}};
 
 ProtocolSpec make_core_spec(std::string_view name, std::span<const SettingValue> preset_settings) {
   return {.name = name,
@@ -107,7 +106,6 @@ std::span<const ProtocolSpec> get_protocol_specs() {
   using baselines::Kind;
   static const std::array specs = {
       make_core_spec(default_protocol_name, {}),
-      make_core_spec("slotted", flood_settings),
       make_core_spec("full-fix", full_fix_settings),
       make_baseline_spec<Kind::meshtastic>("meshtastic", "meshtastic (model)"),
       make_baseline_spec<Kind::dead_reckoning>("dead-reckoning", "dead-reckoning"),
@@ -149,15 +147,20 @@ Protocol::Protocol(std::string_view name, std::span<const ProtocolSetting> setti
   }
 }
 
-std::vector<SettingValue> Protocol::list_stored_parameters(const Provisioning& provisioning) const {
-  std::vector<SettingValue> parameters;
+StoredParameters Protocol::list_stored_parameters(const Provisioning& provisioning) const {
   // The baselines store nothing.
-  if (spec_->create_node == &ridgeline::create_node) {
-    std::ranges::copy(core::list_position_parameters(provisioning), std::back_inserter(parameters));
-    std::ranges::copy(core::list_track_parameters(core::resolve_settings(provisioning, settings_)),
-                      std::back_inserter(parameters));
+  if (spec_->create_node != &ridgeline::create_node) {
+    return {};
   }
-  return parameters;
+  const auto list_values = [&](const core::TrackParameters& parameters) {
+    std::vector<SettingValue> values;
+    std::ranges::copy(core::list_position_parameters(provisioning), std::back_inserter(values));
+    std::ranges::copy(core::list_track_parameters(parameters), std::back_inserter(values));
+    return values;
+  };
+  const core::Settings settings = core::resolve_settings(provisioning, settings_);
+  return {list_values(core::get_track_parameters(settings)),
+          list_values(settings.legacy_track_parameters)};
 }
 
 void Protocol::check_scenario(const Scenario& scenario, std::int64_t transmit_lead_us) const {

@@ -37,6 +37,13 @@ std::vector<std::string> get_protocol_names();
 /// Throws `InputError` if no protocol has this `name`.
 const ProtocolSpec& get_protocol_spec(std::string_view name);
 
+/// The values on which the meaning of a protocol's stored positions depends.
+struct StoredParameters {
+  std::vector<SettingValue> current;
+  /// Those of earlier releases for the same scenario. The protocol converts their records.
+  std::vector<SettingValue> legacy;
+};
+
 /// A protocol with validated settings. Copyable, and safe to use from several threads.
 class Protocol {
  public:
@@ -49,9 +56,7 @@ class Protocol {
   [[nodiscard]] Predictor get_predictor() const { return spec_->predictor; }
   [[nodiscard]] std::span<const SettingValue> get_settings() const { return settings_; }
 
-  /// Returns the values on which the meaning of the protocol's stored positions depends.
-  [[nodiscard]] std::vector<SettingValue> list_stored_parameters(
-      const Provisioning& provisioning) const;
+  [[nodiscard]] StoredParameters list_stored_parameters(const Provisioning& provisioning) const;
   /// Throws `InputError` if the protocol cannot run with `provisioning`, on a radio whose first
   /// GNSS sample comes `first_fix_s` after a boot.
   void check_provisioning(const Provisioning& provisioning, double first_fix_s = 0) const;

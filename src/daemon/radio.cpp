@@ -71,8 +71,9 @@ void run_radio(const RadioConfiguration& configuration) {
   });
 
   const FileDescriptor radio_id_lock = lock_radio_id(provisioning, configuration.medium);
+  const StoredParameters parameters = configuration.protocol.list_stored_parameters(provisioning);
   StateStore store(configuration.state_directory, provisioning, configuration.protocol.get_name(),
-                   configuration.protocol.list_stored_parameters(provisioning));
+                   parameters.current, parameters.legacy);
   NodeHost host(io_context, {provisioning, configuration.medium, !configuration.gpsd}, store,
                 std::bind_front(&Protocol::create_node, &configuration.protocol));
   const HttpServer server(configuration.http, configuration.incident, host);

@@ -85,7 +85,8 @@ std::error_code get_last_error() { return {errno, std::generic_category()}; }
 }  // namespace
 
 StateStore::StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
-                       std::string_view protocol_name, std::span<const SettingValue> parameters)
+                       std::string_view protocol_name, std::span<const SettingValue> parameters,
+                       std::span<const SettingValue> legacy_parameters)
     : path_(directory / file_name) {
   lock_directory(directory);
   const std::string header = format_header(provisioning, protocol_name);
@@ -93,7 +94,7 @@ StateStore::StateStore(const std::filesystem::path& directory, const Provisionin
   write_text(0, header);
   const std::string parameter_block = format_parameters(parameters);
   if (const std::string stored_block = read_text(parameters_offset);
-      has_valid_checksum(stored_block)) {
+      has_valid_checksum(stored_block) && stored_block != format_parameters(legacy_parameters)) {
     check_header(path_, stored_block, parameter_block);
   }
   write_text(parameters_offset, parameter_block);

@@ -29,9 +29,10 @@ class StateStore {
   /// Creates and locks `directory`. A file with a corrupt header is renamed, and the storage starts
   /// empty. Throws `InputError` if another process holds the lock, or if the state belongs to
   /// another format version, incident or radio, or has other `parameters`. A state without that
-  /// block, as earlier releases wrote it, adopts `parameters`.
+  /// block, as earlier releases wrote it, or with `legacy_parameters` adopts `parameters`.
   StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
-             std::string_view protocol_name, std::span<const SettingValue> parameters = {});
+             std::string_view protocol_name, std::span<const SettingValue> parameters = {},
+             std::span<const SettingValue> legacy_parameters = {});
 
   void read(std::size_t offset, std::span<std::uint8_t> bytes) const;
   void write(std::size_t offset, std::span<const std::uint8_t> bytes);

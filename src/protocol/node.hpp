@@ -13,7 +13,6 @@
 namespace ridgeline {
 
 namespace core {
-class DigestCache;
 class ViewCache;
 }  // namespace core
 
@@ -92,10 +91,8 @@ class Platform {
   virtual void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) = 0;
   virtual void count_refusal(Refusal reason, std::uint32_t count) = 0;
 
-  /// A simulator returns a cache that its nodes share, valid until the node's handler returns.
+  /// A simulator returns a cache that its nodes share, valid until `Node::get_view` returns.
   /// It changes no result. A host of one node gains nothing from it.
-  virtual core::DigestCache* get_digest_cache() { return nullptr; }
-  /// The same for `Node::get_view`.
   virtual core::ViewCache* get_view_cache() { return nullptr; }
 };
 
@@ -169,8 +166,6 @@ class Node {
   [[nodiscard]] virtual NodeStatus get_status(LocalTimeUs /*now_us*/) const { return {}; }
   /// True while the node forwards other radios' state as an elected relay.
   [[nodiscard]] virtual bool is_relay() const = 0;
-  /// A simulator's hint that calls follow, among them frames of `senders`. It changes no result.
-  virtual void prefetch_state(std::span<const RadioId> /*senders*/) const {}
 };
 
 /// A protocol's shared predictor: a pure integer function of a fix and a time at or after it.

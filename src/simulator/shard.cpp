@@ -113,11 +113,6 @@ bool Shard::run_radio(std::size_t index, TrueTimeUs end_us) {
     return false;
   }
   SimulatedRadio& radio = radios_[index];
-  senders_.clear();
-  for (const Delivery& delivery : inbox) {
-    senders_.push_back(delivery.frame->sender);
-  }
-  radio.prefetch_state(senders_);
   run_radio_task(index);
   for (const Delivery& delivery : inbox) {
     radio.run_events_before(delivery.frame->end_us);

@@ -89,7 +89,6 @@ class Shard {
   std::size_t deferred_index_ = 0;
   // Scratch buffers.
   std::vector<MapEntry> view_buffer_;
-  std::vector<RadioId> senders_;
 };
 
 }  // namespace ridgeline

@@ -16,9 +16,7 @@
 #include "medium/local_clock.hpp"
 #include "medium/storage.hpp"
 #include "medium/transceiver.hpp"
-#include "protocol/digest_cache.hpp"
 #include "protocol/node.hpp"
-#include "protocol/platform/prefetch.hpp"
 #include "protocol/state/view_cache.hpp"
 #include "scoring/scorer.hpp"
 #include "simulator/scoring_inputs.hpp"
@@ -43,7 +41,6 @@ struct QueuedReport {
 struct NodeCaches {
   explicit NodeCaches(std::size_t radio_count) : views(radio_count) {}
 
-  core::DigestCache digests;
   core::ViewCache views;
 };
 using ThreadCaches = tbb::enumerable_thread_specific<NodeCaches>;
@@ -81,13 +78,6 @@ class SimulatedRadio final : public Platform {
       run_next_event();
     }
   }
-  /// Starts loading the state that the next events use, among them frames of `senders`.
-  void prefetch_state(std::span<const RadioId> senders) const {
-    core::prefetch_values(std::span(this, 1));
-    if (node_ != nullptr) {
-      node_->prefetch_state(senders);
-    }
-  }
   void boot(TrueTimeUs time_us);
   /// Call it after the events before the frame's end.
   void receive_frame(const Frame& frame, const Arrival& arrival);
@@ -114,7 +104,6 @@ class SimulatedRadio final : public Platform {
   void start_sync() override;
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
-  core::DigestCache* get_digest_cache() override { return &environment_->caches.local().digests; }
   core::ViewCache* get_view_cache() override { return &environment_->caches.local().views; }
 
  private:

@@ -29,8 +29,9 @@ class ReleasedStateTest : public testing::Test {
         make_provisioning(load_scenario(fixture_directory / "scenario.toml", overrides), radio,
                           read_key_file(fixture_directory / "test.key"), incident_start_unix_s);
     const Protocol protocol(default_protocol_name);
+    const StoredParameters parameters = protocol.list_stored_parameters(provisioning);
     StateStore store(directory.get_path() / std::to_string(radio), provisioning,
-                     protocol.get_name(), protocol.list_stored_parameters(provisioning));
+                     protocol.get_name(), parameters.current, parameters.legacy);
     harness::Bytes image(StateStore::page_bytes);
     store.read(0, image);
     harness::MemoryPlatform platform(1);

@@ -1,6 +1,5 @@
 // Replays recorded traffic to one node, with modified frames in between. The input is a list of
-// modifications, so no seed corpus is needed to reach a valid slot or a deep decoder state. Its
-// first flag selects the default protocol or the slotted flood.
+// modifications, so no seed corpus is needed to reach a valid slot or a deep decoder state.
 //
 // `frame_fuzzer` links the real cipher and requires that each modified frame is refused.
 // `plaintext_fuzzer` links null_cipher.cpp, so that modified frames pass the tag check.
@@ -34,11 +33,9 @@ Bytes modify_payload(Bytes payload, FuzzedDataProvider& input) {
 }
 
 void run_input(FuzzedDataProvider input) {
-  const bool is_flood = input.ConsumeBool();
-  const Recording& recording = is_flood ? get_flood_recording() : get_recording();
+  const Recording& recording = get_recording();
   MemoryPlatform platform(1);
-  NodeDriver driver(make_provisioning(fuzz_radio_count), platform, 0,
-                    is_flood ? flood_settings : std::span<const SettingValue>{});
+  NodeDriver driver(make_provisioning(fuzz_radio_count), platform);
   ViewChecker checker;
   int frames_to_pass = input.ConsumeIntegral<std::uint8_t>();
   for (const AirFrame& frame : recording.frames) {

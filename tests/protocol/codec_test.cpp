@@ -3,14 +3,12 @@
 #include <rapidcheck/gtest.h>
 
 #include <algorithm>
-#include <array>
 
-#include "protocol/digest_cache.hpp"
 #include "protocol/generators.hpp"
 #include "protocol/message_generators.hpp"
 #include "protocol/reach.hpp"
-#include "protocol/uplink_codec.hpp"
 #include "protocol/wire/digest_codec.hpp"
+#include "protocol/wire/flood_codec.hpp"
 
 namespace ridgeline::core {
 namespace {
@@ -27,15 +25,11 @@ Schedule draw_schedule() {
 /// Returns a cycle that has `log_depth` full rounds before it.
 Cycle draw_cycle() { return draw_integer(log_depth * max_shard_count, 100'000); }
 
-RC_GTEST_PROP(CodecTest, UplinkRoundTrips, ()) {
-  const Schedule schedule = draw_schedule();
-  const Cycle cycle = draw_cycle();
-  const Uplink uplink = draw_uplink(schedule, cycle);
-  std::array<std::uint8_t, max_frame_payload_bytes> buffer{};
-  PurposeBytes purpose_bytes{};
-  const std::size_t size = encode_uplink(schedule, cycle, uplink, buffer, purpose_bytes);
-  RC_ASSERT(size <= buffer.size());
-  RC_ASSERT(decode_uplink(schedule, cycle, std::span(buffer).first(size)) == uplink);
+bool decode_digest(const Schedule& schedule, Cycle cycle, std::span<const std::uint8_t> bytes,
+                   Digest& digest) {
+  RangeDecoder decoder(bytes);
+  code_digest_lists(decoder, schedule, cycle, digest);
+  return decoder.is_valid();
 }
 
 /// Returns the encoded size, and requires a round trip if that is at most `capacity`. The encoder
@@ -43,21 +37,20 @@ RC_GTEST_PROP(CodecTest, UplinkRoundTrips, ()) {
 std::size_t check_round_trip(const Schedule& schedule, Cycle cycle, const Digest& digest,
                              std::size_t capacity) {
   std::vector<std::uint8_t> buffer(capacity);
-  PurposeBytes purpose_bytes{};
+  RangeEncoder encoder(buffer);
   Digest copy = digest;
-  const std::size_t size = encode_digest(schedule, cycle, copy, buffer, purpose_bytes);
+  code_digest_lists(encoder, schedule, cycle, copy);
+  const std::size_t size = encoder.finish();
   if (size <= capacity) {
     Digest decoded(schedule.get_radio_count());
     RC_ASSERT(decode_digest(schedule, cycle, std::span(buffer).first(size), decoded));
     const auto has_same_entries = [](const auto& first, const auto& second) {
       return std::is_permutation(first.begin(), first.end(), second.begin(), second.end());
     };
-    RC_ASSERT(decoded.header == digest.header);
     RC_ASSERT(has_same_entries(decoded.steps, digest.steps));
     RC_ASSERT(has_same_entries(decoded.anchors, digest.anchors));
     RC_ASSERT(has_same_entries(decoded.needs, digest.needs));
     RC_ASSERT(has_same_entries(decoded.notices, digest.notices));
-    RC_ASSERT(has_same_entries(decoded.claims, digest.claims));
   }
   return size;
 }
@@ -66,14 +59,13 @@ RC_GTEST_PROP(CodecTest, OnlyAClearCarriesItsLineage,
               (bool is_raised, std::uint16_t sequence, std::uint32_t lineage)) {
   const Schedule schedule = draw_schedule();
   const Cycle cycle = draw_cycle();
-  Uplink uplink;
-  uplink.notice = {draw_integer(1, max_notice_time_s), is_raised, sequence, lineage};
-  std::array<std::uint8_t, max_frame_payload_bytes> buffer{};
-  PurposeBytes purpose_bytes{};
-  const std::size_t size = encode_uplink(schedule, cycle, uplink, buffer, purpose_bytes);
-  const Uplink decoded = decode_uplink(schedule, cycle, std::span(buffer).first(size)).value();
+  FloodUplink uplink;
+  uplink.notice = {0, {draw_integer(1, max_notice_time_s), is_raised, sequence, lineage}};
+  Body body;
+  encode_flood_uplink(schedule, cycle, uplink, body);
+  const FloodUplink decoded = decode_flood_uplink(schedule, cycle, body.get_bytes()).value();
   RC_ASSERT(decoded == uplink);
-  RC_ASSERT(decoded.notice.value().lineage == (is_raised ? 0 : lineage));
+  RC_ASSERT(decoded.notice.value().notice.lineage == (is_raised ? 0 : lineage));
 }
 
 RC_GTEST_PROP(CodecTest, DigestRoundTripsWheneverItIsReportedToFit, ()) {
@@ -106,50 +98,30 @@ RC_GTEST_PROP(CodecTest, AcceptedDigestNamesOnlyRosterMembersAndPastTimes,
     RC_ASSERT(track.fix_time_s <= track.confirmed_time_s);
     RC_ASSERT(track.confirmed_time_s <= schedule.get_report_time_s(cycle));
   }
-  for (const ClaimEntry& claim : digest.claims) {
-    RC_ASSERT(claim.subject < schedule.get_radio_count());
-    RC_ASSERT(claim.cycle >= 0);
-    RC_ASSERT(claim.cycle <= cycle);
-    for (const Link& link : claim.links) {
-      RC_ASSERT(link.radio < schedule.get_radio_count());
-    }
-  }
-  RC_ASSERT(digest.header.principal.value_or(0) < schedule.get_radio_count());
-}
-
-RC_GTEST_PROP(CodecTest, DigestCacheHasTheResultOfTheDecoder, ()) {
-  const Schedule schedule = draw_schedule();
-  const Cycle cycle = draw_cycle();
-  Digest sent = draw_digest(schedule, cycle);
-  std::vector<std::uint8_t> bytes(4096);
-  PurposeBytes purpose_bytes{};
-  bytes.resize(encode_digest(schedule, cycle, sent, bytes, purpose_bytes));
-  DigestCache cache;
-  const auto check_decoding = [&](Cycle frame_cycle) {
-    Digest expected(schedule.get_radio_count());
-    const bool is_valid = decode_digest(schedule, frame_cycle, bytes, expected);
-    // The first call is a cache miss, and the second a hit.
-    for (int count = 0; count < 2; ++count) {
-      Digest actual(schedule.get_radio_count());
-      RC_ASSERT(cache.decode_digest(schedule, frame_cycle, bytes, actual) == is_valid);
-      RC_ASSERT(actual == expected);
-      RC_ASSERT(actual.steps.get_free_count() == expected.steps.get_free_count());
-    }
-  };
-  check_decoding(cycle);
-  // Neither the cycle nor a prefix changes the index of the cache entry.
-  check_decoding(cycle + 1);
-  bytes.insert(bytes.begin(), static_cast<std::uint8_t>(draw_integer(0, 255)));
-  check_decoding(cycle + 1);
 }
 
 TEST(CodecTest, BareConfirmationHasNoPayload) {
   Provisioning provisioning;
   provisioning.radio_count = 400;
   const Schedule schedule(provisioning, resolve_settings(provisioning, {}));
-  std::array<std::uint8_t, 8> buffer{};
-  PurposeBytes purpose_bytes{};
-  EXPECT_EQ(encode_uplink(schedule, 0, Uplink{}, buffer, purpose_bytes), 0U);
+  Body body;
+  encode_flood_uplink(schedule, 0, FloodUplink{}, body);
+  EXPECT_EQ(body.size, 0U);
+}
+
+RC_GTEST_PROP(CodecTest, DriftlessAnchorWithin40KilometersFitsIntoItsUplink, ()) {
+  constexpr int limit_cm = 2'800'000;
+  Provisioning provisioning;
+  provisioning.radio_count = 400;
+  const Settings settings = resolve_settings(provisioning, {});
+  FloodUplink uplink;
+  Track& anchor = uplink.anchor.emplace();
+  anchor.cell =
+      find_nearest_cell({draw_integer(-limit_cm, limit_cm), draw_integer(-limit_cm, limit_cm)});
+  anchor.motion = static_cast<MotionClass>(draw_integer(0, speed_limit_motion));
+  Body body;
+  encode_flood_uplink({provisioning, settings}, 0, uplink, body);
+  RC_ASSERT(body.size + tag_bytes <= static_cast<std::size_t>(settings.uplink_bytes));
 }
 
 TEST(LatticeTest, NoPointOfACellIsRoundedByMoreThan4Meters) {

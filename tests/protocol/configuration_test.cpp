@@ -6,7 +6,6 @@
 
 #include "protocol/generators.hpp"
 #include "protocol/harness/test_mesh.hpp"
-#include "protocol/platform/settings.hpp"
 
 namespace ridgeline::harness {
 namespace {
@@ -24,18 +23,6 @@ TEST(ConfigurationTest, DefaultsAreValidForEveryRosterSize) {
     ASSERT_EQ(find_configuration_error(make_provisioning(radio_count), {}), "")
         << "radio_count=" << radio_count;
   }
-}
-
-TEST(ConfigurationTest, RosterIsLargeOnlyAbove400RadiosAndUnderLoad) {
-  const auto is_large = [](std::uint32_t radio_count, double bitrate_bps) {
-    Provisioning provisioning = make_provisioning(radio_count);
-    provisioning.radio.bitrate_bps = bitrate_bps;
-    return core::is_large_roster(provisioning);
-  };
-  EXPECT_FALSE(is_large(400, 5000));
-  EXPECT_FALSE(is_large(615, 20'000));
-  EXPECT_TRUE(is_large(616, 20'000));
-  EXPECT_FALSE(is_large(1000, 100'000));
 }
 
 TEST(ConfigurationTest, InvalidProvisioningIsNamed) {

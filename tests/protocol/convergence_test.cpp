@@ -15,21 +15,26 @@ void set_east_positions(TestMesh& mesh, const std::vector<double>& positions_m) 
   }
 }
 
-/// Crashes the radios of `radios` that are not relays, and returns the number of the others.
-int crash_non_relays(TestMesh& mesh, const std::vector<RadioId>& radios) {
-  int relay_count = 0;
+void crash_radios(TestMesh& mesh, const std::vector<RadioId>& radios) {
   for (const RadioId radio : radios) {
-    if (mesh.get_radio(radio).node->is_relay()) {
-      ++relay_count;
-    } else {
-      mesh.crash_radio(radio);
-    }
+    mesh.crash_radio(radio);
   }
-  return relay_count;
 }
 
-// Two roots send at the same time, so neither hears the other's hash.
-TEST(ConvergenceTest, AdjacentRootsMergeAfterTheirClaimsWereLost) {
+/// Of radios 0 and 1, and of radios 2 and 3, crashes the one that has relayed fewer frames.
+void keep_one_radio_per_pair(TestMesh& mesh) {
+  const auto count_relayed_frames = [&](int radio) {
+    return std::ranges::count_if(mesh.get_frames(), [&](const AirFrame& frame) {
+      return frame.sender == radio && frame.is_relayed;
+    });
+  };
+  for (const RadioId first : {0, 2}) {
+    mesh.crash_radio(count_relayed_frames(first) < count_relayed_frames(first + 1) ? first
+                                                                                   : first + 1);
+  }
+}
+
+TEST(ConvergenceTest, AdjacentComponentsMergeAfterTheirFirstRelayFramesWereLost) {
   const Provisioning provisioning = make_provisioning(4);
   const FrameCodec codec(provisioning);
   TestMesh mesh(provisioning);
@@ -38,7 +43,7 @@ TEST(ConvergenceTest, AdjacentRootsMergeAfterTheirClaimsWereLost) {
     return frame.sender / 2 == receiver / 2;
   };
   mesh.run_until(200);
-  ASSERT_EQ(crash_non_relays(mesh, {0, 1, 2, 3}), 2);
+  keep_one_radio_per_pair(mesh);
   mesh.filter_frame = [&](const AirFrame& frame, RadioId /*receiver*/) {
     const std::optional<core::Slot> slot = codec.get_schedule().find_slot(frame.start_us, 0);
     return slot && slot->kind == core::SlotKind::uplink;
@@ -50,39 +55,31 @@ TEST(ConvergenceTest, AdjacentRootsMergeAfterTheirClaimsWereLost) {
 }
 
 /// The parameter is the shard count. The default is 3 for 400 radios and 7 for 2,000.
-using HiddenRootsTest = testing::TestWithParam<int>;
+using HiddenSendersTest = testing::TestWithParam<int>;
 
-// The spread frames of the two roots collide at the bridge, which hears only their uplinks.
-TEST_P(HiddenRootsTest, BridgeVolunteersInWhicheverCycleItReports) {
+// The two senders cannot hear each other, so their relay frames can collide at the bridge.
+TEST_P(HiddenSendersTest, BridgeJoinsThemInWhicheverCycleItReports) {
   constexpr RadioId radio_count = 11;
   for (RadioId bridge = 4; bridge < radio_count; ++bridge) {
     TestMesh mesh(make_provisioning(radio_count));
     mesh.settings = {{"cycle_s", 4}, {"shard_count", static_cast<double>(GetParam())}};
     set_east_positions(mesh, {0, 20, 3400, 3420, 1700, 1700, 1700, 1700, 1700, 1700, 1700});
     mesh.run_until(0);
-    crash_non_relays(mesh, {4, 5, 6, 7, 8, 9, 10});
+    crash_radios(mesh, {4, 5, 6, 7, 8, 9, 10});
     mesh.run_until(200);
-    ASSERT_EQ(crash_non_relays(mesh, {0, 1, 2, 3}), 2);
+    keep_one_radio_per_pair(mesh);
     mesh.boot_radio(bridge);
     mesh.run_until(500);
     EXPECT_EQ(mesh.count_entries_not_live(), 0) << "bridge=" << bridge;
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(ShardCounts, HiddenRootsTest, testing::Values(3, 5, 7));
+INSTANTIATE_TEST_SUITE_P(ShardCounts, HiddenSendersTest, testing::Values(3, 5, 7));
 
-// Each radio is a relay, and they are too many for a plan.
-TEST(ConvergenceTest, FloodKeepsAllEntriesLiveWithoutSweeps) {
-  const Provisioning provisioning = make_provisioning(40);
-  TestMesh mesh(provisioning, 150);
-  mesh.settings = {{"relay_selection", 0}};
+TEST(ConvergenceTest, DenseChainKeepsAllEntriesLive) {
+  TestMesh mesh(make_provisioning(40), 150);
   mesh.run_until(300);
-  const std::size_t first_index = mesh.get_frames().size();
   mesh.run_until(400, [&] { ASSERT_EQ(mesh.count_entries_not_live(), 0); });
-  FrameCodec codec(provisioning, mesh.settings);
-  for (const AirFrame& frame : std::span(mesh.get_frames()).subspan(first_index)) {
-    ASSERT_FALSE(codec.open_relay_frame(frame).value_or(RelayFrame{}).header.is_sweep());
-  }
   EXPECT_EQ(mesh.format_violations(), "");
 }
 
@@ -95,12 +92,11 @@ TEST(ConvergenceTest, TwoNearListenersThatLackTheSameAnchorObtainIt) {
   TestMesh mesh(provisioning);
   set_east_positions(mesh, {1800, 1820, 2800, 2810, 0});
   mesh.run_until(0);
-  crash_non_relays(mesh, {2, 3, subject});
+  crash_radios(mesh, {2, 3, subject});
   mesh.run_until(150);
   mesh.boot_radio(2);
   mesh.boot_radio(3);
   mesh.run_until(300);
-  ASSERT_FALSE(mesh.get_radio(2).node->is_relay() || mesh.get_radio(3).node->is_relay());
   mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
     const std::optional<RelayFrame> opened = codec.open_relay_frame(frame);
     return !is_listener(receiver) || !opened || opened->anchors.empty();

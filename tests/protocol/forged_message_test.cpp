@@ -4,14 +4,10 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include <algorithm>
-#include <array>
-
 #include "protocol/generators.hpp"
 #include "protocol/harness/frame_codec.hpp"
 #include "protocol/message_generators.hpp"
-#include "protocol/uplink_codec.hpp"
-#include "protocol/wire/digest_codec.hpp"
+#include "protocol/wire/flood_codec.hpp"
 
 namespace ridgeline::harness {
 namespace {
@@ -30,41 +26,38 @@ class Forger {
 
   void send_uplink(Cycle cycle) {
     const core::Slot slot = draw_slot(cycle, SlotKind::uplink);
-    const std::size_t size =
-        encode_uplink(schedule_, cycle, draw_uplink(schedule_, cycle), body_, purposes_);
+    encode_flood_uplink(schedule_, cycle, draw_flood_uplink(schedule_, cycle), body_);
     if (const std::optional<RadioId> sender = schedule_.find_uplink_sender(slot)) {
-      deliver_frame(*sender, slot, size);
+      deliver_frame(*sender, slot);
     }
   }
 
   void send_digest(Cycle cycle) {
     core::Digest digest = draw_digest(schedule_, cycle);
-    const bool is_contention = digest.header.kind == core::DigestKind::contention;
-    digest.header.power_index %= radio_.power_level_count;
-    std::size_t size = 0;
-    while ((size = encode_digest(schedule_, cycle, digest, body_, purposes_)) > body_.size()) {
+    const core::FloodHeader header = draw_flood_header(schedule_);
+    const auto fits_frame = [&] {
+      encode_flood_frame(schedule_, cycle, header, digest, body_);
+      return core::sender_bytes + body_.size + core::tag_bytes <= max_frame_payload_bytes;
+    };
+    while (!fits_frame()) {
       digest.steps.truncate(digest.steps.size() / 2);
       digest.anchors.truncate(digest.anchors.size() / 2);
       digest.needs.truncate(digest.needs.size() / 2);
-      digest.claims.truncate(digest.claims.size() * 3 / 4);
     }
     const int last_sender = draw_flag() ? running_count - 1 : schedule_.get_radio_count() - 1;
-    deliver_frame(draw_integer(0, last_sender),
-                  draw_slot(cycle, is_contention ? SlotKind::long_contention : SlotKind::relay),
-                  size);
+    deliver_frame(draw_integer(0, last_sender), draw_slot(cycle, SlotKind::relay));
   }
 
  private:
-  /// Draws from the first slots of the kind, where the sweeps of a small mesh are.
   [[nodiscard]] core::Slot draw_slot(Cycle cycle, SlotKind kind) const {
-    const int index = draw_integer(0, std::min(schedule_.get_slot_count(kind), 40) - 1);
-    const int turn = kind == SlotKind::uplink ? 0 : draw_integer(0, core::max_deputy_count + 1);
+    const int index = draw_integer(0, schedule_.get_slot_count(kind) - 1);
+    const int turn = kind == SlotKind::uplink ? 0 : draw_integer(0, core::max_turn);
     return schedule_.delay_slot(schedule_.get_slot(cycle, kind, index), turn);
   }
 
   /// Delivers to a random subset of the radios, so that their states diverge.
-  void deliver_frame(RadioId sender, const core::Slot& slot, std::size_t size) {
-    const Bytes payload = codec_.seal_frame(sender, slot, std::span(body_).first(size));
+  void deliver_frame(RadioId sender, const core::Slot& slot) {
+    const Bytes payload = codec_.seal_frame(sender, slot, body_.get_bytes());
     const std::int64_t start_us = slot.start_us + schedule_.get_guard_us();
     mesh_.run_until(static_cast<double>(start_us + get_airtime_us(radio_, payload.size())) / 1e6);
     for (RadioId receiver = 0; receiver < running_count; ++receiver) {
@@ -81,12 +74,10 @@ class Forger {
   TestMesh& mesh_;
   FrameCodec codec_;
   const core::Schedule& schedule_ = codec_.get_schedule();
-  std::array<std::uint8_t, max_frame_payload_bytes - 6> body_{};
-  PurposeBytes purposes_{};
+  core::Body body_{};
 };
 
 RC_GTEST_PROP(ForgedMessageTest, MeshSurvivesAndRecovers, (std::uint64_t seed)) {
-  // A roster of 150 lets the claims exceed the backbone's capacity.
   const Provisioning provisioning = make_provisioning(*rc::gen::element(8U, 16U, 150U));
   TestMesh mesh(provisioning, 0, seed);
   // Only a newer fix replaces a forged one, so the radios walk.

@@ -10,30 +10,16 @@ namespace {
 
 using core::SlotKind;
 
-TEST(ListenBeforeTalk, TurnsAndContentionSlotsDoNotDependOnTheLead) {
+TEST(ListenBeforeTalk, TurnsAndRelaySlotsDoNotDependOnTheLead) {
   const auto describe_schedule = [](const Provisioning& provisioning) {
     const core::Settings settings = core::resolve_settings(provisioning, {});
-    return std::tuple(
-        settings.turn_ms, settings.deputies,
-        core::Schedule(provisioning, settings).get_slot_count(SlotKind::long_contention));
+    return std::tuple(settings.turn_ms,
+                      core::Schedule(provisioning, settings).get_slot_count(SlotKind::relay));
   };
   Provisioning provisioning = make_listen_before_talk_provisioning(400);
   EXPECT_EQ(describe_schedule(provisioning), describe_schedule(make_provisioning(400)));
   provisioning.has_listen_before_talk = false;
   EXPECT_NE(describe_schedule(provisioning), describe_schedule(make_provisioning(400)));
-}
-
-TEST(ListenBeforeTalk, FramesAroundTheRootsSlotEndBeforeTheNextIsBuilt) {
-  const Provisioning provisioning = make_listen_before_talk_provisioning(400);
-  const core::Schedule schedule(provisioning, core::resolve_settings(provisioning, {}));
-  const auto get_gap_us = [&](bool is_spread, std::size_t rank, std::size_t next_rank) {
-    const core::Slot slot = schedule.get_sweep_slot(0, is_spread, rank, {12}, 0);
-    return schedule.get_sweep_slot(0, true, next_rank, {12}, 0).start_us - slot.start_us -
-           slot.length_us;
-  };
-  EXPECT_GE(get_gap_us(false, 1, 0), 2 * provisioning.transmit_lead_us);
-  EXPECT_GE(get_gap_us(true, 0, 1), 2 * provisioning.transmit_lead_us);
-  EXPECT_EQ(get_gap_us(true, 1, 2), 0);
 }
 
 /// A link that has submitted one conditional frame, with nearly all of its airtime.
@@ -58,10 +44,10 @@ class ConditionalFrameTest : public testing::Test {
   MemoryPlatform platform{1};
   core::Context context{provisioning, core::resolve_settings(provisioning, {}), platform};
   core::GnssClock clock{provisioning};
-  core::BudgetGuard budget{context};
+  core::BudgetGuard budget{provisioning, context.settings, platform};
   core::FrameLink link{context, clock, budget};
   const core::Slot slot =
-      context.schedule.delay_slot(context.schedule.get_slot(0, SlotKind::long_contention, 10), 3);
+      context.schedule.get_relay_slot(0, /*tick=*/470, /*tick_count=*/4, /*turn=*/3);
   core::Body body{};
   Transmission transmission;
   LocalTimeUs now_us = 0;

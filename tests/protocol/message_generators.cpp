@@ -4,7 +4,6 @@
 #include <set>
 
 #include "protocol/generators.hpp"
-#include "protocol/uplink_codec.hpp"
 
 namespace ridgeline::core {
 namespace {
@@ -73,68 +72,13 @@ std::set<RadioId> draw_subjects(const Schedule& schedule, int max_count) {
 NeedEntry draw_need(RadioId subject, IncidentTimeS latest_s) {
   NeedEntry need;
   need.subject = subject;
-  need.kind =
-      *rc::gen::element(NeedKind::steps, NeedKind::anchor, NeedKind::silent, NeedKind::last_known);
+  need.kind = *rc::gen::element(NeedKind::steps, NeedKind::anchor, NeedKind::last_known);
   if (need.kind == NeedKind::steps) {
     need.step_mask = draw_integer(1, (1 << request_depth) - 1);
   } else if (need.kind == NeedKind::last_known && draw_flag()) {
     need.held_time_s = draw_integer(0, latest_s);
   }
   return need;
-}
-
-RelayStatus draw_relay_status(const Schedule& schedule) {
-  RelayStatus status;
-  status.is_retiring = draw_flag();
-  for (int count = draw_integer(0, max_deputy_count); count > 0; --count) {
-    status.deputies.append(draw_radio(schedule));
-  }
-  return status;
-}
-
-/// Sets each field that the drawn kind can carry.
-DigestHeader draw_header(const Schedule& schedule) {
-  DigestHeader header;
-  header.kind = *rc::gen::element(DigestKind::contention, DigestKind::gather, DigestKind::spread,
-                                  DigestKind::open);
-  header.has_backlog = draw_flag();
-  header.gossip_epochs = draw_flag() ? draw_integer(1, max_gossip_epochs) : 0;
-  header.is_gossip = header.gossip_epochs > 0 && header.kind == DigestKind::open && draw_flag();
-  header.is_from_relay = header.is_gossip && draw_flag();
-  if (header.is_sweep() && draw_flag()) {
-    header.principal = draw_radio(schedule);
-  }
-  if (header.has_hash()) {
-    header.backbone_hash = draw_integer(0, backbone_hash_count - 1);
-  }
-  if (header.kind == DigestKind::spread) {
-    header.has_all_steps = draw_flag();
-    header.status = draw_flag() ? std::optional(draw_relay_status(schedule)) : std::nullopt;
-  }
-  if (header.kind != DigestKind::contention) {
-    header.has_all_claims = draw_flag();
-  } else {
-    header.power_index = static_cast<std::uint8_t>(draw_integer(0, max_power_level_count - 1));
-    if (schedule.is_large() && header.power_index > 0 && draw_flag()) {
-      header.peer = draw_radio(schedule);
-    }
-  }
-  return header;
-}
-
-ClaimEntry draw_claim(const Schedule& schedule, RadioId subject, Cycle cycle) {
-  ClaimEntry claim;
-  claim.subject = subject;
-  claim.cycle = cycle - draw_integer(0, draw_flag() ? 3 : cycle);
-  claim.is_relay = draw_flag();
-  if (claim.is_relay) {
-    claim.width = *rc::gen::element(SweepWidth::usual, SweepWidth::wide, SweepWidth::widest);
-    claim.is_moving = draw_flag();
-    for (int count = draw_integer(0, LinkList::capacity); count > 0; --count) {
-      claim.links.append({draw_radio(schedule), draw_flag()});
-    }
-  }
-  return claim;
 }
 
 Notice draw_notice(IncidentTimeS latest_s) {
@@ -144,48 +88,11 @@ Notice draw_notice(IncidentTimeS latest_s) {
 
 }  // namespace
 
-Uplink draw_uplink(const Schedule& schedule, Cycle cycle) {
-  Uplink uplink;
-  if (draw_flag(4)) {
-    uplink.notice = draw_notice(schedule.get_report_time_s(cycle + 1));
-  }
-  if (draw_flag(8)) {
-    uplink.has_report = false;
-  } else if (draw_flag(3)) {
-    uplink.anchor =
-        draw_track(schedule.get_report_time_s(cycle), schedule.get_report_time_s(cycle));
-    uplink.anchor->is_chain_start = true;
-  } else if (const IncidentTimeS time_s = schedule.get_report_time_s(cycle),
-             span_s = schedule.get_round_s() * *rc::gen::elementOf(renewal_spans);
-             draw_flag(3) && time_s >= span_s) {
-    uplink.renewal = {time_s - span_s, time_s, draw_motion(), draw_attributes()};
-  } else {
-    uplink.step = draw_step();
-    uplink.previous_step = draw_flag() ? std::optional(draw_step()) : std::nullopt;
-  }
-  uplink.status.is_relay = draw_flag();
-  uplink.status.is_catching_up = draw_flag();
-  if (schedule.is_large() && uplink.status.is_catching_up) {
-    uplink.status.gap_level = uplink.anchor ? max_gap_level : draw_integer(0, max_gap_level);
-  }
-  uplink.status.lacks_backbone = draw_flag();
-  uplink.status.has_heard_volunteer = draw_flag();
-  uplink.status.relay_count = draw_integer(0, max_reported_relay_count);
-  if (draw_flag()) {
-    uplink.request.emplace();
-    uplink.request->relay = draw_radio(schedule);
-    uplink.request->age_mask = std::uint64_t{1}
-                               << draw_integer(0, get_request_window(schedule) - 1);
-  }
-  return uplink;
-}
-
 Digest draw_digest(const Schedule& schedule, Cycle cycle) {
   const auto get_last_cycle = [&](RadioId subject) {
     return schedule.get_last_cycle(schedule.get_shard(subject), cycle);
   };
   Digest digest(schedule.get_radio_count());
-  digest.header = draw_header(schedule);
   for (int round = 0; round < log_depth; ++round) {
     for (const RadioId subject : draw_subjects(schedule, 60)) {
       const int cycle_age = cycle - get_last_cycle(subject) + round * schedule.get_shard_count();
@@ -197,21 +104,10 @@ Digest draw_digest(const Schedule& schedule, Cycle cycle) {
     digest.anchors.append({subject, draw_track(draw_integer(0, confirmed_s), confirmed_s)});
   }
   for (const RadioId subject : draw_subjects(schedule, 60)) {
-    const int span_s = schedule.get_round_s() * *rc::gen::elementOf(renewal_spans);
-    const int confirmed_s = draw_integer(0, schedule.get_report_time_s(get_last_cycle(subject)));
-    if (digest.header.is_gossip && confirmed_s >= span_s) {
-      digest.renewals.append(
-          {subject, {confirmed_s - span_s, confirmed_s, draw_motion(), draw_attributes()}});
-    }
-  }
-  for (const RadioId subject : draw_subjects(schedule, 60)) {
     digest.needs.append(draw_need(subject, schedule.get_report_time_s(get_last_cycle(subject))));
   }
   for (const RadioId subject : draw_subjects(schedule, 5)) {
     digest.notices.append({subject, draw_notice(schedule.get_report_time_s(cycle + 1))});
-  }
-  for (const RadioId subject : draw_subjects(schedule, 64)) {
-    digest.claims.append(draw_claim(schedule, subject, cycle));
   }
   return digest;
 }

@@ -29,9 +29,9 @@ class Sender {
   Step report(Position position, MotionClass motion = foot_motion, Velocity velocity = {}) {
     time_s_ += round_s;
     input.observation = {time_s_, position, accuracy_cm, motion, velocity};
-    const Uplink uplink = make_report(context, track, input).value();
-    track = uplink.anchor ? *uplink.anchor : context.model.apply_step(track, uplink.step);
-    return uplink.step;
+    const OwnReport result = make_report(context, track, input).value();
+    track = result.anchor ? *result.anchor : context.model.apply_step(track, result.step);
+    return result.step;
   }
 
   [[nodiscard]] Position predict(int age_s) const {

@@ -1,4 +1,4 @@
-// The slots of a cycle, for each number of teams and for radios and settings at their limits.
+// The slots of a cycle, for radios and settings at their limits.
 #include "protocol/platform/schedule.hpp"
 
 #include <fmt/core.h>
@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "protocol/harness/test_mesh.hpp"
-#include "protocol/relay_graph.hpp"
 #include "protocol/wire/frame_link.hpp"
 
 namespace ridgeline::core {
@@ -52,46 +51,26 @@ class ScheduleTest : public testing::TestWithParam<Configuration> {
     ASSERT_EQ(find_configuration_error(provisioning, GetParam().settings), "");
   }
 
-  static void for_each_size(const std::function<void(SweepSize)>& check) {
-    for (std::size_t count = 1; count <= max_backbone_size && !HasFailure(); ++count) {
-      for (const SweepWidth width : {SweepWidth::usual, SweepWidth::wide, SweepWidth::widest}) {
-        SCOPED_TRACE(fmt::format("stage_count={} width={}", count, static_cast<int>(width)));
-        check({count, width});
-      }
+  /// Calls `check` with each length of a relay slot in ticks, up to that of the longest frame.
+  void for_each_size(const std::function<void(int)>& check) const {
+    const int max_count = schedule.count_frame_ticks(provisioning.radio.max_payload_bytes);
+    for (int tick_count = 1; tick_count <= max_count && !HasFailure(); ++tick_count) {
+      SCOPED_TRACE(fmt::format("tick_count={}", tick_count));
+      check(tick_count);
     }
-  }
-
-  /// Returns the sweep slots at `turn`, in the order in which the plan needs them.
-  [[nodiscard]] std::vector<Slot> list_sweep_slots(SweepSize size, int turn) const {
-    std::vector<Slot> slots;
-    for (std::size_t stage = size.stage_count - 1; stage > 0; --stage) {
-      slots.push_back(schedule.get_sweep_slot(cycle, false, stage, size, turn));
-    }
-    for (std::size_t stage = 0; stage < size.stage_count; ++stage) {
-      slots.push_back(schedule.get_sweep_slot(cycle, true, stage, size, turn));
-    }
-    return slots;
   }
 
   /// Returns each slot of `cycle` that can hold a frame, in the expected order of time, and the
   /// first slot of the next cycle.
-  [[nodiscard]] std::vector<Slot> list_slots(SweepSize size, int turn) const {
+  [[nodiscard]] std::vector<Slot> list_slots(int tick_count, int turn) const {
     std::vector<Slot> slots;
-    const auto append_phase = [&](SlotKind kind) {
-      for (int index = 0; index < schedule.get_slot_count(kind); ++index) {
-        slots.push_back(schedule.get_slot(cycle, kind, index));
-      }
-    };
-    append_phase(SlotKind::uplink);
-    std::ranges::copy(list_sweep_slots(size, turn), std::back_inserter(slots));
-    for (int index = schedule.count_open_slots(size); index-- > 0;) {
-      slots.push_back(schedule.get_open_slot(cycle, index));
+    slots.reserve(schedule.get_slot_count(SlotKind::uplink));
+    for (int index = 0; index < schedule.get_slot_count(SlotKind::uplink); ++index) {
+      slots.push_back(schedule.get_slot(cycle, SlotKind::uplink, index));
     }
-    append_phase(SlotKind::short_contention);
-    for (int index = 0; index < schedule.get_slot_count(SlotKind::long_contention); ++index) {
-      slots.push_back(
-          schedule.delay_slot(schedule.get_slot(cycle, SlotKind::long_contention, index),
-                              std::min(turn, schedule.get_last_contention_turn())));
+    for (int tick = schedule.get_slot_count(SlotKind::relay) % tick_count;
+         tick < schedule.get_slot_count(SlotKind::relay); tick += tick_count) {
+      slots.push_back(schedule.get_relay_slot(cycle, tick, tick_count, turn));
     }
     slots.push_back(schedule.get_slot(cycle + 1, SlotKind::uplink, 0));
     std::erase_if(slots, [&](const Slot& slot) { return get_capacity_bytes(slot) == 0; });
@@ -108,9 +87,9 @@ class ScheduleTest : public testing::TestWithParam<Configuration> {
 
 // An uplink may overhang only into the other slot of its pair, which the next test covers.
 TEST_P(ScheduleTest, FullFramesOfConsecutiveSlotsNeverOverlap) {
-  for_each_size([&](SweepSize size) {
-    for (int turn = 0; turn <= schedule.get_last_turn(); ++turn) {
-      const std::vector<Slot> slots = list_slots(size, turn);
+  for_each_size([&](int tick_count) {
+    for (int turn = 0; turn <= max_turn; ++turn) {
+      const std::vector<Slot> slots = list_slots(tick_count, turn);
       for (std::size_t index = 0; index + 1 < slots.size(); ++index) {
         const Slot& slot = slots[index];
         const Slot& next = slots[index + 1];
@@ -146,9 +125,9 @@ TEST_P(ScheduleTest, UplinksOfAPairStayInsideItAndOverlapOnlyByTheirOverhangs) {
 
 TEST_P(ScheduleTest, FindSlotInvertsEachSlotAndTurn) {
   const std::int64_t error_us = 2 * schedule.get_guard_us();
-  for_each_size([&](SweepSize size) {
-    for (int turn = 0; turn <= schedule.get_last_turn(); ++turn) {
-      for (const Slot& slot : list_slots(size, turn)) {
+  for_each_size([&](int tick_count) {
+    for (int turn = 0; turn <= max_turn; ++turn) {
+      for (const Slot& slot : list_slots(tick_count, turn)) {
         for (const std::int64_t offset_us : {-error_us, error_us}) {
           // In an uplink, the bits of the turn are ciphertext.
           const Slot found = schedule
@@ -164,23 +143,12 @@ TEST_P(ScheduleTest, FindSlotInvertsEachSlotAndTurn) {
   });
 }
 
-TEST_P(ScheduleTest, ExtendedFramesEndBeforeTheNextCycle) {
-  const IncidentTimeUs end_us = schedule.get_slot(cycle + 1, SlotKind::uplink, 0).start_us;
-  for (int index = 0; index < schedule.get_slot_count(SlotKind::long_contention); ++index) {
-    const Slot slot = schedule.extend_slot(
-        schedule.delay_slot(schedule.get_slot(cycle, SlotKind::long_contention, index),
-                            schedule.get_last_contention_turn()),
-        provisioning.radio.max_payload_bytes);
-    ASSERT_LE(slot.start_us + slot.length_us, end_us) << format_slot(slot);
-  }
-}
-
 // A nonce is the sender and the slot's start.
 TEST_P(ScheduleTest, NoTwoSlotsOrTurnsShareAStart) {
-  for_each_size([&](SweepSize size) {
+  for_each_size([&](int tick_count) {
     std::vector<IncidentTimeUs> starts_us;
-    for (int turn = 0; turn <= schedule.get_last_turn(); ++turn) {
-      for (const Slot& slot : list_slots(size, turn)) {
+    for (int turn = 0; turn <= max_turn; ++turn) {
+      for (const Slot& slot : list_slots(tick_count, turn)) {
         if (slot.turn == turn) {
           starts_us.push_back(slot.start_us);
         }
@@ -199,17 +167,6 @@ TEST_P(ScheduleTest, EachRadioOwnsOneUplinkSlotPerRound) {
     const Slot slot = schedule.get_uplink_slot(own_cycle, radio);
     ASSERT_EQ(schedule.find_uplink_sender(slot), radio);
     ASSERT_TRUE(starts_us.insert(slot.start_us).second) << format_slot(slot);
-  }
-}
-
-// A relay whose input is lost sends at the last turn, and its subtree depends on that frame.
-TEST_P(ScheduleTest, LastTurnOfASmallBackboneHoldsAFrame) {
-  constexpr std::size_t header_bytes = 4;
-  for (std::size_t stage_count = 1; stage_count <= 8; ++stage_count) {
-    for (const Slot& slot : list_sweep_slots({stage_count}, schedule.get_last_turn())) {
-      ASSERT_GT(get_capacity_bytes(slot), sender_bytes + tag_bytes + header_bytes)
-          << "stage_count=" << stage_count << " " << format_slot(slot);
-    }
   }
 }
 
@@ -298,9 +255,7 @@ INSTANTIATE_TEST_SUITE_P(
         {.name = "LongTransmitLead", .radio_count = 40, .transmit_lead_us = 20'000},
         {.name = "BuildLead", .settings = {{"build_lead_ms", 10}}},
         {.name = "LongBuildLead", .radio_count = 40, .settings = {{"build_lead_ms", 40}}},
-        {.name = "NoDeputies", .settings = {{"deputies", 0}}},
-        {.name = "ShortCycle", .radio_count = 20, .settings = {{"cycle_s", 1}}},
-        {.name = "LargeSlots", .settings = {{"gather_bits", 64}, {"spread_bits", 64}}}}));
+        {.name = "ShortCycle", .radio_count = 20, .settings = {{"cycle_s", 1}}}}));
 
 }  // namespace
 }  // namespace ridgeline::core

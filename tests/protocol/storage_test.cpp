@@ -225,11 +225,10 @@ TEST_F(StorageTest, FirstTrackAfterTheCatchUpWaitsForNewerOnes) {
   bool has_old_track = false;
   FrameCodec codec(observer_radio.provisioning);
   mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
-    const std::optional<core::Slot> slot = codec.get_schedule().find_slot(frame.start_us, 0);
-    if (receiver == observer && frame.sender == 1 &&
-        !(slot && slot->kind == core::SlotKind::uplink)) {
-      has_old_track |= std::ranges::count(codec.open_digest(frame).anchors, subject,
-                                          &core::AnchorEntry::subject) > 0;
+    const std::optional<RelayFrame> relayed = codec.open_relay_frame(frame);
+    if (receiver == observer && frame.sender == 1 && relayed) {
+      has_old_track |=
+          std::ranges::count(relayed->anchors, subject, &core::AnchorEntry::subject) > 0;
     }
     return has_old_track || (frame.sender <= 1) == (receiver <= 1);
   };

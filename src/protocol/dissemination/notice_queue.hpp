@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/state/own_emergency.hpp"
+#include "protocol/wire/message.hpp"
 
 namespace ridgeline::core {
 

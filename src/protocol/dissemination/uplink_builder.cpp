@@ -40,7 +40,7 @@ bool UplinkBuilder::add_report(ReportInput input, ReportForm form, FloodUplink& 
     input.is_anchor_required = (own.logged & table_.get_step_bit(own, time_s)) == 0 ||
                                !uplink.previous_steps.append(own.log[uplink.previous_steps.size()]);
   }
-  const std::optional<Uplink> report =
+  const std::optional<OwnReport> report =
       make_report(context_, form == ReportForm::driftless_anchor ? Track{} : own.track, input);
   if (!report) {
     return false;

@@ -1,6 +1,5 @@
 #include "protocol/core.hpp"
 
-#include "protocol/mesh_node.hpp"
 #include "protocol/node/flood_node.hpp"
 #include "protocol/platform/energy_budget.hpp"
 
@@ -40,7 +39,7 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
   const core::Settings resolved = core::resolve_settings(provisioning, settings);
   if (resolved.cycle_s > core::max_cycle_s ||
       !core::Schedule(provisioning, resolved).is_feasible()) {
-    return "cycle_s is too short for the uplink, relay and contention slots at this bit rate";
+    return "cycle_s is too short for the uplink and relay slots at this bit rate";
   }
   if (core::get_spare_power_mw(provisioning, resolved) < 0) {
     return "budget.battery_wh does not cover base_mw, receive_mw and the radio's own reports for "
@@ -52,10 +51,7 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
 std::unique_ptr<Node> create_node(const Provisioning& provisioning,
                                   std::span<const SettingValue> settings, Platform& platform) {
   const core::Settings resolved = core::resolve_settings(provisioning, settings);
-  if (resolved.slotted_flood != 0) {
-    return std::make_unique<core::FloodNode>(provisioning, resolved, platform);
-  }
-  return std::make_unique<core::MeshNode>(provisioning, resolved, platform);
+  return std::make_unique<core::FloodNode>(provisioning, resolved, platform);
 }
 
 }  // namespace ridgeline

@@ -15,7 +15,7 @@ struct RadioState {
   RadioState(const Provisioning& provisioning, const Settings& settings, Platform& platform)
       : context(provisioning, settings, platform),
         clock(provisioning),
-        budget(context),
+        budget(context.provisioning, settings, platform),
         link(context, clock, budget),
         table(context),
         emergency(context, table),

@@ -16,18 +16,20 @@ double get_max_burst_s(const Budget& budget) {
   return budget.airtime * airtime_window_s * airtime_burst_share;
 }
 
-BudgetGuard::BudgetGuard(const Context& context)
-    : context_(context),
-      energy_(context.provisioning, get_spare_power_mw(context.provisioning, context.settings)) {}
+BudgetGuard::BudgetGuard(const Provisioning& provisioning, const Settings& settings,
+                         Platform& platform)
+    : provisioning_(provisioning),
+      platform_(platform),
+      energy_(provisioning, get_spare_power_mw(provisioning, settings)) {}
 
 void BudgetGuard::update_energy(LocalTimeUs now_us, std::optional<double> shift_time_s) {
-  energy_.update_charge(now_us, context_.platform.get_battery_share(), shift_time_s);
+  energy_.update_charge(now_us, platform_.get_battery_share(), shift_time_s);
 }
 
 std::size_t BudgetGuard::get_allowed_bytes(LocalTimeUs now_us, bool is_own_report) {
-  const RadioParameters& radio = context_.provisioning.radio;
-  const double airtime = context_.provisioning.budget.airtime;
-  const double burst_s = get_max_burst_s(context_.provisioning.budget);
+  const RadioParameters& radio = provisioning_.radio;
+  const double airtime = provisioning_.budget.airtime;
+  const double burst_s = get_max_burst_s(provisioning_.budget);
   const double elapsed_s = static_cast<double>(now_us - refilled_us_) / 1e6;
   airtime_tokens_s_ =
       std::min(burst_s, airtime_tokens_s_ + elapsed_s * airtime * airtime_rate_share);
@@ -43,14 +45,14 @@ std::size_t BudgetGuard::get_allowed_bytes(LocalTimeUs now_us, bool is_own_repor
 
 void BudgetGuard::charge(std::size_t payload_bytes, std::uint8_t power_index) {
   const double airtime_s =
-      static_cast<double>(get_airtime_us(context_.provisioning.radio, payload_bytes)) / 1e6;
+      static_cast<double>(get_airtime_us(provisioning_.radio, payload_bytes)) / 1e6;
   airtime_tokens_s_ -= airtime_s;
   energy_.charge_frame(airtime_s, power_index);
 }
 
 void BudgetGuard::refund(std::size_t payload_bytes) {
   airtime_tokens_s_ +=
-      static_cast<double>(get_airtime_us(context_.provisioning.radio, payload_bytes)) / 1e6;
+      static_cast<double>(get_airtime_us(provisioning_.radio, payload_bytes)) / 1e6;
 }
 
 }  // namespace ridgeline::core

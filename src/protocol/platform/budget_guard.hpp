@@ -4,8 +4,8 @@
 #include <cstdint>
 #include <optional>
 
+#include "protocol/node.hpp"
 #include "protocol/platform/energy_budget.hpp"
-#include "protocol/tracking/context.hpp"
 
 namespace ridgeline::core {
 
@@ -15,7 +15,8 @@ double get_max_burst_s(const Budget& budget);
 /// Has the last word on airtime and energy, whatever the protocol above it asks for.
 class BudgetGuard {
  public:
-  explicit BudgetGuard(const Context& context);
+  /// `provisioning` and `platform` must outlive the guard.
+  BudgetGuard(const Provisioning& provisioning, const Settings& settings, Platform& platform);
 
   /// Reads the battery. See `EnergyBudget::update_charge`.
   void update_energy(LocalTimeUs now_us, std::optional<double> shift_time_s);
@@ -29,7 +30,8 @@ class BudgetGuard {
   void refund(std::size_t payload_bytes);
 
  private:
-  const Context& context_;
+  const Provisioning& provisioning_;
+  Platform& platform_;
   EnergyBudget energy_;
   /// A token bucket that is empty at boot, so that its bound holds across restarts too.
   double airtime_tokens_s_ = 0;

@@ -18,12 +18,11 @@ std::array<SettingValue, 7> list_position_parameters(const Provisioning& provisi
            {"motion.boarding_s", motion.boarding_s}}};
 }
 
-std::array<SettingValue, 4> list_track_parameters(const Settings& settings) {
-  // A track's drift is a distance per round.
-  return {{{"protocol.cycle_s", settings.cycle_s},
-           {"protocol.shard_count", settings.shard_count},
-           {"protocol.error_bound_m", settings.error_bound_m},
-           {"protocol.velocity_delay", settings.velocity_delay}}};
+std::array<SettingValue, 4> list_track_parameters(const TrackParameters& parameters) {
+  return {{{"protocol.cycle_s", parameters.cycle_s},
+           {"protocol.shard_count", parameters.shard_count},
+           {"protocol.error_bound_m", parameters.error_bound_m},
+           {"protocol.velocity_delay", parameters.velocity_delay}}};
 }
 
 std::uint64_t hash_parameters(std::uint64_t hash, std::span<const SettingValue> parameters) {

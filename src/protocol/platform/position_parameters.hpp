@@ -14,7 +14,7 @@ namespace ridgeline::core {
 /// Returns those in the provisioning, named by their scenario keys.
 std::array<SettingValue, 7> list_position_parameters(const Provisioning& provisioning);
 /// Returns those in the protocol settings.
-std::array<SettingValue, 4> list_track_parameters(const Settings& settings);
+std::array<SettingValue, 4> list_track_parameters(const TrackParameters& parameters);
 
 /// Returns `hash` combined with each of the values.
 std::uint64_t hash_parameters(std::uint64_t hash, std::span<const SettingValue> parameters);

@@ -15,15 +15,17 @@ using IncidentTimeUs = std::int64_t;
 using Cycle = std::int32_t;
 inline constexpr Cycle never = -1'000'000;
 
-enum class SlotKind : std::uint8_t { uplink, relay, short_contention, long_contention };
+/// Every frame ends with an authentication tag of this size.
+inline constexpr std::size_t tag_bytes = 4;
+/// A frame states its turn in three bits.
+inline constexpr int max_turn = 7;
+
+enum class SlotKind : std::uint8_t { uplink, relay };
 
 struct Slot {
-  /// True for a slot in which only a relay sends; see `Schedule::get_extra_slot`.
-  [[nodiscard]] bool is_extra() const { return kind == SlotKind::long_contention && turn == 0; }
-
   Cycle cycle = 0;
   SlotKind kind = SlotKind::uplink;
-  /// Delays the start: the sender's position in its team, or its backoff in a long slot.
+  /// Delays the start of a relay slot by this many times `turn_ms`. At most `max_turn`.
   int turn = 0;
   /// For a relay slot its first tick, and otherwise its index among the slots of its kind.
   int index = 0;
@@ -31,31 +33,9 @@ struct Slot {
   std::int64_t length_us = 0;
 };
 
-/// Wider sweep slots add capacity and latency. The widest take most of the relay phase. In a large
-/// roster the slots keep their size, and more shared stages leave more open slots instead.
-enum class SweepWidth : std::uint8_t { usual, wide, widest };
-
-/// How far teams may share the stages of a sweep; see `SweepPlan`.
-struct StageSharing {
-  /// Up to this many teams, each has a stage of its own.
-  std::size_t preferred_stage_count = SIZE_MAX;
-  /// Relays within this many hops never share a stage. At least 1.
-  std::size_t min_interference_hops = 1;
-  /// The root is the center by strong links, if those join most relays. The tree prefers these
-  /// links, so that root needs fewer stages.
-  bool has_strong_center = false;
-};
-
-/// What the sweep slots depend on.
-struct SweepSize {
-  std::size_t stage_count = 0;
-  SweepWidth width = SweepWidth::usual;
-};
-
 /// Divides GNSS time into cycles and slots. In cycle `c`, the radios whose number is congruent to
 /// `c` modulo the shard count report their sample at the cycle's first second. The relay phase
-/// follows, in ticks as long as an uplink slot: the gather sweep, the spread sweep, and open slots
-/// in the remaining time. Short and long contention slots end the cycle.
+/// follows until the end of the cycle, in ticks as long as an uplink slot.
 class Schedule {
  public:
   Schedule(const Provisioning& provisioning, const Settings& settings);
@@ -66,10 +46,6 @@ class Schedule {
   [[nodiscard]] int get_shard_count() const { return shard_count_; }
   [[nodiscard]] int get_cycle_s() const { return cycle_s_; }
   [[nodiscard]] int get_round_s() const { return cycle_s_ * shard_count_; }
-  /// The relay has the first and the last turn in its slot, and its deputies those between.
-  [[nodiscard]] int get_last_turn() const { return last_turn_; }
-  /// Requests and replies start in the turns from 1 to this one.
-  [[nodiscard]] int get_last_contention_turn() const { return last_contention_turn_; }
   [[nodiscard]] int get_slot_count(SlotKind kind) const { return get_phase(kind).count; }
   /// Selects the priors of the entropy code.
   [[nodiscard]] double get_error_bound_m() const { return error_bound_m_; }
@@ -102,36 +78,13 @@ class Schedule {
   [[nodiscard]] Slot get_relay_slot(Cycle cycle, int tick, int tick_count, int turn) const;
   /// Returns `slot` from the start of `turn`.
   [[nodiscard]] Slot delay_slot(Slot slot, int turn) const;
-  /// Returns a contention slot with room for `payload_bytes`, or up to the end of its phase.
-  [[nodiscard]] Slot extend_slot(Slot slot, std::size_t payload_bytes) const;
-  /// Returns the gather or spread slot of `stage`, from the start of `turn`.
-  [[nodiscard]] Slot get_sweep_slot(Cycle cycle, bool is_spread, std::size_t stage, SweepSize size,
-                                    int turn) const;
-  /// Returns the number of teams whose sweep slots fit into a cycle at their usual size.
-  [[nodiscard]] int get_team_capacity() const;
-  /// Only a large roster shares stages, and more so if `width` is not the usual one.
-  [[nodiscard]] StageSharing get_stage_sharing(SweepWidth width) const;
-  /// False if the team capacity is so low that the channel has no time for gossip or for relays
-  /// that are not strictly needed.
-  [[nodiscard]] bool has_spare_capacity() const;
-  /// See `is_large_roster`. A large roster never has spare capacity.
-  [[nodiscard]] bool is_large() const { return is_large_; }
   /// Returns the ticks that a frame of `payload_bytes` takes.
   [[nodiscard]] int count_frame_ticks(std::size_t payload_bytes) const {
     return count_ticks(get_length_us(payload_bytes));
   }
-  /// Returns the number of open slots that sweeps of `size` leave.
-  [[nodiscard]] int count_open_slots(SweepSize size) const;
-  /// Open slots are numbered backward from the end of the relay phase.
-  [[nodiscard]] Slot get_open_slot(Cycle cycle, int index) const;
-  /// Returns the number of *extra slots*: open slots in place of the last long contention
-  /// slots, which the relays of a large roster use while they have a backlog of anchors.
-  [[nodiscard]] int count_extra_slots() const { return extra_slot_count_; }
-  /// Extra slots are numbered backward from the end of the cycle, and have turn 0.
-  [[nodiscard]] Slot get_extra_slot(Cycle cycle, int index) const;
   [[nodiscard]] Slot get_slot(Cycle cycle, SlotKind kind, int index) const;
   /// Returns the slot whose start is nearest to `time_us`, if the first cycle has begun. `turn`
-  /// is what the frame states, and counts only in relay and long contention slots.
+  /// is what the frame states, and counts only in relay slots.
   [[nodiscard]] std::optional<Slot> find_slot(IncidentTimeUs time_us, int turn) const;
   /// Like `find_slot`, for a frame that starts at `start_us`, which may be outside its slot.
   [[nodiscard]] std::optional<Slot> find_frame_slot(IncidentTimeUs start_us, int turn,
@@ -157,19 +110,11 @@ class Schedule {
     std::int64_t length_us = 0;
     int count = 0;
   };
-  struct SweepTicks {
-    int gather = 0;
-    int spread = 0;
-  };
 
   [[nodiscard]] const Phase& get_phase(SlotKind kind) const {
     return phases_[static_cast<std::size_t>(kind)];
   }
-  /// Returns the ticks of the relay phase that the sweeps may use.
-  [[nodiscard]] int count_available_ticks() const;
-  [[nodiscard]] int count_sweep_ticks(double bits_per_radio) const;
   [[nodiscard]] int count_ticks(std::int64_t length_us) const;
-  [[nodiscard]] SweepTicks get_sweep_ticks(SweepSize size) const;
   [[nodiscard]] std::int64_t get_length_us(std::size_t payload_bytes) const;
   /// Returns the part of an uplink slot that a frame leaves. It is negative for an overhang.
   [[nodiscard]] std::int64_t get_unused_us(const Slot& slot, std::size_t payload_bytes) const;
@@ -180,11 +125,9 @@ class Schedule {
 
   RadioParameters radio_;
   int radio_count_;
-  bool is_large_;
   int cycle_s_;
   double error_bound_m_;
   int shard_count_;
-  int last_turn_;
   /// The distance between used uplink slots.
   int uplink_stride_;
   std::int64_t cycle_offset_us_;
@@ -193,17 +136,7 @@ class Schedule {
   std::int64_t turn_us_;
   std::int64_t uplink_overhang_us_ = 0;
   /// Indexed by `SlotKind`, which is their order in time.
-  std::array<Phase, 4> phases_;
-  SweepTicks sweep_ticks_;
-  int open_ticks_ = 0;
-  int extra_slot_count_ = 0;
-  /// The number of long contention slots that an extra slot spans.
-  int extra_slot_span_ = 1;
-  /// The idle ticks before and after the root's slot. Its frame depends on the previous one, and
-  /// the next one on it, so each must arrive `build_lead_ms` before the following slot.
-  /// In a large roster the frames end early instead; see `Team::get_end_gap_us`.
-  int root_gap_ticks_ = 0;
-  int last_contention_turn_ = 0;
+  std::array<Phase, 2> phases_;
   bool is_feasible_ = true;
 };
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 
+#include "protocol/platform/legacy_defaults.hpp"
 #include "protocol/platform/position_parameters.hpp"
 
 namespace ridgeline::core {
@@ -26,42 +27,22 @@ constexpr auto fields = std::to_array<SettingField>({
     {{"uplink_overhang_bytes", 0, 8,
       "How much the largest uplink exceeds its slot, into the other slot of its pair"},
      &Settings::uplink_overhang_bytes},
-    {{"gather_bits", 1, 64, "Size of a gather slot, in bits per radio of a shard"},
-     &Settings::gather_bits},
-    {{"spread_bits", 1, 64, "Size of a spread slot, in bits per radio of a shard"},
-     &Settings::spread_bits},
-    {{"turn_ms", 0.01, 1000, "Delay between the turns of a relay and of each deputy in their slot"},
+    {{"turn_ms", 0.01, 1000, "Delay between the turns in which a frame can start in a relay slot"},
      &Settings::turn_ms},
     {{"build_lead_ms", 0, 2000, "How early radios with listen-before-talk build their frames"},
      &Settings::build_lead_ms},
-    {{"contention_share", 0.05, 0.5, "Share of the time after the uplinks for contention slots"},
-     &Settings::contention_share},
-    {{"relay_gain", 0.05, 1000, "Expected missed frames per cycle that a relay must prevent"},
-     &Settings::relay_gain},
-    {{"start_margin_db", 0, 60,
-      "At the start, a radio volunteers unless it hears a relay this well"},
-     &Settings::start_margin_db},
     {{"velocity_gain", 0, 1, "Share of the last movement that the predictor continues; 0 holds"},
      &Settings::velocity_gain},
     {{"velocity_delay", 0, 1, "Delay the estimate between reports, which reduces the radius"},
      &Settings::velocity_delay},
-    {{"deputies", 0, max_deputy_count,
-      "Neighbors that send in a relay's slot if it missed a frame"},
-     &Settings::deputies},
-    {{"uplink_retry", 0, 1, "Repeat a report in the same cycle when a relay lacks it"},
-     &Settings::uplink_retry},
     {{"listener_repair", 0, 1, "Request missed cycles from a relay"}, &Settings::listener_repair},
     {{"keyframe_rounds", 0, 1000, "Send an anchor every so many rounds; 0 sends them on demand"},
      &Settings::keyframe_rounds},
     {{"full_fix", 0, 1, "Send every report as a full fix: no suppression and no deltas"},
      &Settings::full_fix},
-    {{"slotted_flood", 0, 1, "Disseminate by the slotted flood instead of sweeps and gossip"},
-     &Settings::slotted_flood},
     {{"suppression", 0, 1, "Ablation: 0 sends a new fix in every report"}, &Settings::suppression},
     {{"deltas", 0, 1, "Ablation: 0 sends every new fix as an anchor"}, &Settings::deltas},
     {{"aggregation", 0, 1, "Ablation: 0 relays one report per frame"}, &Settings::aggregation},
-    {{"relay_selection", 0, 1, "Ablation: 0 makes every radio a relay"},
-     &Settings::relay_selection},
 });
 
 constexpr auto specs = [] {
@@ -93,50 +74,20 @@ void divide_round(double round_s, double min_cycle_s, double frame_s, Settings& 
   settings.shard_count = std::max(2.0, std::round(round_s / settings.cycle_s));
 }
 
-/// Leaves the relays a fixed time per round.
-void apply_large_roster_defaults(double frame_s, double uplink_s, Settings& settings) {
-  constexpr double min_round_s = 28;
-  constexpr double max_tight_uplink_s = 13.1;
-  // Beyond 2,000 radios, neither the shortest round nor the tighter bound fits into the channel.
-  const bool is_tight = uplink_s <= max_tight_uplink_s;
-  const double shared_s = is_tight ? 15 : 22;
-  const double round_s = std::max({min_round_s, uplink_s + shared_s, uplink_s * 1.5});
-  divide_round(round_s, round_s < 30 ? 4 : 5, frame_s, settings);
-  settings.error_bound_m = is_tight ? 28 : 40;
-  // A slot holds a delta, and the largest uplink an anchor with its drift and attributes.
-  settings.uplink_bytes = 12;
-  settings.uplink_overhang_bytes = 6;
-  settings.gather_bits = 2.9;
-  settings.spread_bits = 4.2;
-  settings.contention_share = 0.24;
-  settings.start_margin_db = 8;
-  settings.velocity_gain = 0.6;
-  settings.roster = {.short_phase_divisor = 16,
-                     .extra_slot_percent = 66,
-                     .contention_hops = 3,
-                     .max_strong_path_hops = 6,
-                     .covering_relay_count = 2,
-                     .silent_relay_cycles = 3,
-                     .max_planned_relay_count = 40,
-                     .best_deputy_margin_db = 36};
-}
-
 /// Scales with the channel time that one uplink from every radio takes: 2.6 s for 400 radios and
-/// 13 s for 2,000 at 20 kbps.
+/// 13 s for 2,000 at 20 kbps. The round and the error bound grow once that is a quarter of the
+/// shortest round.
 Settings make_default_settings(const Provisioning& provisioning) {
   const double frame_s = get_uplink_frame_s(provisioning);
   const double uplink_s = frame_s * provisioning.radio_count;
-  const double load = std::clamp((uplink_s - 3) / 10, 0.0, 1.0);
-  const double round_s =
-      uplink_s <= 13.1 ? 15 + 13 * load : std::max(28 + (uplink_s - 13.1) * 1.1, uplink_s * 1.5);
+  const double load = std::clamp((uplink_s - 3.9) / 2.6, 0.0, 1.0);
   Settings settings;
-  divide_round(round_s, load < 0.3 ? 5 : 4, frame_s, settings);
-
+  divide_round(std::max(15 + 13 * load, uplink_s * 1.6), load < 0.5 ? 5 : 4, frame_s, settings);
   settings.error_bound_m = 9.95 + 18 * load;
-  settings.uplink_bytes = load < 0.5 ? 10 : 9;
-  settings.gather_bits = 3 - 0.5 * load;
-  settings.spread_bits = 4.7 - 1.2 * load;
-  // A deputy senses the carrier and turns around within one turn. Without listen-before-talk it
+  settings.velocity_gain = 0.8 - 0.2 * load;
+  settings.uplink_bytes = std::round(11 + load);
+  settings.uplink_overhang_bytes = std::round(std::clamp(uplink_s - 7, 0.0, 6.0));
+  // A radio senses the carrier and turns around within one turn. Without listen-before-talk it
   // also submits its frame in that time.
   const double lead_ms = 2e-3 * static_cast<double>(provisioning.transmit_lead_us);
   settings.build_lead_ms = provisioning.has_listen_before_talk ? lead_ms : 0;
@@ -144,55 +95,31 @@ Settings make_default_settings(const Provisioning& provisioning) {
       provisioning.radio.turnaround_ms + 1e-3 * provisioning.radio.carrier_sense_us +
       (lead_ms - settings.build_lead_ms) +
       6e-3 * (provisioning.gnss.time_error_us + 1.1 * provisioning.gnss.drift_ppm + 4);
-  // The turns of a slot take at most 40 ms.
-  settings.deputies =
-      std::clamp<double>(std::floor(40 / settings.turn_ms) - 1, 2, max_deputy_count);
-  settings.contention_share = 0.25 - 0.13 * load;
-  settings.start_margin_db = std::round(14 - 12 * load);
-  settings.relay_gain = std::max(0.1, provisioning.radio_count / 100.0);
-  if (is_large_roster(provisioning)) {
-    apply_large_roster_defaults(frame_s, uplink_s, settings);
-  }
   return settings;
 }
 
-/// The round and the error bound grow once the uplinks take a quarter of the shortest round.
-Settings make_flood_settings(const Provisioning& provisioning) {
-  const double frame_s = get_uplink_frame_s(provisioning);
-  const double uplink_s = frame_s * provisioning.radio_count;
-  const double load = std::clamp((uplink_s - 3.9) / 2.6, 0.0, 1.0);
-  Settings settings = make_default_settings(provisioning);
-  divide_round(std::max(15 + 13 * load, uplink_s * 1.6), load < 0.5 ? 5 : 4, frame_s, settings);
-  settings.error_bound_m = 9.95 + 18 * load;
-  settings.velocity_gain = 0.8 - 0.2 * load;
-  settings.uplink_bytes = std::round(11 + load);
-  settings.uplink_overhang_bytes = std::round(std::clamp(uplink_s - 7, 0.0, 6.0));
+Settings apply_overrides(Settings settings, std::span<const SettingValue> overrides) {
+  for (const SettingValue& setting : overrides) {
+    if (const SettingField* field = find_field(setting.name)) {
+      settings.*(field->member) = setting.value;
+    }
+  }
   return settings;
 }
 
 }  // namespace
 
-bool is_large_roster(const Provisioning& provisioning) {
-  constexpr std::uint32_t max_medium_radio_count = 400;
-  constexpr double min_large_uplink_s = 4;
-  return provisioning.radio_count > max_medium_radio_count &&
-         get_uplink_frame_s(provisioning) * provisioning.radio_count >= min_large_uplink_s;
+TrackParameters get_track_parameters(const Settings& settings) {
+  return {settings.cycle_s, settings.shard_count, settings.error_bound_m, settings.velocity_delay};
 }
 
 std::span<const SettingSpec> list_setting_specs() { return specs; }
 
 Settings resolve_settings(const Provisioning& provisioning,
                           std::span<const SettingValue> overrides) {
-  const bool is_slotted_flood = std::ranges::any_of(overrides, [](const SettingValue& setting) {
-    return setting.name == "slotted_flood" && setting.value != 0;
-  });
-  Settings settings =
-      is_slotted_flood ? make_flood_settings(provisioning) : make_default_settings(provisioning);
-  for (const SettingValue& setting : overrides) {
-    if (const SettingField* field = find_field(setting.name)) {
-      settings.*(field->member) = setting.value;
-    }
-  }
+  Settings settings = apply_overrides(make_default_settings(provisioning), overrides);
+  settings.legacy_track_parameters =
+      get_track_parameters(apply_overrides(make_legacy_defaults(provisioning), overrides));
   if (settings.full_fix != 0) {
     settings.suppression = 0;
     settings.deltas = 0;

@@ -14,12 +14,7 @@ void advance_log(Subject& subject, IncidentTimeS time_s, IncidentTimeS round_s) 
   subject.log_time_s = time_s;
   const int round_count = elapsed_s == round_s ? 1 : elapsed_s / round_s;
   const auto shift = static_cast<unsigned>(std::min(round_count, log_depth));
-  const auto shift_mask = [&](ItemMask& mask) {
-    mask = static_cast<ItemMask>((mask & anchor_bit) | ((unsigned{mask} << shift) & step_bits));
-  };
-  shift_mask(subject.logged);
-  shift_mask(subject.late);
-  std::for_each(subject.queued.begin(), subject.queued.end(), shift_mask);
+  subject.logged = static_cast<ItemMask>((unsigned{subject.logged} << shift) & step_bits);
   for (unsigned index = log_depth; index-- > shift;) {
     subject.log[index] = subject.log[index - shift];
   }
@@ -31,10 +26,8 @@ SubjectTable::SubjectTable(const Context& context)
     : context_(context),
       round_s_(context.schedule.get_round_s()),
       subjects_(context.provisioning.radio_count),
-      notices_(context.provisioning.radio_count),
-      is_reply_subject_(context.provisioning.radio_count) {
+      notices_(context.provisioning.radio_count) {
   changed_.reserve(subjects_.size());
-  reply_subjects_.reserve(subjects_.size());
 }
 
 bool SubjectTable::merge_step(RadioId subject, IncidentTimeS time_s, const Step& step) {
@@ -45,7 +38,6 @@ bool SubjectTable::merge_step(RadioId subject, IncidentTimeS time_s, const Step&
     return false;
   }
   state.logged |= bit;
-  state.is_lacked_by_relay = false;
   state.log[static_cast<std::size_t>(std::countr_zero(bit))] = step;
   apply_logged_steps(subject);
   if (state.track.confirmed_time_s < time_s) {
@@ -61,29 +53,6 @@ bool SubjectTable::merge_anchor(RadioId subject, const Track& track) {
     return false;
   }
   set_track(subject, track);
-  state.is_lacked_by_relay = false;
-  apply_logged_steps(subject);
-  return true;
-}
-
-bool SubjectTable::merge_renewal(RadioId subject, const Renewal& renewal) {
-  Subject& state = subjects_[subject];
-  Track track = state.track;
-  if (track.confirmed_time_s >= renewal.confirmed_time_s) {
-    return false;
-  }
-  if (track.confirmed_time_s < renewal.base_time_s) {
-    // This leaves a gap, so the radio will list a need for the fix.
-    advance_log(state, renewal.confirmed_time_s, round_s_);
-    context_.platform.count_refusal(Refusal::anchor_missing, 1);
-    return false;
-  }
-  track.confirmed_time_s = renewal.confirmed_time_s;
-  track.motion = renewal.motion;
-  track.is_chain_start = false;
-  track.attributes = renewal.attributes;
-  continue_track(subject, track);
-  state.is_lacked_by_relay = false;
   apply_logged_steps(subject);
   return true;
 }
@@ -166,8 +135,7 @@ std::optional<NeedEntry> SubjectTable::find_need(RadioId subject, IncidentTimeS 
   NeedEntry need{subject, NeedKind::steps};
   const IncidentTimeS oldest_base_s = time_s - request_depth * round_s_;
   if (held_s == no_time || held_s < oldest_base_s || (time_s - held_s) % round_s_ != 0) {
-    const bool has_recent_step = state.log_time_s > std::max(no_time, oldest_base_s);
-    need.kind = has_recent_step ? NeedKind::anchor : NeedKind::silent;
+    need.kind = NeedKind::anchor;
     return need;
   }
   for (std::uint8_t bit = 1; time_s > held_s; bit <<= 1U, time_s -= round_s_) {
@@ -194,31 +162,6 @@ ItemMask SubjectTable::find_answer(const NeedEntry& need, IncidentTimeS time_s) 
     answer |= (mask & 1U) != 0 ? bit : 0;
   }
   return answer;
-}
-
-void SubjectTable::queue_reply(RadioId subject, Queue queue, ItemMask items) {
-  subjects_[subject].get_queued(queue) |= items;
-  if (items != 0 && !is_reply_subject_[subject]) {
-    is_reply_subject_[subject] = true;
-    reply_subjects_.push_back(subject);
-  }
-}
-
-std::span<const RadioId> SubjectTable::list_reply_subjects() {
-  std::erase_if(reply_subjects_, [this](RadioId subject) {
-    const Subject& state = subjects_[subject];
-    const bool is_empty =
-        (state.get_queued(Queue::near_reply) | state.get_queued(Queue::far_reply)) == 0;
-    is_reply_subject_[subject] = !is_empty;
-    return is_empty;
-  });
-  return reply_subjects_;
-}
-
-void SubjectTable::clear_team_queues() {
-  for (Subject& subject : subjects_) {
-    std::fill_n(subject.queued.begin(), static_cast<std::size_t>(Queue::near_reply), 0);
-  }
 }
 
 }  // namespace ridgeline::core

@@ -1,14 +1,13 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
 #include <vector>
 
+#include "protocol/state/entries.hpp"
 #include "protocol/tracking/context.hpp"
-#include "protocol/wire/message.hpp"
 
 namespace ridgeline::core {
 
@@ -17,40 +16,8 @@ using ItemMask = std::uint8_t;
 inline constexpr ItemMask step_bits = (1U << static_cast<unsigned>(log_depth)) - 1;
 inline constexpr ItemMask anchor_bit = 0x80;
 
-/// Why an item waits to be sent, in order of priority.
-enum class Queue : std::uint8_t {
-  /// It has yet to go toward the root.
-  gather,
-  /// It has yet to go to the team's children and listeners.
-  spread,
-  /// Another relay lacks it.
-  repair,
-  /// A listener missed the frame that carried it.
-  repeat,
-  /// A neighbor asked for it at low power, and gets it in a contention slot.
-  near_reply,
-  /// The same at full power.
-  far_reply
-};
-
 /// Everything that a radio holds about one subject's reports.
 struct Subject {
-  [[nodiscard]] ItemMask& get_queued(Queue queue) {
-    return queued[static_cast<std::size_t>(queue)];
-  }
-  [[nodiscard]] ItemMask get_queued(Queue queue) const {
-    return queued[static_cast<std::size_t>(queue)];
-  }
-  void queue_news(ItemMask items) {
-    get_queued(Queue::gather) |= items;
-    get_queued(Queue::spread) |= items;
-  }
-  void dequeue(Queue queue, ItemMask items) { get_queued(queue) &= static_cast<ItemMask>(~items); }
-  /// Increments `absence_count`, which saturates.
-  void count_absence() {
-    constexpr int max_absence_count = 101;
-    absence_count = static_cast<std::uint8_t>(std::min(absence_count + 1, max_absence_count));
-  }
   /// True if a logged step cannot be applied, because its base is missing.
   [[nodiscard]] bool has_gap() const { return log_time_s > track.confirmed_time_s; }
 
@@ -58,18 +25,7 @@ struct Subject {
   /// `log[k]` is the step `k` rounds before `log_time_s`, if bit `k` of `logged` is set.
   IncidentTimeS log_time_s = no_time;
   ItemMask logged = 0;
-  /// Steps that this relay forwarded after their own cycle.
-  ItemMask late = 0;
-  std::array<ItemMask, 6> queued{};
-  /// A relay has said that it lacks the subject's newest report, so asking for it is useless.
-  bool is_lacked_by_relay = false;
   bool is_changed = false;
-  /// The newest report came in a reply.
-  bool is_pulled = false;
-  /// False from a new report until a relay's frame has carried it, or has shown that it lacks it.
-  bool is_relayed = false;
-  /// The number of consecutive reports that this radio has heard and a relay has lacked.
-  std::uint8_t absence_count = 0;
   std::array<Step, log_depth> log{};
 };
 
@@ -107,8 +63,6 @@ class SubjectTable {
   bool merge_step(RadioId subject, IncidentTimeS time_s, const Step& step);
   /// Returns true if `track` is newer than the held one.
   bool merge_anchor(RadioId subject, const Track& track);
-  /// Returns true if `renewal` has advanced the held track.
-  bool merge_renewal(RadioId subject, const Renewal& renewal);
   /// Returns true if `notice` is newer than the held one.
   bool merge_notice(RadioId subject, const Notice& notice);
 
@@ -137,12 +91,6 @@ class SubjectTable {
   [[nodiscard]] std::optional<NeedEntry> find_need(RadioId subject, IncidentTimeS time_s) const;
   /// Returns the held items that satisfy `need`, which refers to the report at `time_s`.
   [[nodiscard]] ItemMask find_answer(const NeedEntry& need, IncidentTimeS time_s) const;
-  /// The only way to add items to `Queue::near_reply` or `Queue::far_reply`.
-  void queue_reply(RadioId subject, Queue queue, ItemMask items);
-  /// Returns the subjects that have items in either of those queues, in any order.
-  std::span<const RadioId> list_reply_subjects();
-  /// Empties the queues that only a team member uses.
-  void clear_team_queues();
 
   NoticeState& get_notice(RadioId subject) { return notices_[subject]; }
   [[nodiscard]] const NoticeState& get_notice(RadioId subject) const { return notices_[subject]; }
@@ -170,9 +118,6 @@ class SubjectTable {
   std::vector<Subject> subjects_;
   std::vector<NoticeState> notices_;
   std::vector<RadioId> changed_;
-  /// A superset of `list_reply_subjects`, and its membership by subject.
-  std::vector<RadioId> reply_subjects_;
-  std::vector<bool> is_reply_subject_;
   bool has_notices_ = false;
 };
 

@@ -9,16 +9,18 @@
 
 #include "protocol/platform/byte_order.hpp"
 #include "protocol/platform/hash.hpp"
+#include "protocol/platform/key_derivation.hpp"
+#include "protocol/platform/legacy_defaults.hpp"
 #include "protocol/platform/position_parameters.hpp"
-#include "protocol/wire/frame_cipher.hpp"
+#include "protocol/tracking/track_conversion.hpp"
 
 namespace ridgeline::core {
 namespace {
 
 constexpr std::uint64_t storage_format_version = 1;
 constexpr std::uint8_t storage_key_domain = 0x80;
-/// A record of a large roster states its error bound at this bit of its fourth word. Without one,
-/// it is from a release whose default was at most `legacy_error_bound_m`.
+/// With `has_legacy_stated_bound`, an unbound record states its error bound at this bit of its
+/// fourth word. Without one, it is from a release whose default was at most `legacy_error_bound_m`.
 constexpr unsigned error_bound_shift = 40;
 constexpr int legacy_error_bound_m = 40;
 /// Four words of data and a checksum, each stored little-endian.
@@ -106,55 +108,98 @@ std::uint64_t derive_checksum_seed(const IncidentKey& incident_key, std::uint64_
   return load_little_endian(std::span(key).first(8));
 }
 
+std::uint64_t derive_checksum_seed(const Provisioning& provisioning,
+                                   const TrackParameters& parameters) {
+  return derive_checksum_seed(provisioning.key, hash_parameters(hash_provisioning(provisioning),
+                                                                list_track_parameters(parameters)));
+}
+
+/// The newest of the records that `merge_record` has received, and the copy that holds it.
+struct NewestRecord {
+  void merge_record(const StoredRecord& other, bool other_copy) {
+    if (std::tuple(other.track.confirmed_time_s, other.notice.get_order_key()) >
+        std::tuple(record.track.confirmed_time_s, record.notice.get_order_key())) {
+      record = other;
+      copy = other_copy;
+    }
+  }
+
+  StoredRecord record;
+  std::optional<bool> copy;
+};
+
 }  // namespace
 
 TrackStore::TrackStore(const Context& context)
-    : platform_(context.platform),
-      checksum_seed_(derive_checksum_seed(
-          context.provisioning.key, hash_parameters(hash_provisioning(context.provisioning),
-                                                    list_track_parameters(context.settings)))),
-      legacy_checksum_seed_(derive_checksum_seed(
+    : context_(context),
+      checksum_seed_(
+          derive_checksum_seed(context.provisioning, get_track_parameters(context.settings))),
+      legacy_checksum_seed_(
+          derive_checksum_seed(context.provisioning, context.settings.legacy_track_parameters)),
+      unbound_checksum_seed_(derive_checksum_seed(
           context.provisioning.key,
           static_cast<std::uint64_t>(context.provisioning.incident_start_unix_s))),
-      incident_duration_s_(context.provisioning.incident_duration_s),
-      error_bound_m_(static_cast<std::uint8_t>(
-          context.is_large() ? std::ceil(context.settings.error_bound_m) : 0)),
       write_copy_(context.provisioning.radio_count) {}
 
+/// No step applies to the result, because its subject starts a new chain when it is upgraded.
+Track TrackStore::convert_legacy_track(RadioId subject, const Track& track) const {
+  // The radio's own record holds no position; see `MapView::start_commit`.
+  if (subject == context_.get_own_id()) {
+    return track;
+  }
+  const TrackParameters& legacy = context_.settings.legacy_track_parameters;
+  Settings settings;
+  settings.cycle_s = legacy.cycle_s;
+  settings.shard_count = legacy.shard_count;
+  settings.error_bound_m = legacy.error_bound_m;
+  settings.velocity_delay = legacy.velocity_delay;
+  return convert_track(TrackModel(context_.provisioning, settings), context_.model, track);
+}
+
 StoredRecord TrackStore::load(RadioId subject) {
-  StoredRecord newest;
+  NewestRecord newest;
+  NewestRecord newest_legacy;
   for (const bool copy : {false, true}) {
     Bytes bytes{};
-    platform_.read_storage(get_offset(subject, copy), bytes);
+    context_.platform.read_storage(get_offset(subject, copy), bytes);
     Words words{};
     for (std::size_t index = 0; index < words.size(); ++index) {
       words[index] = load_little_endian(std::span(bytes).subspan(8 * index, 8));
     }
-    const auto record = unpack_record(words, incident_duration_s_);
-    const bool is_intact = words.back() == compute_checksum(checksum_seed_, subject, words) ||
-                           words.back() == compute_checksum(legacy_checksum_seed_, subject, words);
-    if (record && is_intact &&
-        std::tuple(record->track.confirmed_time_s, record->notice.get_order_key()) >
-            std::tuple(newest.track.confirmed_time_s, newest.notice.get_order_key())) {
-      newest = *record;
-      if (error_bound_m_ > 0) {
-        widen_slack(words, error_bound_m_, newest.track);
+    auto record = unpack_record(words, context_.provisioning.incident_duration_s);
+    if (!record) {
+      continue;
+    }
+    if (words.back() == compute_checksum(checksum_seed_, subject, words)) {
+      newest.merge_record(*record, copy);
+    } else if (words.back() == compute_checksum(legacy_checksum_seed_, subject, words)) {
+      newest_legacy.merge_record(*record, copy);
+    } else if (words.back() == compute_checksum(unbound_checksum_seed_, subject, words)) {
+      if (has_legacy_stated_bound(context_.provisioning)) {
+        const double bound_m = context_.settings.legacy_track_parameters.error_bound_m;
+        widen_slack(words, static_cast<int>(std::ceil(bound_m)), record->track);
       }
-      write_copy_[subject] = !copy;
+      newest_legacy.merge_record(*record, copy);
     }
   }
-  return newest;
+  if (newest_legacy.copy) {
+    newest_legacy.record.track = convert_legacy_track(subject, newest_legacy.record.track);
+    newest.merge_record(newest_legacy.record, *newest_legacy.copy);
+  }
+  if (newest.copy) {
+    write_copy_[subject] = !*newest.copy;
+  }
+  return newest.record;
 }
 
 void TrackStore::write(RadioId subject, const StoredRecord& record) {
   Words words = pack_record(record);
-  words[3] |= std::uint64_t{error_bound_m_} << error_bound_shift;
   words.back() = compute_checksum(checksum_seed_, subject, words);
   Bytes bytes{};
   for (std::size_t index = 0; index < words.size(); ++index) {
     store_little_endian(words[index], std::span(bytes).subspan(8 * index, 8));
   }
-  platform_.write_storage(get_offset(subject, write_copy_[subject]), bytes);
+  context_.platform.write_storage(get_offset(subject, write_copy_[subject]), bytes);
 }
 
 }  // namespace ridgeline::core

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "protocol/state/notice.hpp"
 #include "protocol/tracking/context.hpp"
 
 namespace ridgeline::core {
@@ -27,19 +28,21 @@ class TrackStore {
   explicit TrackStore(const Context& context);
 
   /// Returns the newest valid values. Records of another incident, key or subject are invalid.
+  /// A track that was stored under `Settings::legacy_track_parameters` is converted.
   StoredRecord load(RadioId subject);
   void write(RadioId subject, const StoredRecord& record);
   /// Call when a sync has made the subject's last write durable.
   void mark_durable(RadioId subject) { write_copy_[subject].flip(); }
 
  private:
-  Platform& platform_;
+  [[nodiscard]] Track convert_legacy_track(RadioId subject, const Track& track) const;
+
+  const Context& context_;
   std::uint64_t checksum_seed_;
-  /// Records of earlier releases are bound only to the key and the incident's start.
+  /// The seed under `Settings::legacy_track_parameters`.
   std::uint64_t legacy_checksum_seed_;
-  IncidentTimeS incident_duration_s_;
-  /// In a large roster the error bound, rounded up, and otherwise 0.
-  std::uint8_t error_bound_m_;
+  /// Records up to commit fe364f0 are bound only to the key and the incident's start.
+  std::uint64_t unbound_checksum_seed_;
   std::vector<bool> write_copy_;
 };
 

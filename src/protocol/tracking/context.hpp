@@ -31,17 +31,6 @@ struct Context {
   }
   /// Returns true with the given probability.
   [[nodiscard]] bool draw_event(float probability) const { return draw_share() < probability; }
-  /// Returns the least number of missing reports in one shard that justifies a frame of its own.
-  [[nodiscard]] int get_batch_size() const { return 1 + schedule.get_shard_size(0) / 32; }
-
-  /// True if the roster leaves the channel nearly idle, so that repairs need not be economical.
-  [[nodiscard]] bool is_small() const {
-    constexpr int max_small_batch_size = 2;
-    return get_batch_size() <= max_small_batch_size;
-  }
-
-  /// See `is_large_roster`.
-  [[nodiscard]] bool is_large() const { return schedule.is_large(); }
 
   Provisioning provisioning;
   Settings settings;

@@ -78,8 +78,8 @@ std::uint8_t get_load_level(const Context& context, int aboard_count, int live_c
       load_thresholds.begin());
 }
 
-std::optional<Uplink> make_report(const Context& context, const Track& own_track,
-                                  const ReportInput& input) {
+std::optional<OwnReport> make_report(const Context& context, const Track& own_track,
+                                     const ReportInput& input) {
   const TrackModel& model = context.model;
   const Observation& sample = input.observation;
   const auto [motion, load_slack_level] =
@@ -92,7 +92,7 @@ std::optional<Uplink> make_report(const Context& context, const Track& own_track
   attributes.slack_level = std::max(load_slack_level, get_foot_slack_level(input.congestion_level));
   attributes.gnss_level = *gnss_level;
   const Cell cell = find_nearest_cell(sample.position);
-  Uplink report;
+  OwnReport report;
   const Track anchor{sample.time_s, sample.time_s, cell, {}, motion, true, attributes};
   if (own_track.confirmed_time_s == no_time ||
       own_track.confirmed_time_s + context.schedule.get_round_s() != sample.time_s) {

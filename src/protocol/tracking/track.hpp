@@ -7,7 +7,6 @@
 #include "protocol/platform/settings.hpp"
 #include "protocol/provisioning.hpp"
 #include "protocol/reach.hpp"
-#include "protocol/state/notice.hpp"
 #include "protocol/tracking/lattice.hpp"
 
 namespace ridgeline::core {
@@ -89,16 +88,6 @@ struct Step {
   bool is_delta : 1 = false;
   bool has_attributes : 1 = false;
   friend bool operator==(const Step&, const Step&) = default;
-};
-
-/// States that a subject has had no new fix from `base_time_s` to `confirmed_time_s`. It so applies
-/// to any of its tracks from that interval, however many reports the receiver has missed.
-struct Renewal {
-  IncidentTimeS base_time_s = no_time;
-  IncidentTimeS confirmed_time_s = no_time;
-  MotionClass motion = foot_motion;
-  Attributes attributes{};
-  friend bool operator==(const Renewal&, const Renewal&) = default;
 };
 
 /// Gives tracks and steps their meaning. All radios compute the same values, in integers.

@@ -4,7 +4,6 @@
 #include <span>
 #include <tuple>
 
-#include "protocol/gossip_mode.hpp"
 #include "protocol/wire/field_codec.hpp"
 #include "protocol/wire/notice_codec.hpp"
 #include "protocol/wire/report_model.hpp"
@@ -25,30 +24,13 @@ class DigestCodec {
   DigestCodec(Coder& coder, const Schedule& schedule, Cycle cycle)
       : coder_(coder), schedule_(schedule), cycle_(cycle) {}
 
-  void code_digest(Digest& digest) {
-    code_header(digest.header);
-    code_lists(digest);
-  }
-
   void code_lists(Digest& digest) {
-    if (digest.header.is_gossip) {
-      const int level = GossipMode::convert_to_level(digest.header.gossip_epochs);
-      reports_ = ReportModel::for_gossip(schedule_.get_error_bound_m(), level);
-      fix_age_ = NumberModel::centered_on(level > 0 ? 2 : 0);
-    }
     code_sections(digest.notices, 1, 32, Purpose::control,
                   [&](NoticeEntry& entry, int /*cycle_age*/) { code_notice_entry(entry); });
-    code_sections(digest.claims, 1, 16, Purpose::control,
-                  [&](ClaimEntry& entry, int /*cycle_age*/) { code_claim(entry); });
     code_sections(digest.needs, 1, 4, Purpose::repair,
                   [&](NeedEntry& entry, int cycle_age) { code_need(entry, cycle_age); });
     code_sections(digest.anchors, 1, 16, Purpose::anchor,
                   [&](AnchorEntry& entry, int cycle_age) { code_anchor(entry.track, cycle_age); });
-    if (digest.header.is_gossip) {
-      code_sections(digest.renewals, 1, 2, Purpose::confirmation,
-                    [&](RenewalEntry& entry, int age) { code_renewal(entry.renewal, age); });
-    }
-
     code_sections(digest.steps, log_depth, 2, Purpose::header, [&](StepEntry& entry, int age) {
       entry.cycle_age = static_cast<std::uint16_t>(age);
       require(coder_, age <= cycle_);
@@ -64,53 +46,6 @@ class DigestCodec {
     return cycle_ - schedule_.get_last_cycle(schedule_.get_shard(entry.subject), cycle_);
   }
   [[nodiscard]] static int get_cycle_age(const StepEntry& entry) { return entry.cycle_age; }
-
-  void code_radio(RadioId& radio) { code_index(coder_, schedule_.get_radio_count(), radio); }
-
-  void code_gossip_state(DigestHeader& header) {
-    bool has_epochs = header.gossip_epochs > 0;
-    coder_.code_flag(128, has_epochs);
-    if (!has_epochs) {
-      return;
-    }
-    std::uint32_t extra_count = header.gossip_epochs - 1U;
-    coder_.code_uniform(max_gossip_epochs, extra_count);
-    header.gossip_epochs = static_cast<std::uint8_t>(extra_count + 1);
-    if (header.kind == DigestKind::open) {
-      coder_.code_fraction(1, 8, header.is_gossip);
-    }
-    if (header.is_gossip) {
-      coder_.code_flag(8, header.is_from_relay);
-    }
-  }
-
-  void code_header(DigestHeader& header) {
-    code_index(coder_, 4, header.kind);
-    coder_.code_flag(16, header.has_backlog);
-    code_gossip_state(header);
-    if (header.is_sweep() && code_presence(coder_, 5, header.principal)) {
-      code_radio(*header.principal);
-    }
-    if (header.has_hash()) {
-      code_index(coder_, backbone_hash_count, header.backbone_hash);
-    }
-    if (header.kind == DigestKind::spread) {
-      coder_.code_fraction(1, 16, header.has_all_steps);
-      if (code_presence(coder_, 8, header.status)) {
-        coder_.code_flag(16, header.status->is_retiring);
-        code_list(coder_, header.status->deputies, [&](RadioId& deputy) { code_radio(deputy); });
-      }
-    }
-    if (header.kind != DigestKind::contention) {
-      coder_.code_flag(64, header.has_all_claims);
-    } else {
-      code_index(coder_, max_power_level_count, header.power_index);
-      if (schedule_.is_large() && header.power_index > 0 && code_presence(coder_, 2, header.peer)) {
-        code_radio(*header.peer);
-      }
-    }
-    coder_.account(Purpose::control);
-  }
 
   /// `round_count` limits the cycle age; a first section is expected in one of `period` digests.
   template <typename Entry, typename CodeValue>
@@ -204,9 +139,7 @@ class DigestCodec {
       return begin;
     }
     std::uint32_t member = 0;
-    if (schedule_.is_large()) {
-      code_member_range<Entry>({entries.begin() + begin, entries.begin() + end}, member, size);
-    }
+    code_member_range<Entry>({entries.begin() + begin, entries.begin() + end}, member, size);
     std::uint32_t remaining =
         code_member_count(size - member, static_cast<std::uint32_t>(end - begin));
     if (!Coder::is_encoder && !require(coder_, remaining <= entries.get_free_count())) {
@@ -268,21 +201,6 @@ class DigestCodec {
     }
   }
 
-  void code_claim(ClaimEntry& claim) {
-    std::int64_t age = cycle_ - claim.cycle;
-    code_number(coder_, claim_age_, age);
-    claim.cycle = require(coder_, age <= cycle_) ? static_cast<Cycle>(cycle_ - age) : 0;
-    coder_.code_fraction(1, 4, claim.is_relay);
-    if (claim.is_relay) {
-      code_index(coder_, 3, claim.width);
-      coder_.code_flag(8, claim.is_moving);
-      code_list(coder_, claim.links, [&](Link& link) {
-        code_radio(link.radio);
-        coder_.code_flag(4, link.is_weak);
-      });
-    }
-  }
-
   void code_notice_entry(NoticeEntry& entry) {
     const IncidentTimeS latest_s = schedule_.get_report_time_s(cycle_ + 1);
     code_notice(coder_, latest_s, entry.notice,
@@ -292,7 +210,7 @@ class DigestCodec {
   void code_need(NeedEntry& need, int cycle_age) {
     // Symbols 0 to 6 are the step masks; the other kinds follow.
     constexpr std::uint32_t mask_count = (1U << static_cast<unsigned>(request_depth)) - 1;
-    constexpr std::uint32_t none_held_symbol = mask_count + 3;
+    constexpr std::uint32_t none_held_symbol = mask_count + 2;
     std::uint32_t symbol = need.kind == NeedKind::steps
                                ? need.step_mask - 1U
                                : mask_count - 1 + static_cast<std::uint32_t>(need.kind);
@@ -314,12 +232,6 @@ class DigestCodec {
     }
   }
 
-  void code_renewal(Renewal& renewal, int cycle_age) {
-    code_time(renewal_age_, schedule_.get_report_time_s(cycle_ - cycle_age),
-              renewal.confirmed_time_s);
-    reports_.code_renewal(coder_, schedule_.get_round_s(), renewal);
-  }
-
   void code_anchor(Track& track, int cycle_age) {
     code_confirmation_time(cycle_age, track.confirmed_time_s);
     coder_.code_bit(is_chain_start_, track.is_chain_start);
@@ -338,8 +250,6 @@ class DigestCodec {
   NumberModel skipped_sections_ = NumberModel::centered_on(0);
   NumberModel confirmation_age_ = NumberModel::centered_on(0);
   NumberModel fix_age_ = NumberModel::centered_on(0);
-  NumberModel renewal_age_ = NumberModel::centered_on(1);
-  NumberModel claim_age_ = NumberModel::centered_on(1);
   NumberModel notice_age_ = NumberModel::centered_on(3);
   NumberModel need_symbol_model_ = NumberModel::centered_on(2);
   BitModel is_off_schedule_{63, 1};
@@ -358,22 +268,6 @@ void code_digest_lists(RangeEncoder& coder, const Schedule& schedule, Cycle cycl
 
 void code_digest_lists(RangeDecoder& coder, const Schedule& schedule, Cycle cycle, Digest& digest) {
   DigestCodec(coder, schedule, cycle).code_lists(digest);
-}
-
-std::size_t encode_digest(const Schedule& schedule, Cycle cycle, Digest& digest,
-                          std::span<std::uint8_t> buffer, PurposeBytes& purpose_bytes) {
-  RangeEncoder encoder(buffer);
-  DigestCodec(encoder, schedule, cycle).code_digest(digest);
-  purpose_bytes = encoder.get_purpose_bytes();
-  return encoder.finish();
-}
-
-bool decode_digest(const Schedule& schedule, Cycle cycle, std::span<const std::uint8_t> bytes,
-                   Digest& digest) {
-  digest.clear();
-  RangeDecoder decoder(bytes);
-  DigestCodec(decoder, schedule, cycle).code_digest(digest);
-  return decoder.is_valid();
 }
 
 }  // namespace ridgeline::core

@@ -1,6 +1,7 @@
 #include "protocol/wire/flag_frame.hpp"
 
 #include "protocol/platform/byte_order.hpp"
+#include "protocol/platform/key_derivation.hpp"
 
 namespace ridgeline::core {
 namespace {

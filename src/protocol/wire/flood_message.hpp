@@ -53,6 +53,12 @@ struct FloodUplink {
   friend bool operator==(const FloodUplink&, const FloodUplink&) = default;
 };
 
+/// A link from the relay that claims it to another that it hears.
+struct Link {
+  RadioId radio = 0;
+  bool is_weak = false;
+  friend bool operator==(const Link&, const Link&) = default;
+};
 using RelayLinks = InlineList<Link, 12>;
 /// Element `k` is the number of subjects whose report of `k + 1` cycles ago a relay lacks.
 using MissingCounts = std::array<std::uint16_t, 2>;

@@ -1,25 +1,15 @@
 #include "protocol/wire/frame_cipher.hpp"
 
-#include <mbedtls/aes.h>
-
 #include <array>
-#include <cstdlib>
 
 #include "protocol/platform/byte_order.hpp"
+#include "protocol/platform/key_derivation.hpp"
 
 namespace ridgeline::core {
 namespace {
 
-constexpr unsigned key_bits = 128;
 constexpr std::uint8_t wire_format_version = 4;
 using Nonce = std::array<std::uint8_t, 13>;
-
-/// mbedTLS fails here only for invalid sizes or a lack of memory at start-up.
-void require_success(int status) {
-  if (status != 0) {
-    std::abort();
-  }
-}
 
 Nonce make_nonce(const FrameContext& context) {
   Nonce nonce{};
@@ -31,18 +21,6 @@ Nonce make_nonce(const FrameContext& context) {
 }
 
 }  // namespace
-
-IncidentKey derive_key(const IncidentKey& key, std::uint8_t domain, std::uint64_t label) {
-  IncidentKey block{domain};
-  store_little_endian(label, std::span(block).last(8));
-  IncidentKey derived{};
-  mbedtls_aes_context aes;
-  mbedtls_aes_init(&aes);
-  require_success(mbedtls_aes_setkey_enc(&aes, key.data(), key_bits));
-  require_success(mbedtls_aes_crypt_ecb(&aes, MBEDTLS_AES_ENCRYPT, block.data(), derived.data()));
-  mbedtls_aes_free(&aes);
-  return derived;
-}
 
 FrameCipher::FrameCipher(const IncidentKey& key, std::uint64_t configuration_hash) {
   const IncidentKey frame_key = derive_key(key, wire_format_version, configuration_hash);

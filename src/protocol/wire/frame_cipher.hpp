@@ -11,7 +11,6 @@
 
 namespace ridgeline::core {
 
-inline constexpr std::size_t tag_bytes = 4;
 inline constexpr std::size_t salt_bytes = 5;
 
 /// Everything that a frame's nonce is made of. A radio sends at most one frame per slot.
@@ -41,8 +40,5 @@ class FrameCipher {
  private:
   mbedtls_ccm_context context_{};
 };
-
-/// Returns a one-way function of `key` and `label`.
-IncidentKey derive_key(const IncidentKey& key, std::uint8_t domain, std::uint64_t label);
 
 }  // namespace ridgeline::core

@@ -5,8 +5,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "protocol/tracking/track.hpp"
 #include "protocol/wire/cell_codec.hpp"
-#include "protocol/wire/message.hpp"
 
 /// The entropy code of steps and anchors. `Coder` is a range encoder or decoder.
 namespace ridgeline::core {
@@ -22,19 +22,6 @@ class ReportModel {
     return {error_bound_m, BitModel{6, 26}};
   }
 
-  /// In gossip mode most reports have attributes, and the slack of `congestion_level`.
-  static constexpr ReportModel for_gossip(double error_bound_m, int congestion_level) {
-    ReportModel model = for_digest(error_bound_m);
-    model.is_special_ = model.has_attributes_ = {2, 4};
-    model.last_slack_levels_ = {get_foot_slack_level(congestion_level),
-                                get_aboard_slack_level(2 * congestion_level)};
-    model.is_slack_changed_ = {6, 2};
-    model.slack_level_ = NumberModel::centered_on(3);
-    model.sparseness_.is_larger[2] = {4, 2};
-    model.is_at_limit_ = {2, 4};
-    model.fast_drift_.is_larger[0] = model.slow_drift_.is_larger[0] = {4, 2};
-    return model;
-  }
   /// An uplink's anchor must fit into its slot wherever the radio is, and mostly has no drift.
   static constexpr ReportModel for_uplink_anchor(double error_bound_m) {
     ReportModel model = for_uplink(error_bound_m);
@@ -44,14 +31,6 @@ class ReportModel {
     std::fill_n(ring.is_larger.begin() + 8, 4, BitModel{1, 4});
     ring.is_larger[12] = {3, 1};
     model.cell_ = {ring, {}, 0};
-    return model;
-  }
-
-  /// Under congestion every renewal has attributes.
-  static constexpr ReportModel for_uplink_renewal(double error_bound_m) {
-    ReportModel model = for_uplink(error_bound_m);
-    model.is_special_ = model.has_attributes_ = model.is_at_limit_ = {};
-    model.sparseness_ = {{{{}, {}, {}}}, {{{{31, 1}}}, {}}};
     return model;
   }
 
@@ -84,26 +63,6 @@ class ReportModel {
       code_aboard_motion(coder, moving_motion_, track.motion);
     }
     code_cell(coder, is_driving(track.motion) ? fast_drift_ : slow_drift_, track.drift);
-  }
-
-  /// Codes all of `renewal` except `confirmed_time_s`, which must be set.
-  template <typename Coder>
-  void code_renewal(Coder& coder, int round_s, Renewal& renewal) {
-    auto index = static_cast<std::uint32_t>(
-        std::ranges::find(renewal_spans,
-                          (renewal.confirmed_time_s - renewal.base_time_s) / round_s) -
-        renewal_spans.begin());
-    code_number(coder, renewal_span_, index);
-    if (require(coder, index < renewal_spans.size())) {
-      renewal.base_time_s = renewal.confirmed_time_s - round_s * renewal_spans.at(index);
-      require(coder, renewal.base_time_s >= 0);
-    }
-    bool is_aboard = renewal.motion != foot_motion;
-    bool has_attributes = renewal.attributes != Attributes{};
-    code_kind(coder, is_aboard, has_attributes, renewal.attributes);
-    if (is_aboard) {
-      code_aboard_motion(coder, confirmed_motion_, renewal.motion);
-    }
   }
 
  private:
@@ -255,8 +214,6 @@ class ReportModel {
   /// Level 5 covers the default bound of real receivers, 47 m.
   UnaryModel<gnss_level_count> gnss_level_{{{{1, 7}, {1, 15}, {1, 15}, {1, 15}, {1, 15}, {6, 2}}},
                                            {}};
-  UnaryModel<renewal_spans.size()> renewal_span_{
-      {{{2, 4}, {1, 4}, {1, 5}, {1, 5}, {1, 4}, {2, 4}, {3, 3}, {31, 1}}}, {}};
   UnaryModel<12> foot_residual_;
   NumberModel slow_drift_{{{{32, 32}, {32, 6}, {24, 1}}}, {{{32, 18}, {12, 2}}}};
   NumberModel fast_drift_{{{{1, 24}, {1, 24}, {1, 24}, {1, 6}, {8, 2}, {12, 1}}}, {}};

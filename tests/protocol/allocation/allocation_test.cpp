@@ -42,10 +42,8 @@ class DiscardingPlatform : public MemoryPlatform {
 };
 
 /// Returns the traffic of a line of walking radios, with a restart and an emergency.
-std::vector<AirFrame> record_traffic(const Provisioning& provisioning,
-                                     std::span<const SettingValue> settings) {
+std::vector<AirFrame> record_traffic(const Provisioning& provisioning) {
   TestMesh mesh(provisioning);
-  mesh.settings.assign(settings.begin(), settings.end());
   for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
     mesh.get_radio(radio).track = make_patrol_track({radio * 200.0, 0}, 400);
   }
@@ -58,9 +56,9 @@ std::vector<AirFrame> record_traffic(const Provisioning& provisioning,
   return mesh.get_frames();
 }
 
-void check_allocations(std::span<const SettingValue> settings) {
+TEST(AllocationTest, NodeAllocatesOnlyDuringStartUp) {
   Provisioning provisioning = make_provisioning(24);
-  const std::vector<AirFrame> frames = record_traffic(provisioning, settings);
+  const std::vector<AirFrame> frames = record_traffic(provisioning);
   int relayed_frame_count = 0;
   // Each radio's traffic is replayed to a node of its own, so relays and leaves are both covered.
   for (; provisioning.radio_id < provisioning.radio_count; ++provisioning.radio_id) {
@@ -69,7 +67,7 @@ void check_allocations(std::span<const SettingValue> settings) {
       relayed_frame_count += frame.is_relayed ? 1 : 0;
     };
     const std::size_t count_before_start_up = allocation_count;
-    NodeDriver driver(provisioning, platform, 0, settings);
+    NodeDriver driver(provisioning, platform);
     const std::size_t count_after_start_up = allocation_count;
     ASSERT_GT(count_after_start_up, count_before_start_up) << "allocations are not counted";
 
@@ -87,10 +85,6 @@ void check_allocations(std::span<const SettingValue> settings) {
   }
   EXPECT_GT(relayed_frame_count, 0);
 }
-
-TEST(AllocationTest, NodeAllocatesOnlyDuringStartUp) { check_allocations({}); }
-
-TEST(AllocationTest, FloodNodeAllocatesOnlyDuringStartUp) { check_allocations(flood_settings); }
 
 }  // namespace
 }  // namespace ridgeline::harness

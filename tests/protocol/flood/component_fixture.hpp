@@ -86,7 +86,7 @@ class FloodComponentTest : public testing::Test {
   double energy_slack = 1;
   Provisioning provisioning = harness::make_provisioning(radio_count);
   harness::MemoryPlatform platform{1};
-  Context context{provisioning, resolve_settings(provisioning, harness::flood_settings), platform};
+  Context context{provisioning, resolve_settings(provisioning, {}), platform};
   const Schedule& schedule = context.schedule;
   SubjectTable table{context};
   OwnEmergency emergency{context, table};

@@ -16,7 +16,7 @@ using harness::draw_integer;
 
 Schedule make_schedule(std::uint32_t radio_count) {
   const Provisioning provisioning = harness::make_provisioning(radio_count);
-  return {provisioning, resolve_settings(provisioning, harness::flood_settings)};
+  return {provisioning, resolve_settings(provisioning, {})};
 }
 
 Schedule draw_schedule() {
@@ -41,9 +41,6 @@ RC_GTEST_PROP(FloodCodecTest, FrameRoundTripsWheneverItIsReportedToFit, ()) {
   const Cycle cycle = draw_cycle();
   const FloodHeader header = draw_flood_header(schedule);
   Digest digest = draw_digest(schedule, cycle);
-  digest.header = {};
-  digest.renewals.clear();
-  digest.claims.clear();
   Body body;
   while (true) {
     Digest copy = digest;

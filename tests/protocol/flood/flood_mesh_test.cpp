@@ -14,7 +14,6 @@ constexpr int duration_s = 600;
 class FloodMeshTest : public testing::Test {
  protected:
   void SetUp() override {
-    mesh.settings.assign(flood_settings.begin(), flood_settings.end());
     for (RadioId radio = 0; radio < radio_count; ++radio) {
       mesh.get_radio(radio).track = make_patrol_track({radio * spacing_m, 0}, duration_s);
     }
@@ -96,7 +95,7 @@ TEST_P(FloodFaultTest, CausesNoWrongEntryAndAllMapsRecover) {
   const auto [kind, storage] = GetParam();
   scenario.faults = {make_fault(kind, {1, 9}, 151, 7), make_fault(kind, {4, 5, 6, 7}, 203, 90)};
   scenario.faults[0].storage = scenario.faults[1].storage = storage;
-  const Report report = run_simulation(scenario, Protocol("slotted"), {});
+  const Report report = run_simulation(scenario, Protocol(default_protocol_name), {});
   for (const Check check :
        {Check::radius, Check::authenticity, Check::ordering, Check::staleness}) {
     EXPECT_EQ(report.violations.get_count(check), 0U)

@@ -5,8 +5,7 @@
 #include <stdexcept>
 
 #include "protocol/platform/byte_order.hpp"
-#include "protocol/uplink_codec.hpp"
-#include "protocol/wire/digest_codec.hpp"
+#include "protocol/wire/flood_codec.hpp"
 #include "protocol/wire/frame_link.hpp"
 
 namespace ridgeline::harness {
@@ -17,10 +16,9 @@ FrameCodec::FrameCodec(const Provisioning& provisioning, std::span<const Setting
       cipher_(provisioning.key, core::hash_configuration(provisioning, settings_)) {}
 
 std::optional<RelayFrame> FrameCodec::open_relay_frame(const AirFrame& frame) {
-  return frame.is_relayed ? std::optional(open_digest(frame)) : std::nullopt;
-}
-
-RelayFrame FrameCodec::open_digest(const AirFrame& frame) {
+  if (!frame.is_relayed) {
+    return std::nullopt;
+  }
   const std::span payload(frame.payload);
   const auto turn = static_cast<int>(core::load_little_endian(payload.first(core::sender_bytes)) /
                                      max_radio_count);
@@ -29,22 +27,11 @@ RelayFrame FrameCodec::open_digest(const AirFrame& frame) {
   core::Digest digest(schedule_.get_radio_count());
   if (!slot ||
       !cipher_.open({frame.sender, slot->start_us}, payload.subspan(core::sender_bytes), body) ||
-      !core::decode_digest(schedule_, slot->cycle, body, digest)) {
+      !core::decode_flood_frame(schedule_, slot->cycle, body, digest)) {
     throw std::logic_error(fmt::format("radio={} sent an invalid digest at start_us={}",
                                        frame.sender, frame.start_us));
   }
-  return RelayFrame{
-      frame.sender, *slot, digest.header, {digest.anchors.begin(), digest.anchors.end()}};
-}
-
-std::optional<core::Uplink> FrameCodec::open_uplink(const AirFrame& frame) {
-  const std::optional<core::Slot> slot =
-      schedule_.find_frame_slot(frame.start_us, 0, frame.payload.size());
-  Bytes body(frame.payload.size() - core::tag_bytes);
-  return slot && slot->kind == core::SlotKind::uplink &&
-                 cipher_.open({frame.sender, slot->start_us}, frame.payload, body)
-             ? core::decode_uplink(schedule_, slot->cycle, body)
-             : std::nullopt;
+  return RelayFrame{frame.sender, *slot, {digest.anchors.begin(), digest.anchors.end()}};
 }
 
 Bytes FrameCodec::seal_frame(RadioId sender, const core::Slot& slot,
