@@ -100,6 +100,7 @@ TEST_P(StoredRecordsTest, EntriesKeepTheirRadiusThroughTheUpgradeAndLaterRestart
     radio.view.load_storage();
     EXPECT_EQ(radio.view.load_backward_step(),
               (core::BackwardStep{800, 7 * microseconds_per_second}));
+    radio.clock.restore_backward_step(radio.view.load_backward_step());
     GnssSample sample;
     sample.unix_time_s = harness::incident_start_unix_s + view_time_s;
     radio.clock.update(sample);

@@ -11,7 +11,7 @@ namespace {
 constexpr RadioId observer = 0;
 constexpr double restart_s = 200;
 
-TEST(CatchUpTest, OneNearNeighborRefillsAnEmptyMap) {
+TEST(ChainCatchUpTest, OneNearNeighborRefillsAnEmptyMap) {
   TestMesh mesh(make_provisioning(6), 1500);
   mesh.get_radio(observer).track = make_patrol_track({1450, 0}, 1000);
   mesh.run_until(restart_s);

@@ -55,7 +55,8 @@ class ConditionalFrameTest : public testing::Test {
 };
 
 TEST_F(ConditionalFrameTest, DroppedFrameReleasesItsAirtimeOnce) {
-  EXPECT_EQ(transmission.idle_from_us, now_us);
+  EXPECT_EQ(transmission.idle_from_us,
+            clock.get_local_time_us(context.schedule.delay_slot(slot, 0).start_us));
   EXPECT_TRUE(link.take_result(transmission.start_us, false));
   EXPECT_FALSE(link.take_result(transmission.start_us, false));
   EXPECT_EQ(budget.get_allowed_bytes(now_us, false), allowed_bytes);
