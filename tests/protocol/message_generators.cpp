@@ -29,7 +29,6 @@ RadioId draw_radio(const Schedule& schedule) {
 Attributes draw_attributes() {
   Attributes attributes;
   attributes.slack_level = draw_integer(0, slack_level_count - 1);
-  attributes.sparseness = draw_integer(0, sparseness_level_count - 1);
   attributes.has_emergency = draw_flag();
   attributes.gnss_level = draw_integer(0, gnss_level_count - 1);
   return attributes;

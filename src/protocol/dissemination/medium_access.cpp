@@ -1,8 +1,6 @@
 #include "protocol/dissemination/medium_access.hpp"
 
 #include <algorithm>
-#include <array>
-#include <cmath>
 
 #include "protocol/platform/hash.hpp"
 
@@ -12,8 +10,6 @@ namespace {
 /// A slot's payload has a fixed part, and a part per radio of a shard.
 constexpr double slot_base_bytes = 32;
 constexpr double slot_bytes_per_radio = 0.73;
-/// Relays on the map are rivals up to this multiple of the estimated range.
-constexpr double rival_range_factor = 1.1;
 constexpr float min_slots_per_relay = 3;
 
 std::size_t get_nominal_slot_bytes(const Schedule& schedule) {
@@ -28,40 +24,13 @@ int count_slot_ticks(const Context& context) {
 
 }  // namespace
 
-MediumAccess::MediumAccess(const Context& context, const SubjectTable& table,
+MediumAccess::MediumAccess(const Context& context, const SubjectTable& /*table*/,
                            const NeighborTable& neighbors)
     : context_(context),
-      table_(table),
       neighbors_(neighbors),
       slot_ticks_(count_slot_ticks(context)),
       slot_count_(context.schedule.get_slot_count(SlotKind::relay) / slot_ticks_),
       slot_index_(slot_count_) {}
-
-std::uint32_t MediumAccess::get_distance_to_cm(RadioId radio) const {
-  return get_distance_cm(get_cell_center(table_[context_.get_own_id()].track.cell),
-                         get_cell_center(table_[radio].track.cell));
-}
-
-/// Returns the radius that holds as many radios of the map as this radio hears. Unlike the distance
-/// to the farthest neighbor, it shrinks where terrain blocks most links.
-std::uint32_t MediumAccess::estimate_range_cm() const {
-  constexpr float bins_per_octave = 8;
-  std::array<std::uint16_t, 257> histogram{};
-  int heard_count = 0;
-  for (RadioId radio = 0; radio < table_.get_size(); ++radio) {
-    if (table_[radio].track.confirmed_time_s != no_time) {
-      const float octaves = std::log2(static_cast<float>(get_distance_to_cm(radio)) + 1);
-      ++histogram[static_cast<std::size_t>(bins_per_octave * octaves)];
-      heard_count +=
-          neighbors_[radio].heard_cycle >= cycle_ - 2 * context_.schedule.get_shard_count() ? 1 : 0;
-    }
-  }
-  std::size_t bin = 0;
-  for (; heard_count > histogram[bin]; ++bin) {
-    heard_count -= histogram[bin];
-  }
-  return static_cast<std::uint32_t>(std::exp2(static_cast<float>(bin) / bins_per_octave));
-}
 
 void MediumAccess::plan_cycle(Cycle cycle) {
   cycle_ = cycle;
@@ -75,16 +44,6 @@ void MediumAccess::plan_cycle(Cycle cycle) {
     add_rival(relay.radio);
     for (const Link& link : relay.links.value_or(RelayLinks{})) {
       add_rival(link.radio);
-    }
-  }
-  const double rival_cm = rival_range_factor * estimate_range_cm();
-  const IncidentTimeS oldest_s =
-      context_.schedule.get_report_time_s(cycle) - log_depth * context_.schedule.get_round_s();
-  for (RadioId radio = 0; radio < table_.get_size(); ++radio) {
-    const Track& track = table_[radio].track;
-    if (track.attributes.sparseness != 0 && track.confirmed_time_s >= oldest_s &&
-        get_distance_to_cm(radio) < rival_cm) {
-      add_rival(radio);
     }
   }
   slot_index_ = -1;

@@ -25,12 +25,9 @@ class MediumAccess {
   [[nodiscard]] bool is_crowded() const;
 
  private:
-  [[nodiscard]] std::uint32_t get_distance_to_cm(RadioId radio) const;
-  [[nodiscard]] std::uint32_t estimate_range_cm() const;
   [[nodiscard]] bool wins_slot(int index) const;
 
   const Context& context_;
-  const SubjectTable& table_;
   const NeighborTable& neighbors_;
   int slot_ticks_;
   int slot_count_;

@@ -104,7 +104,6 @@ bool UplinkBuilder::build_uplink(Cycle cycle, const Observation& observation, bo
   input.load_level =
       observation.motion == foot_motion ? 0 : estimate_load_level(observation.time_s);
   input.attributes.has_emergency = has_emergency;
-  input.attributes.sparseness = uplink.is_relay ? 1 : 0;
   // Flag frames deliver a notice that does not fit.
   for (const bool has_notice : {true, false}) {
     uplink.notice = has_notice ? uplink.notice : std::nullopt;

@@ -44,7 +44,6 @@ Words pack_record(const StoredRecord& record) {
   return {storage_format_version | std::uint64_t{track.motion} << 8U |
               std::uint64_t{track.attributes.slack_level} << 16U |
               std::uint64_t{record.notice.lineage >> 16U} << 24U |
-              std::uint64_t{track.attributes.sparseness} << 40U |
               (track.attributes.has_emergency ? 1ULL : 0) << 42U |
               std::uint64_t{track.attributes.gnss_level} << 44U |
               std::uint64_t{record.notice.sequence} << 48U,
@@ -56,16 +55,16 @@ Words pack_record(const StoredRecord& record) {
           0};
 }
 
+/// Ignores bits 40 and 41 of the first word, which earlier releases set.
 std::optional<StoredRecord> unpack_record(const Words& words, IncidentTimeS duration_s) {
-  const Track track{
-      static_cast<IncidentTimeS>(words[1]),
-      static_cast<IncidentTimeS>(words[1] >> 32U),
-      unpack_cell(words[2]),
-      unpack_cell(words[2] >> 32U),
-      static_cast<MotionClass>(words[0] >> 8U),
-      false,
-      {static_cast<std::uint8_t>(words[0] >> 16U), static_cast<std::uint8_t>(words[0] >> 40U),
-       (words[0] >> 42U & 1U) != 0, static_cast<std::uint8_t>(words[0] >> 44U)}};
+  const Track track{static_cast<IncidentTimeS>(words[1]),
+                    static_cast<IncidentTimeS>(words[1] >> 32U),
+                    unpack_cell(words[2]),
+                    unpack_cell(words[2] >> 32U),
+                    static_cast<MotionClass>(words[0] >> 8U),
+                    false,
+                    {static_cast<std::uint8_t>(words[0] >> 16U), (words[0] >> 42U & 1U) != 0,
+                     static_cast<std::uint8_t>(words[0] >> 44U)}};
   const Notice notice{static_cast<IncidentTimeS>(words[3]), (words[3] >> 32U & 1U) != 0,
                       static_cast<std::uint16_t>(words[0] >> 48U),
                       static_cast<std::uint32_t>(words[0] >> 24U << 16U | words[3] >> 48U)};

@@ -22,8 +22,6 @@ inline constexpr std::uint32_t airborne_speed_cmps = 10'000;
 inline constexpr std::uint8_t slack_level_count = 16;
 inline constexpr std::uint8_t gnss_level_count = 16;
 
-inline constexpr std::uint8_t sparseness_level_count = 4;
-
 inline constexpr IncidentTimeS no_time = -1;
 
 /// True for the classes that allow more than the foot speed.
@@ -48,9 +46,6 @@ constexpr std::uint8_t get_aboard_slack_level(int load_level) {
 struct Attributes {
   /// Widens the bound on the prediction error under load; see `TrackModel::get_slack_cm`.
   std::uint8_t slack_level : 4 = 0;
-  /// Higher levels own more gossip slots; see `GossipAccess`. In the slotted flood, 1 marks a
-  /// relay.
-  std::uint8_t sparseness : 2 = 0;
   /// The subject's emergency flag. A `Notice` is faster, but only this arrives with every entry.
   bool has_emergency : 1 = false;
   /// Widens the bound on the GNSS error beyond the provisioned one; see `get_gnss_excess_cm`.

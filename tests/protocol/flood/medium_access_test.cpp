@@ -29,12 +29,6 @@ class MediumAccessTest : public FloodComponentTest {
     }
     return slots;
   }
-  void store_position(RadioId radio, std::int16_t column, bool has_relay_role) {
-    Track track = make_anchor(radio);
-    track.cell.column = column;
-    track.attributes.sparseness = has_relay_role ? 1 : 0;
-    table.merge_anchor(radio, track);
-  }
 
   static constexpr RadioId listener = 99;
 };
@@ -61,16 +55,6 @@ TEST_F(MediumAccessTest, RivalsWithinTwoHopsNeverShareASlotAndGetEqualShares) {
   EXPECT_GT(std::ranges::min(slot_counts), 0.9 * std::ranges::max(slot_counts));
 }
 
-TEST_F(MediumAccessTest, RelaysOnTheMapAreRivalsOnlyWithinRange) {
-  store_position(1, 0, true);
-  store_position(3, 3000, true);
-  store_position(4, 100, true);
-  store_position(listener, 100, false);
-  store_position(5, 0, true);
-  EXPECT_FALSE(has_overlap(list_slots(1, 4), list_slots(5, 4)));
-  EXPECT_TRUE(has_overlap(list_slots(1, 4), list_slots(3)));
-}
-
 TEST_F(MediumAccessTest, SlotsStayInsideTheRelayPhase) {
   const std::vector<Slot> slots = list_slots(1);
   ASSERT_FALSE(slots.empty());
@@ -79,33 +63,6 @@ TEST_F(MediumAccessTest, SlotsStayInsideTheRelayPhase) {
     EXPECT_LE(slot.start_us + slot.length_us,
               schedule.get_slot(cycle + 1, SlotKind::uplink, 0).start_us);
   }
-}
-
-TEST_F(MediumAccessTest, ChannelIsCrowdedWithMoreRivalsThanSlots) {
-  MediumAccess access(context, table, neighbors);
-  EXPECT_FALSE(access.find_slot());
-  access.plan_cycle(cycle);
-  EXPECT_FALSE(access.is_crowded());
-  for (RadioId radio = 0; radio < radio_count; ++radio) {
-    store_position(radio, 0, true);
-  }
-  access.plan_cycle(cycle);
-  EXPECT_TRUE(access.is_crowded());
-}
-
-// With short frames, invitations once continued under overload until every radio was a relay.
-TEST_F(MediumAccessTest, ShortFramesDoNotRaiseTheRivalCountAtWhichTheChannelIsCrowded) {
-  Context short_frame_context = context;
-  short_frame_context.provisioning.radio.max_payload_bytes = 32;
-  MediumAccess access(context, table, neighbors);
-  MediumAccess short_frame_access(short_frame_context, table, neighbors);
-  for (RadioId radio = 0; radio < radio_count; ++radio) {
-    store_position(radio, 0, true);
-    access.plan_cycle(cycle);
-    short_frame_access.plan_cycle(cycle);
-    ASSERT_EQ(short_frame_access.is_crowded(), access.is_crowded()) << "rival count " << radio + 1;
-  }
-  EXPECT_TRUE(access.is_crowded());
 }
 
 }  // namespace

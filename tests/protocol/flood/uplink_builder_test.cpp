@@ -61,11 +61,10 @@ TEST_F(UplinkBuilderTest, UncarriedStepsAreRepeatedUpToTheRequestDepth) {
   EXPECT_EQ(uplink.previous_steps.size(), 0U);
 }
 
-TEST_F(UplinkBuilderTest, RelayMarksItsTrackAndRepeatsNothing) {
+TEST_F(UplinkBuilderTest, RelayRepeatsNothing) {
   is_relay = true;
   send_report(false);
   send_report(false);
-  EXPECT_EQ(int{table[0].track.attributes.sparseness}, 1);
   EXPECT_FALSE(uplink.anchor);
   EXPECT_EQ(uplink.previous_steps.size(), 0U);
 }
