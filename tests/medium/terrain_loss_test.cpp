@@ -85,11 +85,13 @@ TEST(PessimisticTerrain, TwoRidgesActAsOneAtTheBullingtonPoint) {
   EXPECT_NEAR(compute_terrain_loss_db(terrain, {2000, 0}, {}), expected_db, 0.03);
 }
 
-TEST(PessimisticTerrain, RidgeBlocksALinkUntilTheRadioCrossesIt) {
+/// `ridge` must have the grid of `make_ridge(130)`.
+void expect_ridge_loss_until_crossing(const Terrain& level, const Terrain& ridge) {
   std::vector<Vector2> positions_m = {{0, 0}, {2000, 0}, {500, 0}};
   Scenario scenario = make_static_scenario(positions_m);
+  scenario.terrain = level;
   const LinkModel level_links(scenario);
-  scenario.terrain = make_ridge(130);
+  scenario.terrain = ridge;
   LinkModel links(scenario);
   EXPECT_NEAR(level_links.get_margin_db(0, 1) - links.get_margin_db(0, 1),
               get_expected_loss_db(100.059, 1000), 0.01);
@@ -100,6 +102,10 @@ TEST(PessimisticTerrain, RidgeBlocksALinkUntilTheRadioCrossesIt) {
   links.move_radios(1, positions_m);
   EXPECT_EQ(links.get_margin_db(0, 1), level_links.get_margin_db(0, 1));
   EXPECT_EQ(links.get_margin_db(1, 0), level_links.get_margin_db(0, 1));
+}
+
+TEST(PessimisticTerrain, RidgeBlocksALinkUntilTheRadioCrossesIt) {
+  expect_ridge_loss_until_crossing({}, make_ridge(130));
 }
 
 TEST(DeltaBullingtonTerrain, LevelOrEvenlySlopedGroundKeepsTheRange) {
@@ -151,21 +157,7 @@ TEST(DeltaBullingtonTerrain, TwoRidgesActAsOneAtTheBullingtonPointInBothDirectio
 }
 
 TEST(DeltaBullingtonTerrain, RidgeBlocksALinkUntilTheRadioCrossesIt) {
-  std::vector<Vector2> positions_m = {{0, 0}, {2000, 0}, {500, 0}};
-  Scenario scenario = make_static_scenario(positions_m);
-  scenario.terrain = {make_ridge(0).grid, 30};
-  const LinkModel level_links(scenario);
-  scenario.terrain.grid = make_ridge(130).grid;
-  LinkModel links(scenario);
-  EXPECT_NEAR(level_links.get_margin_db(0, 1) - links.get_margin_db(0, 1),
-              get_expected_loss_db(100.059, 1000), 0.01);
-  EXPECT_EQ(links.get_margin_db(1, 0), links.get_margin_db(0, 1));
-  EXPECT_EQ(links.get_margin_db(0, 2), level_links.get_margin_db(0, 2));
-
-  positions_m[1] = {0, 2000};
-  links.move_radios(1, positions_m);
-  EXPECT_EQ(links.get_margin_db(0, 1), level_links.get_margin_db(0, 1));
-  EXPECT_EQ(links.get_margin_db(1, 0), level_links.get_margin_db(0, 1));
+  expect_ridge_loss_until_crossing({make_ridge(0).grid, 30}, {make_ridge(130).grid, 30});
 }
 
 }  // namespace

@@ -60,48 +60,54 @@ TEST_P(TimeCorrectionTest, UncorrectedNeighborsDoNotLockOutACorrectedRadio) {
   });
 }
 
+struct Roles {
+  RadioId observer = 0;
+  RadioId forwarder = 1;
+  RadioId subject = 2;
+};
+
+/// Runs `mesh` until `correction_s`, with a time error of `offset_s` in the forwarder and the
+/// subject, and then crashes the subject.
+Roles crash_subject_at_correction(TestMesh& mesh, int offset_s, int correction_s) {
+  const Roles roles;
+  add_time_error(mesh, roles.forwarder, offset_s, correction_s);
+  add_time_error(mesh, roles.subject, offset_s, correction_s);
+  mesh.run_until(correction_s);
+  mesh.crash_radio(roles.subject);
+  return roles;
+}
+
 TEST_P(TimeCorrectionTest, TrackFromBeforeTheCorrectionKeepsItsAgeAndIsNotLiveElsewhere) {
   TestMesh mesh(make_provisioning(3));
-  constexpr RadioId observer = 0;
-  constexpr RadioId forwarder = 1;
-  constexpr RadioId subject = 2;
-  add_time_error(mesh, forwarder, offset_s, correction_s);
-  add_time_error(mesh, subject, offset_s, correction_s);
-  mesh.run_until(correction_s);
-  mesh.crash_radio(subject);
-  const MapEntry first_entry = mesh.get_entry(forwarder, subject);
+  const Roles roles = crash_subject_at_correction(mesh, offset_s, correction_s);
+  const MapEntry first_entry = mesh.get_entry(roles.forwarder, roles.subject);
   ASSERT_EQ(first_entry.status, EntryStatus::live);
   mesh.run_until(correction_s + 300, [&] {
-    ASSERT_GE(mesh.get_entry(forwarder, subject).age_ms + 1,
+    ASSERT_GE(mesh.get_entry(roles.forwarder, roles.subject).age_ms + 1,
               first_entry.age_ms + (mesh.get_time_s() - correction_s) * 1000);
-    ASSERT_TRUE(offset_s < 0 || mesh.get_entry(observer, subject).status != EntryStatus::live);
+    ASSERT_TRUE(offset_s < 0 ||
+                mesh.get_entry(roles.observer, roles.subject).status != EntryStatus::live);
   });
 }
 
 TEST_P(TimeCorrectionTest, RestartsAfterTheCorrectionUnderstateNoAge) {
   TestMesh mesh(make_provisioning(3));
-  constexpr RadioId observer = 0;
-  constexpr RadioId forwarder = 1;
-  constexpr RadioId subject = 2;
-  add_time_error(mesh, forwarder, offset_s, correction_s);
-  add_time_error(mesh, subject, offset_s, correction_s);
-  mesh.run_until(correction_s);
-  mesh.crash_radio(subject);
-  const std::uint32_t first_age_ms = mesh.get_entry(forwarder, subject).age_ms;
-  for (const RadioId restarted : {observer, forwarder, observer}) {
+  const Roles roles = crash_subject_at_correction(mesh, offset_s, correction_s);
+  const std::uint32_t first_age_ms = mesh.get_entry(roles.forwarder, roles.subject).age_ms;
+  for (const RadioId restarted : {roles.observer, roles.forwarder, roles.observer}) {
     mesh.run_until(mesh.get_time_s() + 100);
     mesh.crash_radio(restarted);
     mesh.boot_radio(restarted);
     mesh.run_until(mesh.get_time_s() + 200, [&] {
-      for (const RadioId radio : {observer, forwarder}) {
-        const MapEntry entry = mesh.get_entry(radio, subject);
+      for (const RadioId radio : {roles.observer, roles.forwarder}) {
+        const MapEntry entry = mesh.get_entry(radio, roles.subject);
         ASSERT_TRUE(entry.status == EntryStatus::unknown ||
                     entry.age_ms + 1 >= first_age_ms + (mesh.get_time_s() - correction_s) * 1000)
             << "radio=" << radio << " time_s=" << mesh.get_time_s();
       }
     });
   }
-  EXPECT_EQ(mesh.get_entry(forwarder, subject).status, EntryStatus::recovered);
+  EXPECT_EQ(mesh.get_entry(roles.forwarder, roles.subject).status, EntryStatus::recovered);
 }
 
 INSTANTIATE_TEST_SUITE_P(LeapSeconds, TimeCorrectionTest,
