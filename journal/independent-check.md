@@ -4,8 +4,9 @@ The scorer and the protocol come from one code base, so a shared mistake could p
 model that wrote neither of them listed the promises, and wrote `benchmarks/check_records.py` before
 it read either's source. This is not a human review.
 
-The [seventh round](#seventh-round-at-commit-636b57e) covers `--protocol slotted`. It violated `rebuild`, had vanished
-entries, and **a quick restart cleared an acknowledged emergency**. The other rounds cover the default protocol.
+The seventh and [eighth rounds](#eighth-round-at-commit-00c4f83) cover `--protocol slotted`. In the eighth, three runs of 60
+real processes kept the five promises, but one map showed a cleared emergency for 147 s after a pause. **30 of 1,500 fuzz
+seeds fail, five of them on `ordering`,** against one seed for the default protocol. The other rounds cover the default protocol.
 
 **Result of the [sixth round](#sixth-round-at-commit-cbaff92):** 100 real processes under kills, pauses, storage faults
 and partitions had no violation, but lost two of 252 emergency requests together with the sender's storage. In the
@@ -383,6 +384,68 @@ The default protocol has no wrong flag on the 13 `emergency` seeds; it was not r
 | 7700788 | After 36 of 37 radios lose their storage, 23 flags return at one per 15 s or slower, since an uplink carries one notice. |
 | 7700872 | A raise was lost with its sender's storage before any radio received it. The scorer took an earlier raise for it. |
 | 7700412, 7701910, 7702111, 7702242, 7702452, 7710040 | Flags are missing after 62 to 381 simultaneous raises. Congestion is likely, but these were not traced. |
+
+## Eighth round, at commit 00c4f83
+
+A model that wrote none of the product checked `--protocol slotted`, which now shows last known positions, beside the
+default protocol. No run violated `radius`, `authenticity`, `staleness`, `airtime` or `energy`, and none crashed or hung.
+No run was replaced by another.
+
+### Real processes
+
+`ridgeline cluster` ran seeds 8801 to 8803 with both protocols at once on loopback: 60 radios over 8 km x 1.2 km for 550 s,
+of which 27 to 37 boarded a vehicle. Per protocol, the three runs had 139 restarts (43 with kept, 43 with empty and 53
+with old storage), 27 permanent kills, 21 pauses and three partitions of 90 s. A client sent 245 raises and 149 clears over
+HTTP, and recorded every radio's `/api/view` each second.
+
+A new script, which is not in the repository, compared those views with the tracks, the faults, the frames and the requests.
+It detected each of five defects injected into a copy of one record. It trusts the `scored` column, and the faults leave
+only 22 to 25% of the entries scored.
+
+| figure | `slotted` | default |
+|---|---|---|
+| Views | 88,267 | 88,180 |
+| Violations and vanished entries, by the script, `check_records.py` and the report | 0 | 0 |
+| `recovered` entries | 96,328 | 96,188 |
+| Their first view after a restart | 117 to 118 s | 117 to 118 s |
+| Scored entries that were live | All | All |
+| Bytes per radio per minute | 364 to 389 | 842 to 984 |
+| Maps with a flag that was cleared over 120 s earlier, while scored | **1** | 0 |
+| Acknowledged raises lost with the sender's storage | **1** | **1** |
+
+### Simulator
+
+These counts rest on the product's scorer. The command is `fuzz --first-seed 8840001 --seed-count 1500`.
+
+| failed seeds | `slotted` | default |
+|---|---|---|
+| All | **30** | **1** (8840063) |
+| Of 1,318 with up to 60 radios, 157 with up to 200, and 25 with up to 400 | 5, 10, 15 | 0, 0, 1 |
+| `ordering` | 5: 8840063, 8840197, 8840309, 8841230, 8841445 | 0 |
+| `rebuild` | 22, of which 16 begin at the cold start; the smallest are 8841410 (29 radios) and 8841463 (48) | 1 |
+| `vanished` | 12; the smallest are 8840263, 8841300 and 8841332 (48 to 54 radios, kept storage) | 0 |
+| `recovery` | 9; the smallest is 8840442 (126 radios) | 1 |
+| `emergency` | 1: 8841389 (351 radios) | 0 |
+
+The three cluster scenarios, without the client's requests, also ran with seeds 8801 to 8830 at a transmit lead of 5 ms.
+One of the 90 `slotted` runs failed: the third scenario with seed 8826 had 9 vanished entries. No default run did.
+
+### Findings
+
+- **A last known position is shown without any neighbor's answer, and violates `ordering`.** Four radios stand 100 m apart,
+  with `first_fix_s = 2`. Radio 3 walks and is killed at 250 s. Radio 0 boots with old storage at 350 s, and is partitioned
+  from 414 s on, just before its first query. In the simulator, 20 of 20 seeds (8801 to 8820) violate `ordering`; seed 8804
+  shows the position of 30 s after that of 240 s. The default protocol passes all 20, and so does `slotted` with the
+  partition at 417 s. One real run had a vanished entry instead, until its end at 510 s, while the default protocol showed
+  the right position. By the source, `WitnessTable::get_confirmed_end` confirms all subjects if the witness list is empty
+  or no witness is responsive. The five fuzz seeds, with 141 violations, were not traced.
+- **A missed clear is not always repaired.** On seed 8803, radio 16 cleared its flag at 146 s, and the clear was echoed.
+  Radio 19 was paused from 110 to 240 s. It showed the flag until 387 s, on a live entry from 249 s on, and dropped it only
+  after the subject had restarted and made a new request. With the default protocol it did so at 245 s. The scorer has no
+  check for a late clear, so `fuzz` cannot find this. Six radios with pauses of 30 to 130 s did not reproduce it. A likely
+  cause is that `SubjectTable::set_track` adopts only a raised flag, so an anchor never replaces a missed clear.
+- **A synced raise is lost with its sender's storage,** as in the sixth round: radio 29 on seed 8802 with `slotted`, and
+  radio 21 on seed 8803 with the default protocol. Each was killed 0.5 s after the request, and restarted with old storage.
 
 ## What the records cannot show
 
