@@ -80,6 +80,8 @@ What failed:
 - **Skipping what other relays have sent,** or what a near one has, saves new steps but costs more in repeats and requests: 0 to 10% more bytes.
 - **A quorum of two witnesses** cut the vanished entries of `overlapping.toml` from about 600 to 60 to 190 per seed, but one of 32 runs violated `ordering`. Late is better.
 - **Asking all witnesses again in each round** congested mass restarts. They now say in their uplink that they have news.
+- **Starting the queries at 65 s,** for fresher answers, missed neighbors that left earlier: `ordering` on 20 of 20 seeds of the [independent check](independent-check.md)'s
+  scenario. With queries from 35 s after the first fix, repeated at 65 s, it has none.
 - **Not repeating a raised flag that the track carries** let a clear from old storage override it. The default protocol's tests, run on the flood, found that.
 - No gain: resigning in favor of a near relay with the same links; wider bounds on foot under a backlog; sending requested anchors twice, now that peers repair the tail.
   Exponential backoff and a second turn for replies showed no measurable gain either, and were kept as protection.

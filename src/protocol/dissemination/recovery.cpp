@@ -9,8 +9,8 @@ namespace {
 constexpr int release_s = 116;
 /// Before its first query, a radio hears its neighbors and the subjects that still report.
 constexpr int listening_s = 35;
-/// An earlier answer would be outdated at the release.
-constexpr int first_query_s = 65;
+/// Much earlier answers would be outdated at the release, so the queries are repeated.
+constexpr int repeat_s = 65;
 constexpr int min_query_s = 20;
 
 }  // namespace
@@ -19,8 +19,8 @@ void Recovery::restart_timers(LocalTimeUs now_us) {
   if (is_complete_) {
     return;
   }
-  query_us_ = std::max(first_query_s * microseconds_per_second,
-                       now_us + listening_s * microseconds_per_second);
+  query_us_ = now_us + listening_s * microseconds_per_second;
+  is_repeat_due_ = query_us_ < (repeat_s - min_query_s / 2) * microseconds_per_second;
   release_us_ = std::max(release_s * microseconds_per_second,
                          query_us_ + min_query_s * microseconds_per_second);
   witnesses_.restart_queries();
@@ -44,6 +44,10 @@ void Recovery::start_cycle(Cycle cycle, LocalTimeUs now_us) {
       release_us_ = now_us + min_query_s * microseconds_per_second;
       witnesses_.restart_queries();
     }
+  }
+  if (is_repeat_due_ && now_us >= repeat_s * microseconds_per_second) {
+    is_repeat_due_ = false;
+    witnesses_.repeat_queries();
   }
   if (is_complete_) {
     witnesses_.clear_offers();

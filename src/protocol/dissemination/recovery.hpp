@@ -27,6 +27,7 @@ class Recovery {
   WitnessTable& witnesses_;
   LocalTimeUs query_us_ = no_timeout;
   LocalTimeUs release_us_ = no_timeout;
+  bool is_repeat_due_ = false;
   /// The witnesses have answered for all subjects, and all held tracks are shown.
   bool is_complete_ = false;
 };

@@ -68,6 +68,12 @@ void WitnessTable::clear_offers() {
   }
 }
 
+void WitnessTable::repeat_queries() {
+  for (Entry& entry : entries_) {
+    entry.cursor %= entries_.size();
+  }
+}
+
 void WitnessTable::restart_queries() {
   std::ranges::fill(entries_, Entry{});
   witnesses_.reset();

@@ -16,6 +16,8 @@ class WitnessTable {
   /// Selects the witnesses. Until the first call there are none, and nothing is confirmed. With
   /// `is_release_near`, a new witness delays positions only if no other has answered.
   void start_cycle(Cycle cycle, bool is_release_near);
+  /// Asks the witnesses again. Their complete answers stay valid.
+  void repeat_queries();
   /// Discards all answers.
   void restart_queries();
   /// The neighbor may hold newer tracks than it has answered with.

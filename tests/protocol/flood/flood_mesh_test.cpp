@@ -108,6 +108,24 @@ TEST_F(FloodMeshTest, CrashedRelayIsReplaced) {
   EXPECT_EQ(mesh.count_entries_not_live(), 0);
 }
 
+// The queries once began 65 s after the boot, however early the first fix was.
+TEST(FloodRestartTest, NeighborsOfTheFirstMinuteAreQueried) {
+  Scenario scenario = make_static_scenario({}, duration_s);
+  Tracks tracks;
+  for (const double east_m : {0, 100, 200, 300}) {
+    tracks.push_back(make_patrol_track({east_m, 0}, duration_s));
+  }
+  scenario.tracks = std::make_shared<const Tracks>(std::move(tracks));
+  scenario.gnss_error.first_fix_s = 2;
+  scenario.faults = {make_fault(FaultKind::crash, {3}, 250, duration_s),
+                     make_fault(FaultKind::crash, {0}, 345, 5),
+                     make_fault(FaultKind::partition, {0}, 414, duration_s)};
+  scenario.faults[1].storage = CrashStorage::old;
+  const Report report = run_simulation(scenario, Protocol("slotted"), {});
+  EXPECT_EQ(report.violations.get_count(Check::ordering), 0U);
+  EXPECT_EQ(report.violations.get_count(Check::vanished), 0U);
+}
+
 class FloodFaultTest : public testing::TestWithParam<std::pair<FaultKind, CrashStorage>> {};
 
 TEST_P(FloodFaultTest, CausesNoWrongEntryAndAllMapsRecover) {
