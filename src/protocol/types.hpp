@@ -68,7 +68,7 @@ struct MotionState {
 
 enum class EntryStatus : std::uint8_t { unknown, live, stale, recovered };
 
-/// One subject on an observer's map. Only `status` and `has_emergency` are valid for `unknown`.
+/// One subject on an observer's map. Only `status` and the flag fields are valid for `unknown`.
 struct MapEntry {
   /// Time and position of the fix; for `recovered`, of the last known position.
   IncidentTimeS fix_time_s = 0;
@@ -83,6 +83,10 @@ struct MapEntry {
   MotionState motion;
   EntryStatus status = EntryStatus::unknown;
   bool has_emergency = false;
+  /// Orders the values of `has_emergency` for one subject, across observers and restarts: the
+  /// greater one wins. It is below 2^47. 0 means that the observer knows of no raise and no clear,
+  /// or that the protocol does not order flags.
+  std::uint64_t flag_version = 0;
 };
 
 }  // namespace ridgeline

@@ -135,7 +135,7 @@ LocalTimeUs RadioNode::get_earliest_channel_access(LocalTimeUs now_us) const {
 
 void RadioNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
   radio_.view.get_view(now_us, entries);
-  entries[radio_.context.get_own_id()].has_emergency = radio_.emergency.get_acknowledged_flag();
+  radio_.emergency.fill_entry(entries[radio_.context.get_own_id()]);
 }
 
 NodeStatus RadioNode::get_status(LocalTimeUs now_us) const {

@@ -17,6 +17,11 @@ struct Notice {
   [[nodiscard]] std::tuple<IncidentTimeS, std::uint16_t, bool> get_order_key() const {
     return {time_s, sequence, is_raised};
   }
+  /// Returns the value for `MapEntry::flag_version`.
+  [[nodiscard]] std::uint64_t get_version() const {
+    return static_cast<std::uint64_t>(time_s) << 17U | std::uint64_t{sequence} << 1U |
+           (is_raised ? 1U : 0U);
+  }
   [[nodiscard]] bool is_newer_than(const Notice& other) const {
     return get_order_key() > other.get_order_key();
   }
@@ -39,6 +44,10 @@ struct Notice {
   /// Identifies the subject's last raise without a verified clock, or is 0; see `OwnEmergency`.
   /// Only a clear needs it on air, and it is no part of a notice's identity.
   std::uint32_t lineage = 0;
+  /// Random, and the same in all lineages that descend from one another. 0 without a lineage.
+  std::uint16_t lineage_root = 0;
+  /// The notice is a raise whose `time_s` is only a lower bound on the time of its request.
+  bool is_provisional_raise = false;
   friend bool operator==(const Notice& left, const Notice& right) {
     return left.get_order_key() == right.get_order_key();
   }

@@ -28,7 +28,7 @@ bool is_descendant(std::uint32_t lineage, std::uint32_t ancestor) {
 }  // namespace
 
 void OwnEmergency::load_notice() {
-  request_ = acknowledged_ = {0, get_notice().is_raised};
+  request_ = acknowledged_ = {0, get_notice().is_raised, get_notice().get_version()};
   delivery_ = get_notice().time_s > 0 ? EmergencyDelivery::pending : EmergencyDelivery::none;
 }
 
@@ -65,7 +65,7 @@ void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
   // A received raise has no lineage, and leaves open whether a provisional raise is outdated.
   if (table_.merge_notice(context_.get_own_id(), notice.is_raised ? with_own_lineage : notice)) {
     get_notice_state().is_provisional &= request_.is_raised && notice.is_raised;
-    request_ = acknowledged_ = {0, notice.is_raised};
+    request_ = acknowledged_ = {0, notice.is_raised, notice.get_version()};
     delivery_ = EmergencyDelivery::sent;
   }
   if (!is_fresh || notice.time_s == 0 || get_notice().is_newer_than(notice)) {
@@ -102,6 +102,7 @@ void OwnEmergency::issue_notice(const Notice& previous, IncidentTimeS min_time_s
   Notice notice = previous.make_successor(request_.is_raised, min_time_s);
   notice.lineage = previous.lineage;
   table_.merge_notice(context_.get_own_id(), notice);
+  request_.version = notice.get_version();
 }
 
 void OwnEmergency::record_transmission() {
@@ -110,9 +111,14 @@ void OwnEmergency::record_transmission() {
 
 void OwnEmergency::record_sync_result(bool is_durable) {
   const std::optional<Request> synced = std::exchange(syncing_, std::nullopt);
-  if (is_durable && synced && synced->number > acknowledged_.number) {
+  if (is_durable && synced && synced->version > acknowledged_.version) {
     acknowledged_ = *synced;
   }
+}
+
+void OwnEmergency::fill_entry(MapEntry& entry) const {
+  entry.has_emergency = acknowledged_.is_raised;
+  entry.flag_version = acknowledged_.version;
 }
 
 void OwnEmergency::fill_status(NodeStatus& status) const {

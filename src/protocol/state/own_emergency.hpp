@@ -42,8 +42,8 @@ class OwnEmergency {
   [[nodiscard]] bool is_notice_echoed() const { return echoed_notice_ == get_notice(); }
   /// True if the user has raised the flag since the boot, and has not cleared it.
   [[nodiscard]] bool is_raised_since_boot() const { return has_request() && request_.is_raised; }
-  /// Returns the flag of the last request that is synced or echoed.
-  [[nodiscard]] bool get_acknowledged_flag() const { return acknowledged_.is_raised; }
+  /// Sets the flag fields to those of the last request that is synced or echoed.
+  void fill_entry(MapEntry& entry) const;
   /// Sets the emergency fields.
   void fill_status(NodeStatus& status) const;
 
@@ -52,6 +52,8 @@ class OwnEmergency {
     /// Counts from 1 in each boot. 0 stands for a stored or received notice.
     std::uint32_t number = 0;
     bool is_raised = false;
+    /// `Notice::get_version` of its latest notice.
+    std::uint64_t version = 0;
   };
 
   [[nodiscard]] bool has_request() const { return request_.number > 0; }
