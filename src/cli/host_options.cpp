@@ -3,7 +3,6 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "cli/number_validator.hpp"
 
 namespace ridgeline {
 
@@ -21,7 +20,6 @@ void add_host_options(CLI::App& command, HostOptions& options) {
   CLI::Option* host_index =
       command
           .add_option("--host-index", options.host_index, "This host's index in --hosts, from 0")
-          ->type_name("N")
           ->needs(host_list);
   host_list->needs(host_index);
   command.add_option("--key-file", options.key_path, "Output of `ridgeline keygen`")
@@ -29,12 +27,12 @@ void add_host_options(CLI::App& command, HostOptions& options) {
   command
       .add_option("--transmit-lead-ms", options.medium.transmit_lead_ms,
                   "Time by which radios submit each frame early")
-      ->check(make_range_validator(0.0, 1000.0))
+      ->check(CLI::Range(0.0, 1000.0))
       ->capture_default_str();
   command
       .add_option("--join-timeout-s", options.medium.join_timeout_s,
                   "How long to wait for the other hosts before the start")
-      ->check(make_range_validator(1.0, 86400.0))
+      ->check(CLI::Range(1.0, 86400.0))
       ->capture_default_str();
 }
 

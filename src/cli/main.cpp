@@ -6,6 +6,7 @@
 #include <string>
 
 #include "cli/commands.hpp"
+#include "cli/option_values.hpp"
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {
@@ -13,8 +14,9 @@ namespace {
 
 /// Error messages quote arguments, and a key that was passed as one must not reach a log.
 std::string redact_keys(const std::string& message) {
-  return std::regex_replace(message, std::regex(R"((^|[\s:='"])[0-9a-fA-F]{32}(?![\w/.-]))"),
-                            "$1[redacted]");
+  // The lookahead keeps the names of directories and of files with an extension.
+  return std::regex_replace(message, std::regex(R"([0-9a-fA-F]{32,64}(?![\w/-]|\.\w))"),
+                            "[redacted]");
 }
 
 int run_command_line(int argc, char** argv) {
@@ -36,6 +38,7 @@ int run_command_line(int argc, char** argv) {
   add_keygen_command(app, exit_status);
   add_medium_command(app);
   add_cluster_command(app, exit_status);
+  add_value_checks(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
@@ -54,7 +57,7 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "error: {}\n", ridgeline::redact_keys(error.what()));
     return ridgeline::exit_bad_input;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
+    fmt::print(stderr, "error: {}\n", ridgeline::redact_keys(error.what()));
     return ridgeline::exit_failure;
   }
 }

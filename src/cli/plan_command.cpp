@@ -6,7 +6,6 @@
 
 #include "baselines/registry.hpp"
 #include "cli/commands.hpp"
-#include "cli/number_validator.hpp"
 #include "cli/output_options.hpp"
 #include "cli/scenario_options.hpp"
 #include "cli/status_line.hpp"
@@ -117,7 +116,7 @@ void add_search_options(CLI::App& command, PlanOptions& options) {
   command
       .add_option("--target-share", options.goal.target_share,
                   "Share of the time for which each division needs a path to the command post")
-      ->check(make_range_validator(0.0, 1.0))
+      ->check(CLI::Range(0.0, 1.0))
       ->capture_default_str();
   command
       .add_option("--max-hops", options.max_hop_count, "Most links on a path to the command post")
@@ -129,16 +128,16 @@ void add_search_options(CLI::App& command, PlanOptions& options) {
   command
       .add_option("--margin-db", options.margin_db,
                   "Least median margin of a link (default: 3 + 1.645 * channel.shadowing_db)")
-      ->check(make_range_validator(0.0, 100.0));
+      ->check(CLI::Range(0.0, 100.0));
   command.add_option("--mast-height-m", options.mast_height_m, "Antenna height of each repeater")
-      ->check(make_range_validator(0.0, max_mast_height_m))
+      ->check(CLI::Range(0.0, max_mast_height_m))
       ->capture_default_str();
   command
       .add_option("--tx-power-dbm", options.tx_power_dbm,
                   "Highest power of each repeater (default: that of [radio])")
-      ->check(make_range_validator(-100.0, 60.0));
+      ->check(CLI::Range(-100.0, 60.0));
   command.add_option("--battery-wh", options.battery_wh, "Battery of each repeater")
-      ->check(make_range_validator(0.001, 1e6))
+      ->check(CLI::Range(0.001, 1e6))
       ->capture_default_str();
 }
 

@@ -9,7 +9,6 @@
 
 #include "baselines/registry.hpp"
 #include "cli/commands.hpp"
-#include "cli/number_validator.hpp"
 #include "cli/scenario_options.hpp"
 #include "daemon/key_file.hpp"
 #include "daemon/radio.hpp"
@@ -116,7 +115,7 @@ void add_input_options(CLI::App& command, RadioOptions& options) {
   command
       .add_option("--transmit-lead-ms", options.transmit_lead_ms,
                   "Time by which each frame is submitted to the medium early")
-      ->check(make_range_validator(0.0, 1000.0))
+      ->check(CLI::Range(0.0, 1000.0))
       ->capture_default_str();
   CLI::Option* gpsd =
       command.add_option("--gpsd", options.gpsd, "Take GNSS from gpsd, as in localhost:2947")
@@ -136,7 +135,7 @@ void add_input_options(CLI::App& command, RadioOptions& options) {
   command
       .add_option("--gpsd-accuracy-m", options.gpsd_accuracy_m,
                   "Least bound on the position error of this radio's receiver")
-      ->check(make_range_validator(0.0, 1000.0))
+      ->check(CLI::Range(0.0, 1000.0))
       ->needs(gpsd)
       ->capture_default_str();
   command

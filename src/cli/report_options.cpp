@@ -34,7 +34,7 @@ void add_report_options(CLI::App& command, ReportOptions& options) {
                                         "Write views.csv, frames.csv and events.csv")
                             ->type_name("DIRECTORY");
   command.add_option("--observers", options.observers, "Radios whose maps go into views.csv")
-      ->type_name("0,17,399")
+      ->type_name("UINT,...")
       ->delimiter(',')
       ->allow_extra_args(false)
       ->needs(record);

@@ -3,3 +3,4 @@ find_package(pugixml REQUIRED)
 ridgeline_add_tests(daemon ridgeline_daemon nlohmann_json::nlohmann_json pugixml::pugixml
                     PkgConfig::httplib)
 ridgeline_add_process_tests(daemon command_line emergency fixture gpsd mesh)
+ridgeline_add_process_tests(daemon option_values)
