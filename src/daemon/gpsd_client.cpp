@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <chrono>
 #include <cmath>
+#include <future>
 #include <memory>
 #include <utility>
 #include <vector>
@@ -47,6 +48,30 @@ bool has_gnss_fix(const gps_fix_t& fix) {
          fix.time.tv_sec <= std::numeric_limits<std::uint32_t>::max();
 }
 
+/// Returns null if gpsd refuses the connection. Blocks for minutes if gpsd does not accept it.
+std::shared_ptr<gps_data_t> open_session(const NetworkAddress& address) {
+  const auto session = std::make_shared<gps_data_t>();
+  if (gps_open(address.host.c_str(), std::to_string(address.port).c_str(), session.get()) != 0) {
+    return nullptr;
+  }
+  return {session.get(), [session](gps_data_t* data) { gps_close(data); }};
+}
+
+/// As `open_session`, but returns null at a stop request. `gps_open` cannot be interrupted, so it
+/// runs on a thread that nobody joins.
+std::shared_ptr<gps_data_t> wait_for_session(const NetworkAddress& address,
+                                             const std::stop_token& stop_token) {
+  std::packaged_task task(open_session);
+  auto session = task.get_future();
+  std::thread(std::move(task), address).detach();
+  while (session.wait_for(std::chrono::microseconds(poll_timeout_us)) != std::future_status::ready) {
+    if (stop_token.stop_requested()) {
+      return nullptr;
+    }
+  }
+  return session.get();
+}
+
 }  // namespace
 
 GpsdClient::GpsdClient(NetworkAddress address, std::string device_path,
@@ -60,15 +85,13 @@ GpsdClient::GpsdClient(NetworkAddress address, std::string device_path,
 
 void GpsdClient::run(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
-    const auto session = std::make_unique<gps_data_t>();
-    if (gps_open(address_.host.c_str(), std::to_string(address_.port).c_str(), session.get()) ==
-        0) {
+    devices_.reset_selection();
+    if (const auto session = wait_for_session(address_, stop_token)) {
       read_reports(*session, stop_token);
-      gps_close(session.get());
     }
     if (!stop_token.stop_requested()) {
       report_error("no connection to gpsd at " + format_network_address(address_) +
-                       ", or no report from its receiver",
+                       ", or no report from its receiver" + devices_.format_remedy(),
                    false);
       std::this_thread::sleep_for(reconnect_delay);
     }

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <cstring>
 #include <nlohmann/json.hpp>
 
 namespace ridgeline {
@@ -11,42 +13,65 @@ namespace {
 /// Within this many reports of one receiver, every other active receiver has reported too.
 constexpr std::size_t selection_report_count = 10;
 constexpr std::ptrdiff_t min_used_satellite_count = 3;
+/// Two receivers of one person or vehicle agree within this distance.
+constexpr double max_receiver_separation_m = 200;
 
 std::string get_string(const nlohmann::json& message, const char* key) {
   return message.contains(key) && message[key].is_string() ? message[key].get<std::string>() : "";
 }
 
-std::optional<std::ptrdiff_t> count_used_satellites(const nlohmann::json& sky) {
-  if (sky.contains("uSat") && sky["uSat"].is_number_integer()) {
-    return sky["uSat"].get<std::ptrdiff_t>();
+std::optional<double> find_number(const nlohmann::json& message, const char* key) {
+  return message.contains(key) && message[key].is_number()
+             ? std::optional(message[key].get<double>())
+             : std::nullopt;
+}
+
+/// Returns the integer `sky[count_key]`, or else the number of listed satellites that `is_counted`.
+template <typename Predicate>
+std::optional<std::ptrdiff_t> count_satellites(const nlohmann::json& sky, const char* count_key,
+                                               Predicate is_counted) {
+  if (sky.contains(count_key) && sky[count_key].is_number_integer()) {
+    return sky[count_key].get<std::ptrdiff_t>();
   }
   if (!sky.contains("satellites")) {
     return std::nullopt;
   }
-  return std::count_if(sky["satellites"].begin(), sky["satellites"].end(),
-                       [](const nlohmann::json& satellite) {
-                         return satellite.contains("used") && satellite["used"] == true;
-                       });
+  return std::count_if(sky["satellites"].begin(), sky["satellites"].end(), is_counted);
+}
+
+bool has_dilution_of_precision(const nlohmann::json& sky) {
+  constexpr std::array keys = {"xdop", "ydop", "vdop", "tdop", "hdop", "gdop", "pdop"};
+  return std::ranges::any_of(keys, [&](const char* key) { return sky.contains(key); });
+}
+
+/// gpsd itself recognizes a device that only has pulses by this prefix.
+bool may_have_positions(const nlohmann::json& device) {
+  return !get_string(device, "path").starts_with("/dev/pps");
 }
 
 }  // namespace
+
+void GpsdDevices::reset_selection() {
+  devices_.clear();
+  first_path_.reset();
+  has_all_receivers_ = false;
+}
 
 bool GpsdDevices::add_message(std::string_view line) {
   const auto message = nlohmann::json::parse(line, nullptr, false);
   const std::string kind = get_string(message, "class");
   const std::string path = get_string(message, "device");
   if (kind == "TPV") {
-    if (++devices_[path].report_count >= selection_report_count && !first_path_) {
-      first_path_ = find_only_receiver(false);
-    }
+    add_report(path, message);
   } else if (kind == "PPS") {
     devices_[path].has_pulse = true;
   } else if (kind == "SKY") {
-    // gpsd omits the list when a receiver that had satellites sees none.
-    std::optional<std::ptrdiff_t>& count = devices_[path].used_satellite_count;
-    if (const auto stated_count = count_used_satellites(message); stated_count || count) {
-      count = stated_count.value_or(0);
-    }
+    add_sky_view(devices_[path], message);
+  } else if (kind == "VERSION") {
+    omits_empty_satellite_list_ = strverscmp(get_string(message, "release").c_str(), "3.23.2") < 0;
+  } else if (kind == "DEVICES" && message.contains("devices")) {
+    has_all_receivers_ =
+        std::count_if(message["devices"].begin(), message["devices"].end(), may_have_positions) == 1;
   } else if (kind == "DEVICE" && message.contains("activated") && message["activated"] == 0 &&
              find_only_receiver(false) == get_string(message, "path")) {
     // A USB receiver that is plugged in again may get another path.
@@ -57,17 +82,71 @@ bool GpsdDevices::add_message(std::string_view line) {
   return devices_[path].report_count == 0 || find_receiver_path().value_or(path) == path;
 }
 
-std::string GpsdDevices::find_error() const {
+void GpsdDevices::add_report(const std::string& path, const nlohmann::json& report) {
+  Device& device = devices_[path];
+  if (++device.report_count >= selection_report_count) {
+    has_all_receivers_ = true;
+    first_path_ = first_path_ ? first_path_ : find_only_receiver(false);
+  }
+  const auto latitude_deg = find_number(report, "lat");
+  const auto longitude_deg = find_number(report, "lon");
+  if (find_number(report, "mode") != 3 || !latitude_deg || !longitude_deg) {
+    return;
+  }
+  device.fix_time = get_string(report, "time");
+  device.position = {*latitude_deg, *longitude_deg};
   const std::optional<std::string> receiver_path = find_receiver_path();
+  if (!receiver_path) {
+    return;
+  }
+  const Device& receiver = devices_[*receiver_path];
+  for (const auto& [other_path, other] : devices_) {
+    if (other.fix_time.empty() || other.fix_time != receiver.fix_time) {
+      continue;
+    }
+    if (get_geodesic_distance_m(other.position, receiver.position) > max_receiver_separation_m) {
+      remote_paths_.insert(other_path);
+    } else {
+      remote_paths_.erase(other_path);
+    }
+  }
+}
+
+void GpsdDevices::add_sky_view(Device& device, const nlohmann::json& sky) const {
+  const auto used_count = count_satellites(sky, "uSat", [](const nlohmann::json& satellite) {
+    return satellite.contains("used") && satellite["used"] == true;
+  });
+  if (used_count) {
+    device.marks_used_satellites = device.marks_used_satellites || *used_count > 0;
+    device.used_satellite_count =
+        device.marks_used_satellites
+            ? used_count
+            : count_satellites(sky, "nSat", [](const nlohmann::json&) { return true; }).value_or(0);
+  } else if (device.used_satellite_count &&
+             (omits_empty_satellite_list_ || !has_dilution_of_precision(sky))) {
+    device.used_satellite_count = 0;
+  }
+}
+
+std::string GpsdDevices::find_error() const {
+  const std::optional<std::string> path = find_receiver_path();
+  if (!path || !devices_.contains(*path)) {
+    return "gpsd has or had several receivers" + format_remedy();
+  }
+  if (const auto count = devices_.at(*path).used_satellite_count;
+      count && *count < min_used_satellite_count) {
+    return fmt::format("the receiver has no GNSS fix: it uses {} satellites", *count);
+  }
+  return is_selection_final(*path) ? "" : "waiting for reports of gpsd's other devices";
+}
+
+std::string GpsdDevices::format_remedy() const {
   std::string paths;
   for (const auto& [path, device] : devices_) {
-    const std::ptrdiff_t count = device.used_satellite_count.value_or(min_used_satellite_count);
-    if (path == receiver_path && count < min_used_satellite_count) {
-      return fmt::format("the receiver has no GNSS fix: it uses {} satellites", count);
-    }
     paths += device.report_count > 0 ? " " + path : "";
   }
-  return receiver_path ? "" : "gpsd has several receivers; set --gpsd-device to one of" + paths;
+  const bool has_choice = !paths.empty() && paths != " " + find_receiver_path().value_or("");
+  return !has_choice ? "" : "; set --gpsd-device to one of" + paths;
 }
 
 std::optional<std::string> GpsdDevices::find_receiver_path() const {
@@ -84,11 +163,18 @@ std::optional<std::string> GpsdDevices::find_only_receiver(bool needs_pulse) con
   std::optional<std::string> result;
   for (const auto& [path, device] : devices_) {
     if (device.report_count > 0 && (device.has_pulse || !needs_pulse) &&
-        std::exchange(result, path)) {
+        !remote_paths_.contains(path) && std::exchange(result, path)) {
       return std::nullopt;
     }
   }
   return result;
+}
+
+bool GpsdDevices::is_selection_final(const std::string& path) const {
+  // All pulses of a second precede its reports.
+  const bool has_only_pulse = std::ranges::all_of(
+      devices_, [&](const auto& entry) { return entry.second.has_pulse == (entry.first == path); });
+  return !configured_path_.empty() || has_all_receivers_ || has_only_pulse;
 }
 
 }  // namespace ridgeline

@@ -1,10 +1,14 @@
 #pragma once
 
 #include <map>
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <utility>
+
+#include "scenario/geodesy.hpp"
 
 namespace ridgeline {
 
@@ -17,24 +21,44 @@ class GpsdDevices {
   explicit GpsdDevices(std::string configured_path)
       : configured_path_(std::move(configured_path)) {}
 
+  /// Starts a new selection, as for a new connection, on which the receiver may have another path.
+  void reset_selection();
   /// Records one line of gpsd's JSON protocol. Returns false if it is from another receiver.
   bool add_message(std::string_view line);
   /// Returns why the receiver's positions are unusable, or an empty string.
   [[nodiscard]] std::string find_error() const;
+  /// Returns advice that lists the devices with positions, if any of them is not the receiver.
+  [[nodiscard]] std::string format_remedy() const;
 
  private:
   struct Device {
     std::size_t report_count = 0;
     bool has_pulse = false;
+    /// An NMEA receiver without GSA sentences never marks a satellite as used.
+    bool marks_used_satellites = false;
+    /// An upper bound.
     std::optional<std::ptrdiff_t> used_satellite_count;
+    /// Those of the last 3D fix.
+    std::string fix_time;
+    GeodeticPosition position;
   };
 
+  void add_report(const std::string& path, const nlohmann::json& report);
+  void add_sky_view(Device& device, const nlohmann::json& sky) const;
   [[nodiscard]] std::optional<std::string> find_receiver_path() const;
   [[nodiscard]] std::optional<std::string> find_only_receiver(bool needs_pulse) const;
+  /// False while a device that has not reported yet could still change the selection of `path`.
+  [[nodiscard]] bool is_selection_final(const std::string& path) const;
 
   std::string configured_path_;
   std::optional<std::string> first_path_;
   std::map<std::string, Device> devices_;
+  /// Devices that were far from the receiver at one instant, and so cannot replace it.
+  std::set<std::string> remote_paths_;
+  /// True if gpsd has no receiver but those in `devices_`, or the next one to report.
+  bool has_all_receivers_ = false;
+  /// Before 3.24, gpsd omits the satellites from a sky view only if there are none.
+  bool omits_empty_satellite_list_ = false;
 };
 
 }  // namespace ridgeline

@@ -58,5 +58,35 @@ TEST(GpsdDevicesTest, TwoReceiversNeedAPulseOrAConfiguredPath) {
   EXPECT_TRUE(GpsdDevices("/dev/b").add_message(second_report));
 }
 
+TEST(GpsdDevicesTest, ASkyViewWithOnlyDilutionsKeepsTheSatelliteCount) {
+  for (const auto& [release, is_usable] : {std::pair{"3.25", true}, {"3.22", false}}) {
+    GpsdDevices devices = make_devices_with_one_receiver();
+    devices.add_message(std::string(R"({"class":"VERSION","release":")") + release + "\"}");
+    devices.add_message(R"({"class":"SKY","device":"/dev/a","nSat":8,"uSat":8})");
+    devices.add_message(R"({"class":"SKY","device":"/dev/a","hdop":0.9})");
+    EXPECT_EQ(devices.find_error().empty(), is_usable) << release;
+  }
+}
+
+TEST(GpsdDevicesTest, UsedSatellitesCountOnlyOnceTheReceiverHasMarkedOne) {
+  constexpr std::string_view none_used = R"({"class":"SKY","device":"/dev/a","nSat":8,"uSat":0})";
+  GpsdDevices devices = make_devices_with_one_receiver();
+  devices.add_message(none_used);
+  EXPECT_EQ(devices.find_error(), "");
+  devices.add_message(R"({"class":"SKY","device":"/dev/a","nSat":8,"uSat":5})");
+  devices.add_message(none_used);
+  EXPECT_THAT(devices.find_error(), HasSubstr("0 satellites"));
+}
+
+TEST(GpsdDevicesTest, TheFirstReportIsUsableOnlyIfGpsdListsOneReceiver) {
+  for (const auto& [second_path, is_usable] : {std::pair{"/dev/pps0", true}, {"/dev/b", false}}) {
+    GpsdDevices devices("");
+    devices.add_message(std::string(R"({"class":"DEVICES","devices":[{"path":"/dev/a"},{"path":")") +
+                        second_path + "\"}]}");
+    devices.add_message(first_report);
+    EXPECT_EQ(devices.find_error().empty(), is_usable) << second_path;
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline

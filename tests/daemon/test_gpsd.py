@@ -63,9 +63,10 @@ class MockGpsd:
         self.listener.settimeout(60)
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
 
-    def accept_client(self):
+    def accept_client(self, paths=("mock",)):
         self.connection = self.listener.accept()[0]
         assert b'"pps":true' in self.connection.recv(200)
+        self.send_object({"class": "DEVICES", "devices": [{"path": path} for path in paths]})
 
     def send_object(self, fields):
         self.connection.sendall(json.dumps(fields, separators=(",", ":")).encode() + b"\r\n")
@@ -173,3 +174,52 @@ def test_radio_survives_pauses_at_random_instants(incident, gpsd, protocol, time
         assert radio.get_json("/api/view")["observer"] == 0
     radio.process.terminate()
     assert radio.process.wait(timeout=60) == 0
+
+
+def send_fixes_until_sample(radio, gpsd, latitudes_by_device):
+    initial_count = radio.get_metric("gnss_samples_total")
+
+    def send_fixes():
+        unix_s = wait_for_next_second()
+        gpsd.send_pulse(unix_s)
+        for device, latitude_deg in latitudes_by_device.items():
+            gpsd.send_fix(unix_s, device=device, lat=latitude_deg)
+        return radio.get_metric("gnss_samples_total") > initial_count
+
+    wait_until(send_fixes, timeout_s=40)
+
+
+@pytest.mark.parametrize("protocol", ["ridgeline", "slotted"])
+def test_receiver_with_a_new_path_is_used_after_a_reconnect(incident, gpsd, protocol):
+    radio = incident.start_radio(0, gpsd=gpsd.address, protocol=protocol)
+    gpsd.accept_client()
+    for _ in range(10):
+        gpsd.send_fix(int(time.time()), mode=1)
+    gpsd.connection.close()
+    gpsd.accept_client(["replugged"])
+    send_fixes_until_sample(radio, gpsd, {"replugged": 39.5})
+
+
+def test_remote_receiver_never_supplies_a_sample(incident, gpsd):
+    radio = incident.start_radio(0, gpsd=gpsd.address, gpsd_time="host")
+    gpsd.accept_client(["remote", "mock"])
+    gpsd.send_fix(wait_for_next_second(), device="remote", lat=39.518)
+    wait_until(lambda: has_problem(radio, "other devices"), timeout_s=40)
+    assert radio.get_metric("gnss_samples_total") == 0
+    send_fixes_until_sample(radio, gpsd, {"remote": 39.518, "mock": 39.5})
+    gpsd.connection.close()
+    gpsd.accept_client(["remote"])
+    wait_until(lambda: has_problem(radio, "no report"))
+    sample_count = radio.get_metric("gnss_samples_total")
+    gpsd.send_fix(wait_for_next_second(), device="remote", lat=39.518)
+    wait_until(lambda: has_problem(radio, "several receivers"))
+    assert radio.get_metric("gnss_samples_total") == sample_count
+
+
+def test_sigterm_ends_a_radio_whose_gpsd_accepts_no_connection(incident, gpsd):
+    gpsd.listener.listen(0)
+    with socket.create_connection(gpsd.listener.getsockname()):
+        radio = incident.start_radio(0, gpsd=gpsd.address)
+        time.sleep(1)
+        radio.process.terminate()
+        assert radio.process.wait(timeout=30) == 0
