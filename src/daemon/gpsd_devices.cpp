@@ -118,10 +118,9 @@ void GpsdDevices::add_sky_view(Device& device, const nlohmann::json& sky) const 
   });
   if (used_count) {
     device.marks_used_satellites = device.marks_used_satellites || *used_count > 0;
-    device.used_satellite_count =
-        device.marks_used_satellites
-            ? used_count
-            : count_satellites(sky, "nSat", [](const nlohmann::json&) { return true; }).value_or(0);
+    const auto visible_count = count_satellites(sky, "nSat", [](const nlohmann::json&) { return true; });
+    const bool may_use_unmarked = !device.marks_used_satellites && visible_count >= min_used_satellite_count;
+    device.used_satellite_count = may_use_unmarked ? visible_count : used_count;
   } else if (device.used_satellite_count &&
              (omits_empty_satellite_list_ || !has_dilution_of_precision(sky))) {
     device.used_satellite_count = 0;
@@ -145,8 +144,8 @@ std::string GpsdDevices::format_remedy() const {
   for (const auto& [path, device] : devices_) {
     paths += device.report_count > 0 ? " " + path : "";
   }
-  const bool has_choice = !paths.empty() && paths != " " + find_receiver_path().value_or("");
-  return !has_choice ? "" : "; set --gpsd-device to one of" + paths;
+  const bool has_choice = !paths.empty() && paths.substr(1) != find_receiver_path();
+  return has_choice ? "; set --gpsd-device to one of" + paths : "";
 }
 
 std::optional<std::string> GpsdDevices::find_receiver_path() const {
