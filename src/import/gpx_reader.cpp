@@ -6,6 +6,7 @@
 #include <cmath>
 #include <pugixml.hpp>
 
+#include "import/gpx_elements.hpp"
 #include "import/timestamp.hpp"
 #include "import/xml_file.hpp"
 #include "scenario/input_error.hpp"
@@ -14,24 +15,17 @@
 namespace ridgeline {
 namespace {
 
-/// Returns an element's name without its namespace prefix.
-std::string_view get_local_name(pugi::xml_node element) {
-  const std::string_view name = element.name();
-  return name.substr(name.find(':') + 1);
-}
-
-std::vector<pugi::xml_node> find_children(pugi::xml_node parent, std::string_view name) {
-  std::vector<pugi::xml_node> children;
-  std::copy_if(parent.begin(), parent.end(), std::back_inserter(children),
-               [&](pugi::xml_node child) { return get_local_name(child) == name; });
-  return children;
+pugi::xml_node find_child(pugi::xml_node parent, std::string_view name) {
+  return parent.find_child([&](pugi::xml_node child) { return get_local_name(child) == name; });
 }
 
 std::string_view get_child_text(pugi::xml_node parent, std::string_view name) {
-  return trim_whitespace(
-      parent.find_child([&](pugi::xml_node child) { return get_local_name(child) == name; })
-          .text()
-          .get());
+  return trim_whitespace(find_child(parent, name).text().get());
+}
+
+bool has_points(const std::vector<Recording>& recordings) {
+  return std::ranges::any_of(recordings,
+                             [](const Recording& recording) { return !recording.points.empty(); });
 }
 
 class GpxReader {
@@ -52,16 +46,16 @@ class GpxReader {
                  is_nmea ? "; convert an NMEA log with `gpsbabel -i nmea -f LOG -o gpx -F FILE.gpx`"
                          : ""));
     }
-    if (!result) {
-      recover_truncated_document(document, result);
-    }
+    const GpxElements elements = find_gpx_elements(
+        document, result ? pugi::xml_node() : recover_truncated_document(document, result));
     const pugi::xml_node root = document.document_element();
-    std::vector<Recording> recordings = read_paths(document, "trk");
-    const bool has_tracks = !recordings.empty();
+    std::vector<Recording> recordings;
+    read_paths(elements.tracks, recordings);
+    const bool has_tracks = has_points(recordings);
     if (!has_tracks) {
-      recordings = read_paths(document, "rte");
+      read_paths(elements.routes, recordings);
     }
-    if (recordings.empty()) {
+    if (!has_points(recordings)) {
       throw_error(root.offset_debug(),
                   result ? "the file has no track points and no route points"
                          : "the file is truncated before its first complete point");
@@ -71,9 +65,9 @@ class GpxReader {
           fmt::format("the file is truncated at line {}; its complete points are kept",
                       get_line_number(text_, text_.size() - 1)));
     }
-    recordings.front().add_change("waypoints ignored", find_children(root, "wpt").size());
+    recordings.front().add_change("waypoints ignored", elements.waypoint_count);
     recordings.front().add_change(has_tracks ? "routes ignored" : "routes read as tracks",
-                                  find_children(root, "rte").size());
+                                  elements.routes.size());
     return recordings;
   }
 
@@ -83,62 +77,46 @@ class GpxReader {
                                  get_line_number(text_, static_cast<std::size_t>(offset)), cause));
   }
 
-  /// Leaves the complete points in `document`. Throws `error` unless the file is merely truncated.
-  void recover_truncated_document(pugi::xml_document& document,
-                                  const pugi::xml_parse_result& error) const {
-    pugi::xml_node element = parse_truncated_xml(text_, document);
+  /// Returns the innermost unclosed element. Throws `error` unless the file is merely truncated.
+  pugi::xml_node recover_truncated_document(pugi::xml_document& document,
+                                            const pugi::xml_parse_result& error) const {
+    const pugi::xml_node element = parse_truncated_xml(text_, document);
     if (element.empty()) {
       throw_error(error.offset, fmt::format("invalid XML: {}", error.description()));
     }
-    for (; !element.empty(); element = element.parent()) {
-      if (get_local_name(element) == "trkpt" || get_local_name(element) == "rtept") {
-        element.parent().remove_child(element);
-        return;
-      }
+    return element;
+  }
+
+  void read_paths(const std::vector<GpxPath>& paths, std::vector<Recording>& recordings) const {
+    for (const GpxPath& path : paths) {
+      recordings.push_back(read_path(path));
     }
   }
 
-  /// Reads all `trk` or `rte` elements. Concatenated files have several root elements.
-  [[nodiscard]] std::vector<Recording> read_paths(const pugi::xml_document& document,
-                                                  std::string_view element_name) const {
-    std::vector<Recording> recordings;
-    for (const pugi::xml_node root : find_children(document.root(), "gpx")) {
-      for (const pugi::xml_node element : find_children(root, element_name)) {
-        recordings.push_back(read_path(element));
-      }
-    }
-    std::erase_if(recordings, [](const Recording& recording) { return recording.points.empty(); });
-    return recordings;
-  }
-
-  [[nodiscard]] Recording read_path(pugi::xml_node element) const {
+  [[nodiscard]] Recording read_path(const GpxPath& path) const {
     Recording recording;
     recording.path = path_;
-    if (const std::string_view name = get_child_text(element, "name"); is_valid_utf8(name)) {
+    if (const std::string_view name = get_child_text(path.element, "name"); is_valid_utf8(name)) {
       recording.name = name;
     } else {
       recording.changes.push_back(fmt::format(
           "name {} is not UTF-8 and is ignored; save the file as UTF-8", quote_text(name)));
     }
-    const bool is_route = get_local_name(element) == "rte";
-    const std::vector segments = is_route ? std::vector{element} : find_children(element, "trkseg");
     std::size_t zoneless_count = 0;
     std::size_t no_fix_count = 0;
-    for (const pugi::xml_node segment : segments) {
-      for (const pugi::xml_node point : find_children(segment, is_route ? "rtept" : "trkpt")) {
-        const GeodeticPosition position{read_coordinate(point, "lat", 90),
-                                        read_coordinate(point, "lon", 180)};
-        if (position == GeodeticPosition{} || get_child_text(point, "fix") == "none") {
-          ++no_fix_count;
-          continue;
-        }
-        const std::optional<Timestamp> time = read_time(point);
-        zoneless_count += time && !time->has_zone ? 1 : 0;
-        recording.points.push_back(
-            {position, time ? std::optional(time->unix_time_s) : std::nullopt});
+    for (const pugi::xml_node point : path.points) {
+      const GeodeticPosition position{read_coordinate(point, "lat", 90),
+                                      read_coordinate(point, "lon", 180)};
+      if (position == GeodeticPosition{} || get_child_text(point, "fix") == "none") {
+        ++no_fix_count;
+        continue;
       }
+      const std::optional<Timestamp> time = read_time(point);
+      zoneless_count += time && !time->has_zone ? 1 : 0;
+      recording.points.push_back(
+          {position, time ? std::optional(time->unix_time_s) : std::nullopt});
     }
-    recording.add_change("segments joined", segments.size() > 1 ? segments.size() : 0);
+    recording.add_change("segments joined", path.segment_count > 1 ? path.segment_count : 0);
     recording.add_change("points without a fix dropped", no_fix_count);
     recording.add_change("times without a zone read as UTC", zoneless_count);
     return recording;
@@ -163,7 +141,7 @@ class GpxReader {
     }
     const std::optional<Timestamp> time = parse_timestamp(text);
     if (!time) {
-      throw_error(find_children(point, "time").front().offset_debug(),
+      throw_error(find_child(point, "time").offset_debug(),
                   fmt::format("time = {}: expected ISO 8601, such as 2027-08-14T06:00:00Z",
                               quote_text(text)));
     }

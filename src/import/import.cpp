@@ -25,6 +25,14 @@ std::string describe_source(const Recording& recording) {
              : fmt::format("{}, track {}", recording.path, quote_text(recording.name));
 }
 
+std::string format_changes(const Recording& recording) {
+  std::string text;
+  for (const std::string& change : recording.changes) {
+    text += fmt::format("  {}\n", change);
+  }
+  return text;
+}
+
 void check_track_count(std::size_t track_count, const std::filesystem::path& path) {
   if (track_count > max_radio_count) {
     throw InputError(fmt::format("{}: with this file, the import exceeds the limit of {} tracks",
@@ -32,14 +40,22 @@ void check_track_count(std::size_t track_count, const std::filesystem::path& pat
   }
 }
 
+/// Appends a paragraph to `omissions` for each track that has no point to import.
 std::vector<Recording> read_recordings(const std::vector<std::filesystem::path>& paths,
-                                       const ImportOptions& options, const MotionLimits& limits) {
+                                       const ImportOptions& options, const MotionLimits& limits,
+                                       std::string& omissions) {
   check_track_count(paths.size(), paths.back());
+  std::vector<std::string> omissions_by_file(paths.size());
   auto recordings_by_file = map_in_parallel(paths.size(), [&](std::size_t index) {
     std::vector<Recording> file_recordings = read_gpx_file(paths[index]);
     check_track_count(file_recordings.size(), paths[index]);
     for (Recording& recording : file_recordings) {
       crop_recording(recording, options.window);
+      if (recording.points.empty()) {
+        omissions_by_file[index] +=
+            fmt::format("no radio: {} has no point to import\n{}", describe_source(recording),
+                        format_changes(recording));
+      }
     }
     std::erase_if(file_recordings,
                   [](const Recording& recording) { return recording.points.empty(); });
@@ -53,6 +69,7 @@ std::vector<Recording> read_recordings(const std::vector<std::filesystem::path>&
     std::move(recordings_by_file[index].begin(), recordings_by_file[index].end(),
               std::back_inserter(recordings));
     check_track_count(recordings.size(), paths[index]);
+    omissions += omissions_by_file[index];
   }
   if (recordings.empty()) {
     throw InputError("no file has a point between --since and --until");
@@ -178,9 +195,7 @@ std::string summarize_radio(std::size_t radio_id, const Recording& recording, do
   if (delay_s >= 1) {
     text += fmt::format("  stands at its first point until time_s = {:.0f}\n", delay_s);
   }
-  for (const std::string& change : recording.changes) {
-    text += fmt::format("  {}\n", change);
-  }
+  text += format_changes(recording);
   if (const std::string suggestion = suggest_time_window(recording); !suggestion.empty()) {
     text += fmt::format("  {}\n", suggestion);
   }
@@ -214,7 +229,8 @@ ImportResult import_gpx_files(const std::vector<std::filesystem::path>& paths,
                               const ImportOptions& options) {
   ImportResult result;
   Scenario& scenario = result.scenario;
-  std::vector<Recording> recordings = read_recordings(paths, options, scenario.motion);
+  std::string omissions;
+  std::vector<Recording> recordings = read_recordings(paths, options, scenario.motion, omissions);
   scenario.origin =
       find_center(std::span(recordings).first(options.aligns_centers ? 1 : recordings.size()));
   const bool can_align = !options.aligns_centers && recordings.size() > 1;
@@ -235,6 +251,7 @@ ImportResult import_gpx_files(const std::vector<std::filesystem::path>& paths,
     scenario.roster.push_back(make_roster_entry(recording));
     result.summary += summarize_radio(radio_id, recording, delays_s[radio_id]);
   }
+  result.summary += omissions;
   for (const std::filesystem::path& path : paths) {
     if (std::none_of(recordings.begin(), recordings.end(),
                      [&](const Recording& recording) { return recording.path == path.native(); })) {

@@ -1,6 +1,7 @@
 #include "import/repair.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "import/time_outliers.hpp"
 
@@ -137,12 +138,56 @@ std::size_t count_leading_outliers(const Points& points, const MotionLimits& lim
   }
   const RecordedPoint& settled = points[max_outlier_run_length];
   const double speed_mps = get_speed_mps(settled, points[2 * max_outlier_run_length]);
+  std::size_t count = 0;
   for (std::size_t index = 1; index <= max_outlier_run_length; ++index) {
     if (is_jump(points[index - 1], points[index], speed_mps, limits)) {
-      return count_outliers(points, index, points[index - 1], speed_mps, limits) == 0 ? index : 0;
+      const std::size_t excursion_count =
+          count_outliers(points, index, points[index - 1], speed_mps, limits);
+      count = excursion_count == 0 ? index : count;
+      index += excursion_count;
     }
   }
-  return 0;
+  return count;
+}
+
+/// Returns the number of points from `first` on that lost a wrong time, and are too far from the
+/// next points for the interval between those. `had_time` runs parallel to `first`.
+template <typename PointIterator, typename FlagIterator>
+std::ptrdiff_t count_untimed_outliers(PointIterator first, FlagIterator had_time,
+                                      const MotionLimits& limits) {
+  std::ptrdiff_t run_length = 0;
+  while (std::cmp_less(run_length, max_outlier_run_length) && had_time[run_length] &&
+         !first[run_length].time_s) {
+    ++run_length;
+  }
+  const PointIterator timed = first + run_length;
+  if (!timed[0].time_s || !timed[1].time_s) {
+    return 0;
+  }
+  const double interval_s = std::abs(get_interval_s(timed[0], timed[1]));
+  std::ptrdiff_t count = run_length;
+  while (count > 0 &&
+         !is_jump({first[count - 1].position, 0},
+                  {timed->position, interval_s * static_cast<double>(run_length - count + 1)},
+                  limits.vehicle_speed_mps, limits)) {
+    --count;
+  }
+  return count;
+}
+
+/// Drops the jumps at both ends that `assign_missing_times` would turn into long walks.
+void drop_untimed_outliers(Recording& recording, const std::vector<bool>& had_time,
+                           const MotionLimits& limits) {
+  Points& points = recording.points;
+  if (points.size() <= 2 * max_outlier_run_length + 1) {
+    return;
+  }
+  const auto leading_count = count_untimed_outliers(points.begin(), had_time.begin(), limits);
+  const auto trailing_count = count_untimed_outliers(points.rbegin(), had_time.rbegin(), limits);
+  points.erase(points.end() - trailing_count, points.end());
+  points.erase(points.begin(), points.begin() + leading_count);
+  recording.add_change("position outliers with a wrong time dropped",
+                       static_cast<std::size_t>(leading_count + trailing_count));
 }
 
 void drop_outliers(Recording& recording, const MotionLimits& limits) {
@@ -171,7 +216,12 @@ void repair_recording(Recording& recording, const MotionLimits& limits) {
   recording.add_change("missing times assigned", static_cast<std::size_t>(missing_count));
   reverse_if_descending(recording);
   clear_repeated_times(recording);
+  std::vector<bool> had_time;
+  for (const RecordedPoint& point : recording.points) {
+    had_time.push_back(point.time_s.has_value());
+  }
   clear_time_outliers(recording);
+  drop_untimed_outliers(recording, had_time, limits);
   assign_missing_times(recording);
   sort_by_time(recording);
   drop_outliers(recording, limits);

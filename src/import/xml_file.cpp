@@ -1,5 +1,6 @@
 #include "import/xml_file.hpp"
 
+#include <algorithm>
 #include <regex>
 #include <utility>
 
@@ -26,7 +27,10 @@ std::string get_declared_encoding(const std::string& content) {
 std::string read_xml_text(const std::filesystem::path& path) {
   std::string content = read_binary_file(path, max_file_size_mib);
   std::string encoding = get_declared_encoding(content);
-  return decode_file_content(std::move(content), std::move(encoding), path);
+  std::string text = decode_file_content(std::move(content), std::move(encoding), path);
+  // A power loss can leave NUL padding, which the parser would take for the end of the text.
+  std::ranges::replace(text, '\0', ' ');
+  return text;
 }
 
 pugi::xml_node parse_truncated_xml(std::string_view text, pugi::xml_document& document) {

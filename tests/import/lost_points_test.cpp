@@ -1,0 +1,63 @@
+#include "import/import_support.hpp"
+
+namespace ridgeline {
+namespace {
+
+using testing::HasSubstr;
+
+std::string format_walk(int start_s, int end_s) {
+  std::string text;
+  for (int time_s = start_s; time_s < end_s; ++time_s) {
+    text += format_point(time_s, time_s);
+  }
+  return text;
+}
+
+TEST(ImportFile, KeepsARecordingThatResumesAfterAPowerLoss) {
+  const std::string first_part = "<gpx><trk><trkseg>" + format_walk(0, 10);
+  const std::string points = format_walk(20, 100);
+  const std::string document = "<?xml version='1.0'?>" + format_file(format_track(points));
+  for (const std::string& second_part :
+       {document, format_track(points), "<trkseg>" + points + "</trkseg>",
+        std::string(512, '\0') + document, "<trkpt lat='1' lon='2'><time>2027-0" + document,
+        "</trkseg></trk></gpx>" + points, "</trkseg></trk></gpx>" + std::string(9, '\0') + document,
+        "</trkseg></trk><trk>" + points + "</trk></gpx>"}) {
+    EXPECT_THAT(import_texts({first_part + second_part}).summary, HasSubstr("90 points over 99 s"))
+        << second_part.substr(0, 40);
+  }
+}
+
+TEST(ImportFile, NamesEachTrackThatGetsNoRadio) {
+  const std::string text = format_file(
+      "<trk><name>Birch</name><trkseg><trkpt lat='0' lon='0'/></trkseg></trk>"
+      "<trk><name>Cedar</name><trkseg>" +
+      format_walk(0, 10) + "</trkseg></trk>" + format_track(format_walk(60, 70)));
+  const ImportResult result =
+      import_texts({text}, {.window = parse_time_window("2027-08-14T00:00:30Z", "")});
+  EXPECT_EQ(result.scenario.roster.size(), 1U);
+  EXPECT_THAT(result.summary,
+              HasSubstr("\"Birch\" has no point to import\n  points without a fix dropped: 1"));
+  EXPECT_THAT(result.summary, HasSubstr("\"Cedar\" has no point to import"));
+}
+
+TEST(ImportFile, SurvivesDeepNestingInATruncatedPoint) {
+  std::string text = "<gpx><trk><trkseg>" + format_walk(0, 10) + "<trkpt lat='1' lon='2'>";
+  for (int depth = 0; depth < 500'000; ++depth) {
+    text += "<a>";
+  }
+  EXPECT_EQ(import_texts({text}).scenario.duration_s, 9);
+}
+
+TEST(Import, DropsDistantEndPointsThatAreScatteredOrHaveAWrongTime) {
+  const std::string walk = format_walk(3, 100);
+  const std::string misdated = format_point({30'000, 0}, "1987-08-14T00:00:00Z");
+  for (const std::string& points :
+       {format_point(9000, 1) + format_point(3000, 2) + walk, misdated + walk, walk + misdated}) {
+    EXPECT_THAT(import_points(points).summary, HasSubstr("97 points over 96 s"));
+  }
+  const std::string near_misdated = format_point({2, 0}, "1987-08-14T00:00:00Z");
+  EXPECT_THAT(import_points(near_misdated + walk).summary, HasSubstr("98 points"));
+}
+
+}  // namespace
+}  // namespace ridgeline
