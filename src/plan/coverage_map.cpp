@@ -14,6 +14,8 @@ namespace {
 constexpr double max_side_px = 1000;
 constexpr double legend_width_px = 760;
 constexpr double legend_height_px = 70;
+constexpr double character_width_px = 8.5;
+constexpr double line_height_px = 16;
 constexpr int shade_count = 10;
 constexpr int track_point_count = 60;
 
@@ -127,14 +129,41 @@ class CoverageMap {
                    text);
   }
 
-  void draw_marker(Vector2 point, std::string_view color, std::string_view label) {
+  void draw_marker(Vector2 point, std::string_view color) {
     append_element(svg_, "circle",
                    {{"cx", format_length(point.east)},
                     {"cy", format_length(point.north)},
                     {"r", "7"},
                     {"fill", color},
                     {"stroke", "black"}});
-    draw_text(point + Vector2{11, 5}, label);
+    occupied_boxes_.push_back(Bounds{point, point}.expand(7));
+  }
+
+  /// Draws `label` at the nearest position beside `point` that is free and within the map.
+  void draw_label(Vector2 point, std::string_view label) {
+    const Vector2 size{character_width_px * static_cast<double>(label.size()), line_height_px};
+    const Bounds map{{},
+                     {std::max(size_m_.east * pixels_per_m_, legend_width_px),
+                      size_m_.north * pixels_per_m_ + 10}};
+    const auto get_box = [&](int index) {
+      const int row = (index + 2) / 4 * (index % 4 < 2 ? -1 : 1);
+      const Vector2 low = point + Vector2{index % 2 == 0 ? 11 : -11 - size.east,
+                                          row * (line_height_px + 1) - line_height_px / 2};
+      return Bounds{low, low + size};
+    };
+    const auto is_free = [&](const Bounds& box) {
+      return map.contains(box.low) && map.contains(box.high) &&
+             std::ranges::all_of(occupied_boxes_, [&](const Bounds& other) {
+               return other.intersect(box).is_empty();
+             });
+    };
+    constexpr int position_count = 200;
+    int index = 0;
+    while (index < position_count && !is_free(get_box(index))) {
+      ++index;
+    }
+    const Bounds box = occupied_boxes_.emplace_back(get_box(index % position_count));
+    draw_text({box.low.east, box.high.north - 3}, label);
   }
 
   void draw_line(Vector2 start, Vector2 end) {
@@ -148,20 +177,28 @@ class CoverageMap {
     for (const auto& [first, second] : plan_.links) {
       draw_line(locate_radio(first), locate_radio(second));
     }
+    std::vector<std::pair<RadioId, std::string>> labels;
     for (const RepeaterSite& site : plan_.list_sites()) {
       if (site.radio != plan_.scenario.command_post) {
-        draw_marker(locate_radio(site.radio), "white", site.repeater.name);
+        labels.emplace_back(site.radio, site.repeater.name);
       }
     }
     if (plan_.scenario.command_post) {
-      draw_marker(locate_radio(*plan_.scenario.command_post), "black", "Command post");
+      labels.emplace_back(*plan_.scenario.command_post, "Command post");
+    }
+    for (const auto& [radio, label] : labels) {
+      draw_marker(locate_radio(radio), radio == plan_.scenario.command_post ? "black" : "white");
+    }
+    for (const auto& [radio, label] : labels) {
+      draw_label(locate_radio(radio), label);
     }
   }
 
   void draw_legend(double top_px) {
     Vector2 point{15, top_px + 20};
     for (const CoverageStyle& style : coverage_styles) {
-      draw_marker(point, style.color, style.label);
+      draw_marker(point, style.color);
+      draw_text(point + Vector2{11, 5}, style.label);
       point.east += 50 + 7 * static_cast<double>(std::string_view(style.label).size());
     }
     const double scale_m = std::pow(10, std::floor(std::log10(0.25 * max_side_px / pixels_per_m_)));
@@ -178,6 +215,8 @@ class CoverageMap {
   double pixels_per_m_;
   pugi::xml_document document_;
   pugi::xml_node svg_;
+  /// Those of the markers and labels, in pixels.
+  std::vector<Bounds> occupied_boxes_;
 };
 
 }  // namespace

@@ -8,8 +8,6 @@
 namespace ridgeline {
 namespace {
 
-constexpr std::size_t sample_count = 60;
-
 void unite_sets(std::span<std::uint64_t> set, std::span<const std::uint64_t> other) {
   std::transform(set.begin(), set.end(), other.begin(), set.begin(), std::bit_or<>());
 }
@@ -18,11 +16,18 @@ void unite_sets(std::span<std::uint64_t> set, std::span<const std::uint64_t> oth
 
 LinkGraph::LinkGraph(const Scenario& scenario, const LinkCriterion& criterion,
                      std::span<const Division> divisions, std::vector<Station> sites,
-                     std::size_t max_hop_count, const ProgressHandler& handle_progress)
+                     std::size_t max_hop_count, const ProgressHandler& handle_progress,
+                     const SampleTimes& times)
     : max_hop_count_(max_hop_count),
       sites_(std::move(sites)),
       site_links_(sites_.size()),
-      samples_(sample_count) {
+      times_s_(times.extra_times_s) {
+  for (std::size_t index = 0; index < times.even_count; ++index) {
+    times_s_.push_back(scenario.duration_s * static_cast<double>(index) /
+                       static_cast<double>(times.even_count - 1));
+  }
+  const std::size_t sample_count = times_s_.size();
+  samples_.resize(sample_count);
   for (const Division& division : divisions) {
     sample_counts_.push_back(static_cast<double>(division.members.size() * sample_count));
   }
@@ -35,8 +40,7 @@ LinkGraph::LinkGraph(const Scenario& scenario, const LinkCriterion& criterion,
   });
   mirror_lower_triangle(site_links_, sites_.size());
   run_stage(handle_progress, "Links to people", sample_count, [&](std::size_t index) {
-    const double time_s = scenario.duration_s * static_cast<double>(index) / (sample_count - 1);
-    samples_[index] = build_sample(list_nodes(scenario, divisions, time_s), criterion);
+    samples_[index] = build_sample(list_nodes(scenario, divisions, times_s_[index]), criterion);
   });
 }
 
@@ -146,7 +150,7 @@ double LinkGraph::compute_deficit(const SiteList& sites, double target_share, do
   std::vector<double> shares(sample_counts_.size(), 1);
   Search search;
   double deficit = 0;
-  for (std::size_t index = 0; index < sample_count && deficit <= limit; ++index) {
+  for (std::size_t index = 0; index < samples_.size() && deficit <= limit; ++index) {
     subtract_unreached(samples_[index], sites, search, shares);
     deficit = std::accumulate(shares.begin(), shares.end(), 0.0, [&](double sum, double share) {
       return sum + std::max(0.0, target_share - share);
@@ -166,9 +170,22 @@ std::vector<double> LinkGraph::compute_site_shares(const SiteList& sites) const 
     }
   }
   for (double& share : shares) {
-    share /= sample_count;
+    share /= static_cast<double>(samples_.size());
   }
   return shares;
+}
+
+std::vector<double> LinkGraph::list_gap_times_s(const SiteList& sites, std::size_t division) const {
+  std::vector<double> times_s;
+  Search search;
+  for (std::size_t index = 0; index < samples_.size(); ++index) {
+    std::vector<double> shares(sample_counts_.size());
+    subtract_unreached(samples_[index], sites, search, shares);
+    if (shares[division] < 0) {
+      times_s.push_back(times_s_[index]);
+    }
+  }
+  return times_s;
 }
 
 }  // namespace ridgeline

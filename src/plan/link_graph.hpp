@@ -15,6 +15,14 @@ namespace ridgeline {
 /// Indices into `LinkGraph::get_sites`.
 using SiteList = std::vector<std::size_t>;
 
+inline constexpr std::size_t search_sample_count = 60;
+
+struct SampleTimes {
+  /// The number of evenly spaced times from the scenario's start to its end. At least 2.
+  std::size_t even_count = search_sample_count;
+  std::vector<double> extra_times_s{};
+};
+
 /// The links between people and sites at sample times throughout a scenario, as bit sets, so that
 /// testing a set of sites evaluates no terrain profile. A *path* has at most `max_hop_count` links.
 /// Const methods are thread-safe.
@@ -23,7 +31,8 @@ class LinkGraph {
   /// Requires `scenario.command_post`.
   LinkGraph(const Scenario& scenario, const LinkCriterion& criterion,
             std::span<const Division> divisions, std::vector<Station> sites,
-            std::size_t max_hop_count, const ProgressHandler& handle_progress);
+            std::size_t max_hop_count, const ProgressHandler& handle_progress,
+            const SampleTimes& times = {});
 
   [[nodiscard]] const std::vector<Station>& get_sites() const { return sites_; }
   [[nodiscard]] const BitMatrix& get_site_links() const { return site_links_; }
@@ -37,6 +46,9 @@ class LinkGraph {
   /// Returns, for each site of the graph, the share of the sample times at which one more repeater
   /// there would have a path to the command post if `sites` have repeaters.
   [[nodiscard]] std::vector<double> compute_site_shares(const SiteList& sites) const;
+  /// Returns the sample times at which a member of `division` has no path.
+  [[nodiscard]] std::vector<double> list_gap_times_s(const SiteList& sites,
+                                                     std::size_t division) const;
 
  private:
   using NodeSet = std::vector<std::uint64_t>;
@@ -81,6 +93,7 @@ class LinkGraph {
   std::size_t max_hop_count_;
   std::vector<Station> sites_;
   BitMatrix site_links_;
+  std::vector<double> times_s_;
   std::vector<Sample> samples_;
   /// By division: its members times the number of samples.
   std::vector<double> sample_counts_;

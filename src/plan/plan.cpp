@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "plan/candidate_sites.hpp"
+#include "plan/verified_search.hpp"
 #include "scenario/input_error.hpp"
 #include "scoring/inputs.hpp"
 
@@ -27,9 +28,12 @@ void append_proposed_repeaters(Scenario& scenario, const Repeater& equipment,
                                const LinkGraph& graph, std::span<const std::size_t> sites) {
   const LocalProjection projection(scenario.origin);
   std::vector<Repeater> repeaters;
+  std::size_t number = scenario.repeaters.size();
   for (const std::size_t site : sites) {
     Repeater& repeater = repeaters.emplace_back(equipment);
-    repeater.name = fmt::format("Repeater {}", scenario.repeaters.size() + repeaters.size());
+    do {
+      repeater.name = fmt::format("Repeater {}", ++number);
+    } while (std::ranges::count(scenario.roster, repeater.name, &RosterEntry::name) != 0);
     repeater.position = projection.to_geodetic(graph.get_sites()[site].antenna.position_m);
   }
   append_repeaters(scenario, repeaters);
@@ -158,15 +162,14 @@ Plan plan_repeaters(const Scenario& scenario, const PlanSettings& settings,
   for (const RadioId radio : list_repeater_radios(scenario)) {
     stations.push_back(get_station(scenario, radio, 0));
   }
-  SiteList existing_sites(stations.size());
-  std::iota(existing_sites.begin(), existing_sites.end(), 0);
+  const SiteList existing_sites = list_first_sites(stations.size());
   for (const Vector2 site_m : list_candidate_sites(scenario.terrain, area, candidate_tile_count)) {
     stations.push_back({{site_m, settings.equipment.mast_height_m},
                         settings.equipment.tx_power_dbm - scenario.radio.tx_power_dbm[0]});
   }
-  const LinkGraph graph(scenario, criterion, divisions, stations, settings.max_hop_count,
-                        handle_progress);
-  const SiteList sites = select_sites(graph, existing_sites.size(), settings.goal, handle_progress);
+  const LinkGraph graph =
+      select_verified_sites(scenario, settings, stations, existing_sites.size(), handle_progress);
+  const SiteList sites = list_first_sites(graph.get_sites().size());
 
   Plan plan{.scenario = scenario,
             .proposed_count = sites.size() - existing_sites.size(),

@@ -37,6 +37,8 @@ class SiteSearch {
       for (const std::size_t lost_site : SiteList(sites_)) {
         add_sites(lost_site);
       }
+      max_intact_deficit_ =
+          graph_.compute_deficit(sites_, goal_.target_share, infinity) + share_tolerance;
       reduce_sites(true);
     }
     return sites_;
@@ -47,13 +49,18 @@ class SiteSearch {
   /// If that exceeds `limit`, returns any value above `limit`.
   [[nodiscard]] double compute_worst_deficit(const SiteList& sites, bool survives_loss,
                                              double target_share, double limit) const {
-    if (!survives_loss || sites.empty()) {
+    if (!survives_loss) {
       return graph_.compute_deficit(sites, target_share, limit);
     }
-    double deficit = 0;
+    double deficit = sites.empty() ? graph_.compute_deficit(sites, target_share, limit) : 0;
     for (std::size_t index = 0; index < sites.size() && deficit <= limit; ++index) {
       deficit = std::max(
           deficit, graph_.compute_deficit(remove_site(sites, sites[index]), target_share, limit));
+    }
+    // A site without a backup does not lower the worst deficit, but still connects people.
+    if (deficit <= limit && graph_.compute_deficit(sites, goal_.target_share, max_intact_deficit_) >
+                                max_intact_deficit_) {
+      return infinity;
     }
     return deficit;
   }
@@ -220,6 +227,8 @@ class SiteSearch {
   SearchGoal goal_;
   const ProgressHandler& handle_progress_;
   SiteList sites_;
+  /// Bounds the deficit without a loss while the search minimizes the one after a loss.
+  double max_intact_deficit_ = infinity;
 };
 
 }  // namespace

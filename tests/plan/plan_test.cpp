@@ -2,8 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <regex>
+
 #include "medium/test_scenario.hpp"
 #include "plan/candidate_sites.hpp"
+#include "plan/coverage_map.hpp"
 #include "support/input_error_matcher.hpp"
 
 namespace ridgeline {
@@ -135,6 +138,50 @@ TEST(Plan, NoCandidateIsOutsideTheOutlineOfTheElevationFile) {
       std::make_shared<ElevationGrid>(ElevationGrid{3, 1, {10, 30}, {0, 0}, {1, 2, 3}, {1, 1, 0}});
   EXPECT_THAT(list_candidate_sites(terrain, terrain.grid->get_bounds(), 1),
               ElementsAre(Vector2{10, 0}));
+}
+
+TEST(SiteSearch, SiteWithoutABackupIsKept) {
+  EXPECT_THAT(search_sites({{0, 0}, {4800, 0}}, {{2400, 0}}, {.survives_loss = true}),
+              ElementsAre(0));
+}
+
+TEST(Plan, TripBetweenTheSampleTimesOfTheSearchGetsARepeater) {
+  Scenario scenario = make_incident({{0, 0}, {2000, 0}});
+  // The search's 60 times are 1,000 s apart.
+  scenario.duration_s = 59'000;
+  Tracks tracks = *scenario.tracks;
+  for (const auto& [time_s, east_m] :
+       {std::pair{1000.0, 2000.0}, {1100, 3000}, {1900, 3000}, {2000, 2000}}) {
+    tracks[1].append_row({time_s, {east_m, 0}, true});
+  }
+  scenario.tracks = std::make_shared<Tracks>(tracks);
+  const Plan limited =
+      plan_repeaters(scenario, make_settings({.max_repeater_count = 0}), ignore_progress);
+  EXPECT_FALSE(limited.is_target_met);
+  EXPECT_NEAR(limited.divisions.back().planned_share, 1 - 900.0 / 59'000, 0.002);
+  const Plan plan = plan_repeaters(scenario, make_settings(), ignore_progress);
+  EXPECT_TRUE(plan.is_target_met);
+  EXPECT_EQ(plan.proposed_count, 1);
+}
+
+TEST(Plan, ProposedRepeaterGetsAnUnusedName) {
+  Scenario scenario = make_incident({{0, 0}, {4000, 0}});
+  const Repeater repeater{"Repeater 2", scenario.origin, 1.5, 30, 100};
+  append_repeaters(scenario, {&repeater, 1});
+  const Plan plan = plan_repeaters(scenario, make_settings(), ignore_progress);
+  EXPECT_EQ(plan.scenario.repeaters.back().name, "Repeater 3");
+}
+
+TEST(Plan, CoverageMapSeparatesTheNamesOfAdjacentSites) {
+  Scenario scenario = make_incident({{-1000, 0}, {1000, 0}});
+  const std::vector<Repeater> repeaters(4, {"Mast", scenario.origin, 1.5, 30, 100});
+  append_repeaters(scenario, repeaters);
+  const std::string svg =
+      format_coverage_map(plan_repeaters(scenario, make_settings(), ignore_progress));
+  const std::regex label("<text [^>]*>Mast<");
+  const std::set<std::string> elements(std::sregex_token_iterator(svg.begin(), svg.end(), label),
+                                       {});
+  EXPECT_EQ(elements.size(), 4U);
 }
 
 TEST(Plan, NeedsACommandPostAndTwoPeople) {
