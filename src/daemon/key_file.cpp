@@ -10,14 +10,9 @@
 
 #include "daemon/file_descriptor.hpp"
 #include "scenario/input_error.hpp"
+#include "scenario/key_format.hpp"
 
 namespace ridgeline {
-namespace {
-
-constexpr std::string_view key_prefix = "ridgeline-key-v1:";
-constexpr std::size_t max_key_file_bytes = 256;
-
-}  // namespace
 
 void create_key_file(const std::filesystem::path& path) {
   IncidentKey key{};

@@ -66,6 +66,16 @@ void require_header_keys(const std::map<std::string, double>& header) {
   }
 }
 
+/// GDAL places a grid at 0, 0 if one axis has a corner and the other a center.
+void unify_reference_point(std::map<std::string, double>& header) {
+  if (header.contains("xllcorner") == header.contains("yllcorner")) {
+    return;
+  }
+  const std::string axis = header.contains("xllcorner") ? "y" : "x";
+  const double cell_size = header.at(header.contains("cellsize") ? "cellsize" : "d" + axis);
+  header[axis + "llcorner"] = header.extract(axis + "llcenter").mapped() - cell_size / 2;
+}
+
 std::string normalize_grid(std::string_view text) {
   std::map<std::string, double> header = {{"nodata_value", -9999}};
   std::string_view rest = text;
@@ -74,6 +84,7 @@ std::string normalize_grid(std::string_view text) {
     header[to_lowercase(token)] = parse_token(take_token(rest), text);
   }
   require_header_keys(header);
+  unify_reference_point(header);
   std::string normalized;
   for (const auto& [key, value] : header) {
     normalized += fmt::format("{} {}\n", key, value);

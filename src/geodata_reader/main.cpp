@@ -5,6 +5,8 @@
 #include <cstdlib>
 #include <exception>
 
+#include "geodata_reader/file_filter.hpp"
+#include "geodata_reader/network_filter.hpp"
 #include "geodata_reader/placement.hpp"
 #include "geodata_reader/source_raster.hpp"
 #include "geodata_reader/vector_file.hpp"
@@ -17,12 +19,17 @@ namespace {
 /// Returns the exit status.
 int run_command(std::string_view command, const std::vector<std::string>& arguments) {
   if (const auto request = parse_grid_request(arguments); request && command == grid_command) {
+    allow_dataset(request->path);
     const SourceRaster source(*request);
-    return write_grid_response(place_grid(source, *request), stdout) ? EXIT_SUCCESS : EXIT_FAILURE;
+    const GridResponse response = place_grid(source, *request);
+    fmt::print("{}", format_opened_paths());
+    return write_grid_response(response, stdout) ? EXIT_SUCCESS : EXIT_FAILURE;
   }
   if (const auto request = parse_feature_request(arguments);
       request && command == features_command) {
-    fmt::print("{}", format_feature_response(read_features(*request)));
+    allow_dataset(request->path);
+    const std::string response = format_feature_response(read_features(*request));
+    fmt::print("{}{}", format_opened_paths(), response);
     return EXIT_SUCCESS;
   }
   fmt::print(stderr, "{} is run by ridgeline, and has no interface of its own\n",
@@ -34,11 +41,13 @@ int run_command(std::string_view command, const std::vector<std::string>& argume
 }  // namespace ridgeline
 
 int main(int argc, char** argv) try {
+  ridgeline::deny_network_access();
   CPLSetErrorHandler(CPLQuietErrorHandler);
   OSRSetPROJEnableNetwork(0);
   // The default block cache grows to 5% of the memory, although each block is read about once.
   GDALSetCacheMax(32 << 20);
   GDALAllRegister();
+  ridgeline::restrict_file_access();
   return argc < 2 ? ridgeline::run_command("", {})
                   : ridgeline::run_command(argv[1], {argv + 2, argv + argc});
 } catch (const ridgeline::InputError& error) {

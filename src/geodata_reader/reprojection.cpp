@@ -105,6 +105,21 @@ void check_origin(const SourceRaster& source, const PixelTransform& transform,
   }
 }
 
+/// Returns the cells with centers in `bounds`, of a lattice that has a center at `anchor_m`.
+ElevationGrid align_cells(const Bounds& bounds, Vector2 anchor_m, Vector2 cell_m) {
+  const Vector2 low_m = bounds.low - anchor_m;
+  const Vector2 high_m = bounds.high - anchor_m;
+  const Vector2 first{std::ceil(low_m.east / cell_m.east), std::ceil(low_m.north / cell_m.north)};
+  const auto count_cells = [](double first_index, double last_index) {
+    return static_cast<std::size_t>(std::max(std::floor(last_index) - first_index + 1, 1.0));
+  };
+  return {count_cells(first.east, high_m.east / cell_m.east),
+          count_cells(first.north, high_m.north / cell_m.north),
+          cell_m,
+          anchor_m + Vector2{first.east * cell_m.east, first.north * cell_m.north},
+          {}};
+}
+
 /// Returns a grid without elevations.
 ElevationGrid choose_cells(const SourceRaster& source, const PixelTransform& transform,
                            const GridRequest& request) {
@@ -129,17 +144,12 @@ ElevationGrid choose_cells(const SourceRaster& source, const PixelTransform& tra
   const double cell_count = extent_m.east / cell_m.east * extent_m.north / cell_m.north;
   cell_m =
       cell_m * std::sqrt(std::max(cell_count / static_cast<double>(request.max_cell_count), 1.0));
-  const Vector2 low_m = overlap.low - anchor_m;
-  const Vector2 high_m = overlap.high - anchor_m;
-  const Vector2 first{std::ceil(low_m.east / cell_m.east), std::ceil(low_m.north / cell_m.north)};
-  const auto count_cells = [](double first_index, double last_index) {
-    return static_cast<std::size_t>(std::max(std::floor(last_index) - first_index + 1, 1.0));
-  };
-  return {count_cells(first.east, high_m.east / cell_m.east),
-          count_cells(first.north, high_m.north / cell_m.north),
-          cell_m,
-          anchor_m + Vector2{first.east * cell_m.east, first.north * cell_m.north},
-          {}};
+  ElevationGrid grid = align_cells(overlap, anchor_m, cell_m);
+  // Rounding can add a row and a column, and a scenario's copy must stay within the limit.
+  while (grid.column_count * grid.row_count > max_grid_cell_count) {
+    grid = align_cells(overlap, anchor_m, grid.cell_size_m * 1.0001);
+  }
+  return grid;
 }
 
 /// Returns `raster` on the cells of `grid`, with rows from south to north and NaN for no data.

@@ -7,8 +7,8 @@
 #include <limits>
 #include <map>
 
-#include "geodata_reader/ascii_grid.hpp"
 #include "geodata_reader/crs.hpp"
+#include "geodata_reader/raster_file.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/text_file.hpp"
 
@@ -16,6 +16,9 @@ namespace ridgeline {
 namespace {
 
 constexpr double min_elevation_m = -500;
+/// Lower cells are seabed, unless they are below any ocean or behind a steeper slope.
+constexpr double min_seabed_elevation_m = -11'000;
+constexpr double max_seabed_slope = 3;
 constexpr double max_elevation_m = 9000;
 constexpr std::string_view unit_remedy = R"(set terrain.elevation_unit to "m", "ft" or "us-ft")";
 
@@ -86,21 +89,55 @@ std::string find_arcinfo_unit(GDALDataset& dataset) {
   return {};
 }
 
-double find_unit_m(GDALDataset& dataset, const std::optional<OGRSpatialReference>& crs,
-                   const GridRequest& request) {
-  if (!request.elevation_unit.empty()) {
-    return parse_unit_m(request.elevation_unit);
-  }
-  for (const OGRSpatialReference* candidate : {crs ? &*crs : nullptr, dataset.GetSpatialRef()}) {
-    if (candidate != nullptr && candidate->IsVertical() != 0) {
-      return candidate->GetTargetLinearUnits("VERT_CS");
-    }
+std::optional<double> find_stated_unit_m(GDALDataset& dataset) {
+  if (const OGRSpatialReference* crs = dataset.GetSpatialRef();
+      crs != nullptr && crs->IsVertical() != 0) {
+    return crs->GetTargetLinearUnits("VERT_CS");
   }
   for (const std::string& name :
        {std::string(dataset.GetRasterBand(1)->GetUnitType()), find_arcinfo_unit(dataset)}) {
     if (!name.empty()) {
       return parse_unit_m(name);
     }
+  }
+  return std::nullopt;
+}
+
+/// The common unit of a mosaic's tiles, which `gdalbuildvrt` neither copies nor compares.
+class TileUnits {
+ public:
+  void add_tile(GDALDataset& tile) {
+    const std::optional<double> tile_unit_m =
+        tile.GetRasterCount() > 0 ? find_stated_unit_m(tile) : std::nullopt;
+    if (!tile_unit_m && EQUAL(tile.GetDriverName(), "VRT")) {
+      return;
+    }
+    stated_unit_m = tile_unit_m ? tile_unit_m : stated_unit_m;
+    // The two definitions of the foot count as one.
+    names_by_unit_mm_.emplace(std::lround(tile_unit_m.value_or(1) * 1000), tile.GetDescription());
+    if (names_by_unit_mm_.size() > 1) {
+      throw InputError(fmt::format(
+          "the tiles {} and {} state different units of elevation; convert them to one unit, or {}",
+          names_by_unit_mm_.begin()->second, names_by_unit_mm_.rbegin()->second, unit_remedy));
+    }
+  }
+
+  std::optional<double> stated_unit_m;
+
+ private:
+  std::map<std::int64_t, std::string> names_by_unit_mm_;
+};
+
+double find_unit_m(GDALDataset& dataset, const std::optional<OGRSpatialReference>& crs,
+                   const GridRequest& request, std::optional<double> tile_unit_m) {
+  if (!request.elevation_unit.empty()) {
+    return parse_unit_m(request.elevation_unit);
+  }
+  if (crs && crs->IsVertical() != 0) {
+    return crs->GetTargetLinearUnits("VERT_CS");
+  }
+  if (const auto unit_m = find_stated_unit_m(dataset); unit_m || tile_unit_m) {
+    return unit_m ? *unit_m : *tile_unit_m;
   }
   if (crs && crs->IsProjected() != 0 && crs->GetLinearUnits() != 1) {
     throw InputError(fmt::format(
@@ -110,17 +147,41 @@ double find_unit_m(GDALDataset& dataset, const std::optional<OGRSpatialReference
   return 1;
 }
 
+[[noreturn]] void throw_elevation_error(double elevation_m) {
+  throw InputError(
+      fmt::format("elevation {:g} m: expected {} to {} m; declare the file's no-data value, or {}",
+                  elevation_m, min_elevation_m, max_elevation_m, unit_remedy));
+}
+
+/// Replaces the deep seabed with NaN, because no radio stands there and no path touches it.
+void remove_seabed(std::vector<float>& elevations_m, GDALDataset& raster) {
+  std::array<double, 6> geotransform{};
+  raster.GetGeoTransform(geotransform.data());
+  const double max_step_m =
+      max_seabed_slope * std::max(std::abs(geotransform[1]), std::abs(geotransform[5]));
+  const std::size_t column_count = raster.GetRasterXSize();
+  for (std::size_t index = 0; index < elevations_m.size(); ++index) {
+    for (const std::size_t neighbor : {index % column_count == 0 ? index : index - 1,
+                                       index < column_count ? index : index - column_count}) {
+      const auto [low_m, high_m] = std::minmax(elevations_m[index], elevations_m[neighbor]);
+      if (low_m < min_elevation_m && high_m - low_m > max_step_m) {
+        throw_elevation_error(low_m);
+      }
+    }
+  }
+  std::ranges::replace_if(
+      elevations_m, [](float elevation_m) { return elevation_m < min_elevation_m; }, NAN);
+}
+
 }  // namespace
 
 SourceRaster::SourceRaster(const GridRequest& request) {
-  // GDAL takes some relative names for connection strings.
-  const std::string name = is_ascii_grid(request.path)
-                               ? stage_ascii_grid(request.path)
-                               : std::filesystem::absolute(request.path).string();
-  dataset.reset(GDALDataset::Open(name.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR));
-  if (!dataset) {
-    throw_gdal_error("expected a raster such as GeoTIFF, SRTM HGT or an ESRI ASCII grid");
-  }
+  TileUnits tile_units;
+  dataset = open_raster_file(request.path, [&](GDALDataset& tile) {
+    if (request.elevation_unit.empty()) {
+      tile_units.add_tile(tile);
+    }
+  });
   if (dataset->GetRasterCount() != 1) {
     throw InputError(
         fmt::format("expected 1 band of elevations, found {}; select one with gdal_translate -b",
@@ -131,7 +192,7 @@ SourceRaster::SourceRaster(const GridRequest& request) {
         "the file states no position or cell size; assign them with gdal_translate -a_ullr");
   }
   crs = find_crs(*dataset, request.crs);
-  meters_per_unit_ = find_unit_m(*dataset, crs, request);
+  meters_per_unit_ = find_unit_m(*dataset, crs, request, tile_units.stated_unit_m);
 }
 
 std::vector<float> SourceRaster::read_elevations_m(GDALDataset& raster) const {
@@ -143,13 +204,12 @@ std::vector<float> SourceRaster::read_elevations_m(GDALDataset& raster) const {
     const double elevation_m = mask[index] == 0
                                    ? std::numeric_limits<double>::quiet_NaN()
                                    : (elevations_m[index] * scale + offset) * meters_per_unit_;
-    if (elevation_m < min_elevation_m || elevation_m > max_elevation_m) {
-      throw InputError(fmt::format(
-          "elevation {:g} m: expected {} to {} m; declare the file's no-data value, or {}",
-          elevation_m, min_elevation_m, max_elevation_m, unit_remedy));
+    if (elevation_m < min_seabed_elevation_m || elevation_m > max_elevation_m) {
+      throw_elevation_error(elevation_m);
     }
     elevations_m[index] = static_cast<float>(elevation_m);
   }
+  remove_seabed(elevations_m, raster);
   return elevations_m;
 }
 

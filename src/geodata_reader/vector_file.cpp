@@ -6,6 +6,7 @@
 #include <array>
 #include <cmath>
 #include <memory>
+#include <set>
 
 #include "geodata_reader/crs.hpp"
 #include "geodata_reader/gdal_error.hpp"
@@ -16,21 +17,39 @@ namespace {
 /// Bounds the response, which takes about 65 bytes per vertex.
 constexpr std::size_t max_vertex_count = 2'000'000;
 
-GDALDatasetUniquePtr open_dataset(const std::filesystem::path& path) {
+GDALDatasetUniquePtr open_dataset(const std::string& name) {
   constexpr std::array<const char*, 9> driver_names = {"GeoJSON", "ESRIJSON",       "LIBKML",
                                                        "KML",     "ESRI Shapefile", "GPX",
                                                        "GPKG",    "OpenFileGDB",    nullptr};
-  // GDAL takes some relative names for connection strings.
-  std::string name = std::filesystem::absolute(path);
-  if (to_lowercase(path.extension().string()) == ".zip") {
-    name.insert(0, "/vsizip/");
-  }
+  // An image's rectangle would otherwise count as a polygon.
+  CPLSetConfigOption("LIBKML_READ_GROUND_OVERLAY", "NO");
   GDALDatasetUniquePtr dataset(
       GDALDataset::Open(name.c_str(), GDAL_OF_VECTOR | GDAL_OF_VERBOSE_ERROR, driver_names.data()));
   if (!dataset) {
     throw_gdal_error("expected GeoJSON, KML, KMZ, GPX, a shapefile or a GeoPackage");
   }
   return dataset;
+}
+
+/// Returns GDAL's name of `path`, or of each shapefile in it if it is a ZIP archive that has any.
+std::set<std::string> list_dataset_names(const std::filesystem::path& path) {
+  // GDAL takes some relative names for connection strings.
+  const std::string name = std::filesystem::absolute(path);
+  if (to_lowercase(path.extension().string()) != ".zip") {
+    return {name};
+  }
+  const std::filesystem::path archive = "/vsizip/" + name;
+  const CPLStringList members(VSIReadDirRecursive(archive.c_str()));
+  std::set<std::string> names;
+  for (int index = 0; index < members.size(); ++index) {
+    // macOS adds each file's attributes under its name with the prefix `._`.
+    if (const std::filesystem::path member = members[index];
+        to_lowercase(member.extension().native()) == ".shp" &&
+        !member.filename().native().starts_with("._")) {
+      names.insert(archive / member.relative_path());
+    }
+  }
+  return names.empty() ? std::set{archive.native()} : names;
 }
 
 std::string find_name(const OGRFeature& feature, const std::vector<std::string>& field_names) {
@@ -152,10 +171,12 @@ class FeatureCollector : public OGRDefaultConstGeometryVisitor {
 }  // namespace
 
 std::vector<Feature> read_features(const FeatureRequest& request) {
-  const GDALDatasetUniquePtr dataset = open_dataset(request.path);
   FeatureCollector collector(request);
-  for (OGRLayer* layer : dataset->GetLayers()) {
-    collector.read_layer(*layer);
+  for (const std::string& name : list_dataset_names(request.path)) {
+    const GDALDatasetUniquePtr dataset = open_dataset(name);
+    for (OGRLayer* layer : dataset->GetLayers()) {
+      collector.read_layer(*layer);
+    }
   }
   return std::move(collector.features);
 }

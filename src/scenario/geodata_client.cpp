@@ -56,10 +56,26 @@ ProgramResult run_program(std::vector<std::string> arguments) {
   return result;
 }
 
+/// Moves the list of paths at the start of `output` to the end of `paths`.
+void take_paths(std::string_view& output, std::vector<std::filesystem::path>& paths) {
+  for (std::size_t size = 0; (size = output.find('\0')) != std::string_view::npos;) {
+    const std::string_view path = output.substr(0, size);
+    output.remove_prefix(size + 1);
+    if (path.empty()) {
+      return;
+    }
+    if (std::error_code error; std::ranges::none_of(paths, [&](const std::filesystem::path& other) {
+          return other.filename() == std::filesystem::path(path).filename() && equivalent(other, path, error);
+        })) {
+      paths.emplace_back(path);
+    }
+  }
+}
+
 /// `request` starts with the file's path. `parse_response` returns an optional.
 template <typename ParseResponse>
 auto run_command(std::string_view command, const std::vector<std::string>& request,
-                 ParseResponse parse_response) {
+                 ParseResponse parse_response, std::vector<std::filesystem::path>& input_paths) {
   const std::filesystem::path program_path =
       std::filesystem::read_symlink("/proc/self/exe").replace_filename(geodata_reader_name);
   std::vector<std::string> arguments = {program_path, std::string(command)};
@@ -68,7 +84,9 @@ auto run_command(std::string_view command, const std::vector<std::string>& reque
   if (result.exit_status == geodata_input_error_status) {
     throw InputError(result.output);
   }
-  auto response = result.exit_status == 0 ? parse_response(result.output) : std::nullopt;
+  std::string_view output = result.output;
+  take_paths(output, input_paths);
+  auto response = result.exit_status == 0 ? parse_response(output) : std::nullopt;
   if (!response) {
     throw std::runtime_error(fmt::format("{}: {} returned no {}, with exit status {}",
                                          request.front(), program_path.string(), command,
@@ -79,12 +97,15 @@ auto run_command(std::string_view command, const std::vector<std::string>& reque
 
 }  // namespace
 
-GridResponse run_grid_reader(const GridRequest& request) {
-  return run_command(grid_command, format_grid_request(request), parse_grid_response);
+GridResponse run_grid_reader(const GridRequest& request,
+                             std::vector<std::filesystem::path>& input_paths) {
+  return run_command(grid_command, format_grid_request(request), parse_grid_response, input_paths);
 }
 
-std::vector<Feature> run_feature_reader(const FeatureRequest& request) {
-  return run_command(features_command, format_feature_request(request), parse_feature_response);
+std::vector<Feature> run_feature_reader(const FeatureRequest& request,
+                                        std::vector<std::filesystem::path>& input_paths) {
+  return run_command(features_command, format_feature_request(request), parse_feature_response,
+                     input_paths);
 }
 
 }  // namespace ridgeline

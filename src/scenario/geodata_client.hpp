@@ -9,7 +9,10 @@
 
 namespace ridgeline {
 
-GridResponse run_grid_reader(const GridRequest& request);
-std::vector<Feature> run_feature_reader(const FeatureRequest& request);
+/// Both append every file that was read, such as a tile or a `.prj`, to `input_paths`.
+GridResponse run_grid_reader(const GridRequest& request,
+                             std::vector<std::filesystem::path>& input_paths);
+std::vector<Feature> run_feature_reader(const FeatureRequest& request,
+                                        std::vector<std::filesystem::path>& input_paths);
 
 }  // namespace ridgeline

@@ -23,7 +23,8 @@ struct ElevationGrid {
   Vector2 southwest_m;
   /// Row-major, with rows from south to north. In a loaded scenario, every value is valid.
   std::vector<float> elevations_m;
-  /// Per cell, 0 if it is outside the source file and its elevation is extrapolated. May be empty.
+  /// Per cell, 0 if the source file has no data there and its elevation is extrapolated. May be
+  /// empty.
   std::vector<std::uint8_t> outline_flags{};
 
   [[nodiscard]] Vector2 get_center_m(std::size_t cell) const;

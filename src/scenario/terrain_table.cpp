@@ -14,6 +14,8 @@ namespace {
 
 /// Terrain is kept this far around the tracks, for the report's map and for lifted radios.
 constexpr double track_margin_m = 5000;
+/// Farther from any cell with data, a filled elevation says little about the ground.
+constexpr double max_void_distance_m = 250;
 /// Local coordinates beyond this are probably projected ones.
 constexpr double max_plausible_local_coordinate_m = 200'000;
 
@@ -34,9 +36,14 @@ GridResponse read_grid(TableReader& table, const std::filesystem::path& path, Sc
   }
   GridResponse response;
   try {
-    response = run_grid_reader(request);
+    response = run_grid_reader(request, scenario.input_paths);
   } catch (const InputError& error) {
     table.throw_key_error("grid", error.what());
+  }
+  const auto has_data = [](float elevation_m) { return !std::isnan(elevation_m); };
+  if (!std::ranges::all_of(response.grid.elevations_m, has_data)) {
+    std::ranges::transform(response.grid.elevations_m,
+                           std::back_inserter(response.grid.outline_flags), has_data);
   }
   if (!response.grid.fill_missing_cells()) {
     table.throw_key_error("grid", fmt::format("{}: every cell is without data", path.string()));
@@ -61,16 +68,36 @@ void visit_track_rows(const Tracks& tracks, Visitor visit) {
   }
 }
 
+/// Returns the cell that is nearest to `position_m`.
+std::size_t find_cell(const ElevationGrid& grid, Vector2 position_m) {
+  const auto find_index = [](double offset_m, double cell_size_m, std::size_t count) {
+    return std::min(static_cast<std::size_t>(std::max(0.0, offset_m / cell_size_m)), count - 1);
+  };
+  const Vector2 offset_m = position_m - grid.get_bounds().low;
+  return find_index(offset_m.north, grid.cell_size_m.north, grid.row_count) * grid.column_count +
+         find_index(offset_m.east, grid.cell_size_m.east, grid.column_count);
+}
+
 bool is_covered(const GridResponse& response, const Bounds& bounds, Vector2 position_m) {
   if (!bounds.contains(position_m) || response.coverage.empty()) {
     return bounds.contains(position_m);
   }
-  const ElevationGrid& grid = response.grid;
-  const Vector2 offset_m = position_m - bounds.low;
-  const auto column = static_cast<std::size_t>(offset_m.east / grid.cell_size_m.east);
-  const auto row = static_cast<std::size_t>(offset_m.north / grid.cell_size_m.north);
-  return response.coverage[std::min(row, grid.row_count - 1) * grid.column_count +
-                           std::min(column, grid.column_count - 1)] != 0;
+  return response.coverage[find_cell(response.grid, position_m)] != 0;
+}
+
+/// True if the file has an elevation at `position_m`, or within `max_void_distance_m` along an
+/// axis.
+bool is_near_data(const ElevationGrid& grid, Vector2 position_m) {
+  const double cell_size_m = std::min(grid.cell_size_m.east, grid.cell_size_m.north);
+  const auto step_count = static_cast<int>(std::ceil(max_void_distance_m / cell_size_m));
+  for (int step = 0; step <= step_count; ++step) {
+    for (const Vector2 direction : {Vector2{1, 0}, {-1, 0}, {0, 1}, {0, -1}}) {
+      if (grid.is_within_outline(find_cell(grid, position_m + direction * (step * cell_size_m)))) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 std::string describe_radio(const Scenario& scenario, std::size_t radio_id) {
@@ -106,8 +133,15 @@ ElevationGrid read_link_grid(TableReader& table, const std::filesystem::path& pa
                               describe_radio(scenario, radio_id), row.position_m.east,
                               row.position_m.north, row.time_s, describe_remedy(response)));
     }
+    if (!is_near_data(response.grid, row.position_m)) {
+      table.throw_key_error(
+          "grid",
+          fmt::format("{} is at ({}, {}) at time_s = {}, where the grid has no data within {} "
+                      "m; add the missing tile, or interpolate with gdal_fillnodata.py",
+                      describe_radio(scenario, radio_id), row.position_m.east, row.position_m.north,
+                      row.time_s, max_void_distance_m));
+    }
   });
-  response.grid.outline_flags = std::move(response.coverage);
   return std::move(response.grid);
 }
 

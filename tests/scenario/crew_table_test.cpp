@@ -86,6 +86,23 @@ TEST_F(CrewTable, MovementFollowsFromHeadCountAndLocationUnlessStated) {
                           has_movement(CrewMovement::lookout)));
 }
 
+TEST_F(CrewTable, SimilarTextDoesNotMisplaceACrew) {
+  for (const char* location :
+       {"N39 30'.600 W121 00'.000", "39°30′.6N 121°00′.0W", "39°.51N 121°W"}) {
+    EXPECT_NEAR(read_rows(std::string("a,A,5,") + location).at(0).location_m.north, 1110, 1);
+  }
+  EXPECT_THAT([&] { read_rows("a,A,5,10S FK 69791 235"); },
+              throws_input_error("equally many digits"));
+  const Locator other_locator({39.5, -121}, {{GeometryKind::point, "", "DP-15", {{39.5, -121}}}});
+  EXPECT_THAT([&] { return other_locator.locate_m("DP 1.5"); },
+              throws_input_error("\"DP-15\" has the same digits"));
+}
+
+TEST_F(CrewTable, SkipsATotalWhoseLabelIsInTheLocationColumn) {
+  EXPECT_EQ(read_text("Location,Crew,Division,People\nDP-1,a,A,3\nTotal,,,3\n").size(), 1U);
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("crews.csv:3:")));
+}
+
 TEST_F(CrewTable, InvalidRowsNameTheLineAndTheCause) {
   for (const auto& test_case : std::vector<std::pair<std::string, std::string>>{
            {"", "expected at least one row"},

@@ -10,6 +10,7 @@
 #include <regex>
 #include <string>
 
+#include "scenario/input_error.hpp"
 #include "scenario/text_file.hpp"
 
 namespace ridgeline {
@@ -24,10 +25,13 @@ std::string normalize_angle(std::string_view text) {
   static const std::regex whitespace("\\s|\u00A0|\u202F");
   static const std::regex component_gap(R"((\d) +(?=\d))");
   static const std::regex inner_sign("\\d.*([-+]|\u2212|\u2013)");
+  // Nautical charts write 30.6 minutes as 30'.6.
+  static const std::regex unit_before_decimals(R"((\d)([^\d.:]+)(\.\d+))");
   std::string angle = std::regex_replace(std::string(text), whitespace, " ");
   angle = std::regex_replace(angle, component_gap, "$1:");
   std::erase(angle, ' ');
   std::ranges::replace(angle, ',', '.');
+  angle = std::regex_replace(angle, unit_before_decimals, "$1$3$2");
   if (const auto number = parse_number(angle)) {
     return fmt::format("{:.12f}", *number);
   }
@@ -38,6 +42,12 @@ std::string normalize_angle(std::string_view text) {
 }
 
 std::optional<GeodeticPosition> parse_grid_reference(std::string text) try {
+  // Groups of unequal length have lost digits, and the text does not tell which.
+  static const std::regex digit_groups(R"([a-z] *(\d+)(?: +(\d+))?$)");
+  if (std::smatch match; !std::regex_search(text, match, digit_groups) ||
+                         (match[2].matched && match.length(1) != match.length(2))) {
+    throw InputError("a USNG easting and northing must be two groups with equally many digits");
+  }
   std::erase(text, ' ');
   const GeographicLib::GeoCoords coordinates(text);
   return GeodeticPosition{coordinates.Latitude(), coordinates.Longitude()};

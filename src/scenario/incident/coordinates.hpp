@@ -12,6 +12,7 @@ namespace ridgeline {
 std::optional<GeodeticPosition> parse_position(std::string_view latitude,
                                                std::string_view longitude);
 /// Parses such a latitude and longitude in one text, or a USNG or MGRS reference.
+/// Throws `InputError` for a reference with unequal groups of digits.
 std::optional<GeodeticPosition> parse_position(std::string_view text);
 
 }  // namespace ridgeline

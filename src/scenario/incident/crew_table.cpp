@@ -49,7 +49,9 @@ bool has_coordinates(const CsvBlock& row) {
 /// True for a total, a section heading or a footnote.
 bool is_annotation(const CsvBlock& row) {
   const std::string name = normalize_name(row.get_text(crew_column));
-  if (name == "total" || name == "totals" || name == "subtotal") {
+  const std::string location = normalize_name(row.get_text(location_column));
+  if (name == "total" || name == "totals" || name == "subtotal" ||
+      (name.empty() && location.find("total") != std::string::npos)) {
     return true;
   }
   if (!row.get_text(location_column).empty() || has_coordinates(row)) {

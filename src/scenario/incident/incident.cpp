@@ -30,7 +30,8 @@ std::vector<Feature> read_feature_file(TableReader& table, const std::string& ke
   if (request.path.empty()) {
     return {};
   }
-  return read_for_key(table, key, [&] { return run_feature_reader(request); });
+  return read_for_key(table, key,
+                      [&] { return run_feature_reader(request, scenario.input_paths); });
 }
 
 std::vector<Feature> read_perimeter(TableReader& table, Scenario& scenario) {

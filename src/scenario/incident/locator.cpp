@@ -18,6 +18,18 @@ constexpr double max_duplicate_distance_m = 30;
 /// Leaves room for the detours of generated movement.
 constexpr double max_origin_distance_m = 0.9 * max_coordinate_m;
 
+/// Returns the runs of digits in `name`, which tell `DP 1.5` from `DP-15`.
+std::vector<std::string_view> list_numbers(std::string_view name) {
+  constexpr std::string_view digits = "0123456789";
+  std::vector<std::string_view> numbers;
+  for (std::size_t start = 0;
+       (start = name.find_first_of(digits, start)) != std::string_view::npos;) {
+    numbers.push_back(name.substr(start, name.find_first_not_of(digits, start) - start));
+    start += numbers.back().size();
+  }
+  return numbers;
+}
+
 }  // namespace
 
 Locator::Locator(GeodeticPosition origin, std::vector<Feature> features)
@@ -70,6 +82,12 @@ Vector2 Locator::locate_m(std::string_view location) const {
           "ambiguous between the points {} and {}, which are {:.0f} m apart; rename one",
           quote_text(first.name), quote_text(match->name), distance_m));
     }
+  }
+  if (std::ranges::none_of(matches, [&](const Feature* match) {
+        return list_numbers(match->name) == list_numbers(location);
+      })) {
+    throw InputError(fmt::format("no point has this name; {} has the same digits in other numbers",
+                                 quote_text(first.name)));
   }
   return project_m(first.vertices[0]);
 }

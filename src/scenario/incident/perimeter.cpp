@@ -60,6 +60,7 @@ GeodeticPosition get_perimeter_center(const std::vector<Feature>& perimeter) {
 std::vector<Vector2> sample_perimeter_m(const std::vector<Feature>& perimeter,
                                         const Locator& locator) {
   constexpr double spacing_m = 50;
+  constexpr double max_length_km = 50'000;
   std::vector<Vector2> samples_m;
   for (const Feature& part : perimeter) {
     Vector2 start_m = locator.project_m(part.vertices.front());
@@ -71,6 +72,11 @@ std::vector<Vector2> sample_perimeter_m(const std::vector<Feature>& perimeter,
       while (offset_m < length_m) {
         samples_m.push_back(start_m + (end_m - start_m) * (offset_m / length_m));
         offset_m += spacing_m;
+      }
+      if (static_cast<double>(samples_m.size()) * spacing_m > max_length_km * 1000) {
+        throw InputError(fmt::format(
+            "the perimeter is longer than the limit of {} km; check the order of its vertices",
+            max_length_km));
       }
       offset_m -= length_m;
       start_m = end_m;

@@ -1,0 +1,8 @@
+# A mosaic without the tile under the crews gave a confirmed plan
+
+- **Found by:** a model, as tester (planning 12).
+- **Symptom:** "Confirmed" without the needed repeater; sites on cells without data.
+- **Cause:** The file's rectangle counted as coverage, and voids of any size were filled.
+- **Fix:** A track over 250 m inside a void is refused, and no filled cell is a candidate site. A path may still cross a
+  void, which can be a lake or the sea.
+- **Test:** `GridFile.RefusesATrackFarFromAnyDataAndMarksFilledCells`.

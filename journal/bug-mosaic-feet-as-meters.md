@@ -1,0 +1,8 @@
+# Tiles in feet were read as meters in a mosaic
+
+- **Found by:** a model, as tester (planning 7).
+- **Symptom:** 3,000 m instead of 914 m.
+- **Cause:** `gdalbuildvrt` drops the unit.
+- **Fix:** The reader takes the unit from the tiles, and refuses different ones.
+- **Test:** `Mosaic.HasTheUnitOfItsTiles`.
+- **Cost:** Every tile is opened once.

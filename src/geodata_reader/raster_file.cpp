@@ -1,0 +1,126 @@
+#include "geodata_reader/raster_file.hpp"
+
+#include <cpl_minixml.h>
+
+#include <climits>
+#include <regex>
+#include <set>
+#include <utility>
+#include <vector>
+
+#include "geodata_reader/ascii_grid.hpp"
+#include "geodata_reader/gdal_error.hpp"
+
+namespace ridgeline {
+namespace {
+
+struct MosaicSource {
+  /// GDAL's name of the dataset.
+  std::string name;
+  /// The file or directory that holds it.
+  std::filesystem::path path;
+};
+
+/// `text` is a path, a member of an archive, or a variable as in `NETCDF:"tile.nc":elevation`.
+MosaicSource parse_source(const std::string& text, const std::filesystem::path& directory) {
+  static const std::regex member(R"((/vsi(?:zip|gzip|tar)/)(.+?\.(?:zip|gz|tar|tgz))(/[^<]*|))",
+                                 std::regex::icase);
+  static const std::regex variable(R"(((?:NETCDF|HDF5):")([^"<]+)(":[^<]*))");
+  if (text.size() > PATH_MAX) {
+    throw InputError(fmt::format("the tile name {} exceeds {} bytes", quote_text(text), PATH_MAX));
+  }
+  if (std::smatch match;
+      std::regex_match(text, match, member) || std::regex_match(text, match, variable)) {
+    const std::filesystem::path path = directory / match.str(2);
+    return {match.str(1) + path.native() + match.str(3), path};
+  }
+  return {directory / text, directory / text};
+}
+
+/// Returns the datasets that `name` refers to if it is a VRT, without opening any of them.
+std::vector<MosaicSource> list_mosaic_sources(const std::string& name) {
+  constexpr std::array<const char*, 2> driver_names = {"VRT", nullptr};
+  if (GDALIdentifyDriverEx(name.c_str(), GDAL_OF_RASTER, driver_names.data(), nullptr) == nullptr) {
+    return {};
+  }
+  // As GDAL does, follow a symbolic link to the VRT.
+  const auto directory = std::filesystem::weakly_canonical(name).parent_path();
+  const CPLXMLTreeCloser document(CPLParseXMLFile(name.c_str()));
+  std::vector<MosaicSource> sources;
+  for (std::vector<const CPLXMLNode*> stack = {document.get()}; !stack.empty();) {
+    const CPLXMLNode* node = stack.back();
+    stack.pop_back();
+    if (node == nullptr) {
+      continue;
+    }
+    stack.push_back(node->psNext);
+    if (node->eType != CXT_Element ||
+        EQUAL(CPLGetXMLValue(node, "subClass", ""), "VRTRawRasterBand")) {
+      continue;
+    }
+    stack.push_back(node->psChild);
+    if (EQUAL(node->pszValue, "SourceFilename") || EQUAL(node->pszValue, "SourceDataset")) {
+      const bool is_relative = CPLTestBool(CPLGetXMLValue(node, "relativeToVRT", "0"));
+      sources.push_back(parse_source(CPLGetXMLValue(node, "", ""),
+                                     is_relative ? directory : std::filesystem::current_path()));
+    }
+  }
+  return sources;
+}
+
+/// GDAL reads the missing end of an ENVI file as zeros.
+void check_raw_file_size(GDALDataset& dataset) {
+  GDALDataset::RawBinaryLayout layout;
+  VSIStatBufL status{};
+  if (!EQUAL(dataset.GetDriverName(), "ENVI") || !dataset.GetRawBinaryLayout(layout) ||
+      dataset.GetMetadataItem("file_compression", "ENVI") != nullptr ||
+      VSIStatL(layout.osRawFilename.c_str(), &status) != 0) {
+    return;
+  }
+  const auto expected_size = layout.nImageOffset + layout.nLineOffset * dataset.GetRasterYSize();
+  if (std::cmp_less(status.st_size, expected_size)) {
+    throw InputError(fmt::format("{} is truncated: it has {} of {} bytes", layout.osRawFilename,
+                                 status.st_size, expected_size));
+  }
+}
+
+class RasterOpener {
+ public:
+  explicit RasterOpener(const std::function<void(GDALDataset&)>& visit_tile)
+      : visit_tile_(visit_tile) {}
+
+  GDALDatasetUniquePtr open_raster(const std::string& name) {
+    for (const MosaicSource& source : list_mosaic_sources(name)) {
+      // A missing tile is an error only where its cells are read.
+      if (std::error_code error;
+          std::filesystem::exists(source.path, error) &&
+          visited_paths_.insert(std::filesystem::canonical(source.path)).second) {
+        allow_dataset(source.path);
+        visit_tile_(*open_raster(source.name));
+      }
+    }
+    GDALDatasetUniquePtr dataset(
+        GDALDataset::Open(name.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR));
+    if (!dataset) {
+      throw_gdal_error("expected a raster such as GeoTIFF, SRTM HGT or an ESRI ASCII grid");
+    }
+    check_raw_file_size(*dataset);
+    return dataset;
+  }
+
+ private:
+  const std::function<void(GDALDataset&)>& visit_tile_;
+  std::set<std::filesystem::path> visited_paths_;
+};
+
+}  // namespace
+
+GDALDatasetUniquePtr open_raster_file(const std::filesystem::path& path,
+                                      const std::function<void(GDALDataset&)>& visit_tile) {
+  // GDAL takes some relative names for connection strings.
+  return RasterOpener(visit_tile)
+      .open_raster(is_ascii_grid(path) ? stage_ascii_grid(path)
+                                       : std::filesystem::absolute(path).string());
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,111 @@
+#include <gdal_utils.h>
+
+#include <asio/io_context.hpp>
+#include <asio/ip/tcp.hpp>
+
+#include "geodata_reader/incident_fixture.hpp"
+#include "geodata_reader/raster_fixture.hpp"
+
+namespace ridgeline {
+namespace {
+
+std::string format_mosaic(const std::string& band_attributes, const std::string& source) {
+  return fmt::format(
+      "<VRTDataset rasterXSize='4' rasterYSize='4'><GeoTransform>-8000,4000,0,8000,0,-4000"
+      "</GeoTransform><VRTRasterBand dataType='Byte' band='1' {}>{}</VRTRasterBand></VRTDataset>",
+      band_attributes, source);
+}
+
+std::string format_file_name(const std::string& name) {
+  return "<SourceFilename relativeToVRT='1'>" + name + "</SourceFilename>";
+}
+
+std::string format_tile_mosaic(const std::string& name) {
+  return format_mosaic("", "<SimpleSource>" + format_file_name(name) + "</SimpleSource>");
+}
+
+TEST_F(GridFile, ReadsRawCellsOnlyFromItsOwnFilesAndNeverFromAKey) {
+  grid_name = "grid.tif";
+  const auto load_raw_file = [&](const std::string& name, const std::string& content) {
+    directory.write_file(name, content);
+    directory.write_file(grid_name,
+                         format_mosaic("subClass='VRTRawRasterBand'", format_file_name(name)));
+    return load_grid().elevations_m.at(0);
+  };
+  EXPECT_EQ(load_raw_file("grid.raw", std::string(16, 'A')), 'A');
+  EXPECT_THAT([&] { load_raw_file("notes.txt", std::string(16, 'A')); },
+              throws_input_error("notes.txt is not part of this input"));
+  EXPECT_THAT([&] { load_raw_file("grid.key", "ridgeline-key-v1:" + std::string(32, 'a')); },
+              throws_input_error("grid.key is not part of this input"));
+  directory.write_file(grid_name, format_tile_mosaic("notes.txt"));
+  EXPECT_THAT([&] { load_grid(); }, throws_input_error("expected a raster"));
+}
+
+TEST_F(IncidentFiles, NoInputFileOpensAConnection) {
+  asio::io_context context;
+  asio::ip::tcp::acceptor server(context, {asio::ip::address_v4::loopback(), 0});
+  server.non_blocking(true);
+  // Nothing answers, so a request must time out.
+  setenv("GDAL_HTTP_TIMEOUT", "1", 1);
+  const std::string url = fmt::format("http://127.0.0.1:{}/a.tif", server.local_endpoint().port());
+  directory.write_file("perimeter.geojson",
+                       fmt::format(R"({{"type": "FeatureCollection", "crs": {{"type": "link",
+                           "properties": {{"href": "{}", "type": "proj4"}}}}, "features": [{}]}})",
+                                   url, format_feature("Fire", square)));
+  directory.write_file("grid.vrt", format_tile_mosaic("/vsicurl/" + url));
+  EXPECT_THAT([&] { load_incident({"terrain.grid=grid.vrt"}); }, throws_input_error("grid.vrt"));
+  asio::error_code error;
+  server.accept(error);
+  EXPECT_EQ(error, asio::error::would_block);
+}
+
+class Mosaic : public GridFile {
+ protected:
+  void join_tiles(const std::vector<std::string>& names, const std::string& name = "mosaic.vrt") {
+    CPLStringList paths;
+    for (const std::string& tile_name : names) {
+      paths.AddString((directory.get_path() / tile_name).c_str());
+    }
+    grid_name = name;
+    GDALClose(GDALBuildVRT((directory.get_path() / name).c_str(), paths.size(), nullptr,
+                           paths.List(), nullptr, nullptr));
+  }
+};
+
+TEST_F(Mosaic, ReadsTilesWithSidecarFilesFromAnotherDirectory) {
+  std::filesystem::create_directory(directory.get_path() / "tiles");
+  for (const auto& [driver_name, name] : {std::pair{"EHdr", "tiles/a.bil"},
+                                          {"AAIGrid", "tiles/b.asc"},
+                                          {"ENVI", "tiles/c.dat"},
+                                          {"netCDF", "tiles/d.nc"},
+                                          {"GPKG", "tiles/e.gpkg"}}) {
+    SCOPED_TRACE(name);
+    save_raster(*make_raster({}), driver_name, name);
+    expect_true_elevations(load_grid());
+    join_tiles({name});
+    join_tiles({"mosaic.vrt"}, "outer.vrt");
+    expect_true_elevations(load_grid());
+  }
+}
+
+TEST_F(Mosaic, TilesAndTheirSidecarFilesCountAsInputs) {
+  save_raster(*make_raster({}), "AAIGrid", "terrain.asc");
+  join_tiles({"terrain.asc"});
+  const std::filesystem::path root = std::filesystem::canonical(directory.get_path());
+  EXPECT_THAT(load_scenario(write_scenario_file()).input_paths,
+              testing::IsSupersetOf({root / "terrain.asc", root / "terrain.prj"}));
+}
+
+TEST_F(Mosaic, HasTheUnitOfItsTiles) {
+  const GDALDatasetUniquePtr raster = make_raster({.meters_per_unit = 0.3048});
+  raster->GetRasterBand(1)->SetUnitType("ft");
+  save_raster(*raster, "GTiff", "feet.tif");
+  join_tiles({"feet.tif"});
+  expect_true_elevations(load_grid());
+  save_raster(*make_raster({}), "GTiff", "meters.tif");
+  join_tiles({"feet.tif", "meters.tif"});
+  EXPECT_THAT([&] { load_grid(); }, throws_input_error("state different units"));
+}
+
+}  // namespace
+}  // namespace ridgeline
