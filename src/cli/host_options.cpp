@@ -3,7 +3,6 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-
 namespace ridgeline {
 
 Deployment HostOptions::make_deployment(const Scenario& loaded_scenario) const {

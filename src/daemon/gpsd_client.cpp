@@ -64,7 +64,8 @@ std::shared_ptr<gps_data_t> wait_for_session(const NetworkAddress& address,
   std::packaged_task task(open_session);
   auto session = task.get_future();
   std::thread(std::move(task), address).detach();
-  while (session.wait_for(std::chrono::microseconds(poll_timeout_us)) != std::future_status::ready) {
+  while (session.wait_for(std::chrono::microseconds(poll_timeout_us)) !=
+         std::future_status::ready) {
     if (stop_token.stop_requested()) {
       return nullptr;
     }

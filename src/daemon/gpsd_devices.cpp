@@ -70,8 +70,8 @@ bool GpsdDevices::add_message(std::string_view line) {
   } else if (kind == "VERSION") {
     omits_empty_satellite_list_ = strverscmp(get_string(message, "release").c_str(), "3.23.2") < 0;
   } else if (kind == "DEVICES" && message.contains("devices")) {
-    has_all_receivers_ =
-        std::count_if(message["devices"].begin(), message["devices"].end(), may_have_positions) == 1;
+    has_all_receivers_ = std::count_if(message["devices"].begin(), message["devices"].end(),
+                                       may_have_positions) == 1;
   } else if (kind == "DEVICE" && message.contains("activated") && message["activated"] == 0 &&
              find_only_receiver(false) == get_string(message, "path")) {
     // A USB receiver that is plugged in again may get another path.
@@ -118,8 +118,10 @@ void GpsdDevices::add_sky_view(Device& device, const nlohmann::json& sky) const 
   });
   if (used_count) {
     device.marks_used_satellites = device.marks_used_satellites || *used_count > 0;
-    const auto visible_count = count_satellites(sky, "nSat", [](const nlohmann::json&) { return true; });
-    const bool may_use_unmarked = !device.marks_used_satellites && visible_count >= min_used_satellite_count;
+    const auto visible_count =
+        count_satellites(sky, "nSat", [](const nlohmann::json&) { return true; });
+    const bool may_use_unmarked =
+        !device.marks_used_satellites && visible_count >= min_used_satellite_count;
     device.used_satellite_count = may_use_unmarked ? visible_count : used_count;
   } else if (device.used_satellite_count &&
              (omits_empty_satellite_list_ || !has_dilution_of_precision(sky))) {

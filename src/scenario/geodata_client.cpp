@@ -65,7 +65,8 @@ void take_paths(std::string_view& output, std::vector<std::filesystem::path>& pa
       return;
     }
     if (std::error_code error; std::ranges::none_of(paths, [&](const std::filesystem::path& other) {
-          return other.filename() == std::filesystem::path(path).filename() && equivalent(other, path, error);
+          return other.filename() == std::filesystem::path(path).filename() &&
+                 equivalent(other, path, error);
         })) {
       paths.emplace_back(path);
     }

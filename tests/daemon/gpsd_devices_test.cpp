@@ -81,8 +81,9 @@ TEST(GpsdDevicesTest, UsedSatellitesCountOnlyOnceTheReceiverHasMarkedOne) {
 TEST(GpsdDevicesTest, TheFirstReportIsUsableOnlyIfGpsdListsOneReceiver) {
   for (const auto& [second_path, is_usable] : {std::pair{"/dev/pps0", true}, {"/dev/b", false}}) {
     GpsdDevices devices("");
-    devices.add_message(std::string(R"({"class":"DEVICES","devices":[{"path":"/dev/a"},{"path":")") +
-                        second_path + "\"}]}");
+    devices.add_message(
+        std::string(R"({"class":"DEVICES","devices":[{"path":"/dev/a"},{"path":")") + second_path +
+        "\"}]}");
     devices.add_message(first_report);
     EXPECT_EQ(devices.find_error().empty(), is_usable) << second_path;
   }
