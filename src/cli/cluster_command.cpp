@@ -45,11 +45,25 @@ std::vector<std::string> make_command(const std::string& subcommand, const HostO
   return command;
 }
 
-bool launch_host(ClusterOptions options, const Scenario& scenario, Deployment deployment) {
+fs::path get_default_key_path(const ClusterOptions& options) {
+  return options.launch.work_directory / "incident.key";
+}
+
+void prepare_cluster_outputs(const ClusterOptions& options, const Scenario& scenario) {
+  const fs::path& work_directory = options.launch.work_directory;
+  std::vector<fs::path> input_paths = list_run_directories(work_directory);
+  input_paths.insert(input_paths.end(), {options.host.key_path, get_default_key_path(options)});
+  prepare_outputs(options.report, scenario,
+                  options.is_score_only ? fs::path() : get_roster_path(work_directory),
+                  input_paths);
+}
+
+bool launch_host(ClusterOptions options, const Scenario& scenario, Deployment deployment,
+                 WorkDirectory& work_directory) {
   HostOptions& host = options.host;
   LaunchSettings& launch = options.launch;
   if (host.key_path.empty()) {
-    host.key_path = launch.work_directory / "incident.key";
+    host.key_path = get_default_key_path(options);
     if (!fs::exists(host.key_path)) {
       create_key_file(host.key_path);
     }
@@ -65,7 +79,7 @@ bool launch_host(ClusterOptions options, const Scenario& scenario, Deployment de
          std::to_string(host.host_index), "--join-timeout-s",
          fmt::format("{}", host.medium.join_timeout_s)});
   }
-  return run_host(scenario, deployment, launch);
+  return run_host(scenario, deployment, launch, work_directory.take_interrupt_guard());
 }
 
 int score_run(const ClusterOptions& options, const Deployment& deployment,
@@ -105,10 +119,10 @@ int run_cluster_command(ClusterOptions options) {
     spdlog::warn("storage.sync_ms = {} is ignored: radio processes sync to the real disk",
                  scenario.storage.sync_ms);
   }
-  prepare_outputs(options.report, scenario, options.host.key_path);
-  const WorkDirectory work_directory(options.launch.work_directory);
+  WorkDirectory work_directory(options.launch.work_directory);
   options.launch.work_directory = work_directory.get_path();
-  if (!options.is_score_only && !launch_host(options, scenario, deployment)) {
+  prepare_cluster_outputs(options, scenario);
+  if (!options.is_score_only && !launch_host(options, scenario, deployment, work_directory)) {
     spdlog::info("interrupted; all processes have ended");
     return exit_interrupted;
   }

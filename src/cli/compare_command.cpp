@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "cli/commands.hpp"
-#include "cli/report_options.hpp"
 #include "cli/sweep_options.hpp"
+#include "scenario/output_file.hpp"
 #include "scenario/text_file.hpp"
 #include "sweep/tables.hpp"
 
@@ -20,9 +20,7 @@ struct CompareOptions {
 
 int run_compare_command(const CompareOptions& options) {
   const Sweep sweep = create_sweep(options.sweep, {});
-  if (!options.report_path.empty()) {
-    prepare_output_file(options.report_path, sweep.get_input_paths());
-  }
+  prepare_output_files({&options.report_path, 1}, sweep.get_input_paths());
   std::vector<Report> reports;
   const int exit_status =
       run_sweep(sweep, [&](const SweepResult& result) { reports.push_back(result.report); });

@@ -11,6 +11,7 @@
 #include "baselines/registry.hpp"
 #include "cli/commands.hpp"
 #include "fuzz/fault_search.hpp"
+#include "scenario/output_file.hpp"
 #include "simulator/simulation.hpp"
 
 namespace ridgeline {
@@ -132,7 +133,13 @@ void add_fuzz_command(CLI::App& app, int& exit_status) {
                      "Directory that receives a scenario for each failing seed");
   command.add_flag("--minimize", search.should_minimize,
                    "Remove the faults that a failure does not need from its scenario");
-  command.callback([options, &exit_status] { exit_status = run_fuzz_command(*options); });
+  command.callback([options, &command, &exit_status] {
+    // The default directory is created only for a failing seed.
+    if (command.count("--output") > 0) {
+      prepare_output_files(std::vector{options->search.output_directory / "seed-N"}, {});
+    }
+    exit_status = run_fuzz_command(*options);
+  });
 }
 
 }  // namespace ridgeline

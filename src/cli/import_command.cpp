@@ -34,7 +34,8 @@ void add_import_command(CLI::App& app) {
       ->type_name("TIME");
   command.callback([arguments] {
     arguments->import.window = parse_time_window(arguments->since, arguments->until);
-    const ImportResult result = import_gpx_files(arguments->paths, arguments->import);
+    ImportResult result = import_gpx_files(arguments->paths, arguments->import);
+    result.scenario.input_paths = arguments->paths;
     publish_scenario(result.scenario, arguments->output);
     fmt::print("{}", result.summary);
   });

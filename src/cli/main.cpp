@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <cstdio>
 #include <exception>
 #include <regex>
+#include <stdexcept>
 #include <string>
 
 #include "cli/commands.hpp"
@@ -42,7 +44,12 @@ int run_command_line(int argc, char** argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
-    return app.exit(error) == 0 ? exit_success : exit_bad_input;
+    exit_status = app.exit(error) == 0 ? exit_success : exit_bad_input;
+  }
+  // Standard output holds the result of every command but `radio`.
+  if (!app.got_subcommand("radio") && exit_status <= exit_promise_violated &&
+      (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)) {
+    throw std::runtime_error("cannot write to standard output");
   }
   return exit_status;
 }

@@ -13,24 +13,34 @@ void add_output_options(CLI::App& command, OutputOptions& options) {
   command.add_flag("--force", options.may_replace_files, "Replace a scenario in that directory");
 }
 
-void check_output_file(const OutputOptions& options, std::string_view name) {
-  const std::filesystem::path path = options.output_directory / name;
-  std::error_code ignored;  // `write_scenario` reports an inaccessible directory.
-  if (!options.may_replace_files && std::filesystem::exists(path, ignored)) {
-    throw InputError(
-        fmt::format("{} exists; choose another --output or pass --force", path.string()));
+void check_scenario_outputs(const OutputOptions& options,
+                            std::span<const std::filesystem::path> input_paths,
+                            std::vector<std::filesystem::path> other_names) {
+  std::vector<std::filesystem::path> paths = std::move(other_names);
+  paths.insert(paths.begin(), {"scenario.toml", "tracks.csv", "roster.csv", "terrain.asc"});
+  for (std::filesystem::path& path : paths) {
+    path = options.output_directory / path;
   }
-}
-
-void check_scenario_outputs(const OutputOptions& options) {
-  for (const char* name : {"scenario.toml", "tracks.csv", "roster.csv", "terrain.asc"}) {
-    check_output_file(options, name);
+  prepare_output_files(paths, input_paths);
+  for (const std::filesystem::path& path : paths) {
+    if (!options.may_replace_files && std::filesystem::exists(path)) {
+      throw InputError(
+          fmt::format("{} exists; choose another --output or pass --force", path.string()));
+    }
   }
 }
 
 void publish_scenario(const Scenario& scenario, const OutputOptions& options) {
-  check_scenario_outputs(options);
-  const std::filesystem::path path = write_scenario(scenario, options.output_directory);
+  check_scenario_outputs(options, scenario.input_paths);
+  OutputTransaction transaction;
+  publish_scenario(scenario, options, transaction);
+}
+
+void publish_scenario(const Scenario& scenario, const OutputOptions& options,
+                      OutputTransaction& transaction) {
+  const std::filesystem::path path =
+      stage_scenario(scenario, options.output_directory, transaction);
+  transaction.commit_files();
   fmt::print("Wrote {}: radio_count = {}, duration_s = {}\n", path.string(),
              scenario.get_radio_count(), scenario.duration_s);
 }

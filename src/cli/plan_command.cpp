@@ -14,7 +14,6 @@
 #include "plan/geographic_export.hpp"
 #include "plan/summary.hpp"
 #include "scenario/input_error.hpp"
-#include "scenario/text_file.hpp"
 #include "scoring/connectivity.hpp"
 
 namespace ridgeline {
@@ -59,10 +58,6 @@ PlanSettings make_settings(const PlanOptions& options, const Scenario& scenario)
 
 /// Reports what would otherwise fail only after the search.
 void check_inputs(const PlanOptions& options, const Scenario& scenario, const Repeater& equipment) {
-  check_scenario_outputs(options.output);
-  for (const ExportFile& file : export_files) {
-    check_output_file(options.output, file.name);
-  }
   if (options.confirmation.seed_count > 0 && scenario.duration_s < min_simulated_duration_s) {
     throw InputError(
         fmt::format("duration_s = {} is too short to confirm a plan; use at least {}, "
@@ -76,6 +71,21 @@ void check_inputs(const PlanOptions& options, const Scenario& scenario, const Re
   if (equipment.tx_power_dbm <= scenario.radio.sensitivity_dbm) {
     throw InputError(fmt::format("--tx-power-dbm {} must exceed radio.sensitivity_dbm = {}",
                                  equipment.tx_power_dbm, scenario.radio.sensitivity_dbm));
+  }
+  std::vector<std::filesystem::path> export_names;
+  std::ranges::transform(export_files, std::back_inserter(export_names), &ExportFile::name);
+  check_scenario_outputs(options.output, scenario.input_paths, export_names);
+}
+
+void publish_plan(const Plan& plan, const OutputOptions& output) {
+  OutputTransaction transaction;
+  for (const ExportFile& file : export_files) {
+    transaction.stage_file(output.output_directory / file.name,
+                           [&](std::ostream& stream) { stream << file.format_content(plan); });
+  }
+  publish_scenario(plan.scenario, output, transaction);
+  for (const ExportFile& file : export_files) {
+    fmt::print("Wrote {}\n", (output.output_directory / file.name).string());
   }
 }
 
@@ -94,12 +104,7 @@ int run_plan_command(PlanOptions options) {
   const Plan plan = plan_repeaters(scenario, settings, show_progress);
   show_status("");
   fmt::print("{}\n", format_plan_summary(plan, settings));
-  publish_scenario(plan.scenario, options.output);
-  for (const ExportFile& file : export_files) {
-    const std::filesystem::path path = options.output.output_directory / file.name;
-    write_text_file(path, [&](std::ostream& stream) { stream << file.format_content(plan); });
-    fmt::print("Wrote {}\n", path.string());
-  }
+  publish_plan(plan, options.output);
   std::fflush(stdout);
   options.confirmation.tests_loss = options.goal.survives_loss;
   const std::vector<ConfirmationRun> runs = confirm_plan(plan, options.confirmation, show_progress);

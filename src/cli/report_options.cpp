@@ -10,21 +10,6 @@
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {
-namespace {
-
-/// Neither file needs to exist.
-bool is_same_file(const std::filesystem::path& first, const std::filesystem::path& second) {
-  std::error_code ignored_error;
-  const auto resolve_path = [&](const std::filesystem::path& path) {
-    return std::filesystem::weakly_canonical(std::filesystem::absolute(path, ignored_error),
-                                             ignored_error);
-  };
-  const std::filesystem::path first_resolved = resolve_path(first);
-  return std::filesystem::equivalent(first, second, ignored_error) ||
-         (!first_resolved.empty() && first_resolved == resolve_path(second));
-}
-
-}  // namespace
 
 void add_report_options(CLI::App& command, ReportOptions& options) {
   command.add_option("--report", options.report_path, "Write the report as JSON")
@@ -40,46 +25,23 @@ void add_report_options(CLI::App& command, ReportOptions& options) {
       ->needs(record);
 }
 
-void prepare_output_file(const std::filesystem::path& path,
-                         std::span<const std::filesystem::path> used_paths) {
-  for (const std::filesystem::path& used_path : used_paths) {
-    if (is_same_file(path, used_path)) {
-      throw InputError(fmt::format("cannot write {}: this command already uses that file as {}",
-                                   path.string(), used_path.string()));
-    }
-  }
-  // A directory that cannot be created makes opening the file fail, which reports the cause.
-  std::error_code ignored_error;
-  std::filesystem::create_directories(path.parent_path(), ignored_error);
-  const bool existed = std::filesystem::exists(path, ignored_error);
-  if (!std::ofstream(path, std::ios::app)) {
-    throw InputError(
-        fmt::format("cannot write {}: {}", path.string(), std::generic_category().message(errno)));
-  }
-  if (!existed) {
-    std::filesystem::remove(path);
-  }
-}
-
 void prepare_outputs(const ReportOptions& options, const Scenario& scenario,
-                     const std::filesystem::path& other_path) {
+                     const std::filesystem::path& other_output,
+                     std::vector<std::filesystem::path> other_inputs) {
   for (const RadioId observer : options.observers) {
     if (observer >= scenario.get_radio_count()) {
       throw InputError(fmt::format("--observers: radio {} does not exist; the radios are 0 to {}",
                                    observer, scenario.get_radio_count() - 1));
     }
   }
-  std::vector<std::filesystem::path> used_paths = scenario.input_paths;
-  used_paths.push_back(other_path);
-  if (!options.report_path.empty()) {
-    prepare_output_file(options.report_path, used_paths);
-    used_paths.push_back(options.report_path);
-  }
+  std::vector<std::filesystem::path> output_paths = {other_output, options.report_path};
   if (!options.record_directory.empty()) {
     for (const char* name : {"views.csv", "frames.csv", "events.csv"}) {
-      prepare_output_file(options.record_directory / name, used_paths);
+      output_paths.push_back(options.record_directory / name);
     }
   }
+  other_inputs.insert(other_inputs.end(), scenario.input_paths.begin(), scenario.input_paths.end());
+  prepare_output_files(output_paths, other_inputs);
 }
 
 int publish_report(const ReportOptions& options, const Report& report,
@@ -92,7 +54,7 @@ int publish_report(const ReportOptions& options, const Report& report,
                               "cannot write " + options.report_path.string());
     }
   }
-  return report.violations.get_total_count() == 0 ? exit_success : exit_promise_violated;
+  return report.violations.get_failure_count() == 0 ? exit_success : exit_promise_violated;
 }
 
 }  // namespace ridgeline

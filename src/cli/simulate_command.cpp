@@ -47,9 +47,6 @@ Report simulate(const Scenario& scenario, const SimulateOptions& options,
 int run_simulate_command(const SimulateOptions& options) {
   const Scenario scenario = load_scenario(options.scenario);
   prepare_outputs(options.report, scenario, options.html_path);
-  if (!options.html_path.empty()) {
-    prepare_output_file(options.html_path, scenario.input_paths);
-  }
   ReplayRecorder recorder(scenario);
   const Report report = simulate(scenario, options, recorder);
   const int exit_status = publish_report(options.report, report, convert_report_to_json(report));

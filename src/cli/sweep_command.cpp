@@ -7,8 +7,8 @@
 #include <system_error>
 
 #include "cli/commands.hpp"
-#include "cli/report_options.hpp"
 #include "cli/sweep_options.hpp"
+#include "scenario/output_file.hpp"
 #include "sweep/tables.hpp"
 
 namespace ridgeline {
@@ -26,7 +26,7 @@ int run_sweep_command(const SweepCommandOptions& options) {
   const Sweep sweep = create_sweep(options.sweep, axes);
   std::ofstream file;
   if (!options.output_path.empty()) {
-    prepare_output_file(options.output_path, sweep.get_input_paths());
+    prepare_output_files({&options.output_path, 1}, sweep.get_input_paths());
     file.open(options.output_path);
   }
   std::ostream& output = options.output_path.empty() ? std::cout : file;

@@ -43,7 +43,7 @@ int run_sweep(const Sweep& sweep, const std::function<void(const SweepResult&)>&
     show_status("");
     handle_result(result);
     if (result.report.protocol_name == default_protocol_name &&
-        result.report.violations.get_total_count() != 0) {
+        result.report.violations.get_failure_count() != 0) {
       exit_status = exit_promise_violated;
     }
     ++finished_count;

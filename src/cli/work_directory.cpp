@@ -20,6 +20,7 @@ WorkDirectory::WorkDirectory(const fs::path& path) : path_(path) {
   if (path.empty()) {
     signals_.add(SIGINT);
     signals_.add(SIGTERM);
+    interrupt_guard_ = std::make_unique<InterruptGuard>();
     std::string pattern = fs::temp_directory_path(error) / "ridgeline-XXXXXX";
     if (error) {
       throw InputError(fmt::format("cannot use TMPDIR: {}; correct it, or name a --work-directory",

@@ -3,7 +3,10 @@
 #include <asio/io_context.hpp>
 #include <asio/signal_set.hpp>
 #include <filesystem>
+#include <memory>
 #include <thread>
+
+#include "cluster/interrupt_guard.hpp"
 
 namespace ridgeline {
 
@@ -19,6 +22,10 @@ class WorkDirectory {
   ~WorkDirectory();
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  /// Returns a guard that defers the removal, which would race with the creation of files.
+  [[nodiscard]] std::unique_ptr<InterruptGuard> take_interrupt_guard() {
+    return interrupt_guard_ ? std::move(interrupt_guard_) : std::make_unique<InterruptGuard>();
+  }
 
  private:
   void remove_directory() const;
@@ -26,6 +33,7 @@ class WorkDirectory {
   std::filesystem::path path_;
   asio::io_context io_context_;
   asio::signal_set signals_{io_context_};
+  std::unique_ptr<InterruptGuard> interrupt_guard_;
   /// Runs only for a temporary directory.
   std::thread removal_thread_;
 };

@@ -19,6 +19,7 @@
 #include "cluster/run_history.hpp"
 #include "cluster/view_poller.hpp"
 #include "scenario/input_error.hpp"
+#include "scenario/text_file.hpp"
 
 namespace ridgeline {
 namespace {
@@ -30,30 +31,6 @@ constexpr int pipe_capacity_bytes = 1 << 20;
 constexpr int interrupt_check_period_ms = 100;
 /// The medium's exit status for an `InputError`.
 constexpr int bad_input_status = 2;
-
-volatile std::sig_atomic_t has_interrupt = 0;
-
-/// Sets `has_interrupt` on SIGINT and SIGTERM while it exists.
-class InterruptGuard {
- public:
-  InterruptGuard() {
-    struct sigaction action {};
-    action.sa_handler = [](int) { has_interrupt = 1; };
-    action.sa_flags = SA_RESTART;
-    sigaction(SIGINT, &action, &previous_interrupt_action_);
-    sigaction(SIGTERM, &action, &previous_termination_action_);
-  }
-  InterruptGuard(const InterruptGuard&) = delete;
-  InterruptGuard& operator=(const InterruptGuard&) = delete;
-  ~InterruptGuard() {
-    sigaction(SIGINT, &previous_interrupt_action_, nullptr);
-    sigaction(SIGTERM, &previous_termination_action_, nullptr);
-  }
-
- private:
-  struct sigaction previous_interrupt_action_ {};
-  struct sigaction previous_termination_action_ {};
-};
 
 FileDescriptor lock_directory(const fs::path& directory) {
   FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
@@ -69,9 +46,25 @@ struct EarlierRun {
   std::optional<IncidentTimeS> last_recorded_s;
 };
 
+/// A run replaces or deletes these paths. It creates them only after its join is durable, so
+/// without a join they are someone else's.
+void check_unused_directory(const fs::path& work_directory) {
+  for (const fs::path& path :
+       {get_roster_path(work_directory), work_directory / "state", work_directory / "snapshots"}) {
+    if (fs::exists(path) && !(fs::is_directory(path) && fs::is_empty(path))) {
+      throw InputError(fmt::format(
+          "{} exists, and is not from a run that is recorded in {}: name another --work-directory",
+          path.string(), get_record_directory(work_directory).string()));
+    }
+  }
+}
+
 EarlierRun find_earlier_run(const Deployment& deployment, const fs::path& work_directory) {
   const RunHistory history = load_run_history(get_record_directory(work_directory), deployment);
   const HostHistory& host = history.hosts[deployment.host_index];
+  if (host.sessions.empty()) {
+    check_unused_directory(work_directory);
+  }
   if (host.has_ended) {
     throw InputError(fmt::format(
         "{} holds a finished run: name another --work-directory, or add --score-only to score it",
@@ -96,9 +89,8 @@ class Launcher {
 
   bool run(const EarlierRun& earlier_run) {
     last_recorded_s_ = earlier_run.last_recorded_s;
-    const InterruptGuard interrupt_guard;
     const FileDescriptor records = start_medium(earlier_run.incident_start_unix_s);
-    while (has_interrupt == 0 && !has_ended_) {
+    while (!InterruptGuard::has_interrupt && !has_ended_) {
       pollfd request = {records.get(), POLLIN, 0};
       if (poll(&request, 1, interrupt_check_period_ms) > 0) {
         std::optional<Record> record = read_record(records.get());
@@ -180,8 +172,9 @@ class Launcher {
     store_record(join);
     record_file_.sync_to_disk();
     // A radio never generates movement, so it cannot derive a generated scenario's roster.
-    const fs::path roster_path = settings_.work_directory / "roster.csv";
-    write_roster(scenario_.roster, roster_path);
+    const fs::path roster_path = get_roster_path(settings_.work_directory);
+    write_text_file(roster_path,
+                    [&](std::ostream& stream) { write_roster(scenario_.roster, stream); });
     std::vector<std::string> command = settings_.radio_command;
     command.insert(command.end(), {"--roster", roster_path.string()});
     command.insert(command.end(),
@@ -264,8 +257,15 @@ class Launcher {
 
 fs::path get_record_directory(const fs::path& work_directory) { return work_directory / "records"; }
 
+fs::path get_roster_path(const fs::path& work_directory) { return work_directory / "roster.csv"; }
+
+std::vector<fs::path> list_run_directories(const fs::path& work_directory) {
+  return {get_record_directory(work_directory), work_directory / "state",
+          work_directory / "snapshots"};
+}
+
 bool run_host(const Scenario& scenario, const Deployment& deployment,
-              const LaunchSettings& settings) {
+              const LaunchSettings& settings, std::unique_ptr<InterruptGuard> interrupt_guard) {
   // A radio may die while the launcher writes a request to it.
   std::signal(SIGPIPE, SIG_IGN);
   const fs::path record_directory = get_record_directory(settings.work_directory);
@@ -280,9 +280,10 @@ bool run_host(const Scenario& scenario, const Deployment& deployment,
     replicator.emplace(deployment, record_directory, file_name, record_file);
     spdlog::info("waiting for the other hosts");
   }
+  bool has_ended = Launcher(scenario, settings, record_file).run(earlier_run);
+  interrupt_guard.reset();
   // An interrupt that arrives while the launcher stops the radios counts too.
-  const bool has_ended =
-      Launcher(scenario, settings, record_file).run(earlier_run) && has_interrupt == 0;
+  has_ended = has_ended && !InterruptGuard::has_interrupt;
   if (has_ended && replicator) {
     replicator->finish_exchange(std::chrono::seconds(settings.merge_timeout_s));
   }

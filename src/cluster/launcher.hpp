@@ -1,10 +1,12 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <vector>
 
 #include "cluster/deployment.hpp"
+#include "cluster/interrupt_guard.hpp"
 #include "scenario/scenario.hpp"
 
 namespace ridgeline {
@@ -25,11 +27,15 @@ struct LaunchSettings {
 };
 
 std::filesystem::path get_record_directory(const std::filesystem::path& work_directory);
+std::filesystem::path get_roster_path(const std::filesystem::path& work_directory);
+/// Returns the subdirectories in which a run creates, replaces or deletes files.
+std::vector<std::filesystem::path> list_run_directories(
+    const std::filesystem::path& work_directory);
 
 /// Runs this host's medium and radios to the end of the scenario, records what the radios serve,
 /// and collects the other hosts' records. Returns false if SIGINT or SIGTERM ended the run early.
-/// No child process outlives the call.
+/// No child process outlives `interrupt_guard`, which is released before the records are collected.
 bool run_host(const Scenario& scenario, const Deployment& deployment,
-              const LaunchSettings& settings);
+              const LaunchSettings& settings, std::unique_ptr<InterruptGuard> interrupt_guard);
 
 }  // namespace ridgeline

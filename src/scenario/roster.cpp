@@ -56,20 +56,18 @@ Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
   return roster;
 }
 
-void write_roster(std::span<const RosterEntry> roster, const std::filesystem::path& path) {
-  write_text_file(path, [&](std::ostream& stream) {
-    stream << "radio,name,crew,role,division\n";
-    for (std::size_t radio_id = 0; radio_id < roster.size(); ++radio_id) {
-      const RosterEntry& entry = roster[radio_id];
-      stream << radio_id;
-      for (const std::string& text : {entry.name, entry.crew, entry.role, entry.division}) {
-        // A leading space, which the reader trims, stops a spreadsheet from evaluating the text.
-        const bool is_formula = text.find_first_of("=+-@") == 0;
-        stream << ',' << std::quoted(is_formula ? ' ' + text : text, '"', '"');
-      }
-      stream << '\n';
+void write_roster(std::span<const RosterEntry> roster, std::ostream& stream) {
+  stream << "radio,name,crew,role,division\n";
+  for (std::size_t radio_id = 0; radio_id < roster.size(); ++radio_id) {
+    const RosterEntry& entry = roster[radio_id];
+    stream << radio_id;
+    for (const std::string& text : {entry.name, entry.crew, entry.role, entry.division}) {
+      // A leading space, which the reader trims, stops a spreadsheet from evaluating the text.
+      const bool is_formula = text.find_first_of("=+-@") == 0;
+      stream << ',' << std::quoted(is_formula ? ' ' + text : text, '"', '"');
     }
-  });
+    stream << '\n';
+  }
 }
 
 }  // namespace ridgeline

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <filesystem>
+#include <ostream>
 #include <span>
 #include <string>
 #include <vector>
@@ -35,6 +36,6 @@ std::string read_roster_text(const CsvBlock& block, std::size_t column_index);
 /// radio, and appends a message about it to `warnings`. Throws `InputError`.
 Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
                    std::vector<std::string>& warnings);
-void write_roster(std::span<const RosterEntry> roster, const std::filesystem::path& path);
+void write_roster(std::span<const RosterEntry> roster, std::ostream& stream);
 
 }  // namespace ridgeline

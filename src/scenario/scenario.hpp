@@ -14,6 +14,7 @@
 #include "protocol/provisioning.hpp"
 #include "scenario/fault.hpp"
 #include "scenario/geodesy.hpp"
+#include "scenario/output_file.hpp"
 #include "scenario/repeater.hpp"
 #include "scenario/roster.hpp"
 #include "scenario/terrain.hpp"
@@ -159,6 +160,10 @@ Scenario load_scenario_without_tracks(const std::filesystem::path& path,
 /// values.
 std::filesystem::path write_scenario(const Scenario& scenario,
                                      const std::filesystem::path& output_directory);
+/// Like `write_scenario`, but the caller commits `transaction`.
+std::filesystem::path stage_scenario(const Scenario& scenario,
+                                     const std::filesystem::path& output_directory,
+                                     OutputTransaction& transaction);
 
 /// Returns a radio's provisioning for an incident that starts at scenario time 0.
 /// `transmit_lead_us` is 0.

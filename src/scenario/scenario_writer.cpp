@@ -8,8 +8,8 @@
 #include "scenario/input_error.hpp"
 #include "scenario/link_budget.hpp"
 #include "scenario/number_keys.hpp"
+#include "scenario/output_file.hpp"
 #include "scenario/scenario.hpp"
-#include "scenario/text_file.hpp"
 
 namespace ridgeline {
 namespace {
@@ -68,29 +68,42 @@ std::string format_scenario(const Scenario& scenario, bool has_roster) {
 
 }  // namespace
 
-std::filesystem::path write_scenario(const Scenario& scenario,
-                                     const std::filesystem::path& output_directory) {
+std::filesystem::path stage_scenario(const Scenario& scenario,
+                                     const std::filesystem::path& output_directory,
+                                     OutputTransaction& transaction) {
   std::error_code error;
   std::filesystem::create_directories(output_directory, error);
   if (error) {
     throw InputError(fmt::format("{}: cannot create the directory: {}", output_directory.string(),
                                  error.message()));
   }
-  write_tracks(std::span(*scenario.tracks).first(scenario.get_person_count()),
-               output_directory / "tracks.csv");
+  transaction.stage_file(output_directory / "tracks.csv", [&](std::ostream& stream) {
+    write_tracks(std::span(*scenario.tracks).first(scenario.get_person_count()), stream);
+  });
   const auto people =
       std::span(scenario.roster).first(scenario.roster.size() - scenario.repeaters.size());
   const bool has_roster =
       std::ranges::any_of(people, [](const auto& entry) { return entry != RosterEntry{}; });
   if (has_roster) {
-    write_roster(people, output_directory / "roster.csv");
+    transaction.stage_file(output_directory / "roster.csv",
+                           [&](std::ostream& stream) { write_roster(people, stream); });
   }
   if (scenario.terrain.grid) {
-    write_elevation_grid(*scenario.terrain.grid, output_directory / "terrain.asc");
+    transaction.stage_file(output_directory / "terrain.asc", [&](std::ostream& stream) {
+      write_elevation_grid(*scenario.terrain.grid, stream);
+    });
   }
   std::filesystem::path path = output_directory / "scenario.toml";
-  write_text_file(path,
-                  [&](std::ostream& stream) { stream << format_scenario(scenario, has_roster); });
+  transaction.stage_file(
+      path, [&](std::ostream& stream) { stream << format_scenario(scenario, has_roster); });
+  return path;
+}
+
+std::filesystem::path write_scenario(const Scenario& scenario,
+                                     const std::filesystem::path& output_directory) {
+  OutputTransaction transaction;
+  std::filesystem::path path = stage_scenario(scenario, output_directory, transaction);
+  transaction.commit_files();
   return path;
 }
 

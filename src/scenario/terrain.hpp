@@ -2,7 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <filesystem>
+#include <ostream>
 #include <span>
 #include <vector>
 
@@ -42,6 +42,6 @@ struct ElevationGrid {
 };
 
 /// Writes an ESRI ASCII grid in the incident's coordinates.
-void write_elevation_grid(const ElevationGrid& grid, const std::filesystem::path& path);
+void write_elevation_grid(const ElevationGrid& grid, std::ostream& stream);
 
 }  // namespace ridgeline

@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "scenario/input_error.hpp"
+#include "scenario/output_file.hpp"
 #include "scenario/text_decoder.hpp"
 
 namespace ridgeline {
@@ -18,19 +19,14 @@ namespace {
 
 constexpr std::string_view utf8_byte_order_mark = "\uFEFF";
 
-[[noreturn]] void throw_file_error(const std::filesystem::path& path, std::string_view action,
-                                   int error_number) {
-  throw InputError(fmt::format("{}: cannot {}: {}", path.string(), action,
-                               std::generic_category().message(error_number)));
-}
-
 }  // namespace
 
 std::ifstream open_input_file(const std::filesystem::path& path) {
   std::ifstream stream(path, std::ios::binary);
   stream.peek();  // Opening a directory succeeds; reading from it does not.
   if (stream.fail()) {
-    throw_file_error(path, "read", errno);
+    throw InputError(
+        fmt::format("{}: cannot read: {}", path.string(), std::generic_category().message(errno)));
   }
   return stream;
 }
@@ -80,21 +76,9 @@ std::string read_text_file(const std::filesystem::path& path, std::size_t max_si
 
 void write_text_file(const std::filesystem::path& path,
                      const std::function<void(std::ostream&)>& write) {
-  const std::filesystem::path temporary_path = path.string() + ".partial";
-  std::ofstream stream(temporary_path, std::ios::binary);
-  if (stream) {
-    write(stream);
-    stream.close();
-  }
-  std::error_code error(stream ? 0 : errno, std::generic_category());
-  if (stream) {
-    std::filesystem::rename(temporary_path, path, error);
-  }
-  if (!stream || error) {
-    std::error_code ignored;
-    std::filesystem::remove(temporary_path, ignored);
-    throw_file_error(path, "write", error.value());
-  }
+  OutputTransaction transaction;
+  transaction.stage_file(path, write);
+  transaction.commit_files();
 }
 
 bool has_utf16_byte_order_mark(std::string_view text) {

@@ -19,8 +19,7 @@ std::string decode_file_content(std::string content, std::string encoding,
                                 const std::filesystem::path& path);
 /// Reads a file in UTF-8, or in UTF-16 with a byte order mark. Throws `InputError`.
 std::string read_text_file(const std::filesystem::path& path, std::size_t max_size_mib);
-/// Calls `write` on a temporary file and renames it to `path`, so that a failure leaves an existing
-/// file intact. Throws `InputError` with the system's reason.
+/// Writes one file in an `OutputTransaction`. Throws `std::system_error`.
 void write_text_file(const std::filesystem::path& path,
                      const std::function<void(std::ostream&)>& write);
 

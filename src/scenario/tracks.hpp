@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <ostream>
 #include <span>
 #include <vector>
 
@@ -71,7 +72,7 @@ Bounds get_track_bounds(const Tracks& tracks);
 /// Reads a tracks CSV file. Throws `InputError` for a malformed row or a broken motion limit.
 Tracks read_tracks(const std::filesystem::path& path, const MotionLimits& limits);
 /// Writes a CSV file from which `read_tracks` returns equal tracks.
-void write_tracks(std::span<const Track> tracks, const std::filesystem::path& path);
+void write_tracks(std::span<const Track> tracks, std::ostream& stream);
 /// Applies the checks of `read_tracks` to tracks that were built in memory.
 void validate_tracks(const Tracks& tracks, const MotionLimits& limits);
 

@@ -138,19 +138,17 @@ Tracks read_tracks(const std::filesystem::path& path, const MotionLimits& limits
   return builder.take_tracks();
 }
 
-void write_tracks(std::span<const Track> tracks, const std::filesystem::path& path) {
-  write_text_file(path, [&](std::ostream& stream) {
-    stream << "time_s,radio,east_m,north_m,aboard\n";
-    for (std::size_t radio_id = 0; radio_id < tracks.size(); ++radio_id) {
-      fmt::memory_buffer text;
-      for (std::size_t index = 0; index < tracks[radio_id].get_row_count(); ++index) {
-        const TrackRow row = tracks[radio_id].get_row(index);
-        fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{}\n"), row.time_s, radio_id,
-                       row.position_m.east, row.position_m.north, row.is_aboard ? 1 : 0);
-      }
-      stream << std::string_view(text.data(), text.size());
+void write_tracks(std::span<const Track> tracks, std::ostream& stream) {
+  stream << "time_s,radio,east_m,north_m,aboard\n";
+  for (std::size_t radio_id = 0; radio_id < tracks.size(); ++radio_id) {
+    fmt::memory_buffer text;
+    for (std::size_t index = 0; index < tracks[radio_id].get_row_count(); ++index) {
+      const TrackRow row = tracks[radio_id].get_row(index);
+      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{},{},{}\n"), row.time_s, radio_id,
+                     row.position_m.east, row.position_m.north, row.is_aboard ? 1 : 0);
     }
-  });
+    stream << std::string_view(text.data(), text.size());
+  }
 }
 
 }  // namespace ridgeline

@@ -133,7 +133,7 @@ struct Report {
   std::uint64_t frame_count = 0;
   std::uint64_t view_count = 0;
   std::uint64_t scored_entry_count = 0;
-  /// The exit status is 1 if `violations.get_total_count()` is not 0.
+  /// The exit status is 1 if `violations.get_failure_count()` is not 0.
   ViolationLog violations;
   std::uint64_t recovered_regressions = 0;
   Accuracy accuracy;

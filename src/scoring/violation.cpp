@@ -43,6 +43,10 @@ std::uint64_t ViolationLog::get_total_count() const {
   return std::accumulate(counts.begin(), counts.begin() + promise_count, std::uint64_t{0});
 }
 
+std::uint64_t ViolationLog::get_failure_count() const {
+  return std::accumulate(counts.begin(), counts.end(), std::uint64_t{0});
+}
+
 std::string format_violation(const Violation& violation, std::uint64_t seed) {
   return fmt::format("{}: seed={} time_s={:.3f} observer={} subject={}: {}",
                      check_names.at(static_cast<std::size_t>(violation.check)), seed,

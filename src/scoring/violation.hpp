@@ -63,6 +63,8 @@ struct ViolationLog {
   }
   /// Returns the sum over the promises only.
   [[nodiscard]] std::uint64_t get_total_count() const;
+  /// Returns the sum over all checks. A run fails unless it is 0.
+  [[nodiscard]] std::uint64_t get_failure_count() const;
 
  private:
   [[nodiscard]] bool is_early_enough(const Violation& violation) const;

@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import subprocess
+import time
 import urllib.request
 
 import pytest
@@ -31,6 +32,17 @@ def test_interrupt_leaves_no_process_and_no_directory(incident):
     assert finish_command(command)[0] == 130
     assert not incident.find_processes()
     assert not list(incident.directory.glob("ridgeline-*"))
+
+
+def test_interrupt_right_after_the_start_leaves_no_directory(incident):
+    for delay_us in range(0, 2000, 20):
+        command = incident.start_command()
+        while not list(incident.directory.glob("ridgeline-*")):
+            assert command.poll() is None
+        time.sleep(delay_us / 1e6)
+        command.send_signal(signal.SIGINT)
+        assert finish_command(command)[0] == 130
+        assert not list(incident.directory.glob("ridgeline-*"))
 
 
 def test_interrupt_after_the_last_second_leaves_no_directory(incident):

@@ -114,7 +114,7 @@ TEST(Roster, WritesFormulasAsText) {
   const Roster roster = {{"=1+1", "a,\"b\"", "-"}};
   const TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / "roster.csv";
-  write_roster(roster, path);
+  write_text_file(path, [&](std::ostream& stream) { write_roster(roster, stream); });
   std::vector<std::string> warnings;
   EXPECT_EQ(read_roster(path, 1, warnings), roster);
   EXPECT_THAT(read_text_file(path, 1), testing::HasSubstr("0,\" =1+1\","));

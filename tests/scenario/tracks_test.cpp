@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "scenario/text_file.hpp"
 #include "scenario/track_stepper.hpp"
 #include "support/input_error_matcher.hpp"
 #include "support/temporary_directory.hpp"
@@ -55,7 +56,8 @@ TEST(TracksFile, RoundTripIsLossless) {
     tracks[0].append_row(row);
   }
   const TemporaryDirectory directory;
-  write_tracks(tracks, directory.get_path() / "tracks.csv");
+  write_text_file(directory.get_path() / "tracks.csv",
+                  [&](std::ostream& stream) { write_tracks(tracks, stream); });
   const Track loaded = read_tracks(directory.get_path() / "tracks.csv", {})[0];
   ASSERT_EQ(loaded.get_row_count(), rows.size());
   for (std::size_t index = 0; index < rows.size(); ++index) {

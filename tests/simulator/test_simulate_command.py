@@ -116,6 +116,15 @@ def test_violated_promise_gives_exit_status_1(simulate):
     assert "energy: seed=1" in result.stdout
 
 
+def test_vanished_entry_gives_exit_status_1(simulate, tmp_path):
+    (tmp_path / "scenario.toml").write_text(
+        SCENARIO + '[[fault]]\nat_s = 45\nkind = "crash"\nradios = [1]\n[gnss]\nfirst_fix_s = 1\n')
+    result = simulate("scenario.toml", "--protocol=flood", "--report=report.json")
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["vanished_entries"] == 1 and not any(report["violations"].values())
+    assert result.returncode == 1 and "all kept" not in result.stdout
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_message"),
     [

@@ -1,0 +1,1 @@
+ridgeline_add_process_tests(cli outputs)
