@@ -102,7 +102,8 @@ void GpsdClient::run(const std::stop_token& stop_token) {
 void GpsdClient::read_reports(gps_data_t& session, const std::stop_token& stop_token) {
   // The last time at which no report was pending. It bounds a report's arrival across a pause.
   HostTimeUs idle_time_us = get_host_time_us();
-  if (gps_stream(&session, WATCH_ENABLE | WATCH_JSON | WATCH_PPS, nullptr) != 0) {
+  // `WATCH_RARE` adds the receivers' own sentences, and none that gpsd derives from binary packets.
+  if (gps_stream(&session, WATCH_ENABLE | WATCH_JSON | WATCH_PPS | WATCH_RARE, nullptr) != 0) {
     return;
   }
   std::vector<char> message(message_capacity_bytes);
@@ -122,7 +123,9 @@ void GpsdClient::read_reports(gps_data_t& session, const std::stop_token& stop_t
       return;
     }
     const std::string_view text(message.data());
-    if (!devices_.add_message(text.substr(0, text.find('\n')))) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    invalid_fixes_.add_sentence(line);
+    if (!line.starts_with('{') || !devices_.add_message(line)) {
       continue;
     }
     if ((session.set & PPS_SET) != 0) {
@@ -139,7 +142,13 @@ void GpsdClient::read_reports(gps_data_t& session, const std::stop_token& stop_t
 void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_arrival_us) {
   const gps_fix_t& fix = session.fix;
   if (!has_gnss_fix(fix)) {
-    report_error("the receiver has no GNSS fix in three dimensions", false);
+    report_error("the receiver has no GNSS fix in three dimensions" + devices_.format_remedy(),
+                 false);
+    return;
+  }
+  if (invalid_fixes_.contains({fix.latitude, fix.longitude})) {
+    report_error("the receiver has no GNSS fix: it marks its position as invalid or estimated",
+                 false);
     return;
   }
   if (const std::string error = devices_.find_error(); !error.empty()) {

@@ -8,6 +8,7 @@
 
 #include "daemon/gpsd_conversion.hpp"
 #include "daemon/gpsd_devices.hpp"
+#include "daemon/invalid_fixes.hpp"
 #include "daemon/network_address.hpp"
 #include "daemon/pulse_filter.hpp"
 
@@ -39,6 +40,7 @@ class GpsdClient {
   GpsdConversionSettings settings_;
   const Handlers handlers_;
   GpsdDevices devices_;
+  InvalidFixes invalid_fixes_;
   PulseFilter pulse_filter_;
   std::optional<GnssDelivery> pending_sample_;
   std::optional<GpsdPulse> last_pulse_;

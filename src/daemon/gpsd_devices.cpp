@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <filesystem>
 #include <nlohmann/json.hpp>
 
 namespace ridgeline {
@@ -49,6 +50,14 @@ bool may_have_positions(const nlohmann::json& device) {
   return !get_string(device, "path").starts_with("/dev/pps");
 }
 
+/// Either path may be a symbolic link, such as /dev/gps0.
+bool is_same_device(const std::string& first_path, const std::string& second_path) {
+  std::error_code error;
+  const std::filesystem::path target = std::filesystem::canonical(first_path, error);
+  return first_path == second_path ||
+         (!error && target == std::filesystem::canonical(second_path, error));
+}
+
 }  // namespace
 
 void GpsdDevices::reset_selection() {
@@ -78,15 +87,20 @@ bool GpsdDevices::add_message(std::string_view line) {
     devices_.clear();
     first_path_.reset();
   }
-  // A device without positions, such as /dev/pps0, supplies the receiver's pulses.
-  return devices_[path].report_count == 0 || find_receiver_path().value_or(path) == path;
+  const std::string receiver_path = find_receiver_path().value_or(path);
+  // A device without positions, such as /dev/pps0, supplies the pulses of a receiver that has none.
+  return receiver_path == path ||
+         (devices_[path].report_count == 0 && !devices_[receiver_path].has_pulse);
 }
 
 void GpsdDevices::add_report(const std::string& path, const nlohmann::json& report) {
   Device& device = devices_[path];
-  if (++device.report_count >= selection_report_count) {
-    has_all_receivers_ = true;
-    first_path_ = first_path_ ? first_path_ : find_only_receiver(false);
+  const bool is_established = ++device.report_count >= selection_report_count;
+  has_all_receivers_ = has_all_receivers_ || is_established;
+  if (!configured_path_.empty()) {
+    first_path_ = is_same_device(path, configured_path_) ? path : first_path_;
+  } else if (!first_path_ && is_established && find_number(report, "mode").value_or(2) >= 2) {
+    first_path_ = find_only_receiver(false);
   }
   const auto latitude_deg = find_number(report, "lat");
   const auto longitude_deg = find_number(report, "lon");
@@ -152,7 +166,7 @@ std::string GpsdDevices::format_remedy() const {
 
 std::optional<std::string> GpsdDevices::find_receiver_path() const {
   if (!configured_path_.empty()) {
-    return configured_path_;
+    return first_path_.value_or(configured_path_);
   }
   if (std::optional<std::string> path = find_only_receiver(true); path && !first_path_) {
     return path;

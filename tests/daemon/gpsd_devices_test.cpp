@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "support/temporary_directory.hpp"
+
 namespace ridgeline {
 namespace {
 
@@ -87,6 +89,31 @@ TEST(GpsdDevicesTest, TheFirstReportIsUsableOnlyIfGpsdListsOneReceiver) {
     devices.add_message(first_report);
     EXPECT_EQ(devices.find_error().empty(), is_usable) << second_path;
   }
+}
+
+TEST(GpsdDevicesTest, ADeviceWithoutAFixDoesNotExcludeALaterReceiver) {
+  GpsdDevices devices("");
+  for (int index = 0; index < 20; ++index) {
+    devices.add_message(R"({"class":"TPV","device":"/dev/a","mode":1})");
+  }
+  devices.add_message(R"({"class":"PPS","device":"/dev/b"})");
+  EXPECT_TRUE(devices.add_message(second_report));
+  EXPECT_EQ(devices.find_error(), "");
+}
+
+TEST(GpsdDevicesTest, TheConfiguredPathMayBeASymbolicLink) {
+  TemporaryDirectory directory;
+  const std::string path = directory.write_file("ttyUSB0", "");
+  std::filesystem::create_symlink(path, directory.get_path() / "gps0");
+  GpsdDevices devices(directory.get_path() / "gps0");
+  EXPECT_TRUE(devices.add_message(R"({"class":"TPV","device":")" + path + "\"}"));
+  EXPECT_EQ(devices.find_error(), "");
+}
+
+TEST(GpsdDevicesTest, TheReceiversOwnPulseExcludesOthers) {
+  GpsdDevices devices = make_devices_with_one_receiver();
+  EXPECT_TRUE(devices.add_message(R"({"class":"PPS","device":"/dev/a"})"));
+  EXPECT_FALSE(devices.add_message(R"({"class":"PPS","device":"/dev/pps1"})"));
 }
 
 }  // namespace

@@ -194,7 +194,7 @@ def test_receiver_with_a_new_path_is_used_after_a_reconnect(incident, gpsd, prot
     radio = incident.start_radio(0, gpsd=gpsd.address, protocol=protocol)
     gpsd.accept_client()
     for _ in range(10):
-        gpsd.send_fix(int(time.time()), mode=1)
+        gpsd.send_fix(int(time.time()), mode=2)
     gpsd.connection.close()
     gpsd.accept_client(["replugged"])
     send_fixes_until_sample(radio, gpsd, {"replugged": 39.5})
@@ -223,3 +223,12 @@ def test_sigterm_ends_a_radio_whose_gpsd_accepts_no_connection(incident, gpsd):
         time.sleep(1)
         radio.process.terminate()
         assert radio.process.wait(timeout=30) == 0
+
+
+def test_position_that_the_receiver_marks_as_invalid_is_no_sample(incident, gpsd):
+    radio = incident.start_radio(0, gpsd=gpsd.address, gpsd_time="host")
+    gpsd.accept_client()
+    gpsd.connection.sendall(b"$GPGGA,060000.00,3930.0000,N,12100.0000,W,0,04,,500.0,M,,M,,\r\n")
+    gpsd.send_fix(wait_for_next_second())
+    wait_until(lambda: has_problem(radio, "as invalid") or radio.get_metric("gnss_samples_total"))
+    assert radio.get_metric("gnss_samples_total") == 0
