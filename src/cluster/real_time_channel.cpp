@@ -139,11 +139,13 @@ void RealTimeChannel::reserve_transceiver(const TransmitRequest& request) {
 }
 
 void RealTimeChannel::handle_local_frame(TransmitRequest request) {
+  const TransmitReceipt receipt{request.radio_id, request.start_time_us};
   request.start_time_us -= io_.get_origin_us();
   if (accept_local_frame(request)) {
     io_.send_to_peers(request);
     reserve_transceiver(request);
     queued_frames_.emplace(get_key(request), request);
+    io_.send_to_radio(request.radio_id, receipt);
   }
 }
 

@@ -1,59 +1,219 @@
 #include "daemon/bounded_http_server.hpp"
 
-#include <poll.h>
-
 #include <algorithm>
+#include <asio/read.hpp>
+#include <asio/write.hpp>
+#include <map>
+
+#include "daemon/tcp_status.hpp"
 
 namespace ridgeline {
 namespace {
 
-constexpr std::size_t max_request_byte_count = 32'768;
-
-/// Fails each read after `max_request_byte_count` bytes.
-class BoundedStream : public httplib::Stream {
- public:
-  explicit BoundedStream(httplib::Stream& stream) : stream_(stream) {}
-
-  ssize_t read(char* data, std::size_t size) override {
-    if (remaining_byte_count_ == 0) {
-      return -1;
-    }
-    const ssize_t byte_count = stream_.read(data, std::min(size, remaining_byte_count_));
-    remaining_byte_count_ -= static_cast<std::size_t>(std::max<ssize_t>(0, byte_count));
-    return byte_count;
-  }
-  ssize_t write(const char* data, std::size_t size) override { return stream_.write(data, size); }
-  [[nodiscard]] bool is_readable() const override { return stream_.is_readable(); }
-  [[nodiscard]] bool is_writable() const override { return stream_.is_writable(); }
-  [[nodiscard]] socket_t socket() const override { return stream_.socket(); }
-  void get_remote_ip_and_port(std::string& address, int& port) const override {
-    stream_.get_remote_ip_and_port(address, port);
-  }
-  void get_local_ip_and_port(std::string& address, int& port) const override {
-    stream_.get_local_ip_and_port(address, port);
-  }
-
- private:
-  httplib::Stream& stream_;
-  std::size_t remaining_byte_count_ = max_request_byte_count;
-};
+/// Applies to the arrival of a request, and to output that the client does not accept.
+constexpr std::chrono::seconds client_timeout{30};
+constexpr std::chrono::seconds close_timeout{2};
+constexpr std::chrono::seconds chunk_interval{1};
+constexpr std::chrono::milliseconds accept_retry_interval{100};
 
 }  // namespace
 
-bool BoundedHttpServer::process_and_close_socket(socket_t socket) {
-  // This is the library's only exported function that wraps a socket in a stream.
-  const bool is_served = httplib::detail::process_client_socket(
-      socket, read_timeout_sec_, read_timeout_usec_, write_timeout_sec_, write_timeout_usec_,
-      [this](httplib::Stream& stream) {
-        pollfd descriptor{stream.socket(), POLLIN, 0};
-        BoundedStream bounded_stream(stream);
-        bool is_closed = false;
-        return poll(&descriptor, 1, static_cast<int>(keep_alive_timeout_sec_ * 1000)) != 0 &&
-               process_request(bounded_stream, true, is_closed, nullptr);
-      });
-  shutdown(socket, SHUT_RDWR);
-  httplib::detail::close_socket(socket);
-  return is_served;
+struct BoundedHttpServer::Connection {
+  enum class State : std::uint8_t { receiving, received, responding, streaming, closed };
+
+  Connection(asio::ip::tcp::socket accepted_socket, std::uint64_t connection_number)
+      : socket(std::move(accepted_socket)),
+        timer(socket.get_executor()),
+        number(connection_number) {
+    asio::error_code ignored_error;
+    socket.non_blocking(true, ignored_error);
+    socket.set_option(asio::ip::tcp::no_delay(true), ignored_error);
+    set_tcp_output_timeout(socket.native_handle(), client_timeout);
+  }
+
+  /// Reads the available input. Returns true if that completes the request.
+  bool receive_request() {
+    if (state != State::receiving) {
+      return false;
+    }
+    // The clock is read first, so that a pause of this process does not count against the client.
+    const bool has_expired = std::chrono::steady_clock::now() >= deadline;
+    asio::error_code error;
+    asio::read(socket, asio::dynamic_buffer(input, max_request_byte_count), error);
+    if (error == asio::error::would_block && !has_expired &&
+        input.find("\n\r\n") == std::string::npos && input.find("\n\n") == std::string::npos) {
+      return false;
+    }
+    state = State::received;
+    return true;
+  }
+
+  void close_socket() {
+    state = State::closed;
+    asio::error_code ignored_error;
+    socket.close(ignored_error);
+    timer.cancel();
+  }
+
+  asio::ip::tcp::socket socket;
+  asio::steady_timer timer;
+  std::uint64_t number;
+  std::chrono::steady_clock::time_point deadline =
+      std::chrono::steady_clock::now() + client_timeout;
+  State state = State::receiving;
+  std::string input;
+  Response response;
+};
+
+BoundedHttpServer::BoundedHttpServer(const asio::ip::tcp::endpoint& endpoint,
+                                     Handler handle_request)
+    : handle_request_(std::move(handle_request)),
+      acceptor_(io_context_, endpoint),
+      port_(acceptor_.local_endpoint().port()) {
+  acceptor_.non_blocking(true);
+  wait_for_connection();
+  thread_ = std::thread([this] { io_context_.run(); });
+}
+
+BoundedHttpServer::~BoundedHttpServer() {
+  io_context_.stop();
+  thread_.join();
+}
+
+void BoundedHttpServer::wait_for_connection() {
+  const auto handle_wakeup = [this](const asio::error_code& /*error*/) {
+    serve_arrived_requests();
+    wait_for_connection();
+  };
+  if (has_accept_failed_) {
+    accept_timer_.expires_after(accept_retry_interval);
+    accept_timer_.async_wait(handle_wakeup);
+  } else {
+    acceptor_.async_wait(asio::socket_base::wait_read, handle_wakeup);
+  }
+}
+
+void BoundedHttpServer::wait_for_input(const ConnectionPointer& connection) {
+  connection->socket.async_wait(asio::socket_base::wait_read,
+                                [this, connection](const asio::error_code& /*error*/) {
+                                  serve_arrived_requests();
+                                  if (connection->state == Connection::State::receiving) {
+                                    wait_for_input(connection);
+                                  }
+                                });
+}
+
+void BoundedHttpServer::serve_arrived_requests() {
+  // Only a pass without a new request shows that no older one is left in the kernel.
+  while (receive_requests()) {
+  }
+  // Browsers open connections in advance, so the order of the handshakes only breaks ties. The
+  // iteration is backward, so that a tick of the kernel's clock cannot invert that order.
+  std::map<std::pair<std::chrono::milliseconds, std::uint64_t>, ConnectionPointer> arrivals;
+  std::for_each(connections_.rbegin(), connections_.rend(), [&](const auto& connection) {
+    if (connection->state == Connection::State::received) {
+      arrivals[{-get_tcp_input_age(connection->socket.native_handle()), connection->number}] =
+          connection;
+    }
+  });
+  for (const auto& [arrival, connection] : arrivals) {
+    connection->timer.cancel();
+    connection->response = handle_request_(
+        {connection->input, connection->number,
+         std::ranges::count(connections_, Connection::State::streaming, &Connection::state)});
+    connection->state = Connection::State::responding;
+    if (connection->response.get_next_chunk) {
+      connection->state = Connection::State::streaming;
+      connection->response.bytes += connection->response.get_next_chunk();
+    }
+    write_output(connection);
+  }
+}
+
+bool BoundedHttpServer::receive_requests() {
+  std::erase_if(connections_, [](const ConnectionPointer& connection) {
+    return connection->state == Connection::State::closed;
+  });
+  bool has_new_request = false;
+  for (const ConnectionPointer& connection : connections_) {
+    has_new_request = connection->receive_request() || has_new_request;
+  }
+  return accept_connections() || has_new_request;
+}
+
+bool BoundedHttpServer::accept_connections() {
+  bool has_new_request = false;
+  for (std::size_t count = 0; count < max_connection_count &&
+                              (connections_.size() <= max_connection_count || evict_connection());
+       ++count) {
+    asio::error_code error;
+    asio::ip::tcp::socket socket = acceptor_.accept(error);
+    has_accept_failed_ = error && error != asio::error::would_block;
+    if (error) {
+      break;
+    }
+    const ConnectionPointer connection = connections_.emplace_back(
+        std::make_shared<Connection>(std::move(socket), ++accepted_count_));
+    if (connection->receive_request()) {
+      has_new_request = true;
+      continue;
+    }
+    wait_for_input(connection);
+    connection->timer.expires_at(connection->deadline);
+    connection->timer.async_wait([this](const asio::error_code& timer_error) {
+      if (!timer_error) {
+        serve_arrived_requests();
+      }
+    });
+  }
+  return has_new_request;
+}
+
+bool BoundedHttpServer::evict_connection() {
+  const auto oldest = std::ranges::find_if(connections_, [](const ConnectionPointer& connection) {
+    return connection->state == Connection::State::receiving ||
+           connection->state == Connection::State::responding;
+  });
+  // Requests that queued during a pause must not displace a client that has just connected.
+  if (oldest == connections_.end() ||
+      std::ranges::count(connections_, Connection::State::received, &Connection::state) > 0) {
+    return false;
+  }
+  (*oldest)->close_socket();
+  connections_.erase(oldest);
+  return true;
+}
+
+void BoundedHttpServer::write_output(const ConnectionPointer& connection) {
+  asio::async_write(connection->socket, asio::buffer(connection->response.bytes),
+                    [this, connection](const asio::error_code& error, std::size_t /*byte_count*/) {
+                      if (error || connection->state == Connection::State::closed) {
+                        connection->close_socket();
+                      } else {
+                        finish_output(connection);
+                      }
+                    });
+}
+
+void BoundedHttpServer::finish_output(const ConnectionPointer& connection) {
+  if (connection->state == Connection::State::streaming) {
+    connection->timer.expires_after(chunk_interval);
+    connection->timer.async_wait([this, connection](const asio::error_code& /*error*/) {
+      connection->response.bytes = connection->response.get_next_chunk();
+      write_output(connection);
+    });
+    return;
+  }
+  std::string().swap(connection->response.bytes);
+  // Closing with unread input resets the connection, which can discard the response.
+  asio::error_code ignored_error;
+  connection->socket.shutdown(asio::socket_base::shutdown_send, ignored_error);
+  const auto close_socket = [connection](const auto&... /*result*/) { connection->close_socket(); };
+  asio::async_read(connection->socket,
+                   asio::dynamic_buffer(connection->input, 2 * max_request_byte_count),
+                   close_socket);
+  connection->timer.expires_after(close_timeout);
+  connection->timer.async_wait(close_socket);
 }
 
 }  // namespace ridgeline

@@ -7,11 +7,10 @@
 
 #include <algorithm>
 #include <charconv>
-#include <chrono>
 #include <nlohmann/json.hpp>
+#include <utility>
 
-#include "daemon/bounded_http_server.hpp"
-#include "daemon/file_descriptor.hpp"
+#include "daemon/http_codec.hpp"
 #include "daemon/monitoring.hpp"
 #include "daemon/view_formats.hpp"
 #include "scenario/input_error.hpp"
@@ -21,8 +20,6 @@
 namespace ridgeline {
 namespace {
 
-/// Each event stream occupies a thread; the others serve requests.
-constexpr std::size_t thread_count = HttpServer::max_event_stream_count + 6;
 constexpr const char* json_type = "application/json";
 
 void set_body(httplib::Response& response, std::string body, const std::string& content_type,
@@ -63,10 +60,25 @@ void refuse_method(const httplib::Request& request, httplib::Response& response,
             fmt::format("method {} is not one of {}", request.method, allowed_methods));
 }
 
+/// Unlike the library's accessor, it does not end the value at a decoded NUL.
+std::string get_header(const httplib::Request& request, const std::string& name) {
+  const auto header = request.headers.find(name);
+  return header == request.headers.end() ? "" : header->second;
+}
+
 /// Under DNS rebinding, the `Host` header carries the attacker's DNS name.
 bool is_allowed_host(std::string host, const std::vector<std::string>& host_names) {
-  host =
-      host.starts_with('[') ? host.substr(1, host.find(']') - 1) : host.substr(0, host.find(':'));
+  // The library decodes percent escapes, and the comparisons below end at a NUL.
+  if (host.find('\0') != std::string::npos) {
+    return false;
+  }
+  const std::size_t port_index = host.find_last_not_of("0123456789");
+  if (port_index != std::string::npos && host[port_index] == ':') {
+    host.resize(port_index);
+  }
+  if (host.starts_with('[') && host.ends_with(']')) {
+    host = host.substr(1, host.size() - 2);
+  }
   asio::error_code parse_error;
   asio::ip::make_address(host, parse_error);
   const auto is_equal = [&](const std::string& name) {
@@ -78,17 +90,48 @@ bool is_allowed_host(std::string host, const std::vector<std::string>& host_name
 
 /// Browsers name the requesting page in `Origin`. HTTPS is for a reverse proxy.
 bool is_cross_origin(const httplib::Request& request) {
-  const std::string origin = request.get_header_value("Origin");
-  const std::string host = request.get_header_value("Host");
+  const std::string origin = get_header(request, "Origin");
+  const std::string host = get_header(request, "Host");
   return request.has_header("Origin") && origin != "http://" + host && origin != "https://" + host;
 }
 
-/// The library has no option to turn off compression or range responses. Its Brotli setting is too
-/// slow for a view every second, and ranges of different views must not be combined.
-void disable_content_negotiation(const httplib::Request& request) {
-  auto& mutable_request = const_cast<httplib::Request&>(request);
-  mutable_request.headers.erase("Accept-Encoding");
-  mutable_request.ranges.clear();
+/// Gives a JSON body to the errors of the library's parser.
+void describe_parser_error(const httplib::Request& /*request*/, httplib::Response& response) {
+  if (response.body.empty()) {
+    set_error(response, response.status,
+              "the request is incomplete or malformed, has an unknown method, or exceeds 8 KiB in "
+              "a line or 32 KiB in total");
+  }
+}
+
+void describe_exception(const httplib::Request& /*request*/, httplib::Response& response,
+                        const std::exception_ptr& exception) {
+  try {
+    std::rethrow_exception(exception);
+  } catch (const std::exception& error) {
+    set_error(response, 500, error.what());
+  }
+}
+
+void set_emergency_response(httplib::Response& response, EmergencyResult result, bool is_raised) {
+  const std::string prefix = "the request was not applied: ";
+  switch (result) {
+    case EmergencyResult::applied:
+      set_body(response, nlohmann::json({{"emergency", is_raised}}).dump(), json_type, 202);
+      break;
+    case EmergencyResult::expired:
+      set_error(response, 409,
+                prefix +
+                    "deadline_uptime_ms has passed, boot_id is not that of the running radio, or "
+                    "the radio stalled for 5 s");
+      break;
+    case EmergencyResult::superseded:
+      set_error(response, 409, prefix + "the flag has been raised since the request began");
+      break;
+    case EmergencyResult::stopping:
+      set_error(response, 503, prefix + "the radio is shutting down");
+      break;
+  }
 }
 
 }  // namespace
@@ -97,67 +140,39 @@ HttpServer::HttpServer(HttpOptions options, const IncidentInfo& incident, RadioS
     : options_(std::move(options)),
       incident_(incident),
       radio_(radio),
-      server_(std::make_unique<BoundedHttpServer>()) {
+      codec_(std::make_unique<HttpCodec>()) {
   options_.host_names.push_back(options_.address.host);
-  server_->new_task_queue = [] { return new httplib::ThreadPool(thread_count); };
-  server_->set_keep_alive_timeout(1).set_tcp_nodelay(true);
-  server_->set_default_headers(
-      {{"Cache-Control", "no-store"},
-       {"Content-Security-Policy",
-        "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'"},
-       {"Cross-Origin-Resource-Policy", "same-origin"},
-       {"X-Content-Type-Options", "nosniff"}});
+  codec_->set_error_handler(describe_parser_error).set_exception_handler(describe_exception);
+  codec_->set_default_headers({{"Cache-Control", "no-store"},
+                               {"Content-Security-Policy",
+                                "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'"},
+                               {"Cross-Origin-Resource-Policy", "same-origin"},
+                               {"X-Content-Type-Options", "nosniff"}});
   // This hook runs before a request body is read, so no body is ever buffered.
-  server_->set_pre_routing_handler([this](const auto& request, auto& response) {
+  codec_->set_pre_routing_handler([this](const auto& request, auto& response) {
     handle_request(request, response);
     return httplib::Server::HandlerResponse::Handled;
   });
   bind_socket();
-  accept_thread_ = std::thread([this] {
-    if (!server_->listen_after_bind()) {
-      spdlog::error(
-          "accept failed on {}; the radio keeps running, but serves no HTTP until a restart",
-          format_network_address(options_.address));
-    }
-  });
-  // `stop` has no effect before the accept loop runs.
-  while (!server_->is_running()) {
-    std::this_thread::sleep_for(std::chrono::milliseconds(1));
-  }
 }
 
-HttpServer::~HttpServer() {
-  {
-    const std::scoped_lock lock(stop_mutex_);
-    is_stopping_ = true;
-  }
-  stop_condition_.notify_all();
-  server_->stop();
-  accept_thread_.join();
-}
+HttpServer::~HttpServer() = default;
 
 void HttpServer::bind_socket() {
   const asio::ip::address address = resolve_host(options_.address);
-  // The library's default, SO_REUSEPORT, would let two radios answer on one port.
-  int listener = -1;
-  server_->set_socket_options([&listener](int socket) {
-    const int is_enabled = 1;
-    setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
-    listener = socket;
-  });
-  int port = options_.address.port;
-  if (port == 0) {
-    port = server_->bind_to_any_port(address.to_string());
-  } else if (!server_->bind_to_port(address.to_string(), port)) {
-    port = -1;
-  }
-  if (port < 0) {
+  const auto create_response = [this](const BoundedHttpServer::Request& request) {
+    current_request_ = request;
+    current_response_.bytes = codec_->create_response(request.head);
+    return std::exchange(current_response_, {});
+  };
+  try {
+    options_.address.port =
+        server_.emplace(asio::ip::tcp::endpoint(address, options_.address.port), create_response)
+            .get_port();
+  } catch (const std::system_error& error) {
     throw InputError(fmt::format("cannot listen on {}: {}; select another address with --http",
-                                 format_network_address(options_.address), get_errno_message()));
+                                 format_network_address(options_.address), error.code().message()));
   }
-  // The library's backlog of 5 overflows when a browser loads the page.
-  listen(listener, SOMAXCONN);
-  options_.address.port = static_cast<std::uint16_t>(port);
   if (!address.is_loopback()) {
     spdlog::warn("anyone who reaches {} can read all positions and set this radio's emergency flag",
                  format_network_address(options_.address));
@@ -165,22 +180,25 @@ void HttpServer::bind_socket() {
 }
 
 void HttpServer::handle_request(const httplib::Request& request, httplib::Response& response) {
-  disable_content_negotiation(request);
-  const std::string host = request.get_header_value("Host");
+  const std::string host = get_header(request, "Host");
   if (!is_allowed_host(host, options_.host_names)) {
     set_error(response, 403, fmt::format("host '{}' is not allowed; see --http-host", host));
   } else if (is_cross_origin(request)) {
     set_error(response, 403, "cross-origin requests are not allowed");
+  } else if (request.get_header_value<std::uint64_t>("Content-Length") >
+             BoundedHttpServer::max_request_byte_count) {
+    set_error(response, 413, "Content-Length exceeds 32 KiB; no request needs a body");
   } else if (request.path == "/api/emergency") {
     serve_emergency(request, response);
   } else if (request.method == "GET" || request.method == "HEAD") {
-    serve_resource(request.path, response);
+    serve_resource(request, response);
   } else {
     refuse_method(request, response, "GET, HEAD");
   }
 }
 
-void HttpServer::serve_resource(const std::string& path, httplib::Response& response) {
+void HttpServer::serve_resource(const httplib::Request& request, httplib::Response& response) {
+  const std::string& path = request.path;
   if (path == "/api/view.bin") {
     set_body(response, encode_view_snapshot(radio_.get_view()), "application/octet-stream");
   } else if (path == "/api/view") {
@@ -194,7 +212,7 @@ void HttpServer::serve_resource(const std::string& path, httplib::Response& resp
   } else if (path == "/api/terrain" && incident_.terrain) {
     set_body(response, format_terrain_json(*incident_.terrain), json_type);
   } else if (path == "/api/events") {
-    serve_events(response);
+    serve_events(request, response);
   } else if (path == "/health") {
     serve_health(response);
   } else if (path == "/metrics") {
@@ -207,27 +225,24 @@ void HttpServer::serve_resource(const std::string& path, httplib::Response& resp
   }
 }
 
-void HttpServer::serve_events(httplib::Response& response) {
-  if (++event_stream_count_ > max_event_stream_count) {
-    --event_stream_count_;
+void HttpServer::serve_events(const httplib::Request& request, httplib::Response& response) {
+  if (current_request_.stream_count >= max_event_stream_count) {
     set_error(response, 503,
               fmt::format("{} event streams are open; poll /api/view", max_event_stream_count));
     return;
   }
   response.status = 200;
+  // The library writes only the headers.
   response.set_chunked_content_provider(
       "text/event-stream",
-      [this](std::size_t /*offset*/, httplib::DataSink& sink) {
-        const std::string event =
-            "event: view\ndata: " + format_view_json(incident_, radio_.get_view()) + "\n\n";
-        if (!sink.write(event.data(), event.size())) {
-          return false;
-        }
-        std::unique_lock lock(stop_mutex_);
-        return !stop_condition_.wait_for(lock, std::chrono::seconds(1),
-                                         [this] { return is_stopping_; });
-      },
-      [this](bool /*is_complete*/) { --event_stream_count_; });
+      [](std::size_t /*offset*/, httplib::DataSink& /*sink*/) { return false; });
+  if (request.method == "GET") {
+    current_response_.get_next_chunk = [this] {
+      const std::string event =
+          "event: view\ndata: " + format_view_json(incident_, radio_.get_view()) + "\n\n";
+      return fmt::format("{:x}\r\n{}\r\n", event.size(), event);
+    };
+  }
 }
 
 void HttpServer::serve_health(httplib::Response& response) {
@@ -242,21 +257,30 @@ void HttpServer::serve_emergency(const httplib::Request& request, httplib::Respo
     refuse_method(request, response, "PUT, DELETE");
     return;
   }
-  const bool is_raised = request.method == "PUT";
-  if (!request.has_param("boot_id") && !request.has_param("deadline_uptime_ms")) {
-    radio_.set_emergency(is_raised);
-  } else if (const std::optional<RequestDeadline> deadline = parse_deadline(request); !deadline) {
+  EmergencyRequest emergency{request.method == "PUT", parse_deadline(request)};
+  if (!emergency.deadline &&
+      (request.has_param("boot_id") || request.has_param("deadline_uptime_ms"))) {
     set_error(response, 400,
               "a deadline needs both boot_id (hexadecimal) and deadline_uptime_ms (a "
               "non-negative integer)");
     return;
-  } else if (!radio_.set_emergency_before(is_raised, *deadline)) {
-    set_error(response, 409,
-              "the request was not applied: deadline_uptime_ms has passed, or boot_id is not that "
-              "of the running radio");
+  }
+  if (request.has_param("raise_count") &&
+      (!emergency.deadline || !parse_integer(request.get_param_value("raise_count"), 10,
+                                             emergency.raise_count.emplace()))) {
+    set_error(response, 400, "raise_count must be a non-negative integer, and needs a deadline");
     return;
   }
-  set_body(response, nlohmann::json({{"emergency", is_raised}}).dump(), json_type, 202);
+  // The network can delay an abandoned clear until after the client's next request.
+  const bool is_superseded = !emergency.is_raised && !emergency.raise_count &&
+                             current_request_.connection_number < raise_connection_number_;
+  const EmergencyResult result =
+      is_superseded ? EmergencyResult::superseded : radio_.set_emergency(emergency);
+  if (emergency.is_raised && result == EmergencyResult::applied) {
+    raise_connection_number_ =
+        std::max(raise_connection_number_, current_request_.connection_number);
+  }
+  set_emergency_response(response, result, emergency.is_raised);
 }
 
 }  // namespace ridgeline

@@ -1,24 +1,23 @@
 #pragma once
 
-#include <atomic>
-#include <condition_variable>
 #include <memory>
-#include <mutex>
+#include <optional>
 #include <string>
-#include <thread>
 #include <vector>
 
+#include "daemon/bounded_http_server.hpp"
 #include "daemon/incident_info.hpp"
 #include "daemon/network_address.hpp"
 #include "daemon/radio_service.hpp"
 
 namespace httplib {
-class Server;
 struct Request;
 struct Response;
 }  // namespace httplib
 
 namespace ridgeline {
+
+class HttpCodec;
 
 struct HttpOptions {
   /// Port 0 selects a free port.
@@ -27,7 +26,7 @@ struct HttpOptions {
   std::vector<std::string> host_names;
 };
 
-/// Serves the HTTP API of docs/radio.md on its own threads, from construction to destruction.
+/// Serves the HTTP API of docs/radio.md on its own thread, from construction to destruction.
 class HttpServer {
  public:
   static constexpr int max_event_stream_count = 4;
@@ -42,20 +41,22 @@ class HttpServer {
  private:
   void bind_socket();
   void handle_request(const httplib::Request& request, httplib::Response& response);
-  void serve_resource(const std::string& path, httplib::Response& response);
-  void serve_events(httplib::Response& response);
+  void serve_resource(const httplib::Request& request, httplib::Response& response);
+  void serve_events(const httplib::Request& request, httplib::Response& response);
   void serve_health(httplib::Response& response);
   void serve_emergency(const httplib::Request& request, httplib::Response& response);
 
   HttpOptions options_;
   const IncidentInfo& incident_;
   RadioService& radio_;
-  std::unique_ptr<httplib::Server> server_;
-  std::atomic<int> event_stream_count_ = 0;
-  std::mutex stop_mutex_;
-  std::condition_variable stop_condition_;
-  bool is_stopping_ = false;
-  std::thread accept_thread_;
+  std::unique_ptr<HttpCodec> codec_;
+  /// The request that `codec_` is processing, and its response.
+  BoundedHttpServer::Request current_request_;
+  BoundedHttpServer::Response current_response_;
+  /// The highest `connection_number` of an applied raise.
+  std::uint64_t raise_connection_number_ = 0;
+  /// Its thread uses the other members, so it is the last one.
+  std::optional<BoundedHttpServer> server_;
 };
 
 }  // namespace ridgeline

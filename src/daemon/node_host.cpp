@@ -22,6 +22,8 @@ constexpr std::int64_t min_carrier_timeout_us = 1000;
 constexpr std::int64_t medium_silence_warning_s = 5;
 /// An HTTP thread waits no longer for the node's thread, which may have stopped.
 constexpr std::int64_t max_request_wait_us = 5 * microseconds_per_second;
+constexpr std::int64_t max_shutdown_delay_us = 2 * microseconds_per_second;
+constexpr std::chrono::milliseconds shutdown_poll_interval{10};
 
 std::uint64_t read_entropy() {
   std::uint64_t value = 0;
@@ -48,7 +50,11 @@ template <typename Handler>
 void NodeHost::dispatch_event(const Handler& handler) {
   const std::scoped_lock lock(mutex_);
   event_time_us_ = get_local_time_us();
+  event_frame_starts_us_.clear();
   handler(event_time_us_);
+  if (std::exchange(has_event_sent_request_, false)) {
+    request_frame_starts_us_ = event_frame_starts_us_;
+  }
   if (is_status_due_ && http_port_ != 0) {
     send_status();
   }
@@ -102,7 +108,8 @@ ViewSnapshot NodeHost::get_view() {
   view.uptime_us = get_local_time_us();
   view.host_boot_time_us = boot_time_us_ + view.uptime_us;
   view.is_relay = node_->is_relay();
-  view.own_status = node_->get_status(view.uptime_us);
+  view.own_status = get_own_status(view.uptime_us);
+  view.raise_count = raise_count_;
   node_->get_view(view.uptime_us, view.entries);
   return view;
 }
@@ -116,37 +123,86 @@ RadioStatistics NodeHost::get_statistics() {
   return statistics_;
 }
 
-void NodeHost::set_emergency(bool is_raised) {
-  asio::post(io_context_, [this, is_raised] {
-    dispatch_event([&](LocalTimeUs now_us) { handle_emergency_request(now_us, is_raised); });
-  });
+NodeStatus NodeHost::get_own_status(LocalTimeUs now_us) const {
+  NodeStatus status = node_->get_status(now_us);
+  if (status.emergency_delivery == EmergencyDelivery::sent && !is_request_transmitted_) {
+    status.emergency_delivery = EmergencyDelivery::pending;
+  }
+  return status;
 }
 
-bool NodeHost::set_emergency_before(bool is_raised, RequestDeadline deadline) {
-  // Guarded by `mutex_`. Whichever thread sets it first decides whether the request is applied.
-  const auto is_applied = std::make_shared<std::optional<bool>>();
-  asio::post(io_context_, [this, is_raised, deadline, is_applied] {
+EmergencyResult NodeHost::set_emergency(const EmergencyRequest& request) {
+  // Whichever thread sets it first decides whether the request is applied.
+  const auto result = std::make_shared<std::optional<EmergencyResult>>();
+  asio::post(io_context_, [this, request, result] {
     dispatch_event([&](LocalTimeUs now_us) {
-      *is_applied =
-          is_applied->value_or(deadline.boot_id == boot_id_ && now_us <= deadline.uptime_us);
-      if (**is_applied) {
-        handle_emergency_request(now_us, is_raised);
+      std::unique_lock lock(request_mutex_);
+      *result = result->value_or(check_request(now_us, request));
+      if (*result == EmergencyResult::applied) {
+        lock.unlock();
+        link_.send(EmergencyLogEntry{options_.provisioning.radio_id, boot_time_us_ + now_us,
+                                     request.is_raised});
+        handle_emergency_request(now_us, request.is_raised);
+        spdlog::warn("emergency flag {} requested", request.is_raised ? "raise" : "clear");
       }
     });
     request_decided_.notify_all();
   });
-  std::unique_lock lock(mutex_);
-  const std::chrono::microseconds timeout(
-      std::clamp<std::int64_t>(deadline.uptime_us - get_local_time_us(), 0, max_request_wait_us));
-  request_decided_.wait_for(lock, timeout, [&] { return is_applied->has_value(); });
-  *is_applied = is_applied->value_or(false);
-  return **is_applied;
+  const std::chrono::microseconds timeout(std::clamp<std::int64_t>(
+      (request.deadline ? request.deadline->uptime_us : no_timeout) - get_local_time_us(), 0,
+      max_request_wait_us));
+  std::unique_lock lock(request_mutex_);
+  request_decided_.wait_for(lock, timeout, [&] { return result->has_value() || is_stopping_; });
+  *result = result->value_or(is_stopping_ ? EmergencyResult::stopping : EmergencyResult::expired);
+  return **result;
+}
+
+EmergencyResult NodeHost::check_request(LocalTimeUs now_us, const EmergencyRequest& request) const {
+  if (is_stopping_) {
+    return EmergencyResult::stopping;
+  }
+  if (request.deadline &&
+      (request.deadline->boot_id != boot_id_ || now_us > request.deadline->uptime_us)) {
+    return EmergencyResult::expired;
+  }
+  return request.raise_count.value_or(raise_count_) == raise_count_ ? EmergencyResult::applied
+                                                                    : EmergencyResult::superseded;
 }
 
 void NodeHost::handle_emergency_request(LocalTimeUs now_us, bool is_raised) {
-  link_.send(EmergencyLogEntry{options_.provisioning.radio_id, boot_time_us_ + now_us, is_raised});
+  const bool was_raised = node_->get_status(now_us).is_emergency_requested;
   node_->handle_emergency(now_us, is_raised);
-  spdlog::warn("emergency flag {} requested", is_raised ? "raise" : "clear");
+  if (is_raised != was_raised ||
+      node_->get_status(now_us).emergency_delivery == EmergencyDelivery::pending) {
+    is_request_transmitted_ = false;
+    request_frame_starts_us_.clear();
+  }
+  has_emergency_request_ = true;
+  raise_count_ += is_raised ? 1 : 0;
+}
+
+void NodeHost::begin_shutdown() {
+  {
+    const std::scoped_lock lock(request_mutex_);
+    is_stopping_ = true;
+  }
+  request_decided_.notify_all();
+  schedule_shutdown(get_local_time_us() + max_shutdown_delay_us);
+}
+
+void NodeHost::schedule_shutdown(LocalTimeUs deadline_us) {
+  const std::scoped_lock lock(mutex_);
+  const LocalTimeUs now_us = get_local_time_us();
+  const NodeStatus status = get_own_status(now_us);
+  const bool is_request_complete = status.is_emergency_acknowledged && !statistics_.sync_start_us &&
+                                   status.emergency_delivery != EmergencyDelivery::pending;
+  if (!has_emergency_request_ || is_request_complete || now_us >= deadline_us) {
+    io_context_.stop();
+    return;
+  }
+  shutdown_timer_.expires_after(shutdown_poll_interval);
+  shutdown_timer_.async_wait(
+      [this, deadline_us](const asio::error_code& /*error*/) { schedule_shutdown(deadline_us); });
 }
 
 void NodeHost::transmit(const Transmission& transmission) {
@@ -156,6 +212,7 @@ void NodeHost::transmit(const Transmission& transmission) {
                           .is_relayed = transmission.is_relayed,
                           .purpose_bytes = transmission.purpose_bytes,
                           .payload = {transmission.payload.begin(), transmission.payload.end()}};
+  event_frame_starts_us_.push_back(transmission.start_us);
   if (!transmission.idle_from_us) {
     count_sent_frame(transmission.payload.size());
     link_.send(std::move(request));
@@ -315,6 +372,8 @@ void NodeHost::handle_message(LocalTimeUs now_us, const std::optional<LinkMessag
     handle_frame(now_us, *frame);
   } else if (const auto* result = std::get_if<TransmitResult>(&*message)) {
     handle_transmit_result(now_us, *result);
+  } else if (const auto* receipt = std::get_if<TransmitReceipt>(&*message)) {
+    confirm_frame(receipt->start_time_us - boot_time_us_);
   } else if (const auto* sample = std::get_if<GnssDelivery>(&*message)) {
     if (options_.uses_medium_gnss) {
       handle_gnss_sample(now_us, *sample);
@@ -326,7 +385,7 @@ void NodeHost::handle_message(LocalTimeUs now_us, const std::optional<LinkMessag
       spdlog::info("the medium replies again");
     }
   } else if (const auto* emergency = std::get_if<EmergencyInput>(&*message)) {
-    node_->handle_emergency(now_us, emergency->is_raised);
+    handle_emergency_request(now_us, emergency->is_raised);
   }
 }
 
@@ -354,6 +413,14 @@ void NodeHost::handle_transmit_result(LocalTimeUs now_us, const TransmitResult& 
     ++statistics_.dropped_conditional_frame_count;
   }
   node_->handle_transmit_result(now_us, frame.key(), result.is_sent);
+  if (result.is_sent) {
+    confirm_frame(frame.key());
+  }
+}
+
+void NodeHost::confirm_frame(LocalTimeUs start_us) {
+  is_request_transmitted_ = is_request_transmitted_ || has_event_sent_request_ ||
+                            std::ranges::count(request_frame_starts_us_, start_us) > 0;
 }
 
 void NodeHost::handle_gnss_sample(LocalTimeUs now_us, const GnssDelivery& delivery) {

@@ -9,6 +9,7 @@
 #include <memory>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "daemon/medium_link.hpp"
 #include "daemon/radio_service.hpp"
@@ -40,6 +41,9 @@ class NodeHost final : public RadioService, private Platform {
 
   /// Starts announcing the radio and its `http_port` to the medium. Call before `io_context` runs.
   void start(std::uint16_t http_port);
+  /// Refuses further emergency requests, and stops `io_context` once the last one is stored and
+  /// transmitted, or after 2 s. Call on the thread of `io_context`.
+  void begin_shutdown();
   /// Thread-safe.
   void post_gnss_sample(const GnssDelivery& delivery);
   /// Records why the GNSS source gave no sample. Thread-safe.
@@ -47,8 +51,7 @@ class NodeHost final : public RadioService, private Platform {
 
   ViewSnapshot get_view() override;
   RadioStatistics get_statistics() override;
-  void set_emergency(bool is_raised) override;
-  bool set_emergency_before(bool is_raised, RequestDeadline deadline) override;
+  EmergencyResult set_emergency(const EmergencyRequest& request) override;
 
  private:
   void transmit(const Transmission& transmission) override;
@@ -61,6 +64,7 @@ class NodeHost final : public RadioService, private Platform {
   void start_sync() override;
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
+  void record_emergency_transmission() override { has_event_sent_request_ = true; }
 
   [[nodiscard]] LocalTimeUs get_local_time_us() const { return get_host_time_us() - boot_time_us_; }
   /// Calls `handler(now_us)` with the mutex held, and then follows the node's next timeout.
@@ -68,9 +72,15 @@ class NodeHost final : public RadioService, private Platform {
   void dispatch_event(const Handler& handler);
   void schedule_timeout();
   void schedule_status();
+  void schedule_shutdown(LocalTimeUs deadline_us);
   void send_status();
   void count_sent_frame(std::size_t payload_bytes);
+  /// Call when the medium has transmitted the frame with this `start_us`.
+  void confirm_frame(LocalTimeUs start_us);
   void check_no_sync_in_progress() const;
+  [[nodiscard]] NodeStatus get_own_status(LocalTimeUs now_us) const;
+  [[nodiscard]] EmergencyResult check_request(LocalTimeUs now_us,
+                                              const EmergencyRequest& request) const;
 
   void handle_timer(LocalTimeUs now_us);
   void handle_emergency_request(LocalTimeUs now_us, bool is_raised);
@@ -86,6 +96,7 @@ class NodeHost final : public RadioService, private Platform {
   MediumLink link_;
   asio::steady_timer timeout_timer_;
   asio::steady_timer status_timer_;
+  asio::steady_timer shutdown_timer_{io_context_};
   LocalTimeUs scheduled_timeout_us_ = no_timeout;
   /// The `now_us` of the call to the node that is in progress.
   LocalTimeUs event_time_us_ = 0;
@@ -93,6 +104,15 @@ class NodeHost final : public RadioService, private Platform {
   LocalTimeUs node_timeout_us_ = no_timeout;
   /// The payload sizes of the conditional frames that await their result, by start time.
   std::map<LocalTimeUs, std::size_t> conditional_sizes_;
+  /// The start times of the frames that the call in progress has submitted.
+  std::vector<LocalTimeUs> event_frame_starts_us_;
+  bool has_event_sent_request_ = false;
+  /// The start times of the last frames with the emergency request.
+  std::vector<LocalTimeUs> request_frame_starts_us_;
+  /// True once the medium has confirmed a frame with the last emergency request.
+  bool is_request_transmitted_ = false;
+  bool has_emergency_request_ = false;
+  std::uint64_t raise_count_ = 0;
   /// Periodic status messages, one a second, since the medium's last reply.
   std::int64_t unanswered_status_count_ = 0;
   std::uint16_t http_port_ = 0;
@@ -103,7 +123,10 @@ class NodeHost final : public RadioService, private Platform {
 
   /// Guards `node_` and `statistics_`. The clock is read under it, so `now_us` never decreases.
   std::mutex mutex_;
+  /// Guards `is_stopping_` and the result of a request. It is never held while the node runs.
+  std::mutex request_mutex_;
   std::condition_variable request_decided_;
+  bool is_stopping_ = false;
   RadioStatistics statistics_;
   std::unique_ptr<Node> node_;
   asio::thread_pool sync_thread_{1};

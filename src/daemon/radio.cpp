@@ -2,14 +2,14 @@
 
 #include <fmt/format.h>
 #include <malloc.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <asio/signal_set.hpp>
 #include <csignal>
-#include <cstdio>
 #include <functional>
 
+#include "daemon/background_writer.hpp"
 #include "daemon/gpsd_client.hpp"
 #include "daemon/node_host.hpp"
 #include "daemon/radio_lock.hpp"
@@ -55,20 +55,16 @@ std::optional<GpsdClient> start_gpsd_client(const RadioConfiguration& configurat
 }  // namespace
 
 void run_radio(const RadioConfiguration& configuration) {
-  spdlog::set_default_logger(
-      spdlog::stderr_logger_mt(fmt::format("radio {}", configuration.provisioning.radio_id)));
+  const BackgroundLogger logger(fmt::format("radio {}", configuration.provisioning.radio_id));
+  BackgroundWriter standard_output(STDOUT_FILENO);
   // A file size limit must fail a sync, as a full disk does, and not end the process.
   std::signal(SIGXFSZ, SIG_IGN);
-  // Otherwise each HTTP thread keeps the memory of its largest response, 2.6 MiB in all.
+  // Otherwise each thread keeps the memory of its largest output.
   mallopt(M_ARENA_MAX, 1);
   const Provisioning provisioning = get_checked_provisioning(configuration);
 
   asio::io_context io_context(1);
   asio::signal_set signals(io_context, SIGINT, SIGTERM);
-  signals.async_wait([&](const asio::error_code& /*error*/, int signal_number) {
-    spdlog::info("stopping on {}", signal_number == SIGINT ? "SIGINT" : "SIGTERM");
-    io_context.stop();
-  });
 
   const FileDescriptor radio_id_lock = lock_radio_id(provisioning, configuration.medium);
   StateStore store(configuration.state_directory, provisioning, configuration.protocol.get_name(),
@@ -83,8 +79,12 @@ void run_radio(const RadioConfiguration& configuration) {
                        configuration.incident, host);
   }
   host.start(server.get_address().port);
-  fmt::print("listening on http://{}\n", format_network_address(server.get_address()));
-  std::fflush(stdout);
+  signals.async_wait([&](const asio::error_code& /*error*/, int signal_number) {
+    spdlog::info("stopping on {}", signal_number == SIGINT ? "SIGINT" : "SIGTERM");
+    host.begin_shutdown();
+  });
+  standard_output.write_line(
+      fmt::format("listening on http://{}\n", format_network_address(server.get_address())));
   io_context.run();
 }
 

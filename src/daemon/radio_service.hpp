@@ -58,6 +58,15 @@ struct RequestDeadline {
   LocalTimeUs uptime_us = 0;
 };
 
+struct EmergencyRequest {
+  bool is_raised = false;
+  std::optional<RequestDeadline> deadline = std::nullopt;
+  /// If set, the request applies only while `ViewSnapshot::raise_count` has this value.
+  std::optional<std::uint64_t> raise_count = std::nullopt;
+};
+
+enum class EmergencyResult : std::uint8_t { applied, expired, superseded, stopping };
+
 /// What the HTTP server and the Cursor on Target sender use of a radio. Thread-safe.
 class RadioService {
  public:
@@ -66,11 +75,9 @@ class RadioService {
   /// Takes the view at the time of the call.
   virtual ViewSnapshot get_view() = 0;
   virtual RadioStatistics get_statistics() = 0;
-  /// Returns before the protocol has stored or transmitted the flag.
-  virtual void set_emergency(bool is_raised) = 0;
-  /// Like `set_emergency`, but waits until the protocol has the request. Returns false if that was
-  /// not possible by `deadline`; the request then never takes effect.
-  [[nodiscard]] virtual bool set_emergency_before(bool is_raised, RequestDeadline deadline) = 0;
+  /// Waits until the protocol has the request, but not until it has stored or transmitted it.
+  /// With any result but `applied`, the request never takes effect.
+  [[nodiscard]] virtual EmergencyResult set_emergency(const EmergencyRequest& request) = 0;
 };
 
 }  // namespace ridgeline

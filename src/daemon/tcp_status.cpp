@@ -8,6 +8,17 @@
 #include <sys/socket.h>
 
 namespace ridgeline {
+namespace {
+
+/// All fields are 0 if `descriptor` is not a TCP socket.
+tcp_info read_tcp_info(int descriptor) {
+  tcp_info info{};
+  socklen_t info_size = sizeof(info);
+  getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size);
+  return info;
+}
+
+}  // namespace
 
 bool has_unacknowledged_output(int descriptor) {
   int byte_count = 0;
@@ -17,14 +28,21 @@ bool has_unacknowledged_output(int descriptor) {
 bool is_tcp_peer_silent(int descriptor, std::chrono::milliseconds timeout) {
   // `TCP_ESTABLISHED` of <netinet/tcp.h>, which conflicts with <linux/tcp.h>.
   constexpr int established_state = 1;
-  tcp_info info{};
-  socklen_t info_size = sizeof(info);
-  if (getsockopt(descriptor, IPPROTO_TCP, TCP_INFO, &info, &info_size) != 0 ||
-      info.tcpi_state != established_state) {
+  const tcp_info info = read_tcp_info(descriptor);
+  if (info.tcpi_state != established_state) {
     return true;
   }
   return info.tcpi_unacked > 0 && info.tcpi_snd_wnd > 0 &&
          std::chrono::milliseconds(info.tcpi_last_ack_recv) >= timeout;
+}
+
+std::chrono::milliseconds get_tcp_input_age(int descriptor) {
+  return std::chrono::milliseconds(read_tcp_info(descriptor).tcpi_last_data_recv);
+}
+
+void set_tcp_output_timeout(int descriptor, std::chrono::milliseconds timeout) {
+  const auto timeout_ms = static_cast<unsigned>(timeout.count());
+  setsockopt(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(timeout_ms));
 }
 
 }  // namespace ridgeline

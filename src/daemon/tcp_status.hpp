@@ -12,4 +12,10 @@ bool has_unacknowledged_output(int descriptor);
 /// kernel probes it, and fails the connection if the probes get no reply.
 bool is_tcp_peer_silent(int descriptor, std::chrono::milliseconds timeout);
 
+/// Returns the time since the last data arrived, in whole ticks of the kernel's clock.
+std::chrono::milliseconds get_tcp_input_age(int descriptor);
+
+/// Makes the connection fail once its peer has accepted no pending output for `timeout`.
+void set_tcp_output_timeout(int descriptor, std::chrono::milliseconds timeout);
+
 }  // namespace ridgeline

@@ -47,7 +47,8 @@ void append_entry_json(std::string& json, const IncidentInfo& incident, std::siz
   json += '}';
 }
 
-Json make_status_json(const NodeStatus& status) {
+Json make_status_json(const ViewSnapshot& view) {
+  const NodeStatus& status = view.own_status;
   return {
       {"visibility_fault",
        visibility_fault_names.at(static_cast<std::size_t>(status.visibility_fault))},
@@ -55,6 +56,7 @@ Json make_status_json(const NodeStatus& status) {
       {"is_emergency_acknowledged", status.is_emergency_acknowledged},
       {"emergency_delivery",
        emergency_delivery_names.at(static_cast<std::size_t>(status.emergency_delivery))},
+      {"raise_count", view.raise_count},
       {"is_battery_low", status.is_battery_low},
       {"battery_runtime_s", status.battery_runtime_s ? Json(*status.battery_runtime_s) : Json()}};
 }
@@ -171,7 +173,7 @@ std::string format_view_json(const IncidentInfo& incident, const ViewSnapshot& v
       R"({{"version":{},"observer":{},"boot_id":"{:016x}","uptime_ms":{},"host_unix_ms":{},)"
       R"("own_status":{},"entries":[)",
       api_version, view.observer, view.boot_id, view.uptime_us / 1000,
-      view.host_unix_time_us / 1000, make_status_json(view.own_status).dump());
+      view.host_unix_time_us / 1000, make_status_json(view).dump());
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     json += radio_id == 0 ? "" : ",";
     append_entry_json(json, incident, radio_id, view.entries[radio_id]);

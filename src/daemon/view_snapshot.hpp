@@ -24,6 +24,8 @@ struct ViewSnapshot {
   bool is_relay = false;
   /// Not part of the binary encoding.
   NodeStatus own_status{};
+  /// The number of raise requests since the boot. Not part of the binary encoding.
+  std::uint64_t raise_count = 0;
   /// Indexed by subject.
   std::vector<MapEntry> entries;
 };

@@ -156,10 +156,18 @@ struct TransmitResult {
   auto get_fields() { return std::tie(radio_id, start_time_us, is_sent); }
 };
 
+/// Medium to radio: the `TransmitRequest` with this `start_time_us` is accepted for transmission.
+struct TransmitReceipt {
+  RadioId radio_id = 0;
+  HostTimeUs start_time_us = 0;
+
+  auto get_fields() { return std::tie(radio_id, start_time_us); }
+};
+
 /// The alternative's index is the type byte on the wire: only append.
 using LinkMessage =
     std::variant<RadioStatus, TransmitRequest, ReportLogEntry, FrameDelivery, GnssDelivery,
                  MediumStatus, EmergencyInput, CarrierQuery, CarrierReply, EmergencyLogEntry,
-                 ConditionalRequest, TransmitResult>;
+                 ConditionalRequest, TransmitResult, TransmitReceipt>;
 
 }  // namespace ridgeline

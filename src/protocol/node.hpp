@@ -91,6 +91,9 @@ class Platform {
   /// `confirmed_time_s` is `fix`, or is within the error bound of the prediction from `fix`.
   virtual void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) = 0;
   virtual void count_refusal(Refusal reason, std::uint32_t count) = 0;
+  /// The frames that the running handler queues, or the one whose result it handles, carry the
+  /// emergency request. A host that can lose a queued frame shows `sent` only once one has left.
+  virtual void record_emergency_transmission() {}
 
   /// A simulator returns a cache that its nodes share, valid until the node's handler returns.
   /// It changes no result. A host of one node gains nothing from it.

@@ -20,7 +20,7 @@ MARKUP_NAME = "<i>O'Neil & \"Zoë\"</i>"
 # The link's message types, in the order of `LinkMessage`.
 RADIO_STATUS, TRANSMIT_REQUEST, _, FRAME_DELIVERY, GNSS_DELIVERY, MEDIUM_STATUS = range(6)
 CARRIER_QUERY, CARRIER_REPLY = 7, 8
-CONDITIONAL_REQUEST, TRANSMIT_RESULT = 10, 11
+CONDITIONAL_REQUEST, TRANSMIT_RESULT, TRANSMIT_RECEIPT = 10, 11, 12
 TRANSMIT_HEADER = struct.Struct("<HqB?7f")
 
 
@@ -70,7 +70,8 @@ class FakeMedium(threading.Thread):
             end_us = struct.unpack_from("<Hqq", fields)[2]
             self.send_message(CARRIER_REPLY, radio_id, struct.pack("<q?", end_us, False), address)
         elif message_type == TRANSMIT_REQUEST:
-            self.queue_frame(fields)
+            start_us = self.queue_frame(fields)
+            self.send_message(TRANSMIT_RECEIPT, radio_id, struct.pack("<q", start_us), address)
         elif message_type == CONDITIONAL_REQUEST:
             start_us = self.queue_frame(fields[:-8])
             self.send_message(TRANSMIT_RESULT, radio_id, struct.pack("<q?", start_us, True))

@@ -76,12 +76,13 @@ inline ViewSnapshot make_view() {
 struct FakeRadio : RadioService {
   ViewSnapshot get_view() override { return view; }
   RadioStatistics get_statistics() override { return statistics; }
-  void set_emergency(bool is_raised) override { has_emergency = is_raised; }
-  bool set_emergency_before(bool is_raised, RequestDeadline deadline) override {
-    const bool is_applied =
-        deadline.boot_id == view.boot_id && view.uptime_us <= deadline.uptime_us;
-    has_emergency = is_applied ? is_raised : has_emergency.load();
-    return is_applied;
+  EmergencyResult set_emergency(const EmergencyRequest& request) override {
+    if (request.deadline && (request.deadline->boot_id != view.boot_id ||
+                             view.uptime_us > request.deadline->uptime_us)) {
+      return EmergencyResult::expired;
+    }
+    has_emergency = request.is_raised;
+    return EmergencyResult::applied;
   }
 
   ViewSnapshot view = make_view();

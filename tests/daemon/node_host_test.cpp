@@ -78,9 +78,13 @@ class NodeHostTest : public testing::Test {
 
   /// Runs `action` inside a call to the node, where `Platform` may be used.
   void run_in_node(const std::function<void(LocalTimeUs)>& action) {
-    EXPECT_CALL(*node, handle_emergency(_, true)).WillOnce(testing::WithArg<0>(action));
-    host.set_emergency(true);
-    io_context.poll();
+    bool has_run = false;
+    EXPECT_CALL(*node, handle_emergency(_, true)).WillOnce([&](LocalTimeUs now_us, bool) {
+      action(now_us);
+      has_run = true;
+    });
+    send_message(EmergencyInput{5, true});
+    run_until([&] { return has_run; });
   }
 
   /// Plays the medium on another thread for one carrier query, which the future returns. The reply
@@ -193,8 +197,8 @@ TEST_F(NodeHostTest, TimeoutsFollowTheNodeAndNeverComeEarly) {
   EXPECT_CALL(*node, handle_emergency(_, false))
       .WillOnce([&](LocalTimeUs now_us, bool) { node->timeout_us = now_us + 20'000; })
       .WillOnce([&](LocalTimeUs now_us, bool) { node->timeout_us = now_us + 60'000; });
-  host.set_emergency(false);
-  host.set_emergency(false);
+  send_message(EmergencyInput{5, false});
+  send_message(EmergencyInput{5, false});
   run_until([&] { return has_expired; });
 }
 
@@ -202,12 +206,14 @@ TEST_F(NodeHostTest, EmergencyRequestReachesTheNodeOnlyBeforeItsDeadlineAndInIts
   EXPECT_CALL(*node, get_view);
   const ViewSnapshot view = host.get_view();
   // The node's thread is stalled until the deadline has passed. The mock allows no call.
-  EXPECT_FALSE(host.set_emergency_before(false, {view.boot_id, view.uptime_us + 20'000}));
+  EXPECT_EQ(host.set_emergency({false, RequestDeadline{view.boot_id, view.uptime_us + 20'000}}),
+            EmergencyResult::expired);
   io_context.poll();
 
   const auto send_clear = [&](std::uint64_t boot_id) {
     auto result = std::async(std::launch::async, [&] {
-      return host.set_emergency_before(false, {boot_id, no_timeout});
+      return host.set_emergency({false, RequestDeadline{boot_id, no_timeout}}) ==
+             EmergencyResult::applied;
     });
     run_until(
         [&] { return result.wait_for(std::chrono::seconds(0)) == std::future_status::ready; });

@@ -106,6 +106,7 @@ void OwnEmergency::issue_notice(const Notice& previous, IncidentTimeS min_time_s
 }
 
 void OwnEmergency::record_transmission() {
+  context_.platform.record_emergency_transmission();
   delivery_ = std::max(delivery_, EmergencyDelivery::sent);
 }
 
