@@ -1,0 +1,40 @@
+// The cold start and the recovery from a blackout under the conditions of scenarios/suite.
+#include <gtest/gtest.h>
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "simulator/simulation.hpp"
+
+namespace ridgeline {
+namespace {
+
+Report simulate_suite_case(const std::string& file_name,
+                           const std::vector<std::string>& overrides) {
+  const std::filesystem::path path =
+      std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY).parent_path() / "suite" / file_name;
+  SimulationOptions options;
+  options.thread_count = 1;
+  return run_simulation(load_scenario(path, overrides), Protocol(default_protocol_name), options);
+}
+
+using ColdStartTest = testing::TestWithParam<std::string>;
+
+TEST_P(ColdStartTest, EveryMapIsCompleteWithinTwoMinutes) {
+  const Report report = simulate_suite_case(GetParam(), {"duration_s=130"});
+  EXPECT_EQ(report.violations.get_total_count(), 0) << format_summary(report);
+  EXPECT_GT(report.scored_share, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, ColdStartTest,
+                         testing::Values("ridges-c.toml", "bitrate-10k.toml"));
+
+TEST(BlackoutTest, RadiosDoNotVolunteerWhileNoFrameArrives) {
+  const Report report = simulate_suite_case("blackout.toml", {"duration_s=480"});
+  // The blackout lasts from 390 s to 420 s.
+  EXPECT_LT(report.minutes.at(7).relay_count, 2 * report.minutes.at(5).relay_count);
+}
+
+}  // namespace
+}  // namespace ridgeline
