@@ -91,7 +91,10 @@ void PeerAccess::record_received(LocalTimeUs now_us, RadioId sender, const PeerH
     window_ /= success_divisor;
     request_slot_ = draw_slot(now_us, 0, get_window() / min_window, false);
   }
+  // Without GNSS, received frames move the planned slots on the local clock.
+  const LocalTimeUs earliest_us = std::min(timeout_us_, now_us + min_delay_us);
   update_timeout();
+  timeout_us_ = std::max(timeout_us_, earliest_us);
 }
 
 void PeerAccess::handle_timeout(LocalTimeUs now_us) {
@@ -102,8 +105,11 @@ void PeerAccess::handle_timeout(LocalTimeUs now_us) {
   if (!slot || !(is_reply ? responder_.is_frame_due() : requester_.is_frame_due())) {
     return;
   }
+  const bool allows_low_charge =
+      is_reply ? responder_.is_answering_query() : requester_.is_query_due();
   const std::optional<std::size_t> capacity =
-      link_.has_slots(now_us) ? link_.get_capacity(now_us, *slot, false) : std::nullopt;
+      link_.has_slots(now_us) ? link_.get_capacity(now_us, *slot, false, allows_low_charge)
+                              : std::nullopt;
   if (!capacity || link_.is_channel_busy()) {
     defer_frame(now_us, is_reply);
     return;

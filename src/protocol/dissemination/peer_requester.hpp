@@ -26,6 +26,7 @@ class PeerRequester {
 
   void start_cycle(Cycle cycle);
   [[nodiscard]] bool is_frame_due() const;
+  [[nodiscard]] bool is_query_due() const { return find_witness().has_value(); }
   /// Sets `digest` and `body`. Returns `nullopt` if there is nothing to ask, or no need fits.
   std::optional<PeerHeader> build_frame(std::size_t capacity_bytes, Digest& digest, Body& body);
   void record_sent(const PeerHeader& header);

@@ -26,6 +26,9 @@ class PeerResponder {
   [[nodiscard]] bool is_frame_due() const { return reply_.has_value(); }
   /// True if the reply is a correction, which other radios may send as well.
   [[nodiscard]] bool is_correction() const { return is_correction_; }
+  [[nodiscard]] bool is_answering_query() const {
+    return reply_ && (is_correction_ || reply_->range);
+  }
   /// Sets `digest` and `body`. Returns `nullopt` if there is nothing to say, or nothing fits.
   std::optional<PeerHeader> build_frame(std::size_t capacity_bytes, Digest& digest,
                                         Body& body) const;

@@ -1,0 +1,139 @@
+// Three or four radios in which each path to showing a last known position is taken on its own.
+#include <gtest/gtest.h>
+
+#include <string>
+
+#include "medium/test_scenario.hpp"
+#include "simulator/simulation.hpp"
+
+namespace ridgeline {
+namespace {
+
+/// The observer loses storage after the subject has died. The holder has the subject's last
+/// position, and the fourth radio may have an earlier one.
+constexpr RadioId observer = 0;
+constexpr RadioId subject = 1;
+constexpr RadioId holder = 2;
+constexpr RadioId fourth_radio = 3;
+/// At these initial charges, the batteries fall below 1% before a boot at 381 s and at 540 s.
+constexpr double early_low_charge = 0.0145;
+constexpr double late_low_charge = 0.0175;
+
+Fault make_crash(std::vector<RadioId> radios, double at_s, double duration_s,
+                 CrashStorage storage = CrashStorage::kept) {
+  Fault fault = make_fault(FaultKind::crash, std::move(radios), at_s, duration_s);
+  fault.storage = storage;
+  return fault;
+}
+
+Fault make_partition(RadioId radio, double at_s, double duration_s) {
+  return make_fault(FaultKind::partition, {radio}, at_s, duration_s);
+}
+
+/// Returns radios in a line. The subject zigzags, so that each report is a new fix, and dies at
+/// 180 s.
+Scenario make_scenario(std::size_t radio_count, IncidentTimeS duration_s, std::vector<Fault> faults,
+                       double spacing_m = 50) {
+  Tracks tracks(radio_count);
+  for (std::size_t radio = 0; radio < radio_count; ++radio) {
+    tracks[radio].append_row({0, {static_cast<double>(radio) * spacing_m, 0}, false});
+  }
+  for (int leg = 1; leg * 20 <= duration_s; ++leg) {
+    tracks[subject].append_row({leg * 20.0, {spacing_m + leg % 2 * 50, leg * 20.0}, false});
+  }
+  Scenario scenario;
+  scenario.duration_s = duration_s;
+  scenario.tracks = std::make_shared<const Tracks>(std::move(tracks));
+  scenario.faults = std::move(faults);
+  scenario.faults.push_back(make_crash({subject}, 180, until_end_s));
+  return scenario;
+}
+
+/// The parameter is the protocol's name.
+class StorageLossOrderingTest : public testing::TestWithParam<std::string> {
+ protected:
+  /// Sets the counts to their totals over seeds 1 to 20.
+  void simulate_seeds(Scenario scenario) {
+    SimulationOptions options;
+    options.thread_count = 1;
+    for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+      const Report report = run_simulation(scenario, Protocol(GetParam()), options);
+      ordering_count += report.violations.get_count(Check::ordering);
+      vanished_count += report.violations.get_count(Check::vanished);
+    }
+  }
+  void expect_newest_position_in_time(const Scenario& scenario) {
+    simulate_seeds(scenario);
+    EXPECT_EQ(ordering_count, 0);
+    EXPECT_EQ(vanished_count, 0);
+  }
+
+  std::uint64_t ordering_count = 0;
+  std::uint64_t vanished_count = 0;
+};
+
+TEST_P(StorageLossOrderingTest, HolderWithANearlyEmptyBatteryAnswers) {
+  Scenario scenario = make_scenario(
+      3, 670,
+      {make_crash({observer}, 185, 194), make_crash({observer}, 380, 160, CrashStorage::old)});
+  scenario.budget.initial_charge = late_low_charge;
+  expect_newest_position_in_time(scenario);
+}
+
+TEST_P(StorageLossOrderingTest, HolderWithANearlyEmptyBatteryCorrectsAnIntermediateTrack) {
+  Scenario scenario = make_scenario(
+      4, 670,
+      {make_crash({observer}, 185, 194), make_crash({observer}, 380, 160, CrashStorage::old),
+       make_crash({fourth_radio}, 130, 370)});
+  scenario.budget.initial_charge = late_low_charge;
+  expect_newest_position_in_time(scenario);
+}
+
+TEST_P(StorageLossOrderingTest, ObserverWithANearlyEmptyBatteryQueriesBeforeItsTimeout) {
+  Scenario scenario = make_scenario(3, 1020, {make_crash({observer}, 380, 1, CrashStorage::old)});
+  scenario.budget.initial_charge = early_low_charge;
+  expect_newest_position_in_time(scenario);
+}
+
+TEST_P(StorageLossOrderingTest, HolderThatLeavesAfter65SecondsHasBeenQueried) {
+  Scenario scenario = make_scenario(3, 510,
+                                    {make_crash({observer}, 380, 1, CrashStorage::old),
+                                     make_partition(holder, 451, until_end_s)});
+  scenario.gnss_error.first_fix_s = 5;
+  scenario.budget.initial_charge = early_low_charge;
+  expect_newest_position_in_time(scenario);
+}
+
+// The link has 3.5 dB of margin.
+TEST_P(StorageLossOrderingTest, HolderOnAWeakLinkIsQueried) {
+  Scenario scenario =
+      make_scenario(3, 510, {make_crash({observer}, 380, 1, CrashStorage::old)}, 990);
+  scenario.channel.shadowing_db = 0;
+  scenario.budget.initial_charge = early_low_charge;
+  expect_newest_position_in_time(scenario);
+}
+
+// The observer catches up in isolation, meets the holder for 65 s, and later the fourth radio.
+TEST_P(StorageLossOrderingTest, HolderThatArrivesAfterTheCatchUpIsQueried) {
+  expect_newest_position_in_time(make_scenario(
+      4, 780,
+      {make_partition(fourth_radio, 90, 470), make_crash({observer}, 200, 1, CrashStorage::empty),
+       make_partition(holder, 195, 185), make_partition(holder, 445, until_end_s)}));
+}
+
+// The holder's track arrives while the fourth radio's is being synced.
+TEST_P(StorageLossOrderingTest, TrackThatIsSupersededDuringItsSyncIsNotShown) {
+  Scenario scenario = make_scenario(
+      4, 620,
+      {make_partition(fourth_radio, 130, 270), make_crash({observer}, 400, 6, CrashStorage::empty),
+       make_partition(holder, 390, 104)});
+  scenario.storage.sync_ms = 60'000;
+  simulate_seeds(scenario);
+  EXPECT_EQ(ordering_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Protocols, StorageLossOrderingTest,
+                         testing::Values("ridgeline", "slotted"));
+
+}  // namespace
+}  // namespace ridgeline
