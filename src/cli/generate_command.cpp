@@ -1,5 +1,6 @@
 #include <memory>
 
+#include "baselines/registry.hpp"
 #include "cli/commands.hpp"
 #include "cli/output_options.hpp"
 #include "cli/scenario_options.hpp"
@@ -13,7 +14,15 @@ void add_generate_command(CLI::App& app) {
   auto output_options = std::make_shared<OutputOptions>();
   add_scenario_options(command, *scenario_options);
   add_output_options(command, *output_options);
-  command.callback([=] { publish_scenario(load_scenario(*scenario_options), *output_options); });
+  auto protocol_name = std::make_shared<std::string>(default_protocol_name);
+  command.add_option("--protocol", *protocol_name, "Protocol for which the settings are checked")
+      ->check(CLI::IsMember(get_protocol_names()))
+      ->capture_default_str();
+  command.callback([=] {
+    const Scenario scenario = load_scenario(*scenario_options);
+    Protocol(*protocol_name, scenario.protocol_settings).check_scenario(scenario);
+    publish_scenario(scenario, *output_options);
+  });
 }
 
 }  // namespace ridgeline

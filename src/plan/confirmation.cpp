@@ -46,10 +46,12 @@ void simulate_run(const Plan& plan, const Protocol& protocol, std::uint32_t thre
   const Report report = run_simulation(scenario, protocol, options);
   run.connected_share = report.scored_share * second_count / scorable_s;
   run.live_share = report.everyone.live_share;
+  run.cut_off_count = report.everyone.cut_off_people.size();
+  run.undelivered_flag_count = report.everyone.undelivered_flags.size();
   for (const DivisionVisibility& division : report.command_post.value().divisions) {
     run.division_live_shares.push_back(division.total.get_live_share());
   }
-  for (std::size_t index = 0; index < promise_count; ++index) {
+  for (std::size_t index = 0; index < check_names.size(); ++index) {
     if (report.violations.counts.at(index) != 0) {
       run.violation_keys.emplace_back(check_names.at(index));
     }

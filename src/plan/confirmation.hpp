@@ -34,14 +34,18 @@ struct ConfirmationRun {
   double live_share = 0;
   /// The live share on the command post's map, in the order of `Plan::divisions`.
   std::vector<double> division_live_shares{};
-  /// The keys of the report's `violations` that are not 0.
+  /// The names of the checks that failed.
   std::vector<std::string> violation_keys{};
   /// The keys of the accuracy contract that the run missed.
   std::vector<std::string> missed_contract_keys{};
+  /// The sizes of the lists in the report's `everyone`.
+  std::size_t cut_off_count = 0;
+  std::size_t undelivered_flag_count = 0;
 
   [[nodiscard]] bool has_enough_live_entries() const;
   [[nodiscard]] bool is_confirmed() const {
-    return violation_keys.empty() && has_enough_live_entries();
+    return violation_keys.empty() && has_enough_live_entries() && cut_off_count == 0 &&
+           undelivered_flag_count == 0;
   }
 };
 

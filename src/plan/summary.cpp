@@ -52,6 +52,11 @@ std::string describe_verdict(std::span<const ConfirmationRun> runs) {
       causes.insert(
           "A promise was violated: `ridgeline simulate` with that seed lists the entries.");
     }
+    if (run.cut_off_count > 0 || run.undelivered_flag_count > 0) {
+      causes.insert(
+          "A person was cut off, or an emergency missed a map: `ridgeline simulate` with that seed "
+          "names them.");
+    }
     if (!run.has_enough_live_entries() && !is_connected) {
       causes.insert(
           "Too few pairs were connected: raise --margin-db or --target-share, lower --max-hops, or "

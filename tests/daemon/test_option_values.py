@@ -40,3 +40,12 @@ def test_key_is_redacted_within_an_argument(incident, template):
     error = run_to_failure(incident.get_arguments(0) + [template.format(incident.key_digits)])
     assert "[redacted]" in error
     assert incident.key_digits[-8:] not in error
+
+
+def test_generate_checks_the_settings_of_the_selected_protocol(tmp_path):
+    (tmp_path / "s.toml").write_text("duration_s = 2\n[generator]\nradio_count = 2\n")
+    arguments = [PROGRAM, "generate", tmp_path / "s.toml", "--output", tmp_path / "copy"]
+    assert "unknown_key" in run_to_failure(arguments + ["--set=protocol.unknown_key=1"])
+    arguments.append("--set=gnss.first_fix_s=106")
+    assert "first_fix_s" in run_to_failure(arguments)
+    subprocess.run(arguments + ["--protocol=flood"], check=True)

@@ -99,5 +99,25 @@ TEST_F(IncidentFiles, RefusesAPerimeterAboveTheLengthLimit) {
   EXPECT_THAT([&] { load_incident(); }, throws_input_error("longer than the limit of 50000 km"));
 }
 
+TEST_F(IncidentFiles, MovementStaysWithinTheDocumentedDistances) {
+  directory.write_file("crews.csv",
+                       "crew,division,head_count,location\nStaff,,20,ICP\n"
+                       "a,A,1,DP-1\nb,A,1,DP-1\nc,A,1,DP-2\nd,A,1,DP-2\n");
+  for (int seed = 1; seed <= 5; ++seed) {
+    const Scenario scenario = load_incident({"duration_s=50400", fmt::format("seed={}", seed)});
+    const Vector2 camp_m = scenario.get_track_state(scenario.command_post.value(), 0).position_m;
+    // The perimeter ends 1,695 m east and west of the origin.
+    const auto [low_m, high_m] = get_track_bounds(*scenario.tracks);
+    EXPECT_LT(std::max(high_m.east, -low_m.east), 1700 + 1500);
+    for (std::size_t radio = 0; radio < scenario.roster.size(); ++radio) {
+      for (int time_s = 0; time_s <= 50'400 && scenario.roster[radio].crew == "Staff";
+           time_s += 10) {
+        ASSERT_LT(get_length(scenario.get_track_state(radio, time_s).position_m - camp_m),
+                  time_s == 0 ? 100 : 120.01);
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline

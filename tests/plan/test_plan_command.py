@@ -71,3 +71,12 @@ def test_bad_input_has_status_2_and_writes_nothing(run_plan, tmp_path, argument,
     result = run_plan(argument)
     assert result.returncode == 2 and message in result.stderr
     assert not (tmp_path / "plan").exists()
+
+
+def test_one_person_who_is_cut_off_prevents_the_confirmation(run_plan, tmp_path):
+    (tmp_path / "tracks.csv").write_text("time_s,radio,east_m,north_m,aboard\n" + "".join(
+        f"0,{radio},{radio if radio < 119 else 20000},0,0\n" for radio in range(120)))
+    (tmp_path / "fire.toml").write_text('duration_s = 300\ntracks = "tracks.csv"\ncommand_post = 0')
+    result = run_plan("--max-repeaters=0", "--seed-count=1")
+    assert "Target met" in result.stdout
+    assert result.returncode == 1 and "A person was cut off" in result.stdout

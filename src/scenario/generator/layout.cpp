@@ -11,7 +11,6 @@ namespace ridgeline {
 namespace {
 
 constexpr std::uint32_t engine_size = 4;
-constexpr double camp_radius_m = 120;
 /// Indexed by `UnitKind`.
 constexpr std::array<ActivityWeights, 4> default_activity_weights = {
     {{0.55, 0.2, 0.2, 0.05}, {0.45, 0.15, 0.05, 0.35}, {0.15, 0.2, 0.2, 0.45}, {0, 1, 0, 0}}};

@@ -13,6 +13,8 @@
 
 namespace ridgeline {
 
+inline constexpr double camp_radius_m = 120;
+
 enum class UnitKind : std::uint8_t { crew, engine, single, lookout };
 enum class Activity : std::uint8_t { work, rest, hike, drive };
 /// Relative frequency of each `Activity`.
@@ -30,6 +32,8 @@ struct Unit {
   double spread_m = 100;
   /// Draws the destination of a hike or a drive.
   std::function<Vector2(RandomGenerator&)> draw_destination_m;
+  /// Returns the nearest position in the convex region that the members never leave.
+  std::function<Vector2(Vector2)> clamp_position_m = std::identity();
   ActivityWeights activity_weights{};
   /// True if the unit is aboard from time 0 on, and ignores `activity_weights`.
   bool is_always_driving = false;

@@ -78,7 +78,8 @@ class UnitMotion {
     const double end_s = std::min<double>(get_time_s() + duration_s, duration_s_);
     for (std::size_t elapsed_s = 1; get_time_s() < end_s; ++elapsed_s) {
       for (std::size_t index = 0; index < members_.size(); ++index) {
-        members_[index].step_toward(get_target_m(index, elapsed_s), is_aboard);
+        members_[index].step_toward(unit_.clamp_position_m(get_target_m(index, elapsed_s)),
+                                    is_aboard);
       }
     }
   }

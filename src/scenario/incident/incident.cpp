@@ -52,7 +52,7 @@ std::vector<Feature> read_perimeter(TableReader& table, Scenario& scenario) {
 Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario) {
   for (const std::string_view key :
        {"perimeter", "perimeter_crs", "perimeter_name", "perimeter_name_field", "points",
-        "points_crs", "points_name_field", "crews", "command_post"}) {
+        "points_crs", "points_name_field", "crews", "command_post", "confine_movement"}) {
     table.find_node(key);
   }
   table.reject_unknown_keys();
@@ -66,6 +66,7 @@ Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario) 
   const Locator locator(scenario.origin, read_feature_file(table, "points", scenario));
   const std::string command_post = table.find_string("command_post").value_or("");
   Incident incident;
+  table.read_boolean("confine_movement", incident.confines_movement);
   incident.perimeter_m =
       read_for_key(table, "perimeter", [&] { return sample_perimeter_m(perimeter, locator); });
   incident.command_post_m =

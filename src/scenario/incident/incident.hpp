@@ -14,6 +14,7 @@ struct Incident {
   std::vector<Vector2> perimeter_m;
   Vector2 command_post_m;
   std::vector<Crew> crews;
+  bool confines_movement = true;
 };
 
 /// Reads the `[incident]` table. Unless `has_origin`, sets `scenario.origin` to the center of the

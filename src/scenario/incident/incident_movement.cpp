@@ -100,6 +100,33 @@ Unit make_crew_unit(const Crew& crew, const Divisions& divisions, RandomGenerato
   return unit;
 }
 
+/// Stays within the documented 2 km of elevation around the incident, also of a rotated grid.
+Bounds find_movement_area(const Incident& incident) {
+  Bounds area;
+  for (const Vector2 point_m : incident.perimeter_m) {
+    area.include(point_m);
+  }
+  for (const Crew& crew : incident.crews) {
+    area.include(crew.location_m);
+  }
+  return area.expand(1500);
+}
+
+void confine_unit(Unit& unit, const Crew& crew, const Bounds& area) {
+  if (crew.movement == CrewMovement::camp) {
+    unit.start_m = crew.location_m;
+    unit.clamp_position_m = [center_m = crew.location_m](Vector2 position_m) {
+      const Vector2 offset_m = position_m - center_m;
+      return center_m + offset_m / std::max(1.0, get_length(offset_m) / camp_radius_m);
+    };
+  } else {
+    unit.clamp_position_m = [area](Vector2 position_m) {
+      return Vector2{std::clamp(position_m.east, area.low.east, area.high.east),
+                     std::clamp(position_m.north, area.low.north, area.high.north)};
+    };
+  }
+}
+
 }  // namespace
 
 void generate_incident_movement(const Incident& incident, Scenario& scenario) {
@@ -109,8 +136,12 @@ void generate_incident_movement(const Incident& incident, Scenario& scenario) {
   std::vector<Unit> units = {make_crew_unit(command_post, divisions, random)};
   GeneratorSettings settings;
   settings.radio_count = 1;
+  const Bounds area = find_movement_area(incident);
   for (const Crew& crew : incident.crews) {
     units.push_back(make_crew_unit(crew, divisions, random));
+    if (incident.confines_movement) {
+      confine_unit(units.back(), crew, area);
+    }
     settings.radio_count += crew.head_count;
   }
   if (static_cast<double>(settings.radio_count) * scenario.duration_s > max_generated_row_count) {
