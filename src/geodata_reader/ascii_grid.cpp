@@ -50,6 +50,12 @@ double parse_token(std::string_view token, std::string_view text) {
   return std::numeric_limits<double>::quiet_NaN();
 }
 
+/// True for a cell such as `1,050`, which is a plausible elevation with either use of the comma.
+bool has_ambiguous_comma(std::string_view token) {
+  const std::size_t index = token.find(',');
+  return (index == 1 || index == 2) && token.size() == index + 4 && token[0] >= '1';
+}
+
 void require_header_keys(const std::map<std::string, double>& header) {
   const auto has_value = [&](const char* key) {
     return header.contains(key) && !std::isnan(header.at(key));
@@ -90,8 +96,21 @@ std::string normalize_grid(std::string_view text) {
     normalized += fmt::format("{} {}\n", key, value);
   }
   std::size_t cell_count = 0;
+  std::string_view ambiguous_token;
+  bool has_decimal_comma = false;
   for (; !token.empty(); token = take_token(rest), ++cell_count) {
     normalized.append(" ").append(std::isnan(parse_token(token, text)) ? "nan" : token);
+    if (has_ambiguous_comma(token)) {
+      ambiguous_token = token;
+    } else if (token.find(',') != std::string_view::npos) {
+      has_decimal_comma = true;
+    }
+  }
+  if (!ambiguous_token.empty() && !has_decimal_comma) {
+    throw InputError(
+        fmt::format("the comma in {} may be a decimal mark or a thousands separator; use decimal "
+                    "points and no separators",
+                    quote_text(ambiguous_token)));
   }
   const double expected_count = header["ncols"] * header["nrows"];
   if (static_cast<double>(cell_count) != expected_count) {

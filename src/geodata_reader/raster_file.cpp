@@ -5,7 +5,6 @@
 #include <climits>
 #include <regex>
 #include <set>
-#include <utility>
 #include <vector>
 
 #include "geodata_reader/ascii_grid.hpp"
@@ -68,19 +67,28 @@ std::vector<MosaicSource> list_mosaic_sources(const std::string& name) {
   return sources;
 }
 
-/// GDAL reads the missing end of an ENVI file as zeros.
-void check_raw_file_size(GDALDataset& dataset) {
-  GDALDataset::RawBinaryLayout layout;
-  VSIStatBufL status{};
-  if (!EQUAL(dataset.GetDriverName(), "ENVI") || !dataset.GetRawBinaryLayout(layout) ||
-      dataset.GetMetadataItem("file_compression", "ENVI") != nullptr ||
-      VSIStatL(layout.osRawFilename.c_str(), &status) != 0) {
-    return;
+/// Returns a lower bound on the file's size, for the formats whose missing end GDAL reads as zeros.
+std::uintmax_t get_min_file_size(GDALDataset& dataset) {
+  if (GDALDataset::RawBinaryLayout layout;
+      EQUAL(dataset.GetDriverName(), "ENVI") && dataset.GetRawBinaryLayout(layout) &&
+      dataset.GetMetadataItem("file_compression", "ENVI") == nullptr) {
+    return layout.nImageOffset + layout.nLineOffset * dataset.GetRasterYSize();
   }
-  const auto expected_size = layout.nImageOffset + layout.nLineOffset * dataset.GetRasterYSize();
-  if (std::cmp_less(status.st_size, expected_size)) {
-    throw InputError(fmt::format("{} is truncated: it has {} of {} bytes", layout.osRawFilename,
-                                 status.st_size, expected_size));
+  // Classic netCDF starts with "CDF", and has no compression.
+  if (EQUAL(dataset.GetDriverName(), "netCDF") && dataset.GetRasterCount() > 0 &&
+      std::ifstream(dataset.GetDescription()).get() == 'C') {
+    return std::uintmax_t{1} * dataset.GetRasterXSize() * dataset.GetRasterYSize() *
+           GDALGetDataTypeSizeBytes(dataset.GetRasterBand(1)->GetRasterDataType());
+  }
+  return 0;
+}
+
+void check_file_size(GDALDataset& dataset) {
+  std::error_code error;
+  const std::uintmax_t size = std::filesystem::file_size(dataset.GetDescription(), error);
+  if (const std::uintmax_t min_size = get_min_file_size(dataset); !error && size < min_size) {
+    throw InputError(fmt::format("{} is truncated: it has {} of {} bytes", dataset.GetDescription(),
+                                 size, min_size));
   }
 }
 
@@ -104,7 +112,7 @@ class RasterOpener {
     if (!dataset) {
       throw_gdal_error("expected a raster such as GeoTIFF, SRTM HGT or an ESRI ASCII grid");
     }
-    check_raw_file_size(*dataset);
+    check_file_size(*dataset);
     return dataset;
   }
 

@@ -149,8 +149,17 @@ ElevationGrid read_map_grid(TableReader& table, const std::filesystem::path& pat
                             Scenario& scenario) {
   const Bounds incident_plane{{-max_coordinate_m, -max_coordinate_m},
                               {max_coordinate_m, max_coordinate_m}};
-  return read_grid(table, path, scenario, incident_plane, max_map_grid_side * max_map_grid_side)
-      .grid;
+  constexpr std::size_t max_cell_count = max_map_grid_side * max_map_grid_side;
+  try {
+    return read_grid(table, path, scenario, incident_plane, max_cell_count).grid;
+  } catch (const InputError& error) {
+    // Distant cells, which `read_link_grid` never reads, must not keep a radio from starting.
+    GridResponse response =
+        read_grid(table, path, scenario, Bounds{{}, {}}.expand(track_margin_m), max_cell_count);
+    scenario.warnings.push_back(fmt::format("{}; the map is shaded only within {} m of the origin",
+                                            error.what(), track_margin_m));
+    return std::move(response.grid);
+  }
 }
 
 ElevationGrid generate_grid(TableReader& table, TableReader& generator_table,

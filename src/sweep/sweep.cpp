@@ -49,6 +49,9 @@ Sweep::Sweep(SweepPlan plan) : plan_(std::move(plan)) {
   for (std::size_t index = 0; index < combination_count_; ++index) {
     const Scenario scenario = load_combination(index);
     append_distinct(input_paths_, scenario.input_paths);
+    while (write_times_.size() < input_paths_.size()) {
+      write_times_.push_back(last_write_time(input_paths_[write_times_.size()]));
+    }
     append_distinct(warnings_, scenario.warnings);
     for (const std::string& name : plan_.protocol_names) {
       Protocol(name, scenario.protocol_settings).check_scenario(scenario);
@@ -70,14 +73,20 @@ void Sweep::run_simulations(const std::function<void(const SweepResult&)>& handl
   // The protocols of one combination share its tracks.
   Scenario scenario;
   std::size_t next_index = 0;
+  std::exception_ptr input_error;
   const auto load_run = [&](tbb::flow_control& control) {
-    if (next_index == get_run_count()) {
+    try {
+      if (next_index < get_run_count() && next_index % protocol_count == 0) {
+        scenario = tbb::this_task_arena::isolate(
+            [&] { return load_combination(next_index / protocol_count); });
+        check_inputs_unchanged();
+      }
+    } catch (const InputError&) {
+      input_error = std::current_exception();
+    }
+    if (input_error || next_index == get_run_count()) {
       control.stop();
       return Run{};
-    }
-    if (next_index % protocol_count == 0) {
-      scenario = tbb::this_task_arena::isolate(
-          [&] { return load_combination(next_index / protocol_count); });
     }
     return Run{next_index++, scenario};
   };
@@ -94,6 +103,19 @@ void Sweep::run_simulations(const std::function<void(const SweepResult&)>& handl
             tbb::make_filter<Run, SweepResult>(tbb::filter_mode::parallel, simulate_run) &
             tbb::make_filter<SweepResult, void>(tbb::filter_mode::serial_in_order, handle_result));
   });
+  if (input_error) {
+    std::rethrow_exception(input_error);
+  }
+}
+
+void Sweep::check_inputs_unchanged() const {
+  for (std::size_t index = 0; index < input_paths_.size(); ++index) {
+    if (std::error_code error; last_write_time(input_paths_[index], error) != write_times_[index]) {
+      throw InputError(
+          fmt::format("{} changed during the sweep; all results so far are of its former content",
+                      input_paths_[index].string()));
+    }
+  }
 }
 
 std::vector<std::string> Sweep::get_axis_values(std::size_t combination_index) const {

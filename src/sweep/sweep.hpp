@@ -44,15 +44,19 @@ class Sweep {
   /// Returns the distinct `Scenario::warnings` of all combinations.
   [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
   /// Simulates in parallel. Calls `handle_result` as results arrive, never concurrently, in a fixed
-  /// order: the first axis changes slowest and the protocol fastest.
+  /// order: the first axis changes slowest and the protocol fastest. Throws `InputError`, after the
+  /// results of the runs that had started, if an input file changes.
   void run_simulations(const std::function<void(const SweepResult&)>& handle_result) const;
 
  private:
   [[nodiscard]] std::vector<std::string> get_axis_values(std::size_t combination_index) const;
   [[nodiscard]] Scenario load_combination(std::size_t combination_index) const;
+  void check_inputs_unchanged() const;
 
   SweepPlan plan_;
   std::vector<std::filesystem::path> input_paths_;
+  /// Those of `input_paths_` at the validation.
+  std::vector<std::filesystem::file_time_type> write_times_;
   std::vector<std::string> warnings_;
   std::size_t combination_count_ = 1;
 };

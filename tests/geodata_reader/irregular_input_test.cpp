@@ -45,6 +45,31 @@ TEST_F(GridFile, RefusesATruncatedEnviFile) {
   EXPECT_THAT([&] { load_grid(); }, throws_input_error("it has 80000 of 103684 bytes"));
 }
 
+TEST_F(GridFile, RefusesATruncatedNetCdfFile) {
+  save_raster(*make_raster({}), "netCDF", "grid.nc");
+  std::filesystem::resize_file(directory.get_path() / grid_name, 80'000);
+  EXPECT_THAT([&] { load_grid(); }, throws_input_error("is truncated"));
+}
+
+TEST_F(GridFile, RefusesACommaThatMayBeAThousandsSeparator) {
+  grid_name = "grid.asc";
+  const std::string header = "ncols 2\nnrows 1\nxllcenter -5000\nyllcenter 0\ncellsize 10000\n";
+  directory.write_file(grid_name, header + "1,050 980");
+  EXPECT_THAT([&] { load_grid(); }, throws_input_error("thousands separator"));
+  directory.write_file(grid_name, header + "1,050 2,5");
+  EXPECT_FLOAT_EQ(load_grid().elevations_m.at(0), 1.05F);
+}
+
+TEST_F(GridFile, InvalidDistantCellsDoNotStopARadio) {
+  const GDALDatasetUniquePtr raster = make_raster({.cell_size = 500});
+  fill_western_columns(*raster, 5, -32768);
+  save_raster(*raster);
+  expect_true_elevations(load_grid());
+  const Scenario scenario = load_scenario_without_tracks(write_scenario_file(), {}, 1);
+  EXPECT_NEAR(scenario.terrain.grid->get_elevation_m({}), 2000, 1);
+  EXPECT_THAT(scenario.warnings, testing::ElementsAre(testing::HasSubstr("shaded only within")));
+}
+
 TEST_F(GridFile, PlacesAnAsciiGridWithACornerAndACenter) {
   grid_name = "grid.asc";
   directory.write_file(
