@@ -156,7 +156,8 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
     return;
   }
   // gpsd may report an epoch several times, and a receiver may be faster than 1 Hz or frozen.
-  if (fix.time.tv_sec == last_report_unix_s_) {
+  const std::int64_t report_unix_s = get_report_second(convert_to_microseconds(fix.time));
+  if (report_unix_s == last_report_unix_s_) {
     return;
   }
   const GpsdReport report{.unix_time_us = convert_to_microseconds(fix.time),
@@ -169,7 +170,7 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
                           .wall_clock_offset_us = measure_wall_clock_offset_us()};
   const auto result = convert_gpsd_report(settings_, report, last_pulse_);
   if (const auto* sample = std::get_if<GnssDelivery>(&result)) {
-    last_report_unix_s_ = fix.time.tv_sec;
+    last_report_unix_s_ = report_unix_s;
     deliver_due_sample();
     pending_sample_ = *sample;
     deliver_due_sample();

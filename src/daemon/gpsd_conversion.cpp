@@ -17,6 +17,8 @@ constexpr double arrival_interval_us = 200'000;
 constexpr double default_latency_ms = 1000;
 /// gpsd's error estimate is at best a 95th percentile.
 constexpr double error_estimate_factor = 2;
+/// A report this near to a whole second belongs to that second under either rounding.
+constexpr std::int64_t max_epoch_jitter_us = 10'000;
 /// The largest speed that fits `Velocity`.
 constexpr double max_speed_mps = 327;
 
@@ -89,6 +91,10 @@ GnssLimits widen_gnss_limits(GnssLimits limits, GnssTimeSource source) {
   return limits;
 }
 
+std::int64_t get_report_second(std::int64_t unix_time_us) {
+  return (unix_time_us + max_epoch_jitter_us) / microseconds_per_second;
+}
+
 bool is_sample_late(const GnssLimits& limits, const GpsdReport& report,
                     const GnssDelivery& sample) {
   return report.unix_time_us > sample.unix_time_s * microseconds_per_second &&
@@ -117,9 +123,11 @@ std::variant<GnssDelivery, std::string> convert_gpsd_report(const GpsdConversion
     return fmt::format("speed_mps={} is outside 0 to {}", speed_mps, max_speed_mps);
   }
   // A receiver may sample between whole seconds. The accuracy covers the movement in between.
-  const std::int64_t fraction_us = report.unix_time_us % microseconds_per_second;
+  const std::int64_t fraction_us =
+      report.unix_time_us - get_report_second(report.unix_time_us) * microseconds_per_second;
   const std::int64_t shift_us =
-      (settings.rounds_time_up && fraction_us > 0 ? microseconds_per_second : 0) - fraction_us;
+      (settings.rounds_time_up && fraction_us > max_epoch_jitter_us ? microseconds_per_second : 0) -
+      fraction_us;
   const double accuracy_m =
       std::fmax(std::max(settings.gnss.accuracy_m, settings.receiver_accuracy_m),
                 error_estimate_factor * report.error_m) +

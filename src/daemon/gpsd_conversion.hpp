@@ -61,6 +61,9 @@ struct GpsdConversionSettings {
   bool rounds_time_up = false;
 };
 
+/// Returns the whole second of a report. Some receivers state it as slightly earlier at times.
+std::int64_t get_report_second(std::int64_t unix_time_us);
+
 /// True if `sample` may miss its time slot because its report is from later in that second.
 bool is_sample_late(const GnssLimits& limits, const GpsdReport& report, const GnssDelivery& sample);
 

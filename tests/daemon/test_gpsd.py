@@ -232,3 +232,15 @@ def test_position_that_the_receiver_marks_as_invalid_is_no_sample(incident, gpsd
     gpsd.send_fix(wait_for_next_second())
     wait_until(lambda: has_problem(radio, "as invalid") or radio.get_metric("gnss_samples_total"))
     assert radio.get_metric("gnss_samples_total") == 0
+
+
+def test_sample_just_before_its_second_is_no_repeat(incident, gpsd):
+    radio = incident.start_radio(0, gpsd=gpsd.address, gpsd_time="host")
+    gpsd.accept_client()
+    unix_s = wait_for_next_second()
+    gpsd.send_fix(unix_s)
+    moment = datetime.fromtimestamp(unix_s, timezone.utc)
+    gpsd.send_fix(wait_for_next_second(), time=moment.strftime("%Y-%m-%dT%H:%M:%S.999Z"))
+    # On a busy host a sample can be late, which is counted too.
+    names = ("gnss_samples_total", "unusable_gnss_samples_total")
+    wait_until(lambda: sum(map(radio.get_metric, names)) == 2, timeout_s=20)
