@@ -26,7 +26,7 @@ struct ClusterOptions {
   HostOptions host;
   ReportOptions report;
   LaunchSettings launch;
-  std::string protocol_name{default_protocol_name};
+  bool has_protocol_option = false;
   bool is_score_only = false;
 };
 
@@ -35,6 +35,8 @@ std::vector<std::string> make_command(const std::string& subcommand, const HostO
   std::vector<std::string> command = {fs::read_symlink("/proc/self/exe"),
                                       subcommand,
                                       options.scenario.path,
+                                      "--protocol",
+                                      options.protocol_name,
                                       "--key-file",
                                       options.key_path,
                                       "--transmit-lead-ms",
@@ -70,7 +72,6 @@ bool launch_host(ClusterOptions options, const Scenario& scenario, Deployment de
   }
   deployment.key = read_key_file(host.key_path);
   launch.radio_command = make_command("radio", host);
-  launch.radio_command.insert(launch.radio_command.end(), {"--protocol", options.protocol_name});
   launch.medium_command = make_command("medium", host);
   if (!host.hosts.empty()) {
     launch.medium_command.insert(
@@ -82,38 +83,51 @@ bool launch_host(ClusterOptions options, const Scenario& scenario, Deployment de
   return run_host(scenario, deployment, launch, work_directory.take_interrupt_guard());
 }
 
-int score_run(const ClusterOptions& options, const Deployment& deployment,
-              const Protocol& protocol) {
+Scenario load_cluster_scenario(const ClusterOptions& options) {
+  const ScenarioOptions& source = options.host.scenario;
+  const fs::path directory = get_record_directory(options.launch.work_directory);
+  if (!options.is_score_only || !fs::is_directory(directory)) {
+    return load_scenario(source);
+  }
+  return load_recorded_scenario(source.path, source.get_overrides(),
+                                find_oldest_record_version(directory));
+}
+
+int score_run(const ClusterOptions& options, const Scenario& scenario,
+              const Deployment& deployment) {
   const fs::path directory = get_record_directory(options.launch.work_directory);
   const RunHistory history = load_run_history(directory, deployment);
   if (history.last_time_s < 1) {
     throw InputError(fmt::format("{} holds no second of a run", directory.string()));
   }
-  const Scenario scenario =
-      load_recorded_scenario(options.host.scenario.path, options.host.scenario.get_overrides(),
-                             find_oldest_record_version(directory));
+  const std::string& protocol_name = options.has_protocol_option || history.protocol_name.empty()
+                                         ? options.host.protocol_name
+                                         : history.protocol_name;
+  history.check_protocol(protocol_name);
+  const Protocol protocol(protocol_name, scenario.protocol_settings);
   spdlog::info("scoring the views of {} s", history.last_time_s);
-  ScoringSetup setup =
-      make_scoring_setup(scenario, options.protocol_name, protocol.get_predictor());
+  ScoringSetup setup = make_scoring_setup(scenario, protocol_name, protocol.get_predictor());
   setup.record_directory = options.report.record_directory;
   setup.recorded_observers = options.report.observers;
-  const ReplayResult result = replay_run(scenario, deployment, history, setup);
+  ReplayResult result = replay_run(scenario, deployment, history, setup);
   nlohmann::ordered_json document = convert_report_to_json(result.report);
   document["cluster"] = make_cluster_document(history, result);
+  result.report.is_fully_checked =
+      result.missing_records.empty() && !document["cluster"]["has_process_failure"];
   const int exit_status = publish_report(options.report, result.report, document);
   fmt::print("{}", format_cluster_summary(document["cluster"]));
-  return exit_status == exit_success && document["cluster"]["has_process_failure"] ? exit_failure
-                                                                                   : exit_status;
+  return exit_status == exit_success && !result.report.is_fully_checked ? exit_failure
+                                                                        : exit_status;
 }
 
 int run_cluster_command(ClusterOptions options) {
   start_logging("cluster");
-  const Scenario scenario = load_scenario(options.host.scenario);
+  const Scenario scenario = load_cluster_scenario(options);
   const Deployment deployment = options.host.make_deployment(scenario);
-  const Protocol protocol(options.protocol_name, scenario.protocol_settings);
   // Records stay valid if a later release refuses to run their settings.
   if (!options.is_score_only) {
-    protocol.check_scenario(scenario, to_microseconds(options.host.medium.transmit_lead_ms / 1000));
+    Protocol(options.host.protocol_name, scenario.protocol_settings)
+        .check_scenario(scenario, to_microseconds(options.host.medium.transmit_lead_ms / 1000));
   }
   if (scenario.storage != StorageParameters{}) {
     spdlog::warn("storage.sync_ms = {} is ignored: radio processes sync to the real disk",
@@ -126,7 +140,7 @@ int run_cluster_command(ClusterOptions options) {
     spdlog::info("interrupted; all processes have ended");
     return exit_interrupted;
   }
-  return score_run(options, deployment, protocol);
+  return score_run(options, scenario, deployment);
 }
 
 }  // namespace
@@ -137,7 +151,7 @@ void add_cluster_command(CLI::App& app, int& exit_status) {
       "cluster", "Run a scenario with one process per radio, and score the maps that they serve");
   add_host_options(command, options->host);
   command.get_option("--hosts")->needs("--key-file");
-  command.add_option("--protocol", options->protocol_name, "Protocol that the radios run")
+  command.add_option("--protocol", options->host.protocol_name, "Protocol that the radios run")
       ->check(CLI::IsMember(get_protocol_names()))
       ->capture_default_str();
   add_report_options(command, options->report);
@@ -165,7 +179,10 @@ void add_cluster_command(CLI::App& app, int& exit_status) {
       .add_flag("--score-only", options->is_score_only,
                 "Start nothing, and score the records in the work directory")
       ->needs("--work-directory");
-  command.callback([options, &exit_status] { exit_status = run_cluster_command(*options); });
+  command.callback([options, &command, &exit_status] {
+    options->has_protocol_option = command.count("--protocol") > 0;
+    exit_status = run_cluster_command(*options);
+  });
 }
 
 }  // namespace ridgeline

@@ -6,7 +6,10 @@
 namespace ridgeline {
 
 Deployment HostOptions::make_deployment(const Scenario& loaded_scenario) const {
-  return ridgeline::make_deployment(loaded_scenario, scenario.get_overrides(), hosts, host_index);
+  Deployment deployment =
+      ridgeline::make_deployment(loaded_scenario, scenario.get_overrides(), hosts, host_index);
+  deployment.protocol_name = protocol_name;
+  return deployment;
 }
 
 void add_host_options(CLI::App& command, HostOptions& options) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "baselines/registry.hpp"
 #include "cli/scenario_options.hpp"
 #include "cluster/medium_service.hpp"
 
@@ -17,6 +18,7 @@ struct HostOptions {
   std::vector<std::string> hosts;
   std::size_t host_index = 0;
   std::filesystem::path key_path;
+  std::string protocol_name{default_protocol_name};
   MediumSettings medium;
 
   /// Throws `InputError`. The result has no key.

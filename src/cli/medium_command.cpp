@@ -5,6 +5,7 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <sstream>
 
 #include "cli/commands.hpp"
 #include "cli/host_options.hpp"
@@ -31,7 +32,7 @@ void run_medium_command(const MediumOptions& options) {
   MediumSettings settings = options.host.medium;
   if (options.incident_start) {
     settings.incident_start_unix_s = parse_unix_time_s(*options.incident_start);
-    // A restarted `cluster` needs the end record, and among several hosts no wall clock is binding.
+    // `cluster` has its own message for this, and among several hosts no wall clock is binding.
     if (!options.should_emit_records && options.host.hosts.empty() &&
         *settings.incident_start_unix_s + scenario.duration_s < std::time(nullptr)) {
       throw InputError(
@@ -69,6 +70,20 @@ void add_medium_command(CLI::App& app) {
       ->type_name("TIME");
   command.add_flag("--emit-records", options->should_emit_records,
                    "Write the binary records that `cluster` reads, instead of the final counters");
+  // Only `cluster` passes the options without a group, which `--help` omits.
+  command.add_option("--protocol", options->host.protocol_name)->group("");
+  command.add_option("--checkpoint")
+      ->take_all()
+      ->group("")
+      ->each([options](const std::string& text) {
+        RadioId radio = 0;
+        RadioCheckpoint checkpoint;
+        if (!(std::istringstream(text) >> radio >> checkpoint.last_running_s >>
+              checkpoint.battery_share)) {
+          throw CLI::ValidationError("expected RADIO LAST_RUNNING_S BATTERY_SHARE");
+        }
+        options->host.medium.checkpoints[radio] = checkpoint;
+      });
   command.callback([options] { run_medium_command(*options); });
 }
 

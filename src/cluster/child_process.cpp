@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <ctime>
 #include <fstream>
@@ -32,6 +33,14 @@ namespace {
 
 }  // namespace
 
+Pipe create_pipe() {
+  std::array<int, 2> ends{};
+  if (pipe2(ends.data(), O_CLOEXEC) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot create a pipe");
+  }
+  return {FileDescriptor(ends[0]), FileDescriptor(ends[1])};
+}
+
 ChildProcess::ChildProcess(std::vector<std::string> arguments,
                            const std::filesystem::path& log_path, int output_pipe) {
   std::vector<char*> argument_pointers;
@@ -41,6 +50,7 @@ ChildProcess::ChildProcess(std::vector<std::string> arguments,
   }
   argument_pointers.push_back(nullptr);
   const pid_t parent_id = getpid();
+  Pipe pipe = create_pipe();
   process_id_ = fork();
   if (process_id_ < 0) {
     throw std::system_error(errno, std::generic_category(), "cannot start " + arguments.front());
@@ -48,6 +58,11 @@ ChildProcess::ChildProcess(std::vector<std::string> arguments,
   if (process_id_ == 0) {
     execute_child(argument_pointers.data(), log_path.c_str(), output_pipe, parent_id);
   }
+  // Waits for the child's `closefrom`. A child that is stopped before it would outlive the parent,
+  // and keep the parent's locks.
+  pipe.write_end = FileDescriptor();
+  char byte = 0;
+  TEMP_FAILURE_RETRY(read(pipe.read_end.get(), &byte, 1));
 }
 
 ChildProcess::~ChildProcess() {

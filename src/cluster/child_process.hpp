@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "daemon/file_descriptor.hpp"
 #include "link/host_clock.hpp"
 
 namespace ridgeline {
@@ -17,6 +18,14 @@ struct ProcessUsage {
   std::int64_t cpu_time_us = 0;
   std::int64_t peak_resident_bytes = 0;
 };
+
+struct Pipe {
+  FileDescriptor read_end;
+  FileDescriptor write_end;
+};
+
+/// `exec` closes both ends. Throws `std::system_error`.
+Pipe create_pipe();
 
 /// A child that never outlives this object or the thread that created it, even after SIGKILL.
 /// It has its own process group, so a terminal's Ctrl-C reaches only the parent.

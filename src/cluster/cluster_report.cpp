@@ -77,6 +77,7 @@ Json make_cluster_document(const RunHistory& history, const ReplayResult& result
       {"has_process_failure",
        unexpected_exit_count > 0 || result.longest_view_gap_s >= max_view_gap_s},
       {"unexpected_exit_count", unexpected_exit_count},
+      {"missing_records", result.missing_records},
       {"missing_view_count", result.missing_view_count},
       {"longest_view_gap_s", result.longest_view_gap_s},
       {"largest_clock_difference_ms", to_seconds(history.largest_clock_difference_us) * 1000},
@@ -104,6 +105,9 @@ std::string format_cluster_summary(const Json& document) {
       document["missing_view_count"].dump(), document["longest_view_gap_s"].dump());
   for (const Json& outage : document["host_outages"]) {
     text += format_outage(outage);
+  }
+  for (const Json& description : document["missing_records"]) {
+    text += fmt::format("FAILED: {}\n", description.get<std::string>());
   }
   if (document["has_process_failure"]) {
     text += fmt::format("FAILED: {} radios ended by themselves, or one served no view for {} s\n",

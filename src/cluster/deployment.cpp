@@ -46,7 +46,7 @@ std::vector<RadioId> Deployment::list_radios(HostIndex host, std::size_t radio_c
 }
 
 std::string Deployment::get_label(std::string_view purpose) const {
-  return fmt::format("ridgeline {} {:016x}", purpose, digest);
+  return fmt::format("ridgeline {} {:016x} {}", purpose, digest, protocol_name);
 }
 
 Deployment make_deployment(const Scenario& scenario, const std::vector<std::string>& overrides,

@@ -23,13 +23,14 @@ struct Deployment {
   IncidentKey key{};
   /// Equal on hosts that have the same scenario and host count.
   std::uint64_t digest = 0;
+  std::string protocol_name{};
 
   [[nodiscard]] HostIndex get_host_count() const {
     return hosts.empty() ? 1 : static_cast<HostIndex>(hosts.size());
   }
   [[nodiscard]] HostIndex get_host_of(RadioId radio) const { return radio % get_host_count(); }
   [[nodiscard]] std::vector<RadioId> list_radios(HostIndex host, std::size_t radio_count) const;
-  /// Returns a key derivation label that differs between scenarios.
+  /// Returns a key derivation label that differs between scenarios and protocols.
   [[nodiscard]] std::string get_label(std::string_view purpose) const;
 };
 

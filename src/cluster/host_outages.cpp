@@ -75,6 +75,7 @@ class ProcessTracker {
 
  private:
   struct ProcessState {
+    bool has_booted = false;
     bool is_up = false;
     bool is_stopped = false;
     /// The newest event said that the radio is paused.
@@ -86,9 +87,12 @@ class ProcessTracker {
     if (event == RadioEvent::pause || event == RadioEvent::resume) {
       state.is_stopped = event == RadioEvent::pause;
     } else if (event == RadioEvent::storage_lost) {
-      events_.push_back({time_us, radio, event});
+      // A host whose first join is late has no state directories, but has lost nothing.
+      if (state.has_booted) {
+        events_.push_back({time_us, radio, event});
+      }
     } else if (state.is_up != (event == RadioEvent::boot)) {
-      state = {.is_up = !state.is_up};
+      state = {.has_booted = true, .is_up = !state.is_up};
       events_.push_back({time_us, radio, event});
     }
     update_pause(time_us, radio, state);

@@ -40,10 +40,11 @@ FileDescriptor lock_directory(const fs::path& directory) {
   return lock;
 }
 
-/// What a restarted host continues from. Both values are empty for a new run.
+/// What a restarted host continues from. All values are empty for a new run.
 struct EarlierRun {
   std::optional<std::int64_t> incident_start_unix_s;
   std::optional<IncidentTimeS> last_recorded_s;
+  RadioCheckpoints checkpoints;
 };
 
 /// A run replaces or deletes these paths. It creates them only after its join is durable, so
@@ -77,19 +78,28 @@ EarlierRun find_earlier_run(const Deployment& deployment, const fs::path& work_d
         "another --work-directory, or add --score-only to score it",
         work_directory.string(), version));
   }
+  history.check_protocol(deployment.protocol_name);
   return {history.incident_start_unix_s,
-          host.seconds.empty() ? std::nullopt : std::optional(host.seconds.rbegin()->first)};
+          host.seconds.empty() ? std::nullopt : std::optional(host.seconds.rbegin()->first),
+          host.checkpoints};
 }
 
 /// Carries out the medium's records, and stores them with the views that the radios serve.
 class Launcher {
  public:
-  Launcher(const Scenario& scenario, const LaunchSettings& settings, DurableFile& record_file)
-      : scenario_(scenario), settings_(settings), record_file_(record_file) {}
+  /// `replicator` is null for a single host.
+  Launcher(const Scenario& scenario, const Deployment& deployment, const LaunchSettings& settings,
+           DurableFile& record_file, RecordReplicator* replicator)
+      : scenario_(scenario),
+        deployment_(deployment),
+        settings_(settings),
+        record_file_(record_file),
+        replicator_(replicator) {}
 
   bool run(const EarlierRun& earlier_run) {
     last_recorded_s_ = earlier_run.last_recorded_s;
-    const FileDescriptor records = start_medium(earlier_run.incident_start_unix_s);
+    incident_start_unix_s_ = earlier_run.incident_start_unix_s;
+    const FileDescriptor records = start_medium(earlier_run.checkpoints);
     while (!InterruptGuard::has_interrupt && !has_ended_) {
       pollfd request = {records.get(), POLLIN, 0};
       if (poll(&request, 1, interrupt_check_period_ms) > 0) {
@@ -101,6 +111,7 @@ class Launcher {
       }
     }
     stop_radios();
+    store_remaining_evidence(records);
     store_record(ProcessEnd{ProcessRole::medium, 0, true, medium_usage_});
     store_record(ProcessEnd{ProcessRole::launcher, 0, true,
                             measure_process_usage(getpid(), start_time_us_)});
@@ -116,21 +127,33 @@ class Launcher {
     return settings_.work_directory / "logs" / "medium.log";
   }
 
-  FileDescriptor start_medium(std::optional<std::int64_t> incident_start_unix_s) {
+  FileDescriptor start_medium(const RadioCheckpoints& checkpoints) {
     std::vector<std::string> command = settings_.medium_command;
     command.insert(command.end(), {"--port", "0", "--emit-records"});
-    if (incident_start_unix_s) {
-      command.insert(command.end(), {"--incident-start", std::to_string(*incident_start_unix_s)});
+    if (incident_start_unix_s_) {
+      command.insert(command.end(), {"--incident-start", std::to_string(*incident_start_unix_s_)});
     }
-    std::array<int, 2> ends{};
-    if (pipe2(ends.data(), O_CLOEXEC) != 0) {
-      throw std::system_error(errno, std::generic_category(), "cannot create a pipe");
+    for (const auto& [radio, checkpoint] : checkpoints) {
+      command.push_back(fmt::format("--checkpoint={} {} {}", radio, checkpoint.last_running_s,
+                                    checkpoint.battery_share));
     }
-    FileDescriptor read_end(ends[0]);
-    const FileDescriptor write_end(ends[1]);
-    fcntl(write_end.get(), F_SETPIPE_SZ, pipe_capacity_bytes);
-    medium_.emplace(std::move(command), get_medium_log_path(), write_end.get());
-    return read_end;
+    Pipe pipe = create_pipe();
+    fcntl(pipe.write_end.get(), F_SETPIPE_SZ, pipe_capacity_bytes);
+    medium_.emplace(std::move(command), get_medium_log_path(), pipe.write_end.get());
+    return std::move(pipe.read_end);
+  }
+
+  /// After an interrupt, the pipe can hold reports that the radios have already stored.
+  void store_remaining_evidence(const FileDescriptor& records) {
+    medium_->send_signal(SIGKILL);
+    while (std::optional<Record> record = read_record(records.get())) {
+      const bool is_evidence = std::holds_alternative<ReportLogEntry>(*record) ||
+                               std::holds_alternative<EmergencyLogEntry>(*record) ||
+                               std::holds_alternative<FrameRecord>(*record);
+      if (is_evidence && supervisor_) {
+        store_record(std::move(*record));
+      }
+    }
   }
 
   [[noreturn]] void throw_medium_failure() {
@@ -159,18 +182,55 @@ class Launcher {
     store_record(std::move(record));
   }
 
-  void handle_record(HostJoin& join) {
+  void check_join(const HostJoin& join) const {
+    const std::int64_t start_unix_s = join.timebase.incident_start_unix_s;
+    if (incident_start_unix_s_.value_or(start_unix_s) != start_unix_s) {
+      throw InputError(
+          fmt::format("{} holds the run with start time {}, but the other hosts have start time "
+                      "{}: name another --work-directory",
+                      settings_.work_directory.string(), *incident_start_unix_s_, start_unix_s));
+    }
+    if (!supervisor_ && to_seconds(join.time_us) >= scenario_.duration_s) {
+      throw InputError(
+          fmt::format("cannot rejoin at scenario time {:.1f} s, because the run ended at {} s: "
+                      "name another --work-directory, or add --score-only to score its records",
+                      to_seconds(join.time_us), scenario_.duration_s));
+    }
     if (last_recorded_s_ && to_seconds(join.time_us) <= *last_recorded_s_) {
       throw InputError(fmt::format(
           "cannot rejoin at scenario time {:.1f} s, because this host already ran until {} s: "
           "correct the wall clock, or start again later",
           to_seconds(join.time_us), *last_recorded_s_));
     }
+  }
+
+  /// Records that the radios without a state directory start with empty storage.
+  void store_storage_losses(TrueTimeUs time_us) {
+    RadioChanges losses{time_us, {}};
+    for (const RadioId radio :
+         deployment_.list_radios(deployment_.host_index, scenario_.get_radio_count())) {
+      if (!supervisor_->has_storage(radio)) {
+        losses.changes.push_back({radio, RadioEvent::storage_lost});
+      }
+    }
+    if (!losses.changes.empty()) {
+      store_record(std::move(losses));
+      record_file_.sync_to_disk();
+    }
+  }
+
+  void handle_record(HostJoin& join) {
+    check_join(join);
+    incident_start_unix_s_ = join.timebase.incident_start_unix_s;
     spdlog::info("joined the run at scenario time {:.1f} s of {} s", to_seconds(join.time_us),
                  scenario_.duration_s);
     // The state directories are bound to this start time, so it is durable before they exist.
+    store_record(RunSettings{{deployment_.protocol_name.begin(), deployment_.protocol_name.end()}});
     store_record(join);
     record_file_.sync_to_disk();
+    if (replicator_ != nullptr) {
+      replicator_->set_run(join.timebase.incident_start_unix_s, true);
+    }
     // A radio never generates movement, so it cannot derive a generated scenario's roster.
     const fs::path roster_path = get_roster_path(settings_.work_directory);
     write_text_file(roster_path,
@@ -183,6 +243,9 @@ class Launcher {
                     "--incident-start", std::to_string(join.timebase.incident_start_unix_s)});
     supervisor_.emplace(std::move(command), settings_.work_directory, sink_);
     supervisor_->set_options(join.host_index, settings_.first_radio_options);
+    if (join.time_us > 0) {
+      store_storage_losses(join.time_us);
+    }
   }
 
   void handle_record(ClockDisagreement& disagreement) {
@@ -240,8 +303,10 @@ class Launcher {
   }
 
   const Scenario& scenario_;
+  const Deployment& deployment_;
   const LaunchSettings& settings_;
   DurableFile& record_file_;
+  RecordReplicator* replicator_;
   RecordSink sink_ = [this](Record record) { store_record(std::move(record)); };
   HostTimeUs start_time_us_ = get_host_time_us();
   std::optional<ChildProcess> medium_;
@@ -249,6 +314,7 @@ class Launcher {
   std::optional<RadioSupervisor> supervisor_;
   std::deque<std::future<void>> polls_;
   std::optional<IncidentTimeS> last_recorded_s_;
+  std::optional<std::int64_t> incident_start_unix_s_;
   std::uint16_t printed_port_ = 0;
   bool has_ended_ = false;
 };
@@ -272,15 +338,24 @@ bool run_host(const Scenario& scenario, const Deployment& deployment,
   fs::create_directories(record_directory);
   fs::create_directories(settings.work_directory / "logs");
   const FileDescriptor lock = lock_directory(settings.work_directory);
-  const EarlierRun earlier_run = find_earlier_run(deployment, settings.work_directory);
+  EarlierRun earlier_run = find_earlier_run(deployment, settings.work_directory);
   const std::string file_name = make_record_file_name(deployment.host_index);
   DurableFile record_file(record_directory / file_name);
   std::optional<RecordReplicator> replicator;
   if (deployment.get_host_count() > 1) {
     replicator.emplace(deployment, record_directory, file_name, record_file);
+    if (!earlier_run.incident_start_unix_s) {
+      replicator->restore_own_files();
+      earlier_run = find_earlier_run(deployment, settings.work_directory);
+    }
+    if (earlier_run.incident_start_unix_s) {
+      replicator->set_run(*earlier_run.incident_start_unix_s, false);
+    }
     spdlog::info("waiting for the other hosts");
   }
-  bool has_ended = Launcher(scenario, settings, record_file).run(earlier_run);
+  bool has_ended =
+      Launcher(scenario, deployment, settings, record_file, replicator ? &*replicator : nullptr)
+          .run(earlier_run);
   interrupt_guard.reset();
   // An interrupt that arrives while the launcher stops the radios counts too.
   has_ended = has_ended && !InterruptGuard::has_interrupt;

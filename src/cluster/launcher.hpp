@@ -13,7 +13,7 @@ namespace ridgeline {
 
 struct LaunchSettings {
   /// Starts this host's medium. The launcher appends `--port`, `--emit-records` and, after a
-  /// restart, `--incident-start`.
+  /// restart, `--incident-start` and `--checkpoint`.
   std::vector<std::string> medium_command;
   /// Starts a radio. The launcher appends the options that differ between radios and runs.
   std::vector<std::string> radio_command;

@@ -74,9 +74,6 @@ class MediumService final : public MediumIo {
       wait_for_datagram(peer_socket_);
     }
     wait_for_datagram(radio_socket_);
-    if (settings.incident_start_unix_s) {
-      end_time_us_ = get_end_time(get_wall_clock_timebase(*settings.incident_start_unix_s));
-    }
   }
 
   MediumCounters run() {
@@ -110,6 +107,7 @@ class MediumService final : public MediumIo {
         second->peer_states.push_back(get_peer_state(index));
       }
       second->largest_clock_difference_us = time_sync_.get_largest_difference_us(read_clock());
+      update_checkpoints(checkpoints_, *second);
       total_counters_.add_counters(counters_);
       second->counters = std::exchange(counters_, {});
     }
@@ -239,6 +237,10 @@ class MediumService final : public MediumIo {
       if (is_same_run) {
         sink_(*entry);
       }
+    } else if (const auto* emergency = std::get_if<EmergencyLogEntry>(&message.payload)) {
+      if (is_same_run) {
+        sink_(*emergency);
+      }
     } else if (!is_same_run || get_peer_state(sender) != PeerState::agreeing) {
       counters_.count_drop(TransportDrop::unsynchronized_peer);
     } else if (auto* request = std::get_if<TransmitRequest>(&message.payload)) {
@@ -251,7 +253,8 @@ class MediumService final : public MediumIo {
   }
 
   void update_timebase(HostTimeUs now_us) {
-    if (time_sync_.should_start_run(now_us)) {
+    if (time_sync_.should_start_run(now_us) ||
+        (!settings_.checkpoints.empty() && time_sync_.should_resume_run(now_us))) {
       const std::int64_t delay_s = boot_delay_s + (deployment_.hosts.empty() ? 0 : join_delay_s);
       time_sync_.start_run(get_wall_clock_timebase(settings_.incident_start_unix_s.value_or(
           get_unix_time_us() / microseconds_per_second + delay_s)));
@@ -281,7 +284,7 @@ class MediumService final : public MediumIo {
     sink_(HostJoin{now_us - timebase.origin_us, deployment_.digest, deployment_.host_index,
                    timebase, radio_port});
     channel_.emplace(scenario_, deployment_, to_microseconds(settings_.transmit_lead_ms / 1000),
-                     *this, counters_);
+                     *this, counters_, checkpoints_);
   }
 
   std::string describe_join_failure() {
@@ -293,7 +296,7 @@ class MediumService final : public MediumIo {
     }
     return fmt::format(
         "no common timebase after {} s. Hosts that did not answer: [{}]. {} datagrams were refused "
-        "because of another key, scenario or host count",
+        "because of another key, scenario, protocol or host count",
         settings_.join_timeout_s, fmt::join(silent_hosts, ", "),
         counters_.get_drop_count(TransportDrop::foreign_datagram));
   }
@@ -315,6 +318,7 @@ class MediumService final : public MediumIo {
   /// Counts since the last `HostSecond`, and before it.
   MediumCounters counters_;
   MediumCounters total_counters_;
+  RadioCheckpoints checkpoints_ = settings_.checkpoints;
   /// Exists exactly while the host has a timebase.
   std::optional<RealTimeChannel> channel_;
   HostTimeUs start_time_us_ = get_host_time_us();

@@ -5,6 +5,7 @@
 
 #include "cluster/deployment.hpp"
 #include "cluster/medium_counters.hpp"
+#include "cluster/radio_checkpoint.hpp"
 #include "cluster/record_file.hpp"
 #include "scenario/scenario.hpp"
 
@@ -21,6 +22,8 @@ struct MediumSettings {
   /// The value that the radios use. It affects only the latency histograms.
   double transmit_lead_ms = default_transmit_lead_ms;
   double join_timeout_s = default_join_timeout_s;
+  /// Not empty if this host has already taken part in the run.
+  RadioCheckpoints checkpoints;
 };
 
 /// Runs one host's medium until the scenario ends, or until SIGINT or SIGTERM, and returns its

@@ -17,9 +17,9 @@ struct TransmitConfirmation {
   auto get_fields() { return std::tie(radio_id, start_time_us); }
 };
 
-/// Between media, `start_time_us` is in scenario time.
+/// Between media, `start_time_us` and `time_us` are in scenario time.
 using PeerPayload = std::variant<Heartbeat, TransmitRequest, ReportLogEntry, ConditionalRequest,
-                                 TransmitConfirmation>;
+                                 TransmitConfirmation, EmergencyLogEntry>;
 
 /// Medium to medium.
 struct PeerMessage {

@@ -23,6 +23,7 @@ class RadioSupervisor {
     options_[radio] = std::move(options);
   }
   void apply_changes(const std::vector<RadioChange>& changes);
+  [[nodiscard]] bool has_storage(RadioId radio) const;
   void save_storage(const StorageSnapshotRequest& request);
   /// Returns a description of each radio that has ended by itself since the last call.
   std::vector<std::string> reap_failed_radios();

@@ -25,7 +25,7 @@ std::vector<RadioId> list_all_radios(const Scenario& scenario) {
 
 RealTimeChannel::RealTimeChannel(const Scenario& scenario, const Deployment& deployment,
                                  std::int64_t transmit_lead_us, MediumIo& io,
-                                 MediumCounters& counters)
+                                 MediumCounters& counters, const RadioCheckpoints& checkpoints)
     : scenario_(scenario),
       deployment_(deployment),
       turnaround_us_(get_turnaround_us(scenario.radio)),
@@ -36,16 +36,32 @@ RealTimeChannel::RealTimeChannel(const Scenario& scenario, const Deployment& dep
       timeline_(scenario),
       channel_(scenario, list_all_radios(scenario)),
       last_end_us_(scenario.get_radio_count()) {
+  std::vector<TrueTimeUs> emergency_change_times_us(scenario.get_radio_count(), -1);
   while (timeline_.get_next_time_us() < get_scenario_time() && !has_ended()) {
-    timeline_.apply_next_step();
+    const FaultStep step = timeline_.apply_next_step().value_or(FaultStep{});
+    for (const ConditionChange& change : step.changes) {
+      if (change.before.has_emergency != change.after.has_emergency) {
+        emergency_change_times_us[change.radio] = step.time_us;
+      }
+    }
   }
   decided_us_ = std::clamp<TrueTimeUs>(get_scenario_time(), 0, timeline_.get_next_time_us());
   RadioChanges boots{decided_us_, {}};
   for (const RadioId radio :
        deployment.list_radios(deployment.host_index, scenario.get_radio_count())) {
     const RadioCondition& condition = timeline_.get_condition(radio);
-    radios_.push_back({radio, Transceiver(scenario.radio, scenario.get_budget(radio)),
-                       GnssReceiver(scenario, radio), std::nullopt, condition.has_emergency});
+    Budget budget = scenario.get_budget(radio);
+    RadioCheckpoint checkpoint;
+    if (checkpoints.contains(radio)) {
+      checkpoint = checkpoints.at(radio);
+      // A `Transceiver` counts its use from time 0.
+      budget.initial_charge = 1;
+      budget.initial_charge += checkpoint.battery_share -
+                               Transceiver(scenario.radio, budget).get_battery_share(decided_us_);
+    }
+    radios_.push_back(
+        {radio, Transceiver(scenario.radio, budget), GnssReceiver(scenario, radio), std::nullopt,
+         emergency_change_times_us[radio] >= checkpoint.last_running_s * microseconds_per_second});
     if (!condition.is_crashed && !has_ended()) {
       boots.changes.push_back({radio, RadioEvent::boot});
       if (condition.is_paused) {
@@ -264,6 +280,7 @@ void RealTimeChannel::handle_local_emergency(EmergencyLogEntry entry) {
     return;
   }
   entry.time_us -= io_.get_origin_us();
+  io_.send_to_peers(entry);
   io_.emit_record(entry);
 }
 

@@ -8,6 +8,7 @@
 
 #include "cluster/deployment.hpp"
 #include "cluster/peer_messages.hpp"
+#include "cluster/radio_checkpoint.hpp"
 #include "cluster/records.hpp"
 #include "cluster/scenario_timeline.hpp"
 #include "cluster/unconfirmed_frames.hpp"
@@ -43,9 +44,10 @@ class MediumIo {
 class RealTimeChannel {
  public:
   /// Skips to the present, and emits a boot for each local radio that is not crashed then.
-  /// All references must outlive this object.
+  /// All references but `checkpoints` must outlive this object.
   RealTimeChannel(const Scenario& scenario, const Deployment& deployment,
-                  std::int64_t transmit_lead_us, MediumIo& io, MediumCounters& counters);
+                  std::int64_t transmit_lead_us, MediumIo& io, MediumCounters& counters,
+                  const RadioCheckpoints& checkpoints = {});
 
   /// Returns the reply, unless the status is outdated or not from a local radio that may run.
   std::optional<MediumStatus> handle_radio_status(const RadioStatus& status);

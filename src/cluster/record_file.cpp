@@ -16,8 +16,8 @@
 namespace ridgeline {
 namespace {
 
-/// Version 3 has the same layout, and other scenario defaults. Version 2 also lacks one counter,
-/// and each host recorded only its own radios' frames.
+/// Version 4 lacks `RunSettings`. Version 3 also has other scenario defaults. Version 2 also lacks
+/// one counter, and each host recorded only its own radios' frames.
 constexpr std::uint8_t min_record_version = 2;
 /// Above the size of any `ViewBatch`. A larger length is the result of a torn write.
 constexpr std::uint32_t max_block_bytes = 1U << 30U;
@@ -62,6 +62,19 @@ std::vector<std::uint8_t> read_block_body(int descriptor) {
   return body;
 }
 
+bool starts_with_intact_block(std::span<const std::uint8_t> bytes) {
+  if (bytes.size() < sizeof(BlockHeader) + 2) {
+    return false;
+  }
+  BlockHeader header{};
+  FieldReader(bytes).read(header);
+  const auto [size, checksum] = header;
+  const auto body = bytes.subspan(sizeof(BlockHeader));
+  return size > 0 && size <= body.size() && body[0] >= min_record_version &&
+         body[0] <= record_version && body[1] < std::variant_size_v<Record> &&
+         compute_checksum(body.first(size)) == checksum;
+}
+
 /// Inserts the counter of `TransportDrop::unconfirmed_peer_frame` into a version 2 `HostSecond`.
 void upgrade_body(std::vector<std::uint8_t>& body) {
   constexpr std::size_t host_second_index = 8;
@@ -104,6 +117,28 @@ std::optional<Record> read_record(int descriptor) {
                                  version, record_version));
   }
   return record;
+}
+
+void check_file_tail(const std::filesystem::path& path, std::int64_t offset) {
+  constexpr std::uintmax_t max_scanned_bytes = 64U << 20U;
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  lseek(file.get(), offset, SEEK_SET);
+  const std::uintmax_t tail_size =
+      std::filesystem::file_size(path) - static_cast<std::uintmax_t>(offset);
+  const std::vector<std::uint8_t> tail =
+      read_bytes(file.get(), std::min(tail_size, max_scanned_bytes));
+  // A running host may have completed the block since it was read.
+  if (starts_with_intact_block(tail)) {
+    return;
+  }
+  for (std::size_t index = 1; index < tail.size(); ++index) {
+    if (starts_with_intact_block(std::span(tail).subspan(index))) {
+      throw InputError(
+          fmt::format("{0} is corrupt at offset {1}: replace it with another host's copy, or "
+                      "truncate it to {1} bytes to use the records before that",
+                      path.string(), offset));
+    }
+  }
 }
 
 FileDescriptor open_file(const std::filesystem::path& path, int open_flags) {

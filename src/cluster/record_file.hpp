@@ -16,7 +16,7 @@ namespace ridgeline {
 
 /// The version that is written. It also identifies the scenario defaults of a run; see
 /// recorded_scenario.hpp.
-inline constexpr std::uint8_t record_version = 4;
+inline constexpr std::uint8_t record_version = 5;
 
 using RecordSink = std::function<void(Record)>;
 
@@ -31,6 +31,10 @@ void write_all(int descriptor, std::span<const std::uint8_t> bytes);
 /// Reads the next record of a file or a blocking pipe. Returns `nullopt` at the end and at a torn
 /// block. Throws `InputError` for an intact block of an unknown format version.
 std::optional<Record> read_record(int descriptor);
+
+/// Throws `InputError` if the block at `offset` is damaged and an intact one follows it. An
+/// interrupted write damages only the last block.
+void check_file_tail(const std::filesystem::path& path, std::int64_t offset);
 
 /// An append-only file that knows how much of it is durable. Thread-safe.
 class DurableFile {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <httplib.h>
+#include <spdlog/spdlog.h>
 
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -14,6 +15,14 @@ namespace {
 
 constexpr std::uint64_t max_response_bytes = 8U << 20U;
 constexpr std::chrono::milliseconds copy_period{500};
+
+/// Returns an empty object if the peer gives no listing.
+nlohmann::json request_listing(httplib::Client& client) {
+  const httplib::Result response = client.Get("/records");
+  const bool has_listing = response && response->status == 200;
+  const auto listing = nlohmann::json::parse(has_listing ? response->body : "", nullptr, false);
+  return listing.is_object() ? listing : nlohmann::json::object();
+}
 
 }  // namespace
 
@@ -61,6 +70,8 @@ void RecordReplicator::serve_files() {
   server_->Get("/records", [this](const httplib::Request&, httplib::Response& response) {
     // Read before the sizes, so that a listing with `has_finished` has the final sizes.
     nlohmann::json listing = {
+        {"run_id", run_id_.load()},
+        {"is_running", has_joined_ && !has_finished_},
         {"has_finished", has_finished_.load()},
         {"is_copied", std::vector<bool>(is_copied_.begin(), is_copied_.end())}};
     for (const std::filesystem::path& path : list_record_files(directory_)) {
@@ -102,17 +113,42 @@ bool RecordReplicator::copy_file(httplib::Client& client, const std::string& nam
   return !is_stopping_;
 }
 
-bool RecordReplicator::copy_from_peer(HostIndex peer_index) {
+httplib::Client RecordReplicator::create_client(HostIndex peer_index) const {
   const NetworkAddress& address = deployment_.hosts.at(peer_index);
   httplib::Client client(address.host, address.port);
   client.set_connection_timeout(std::chrono::seconds(1));
   client.set_read_timeout(std::chrono::seconds(2));
   client.set_default_headers({{"Authorization", token_}});
-  const httplib::Result response = client.Get("/records");
-  if (!response || response->status != 200) {
+  return client;
+}
+
+void RecordReplicator::restore_own_files() {
+  for (HostIndex index = 0; index < deployment_.get_host_count(); ++index) {
+    httplib::Client client = create_client(index);
+    const nlohmann::json listing = request_listing(client);
+    if (!listing.value("is_running", false)) {
+      continue;
+    }
+    for (const auto& [name, size] : listing.at("sizes").items()) {
+      if (parse_record_file_name(name) == deployment_.host_index) {
+        copy_file(client, name, size);
+      }
+    }
+    return;
+  }
+}
+
+void RecordReplicator::set_run(std::int64_t incident_start_unix_s, bool has_joined) {
+  run_id_ = incident_start_unix_s;
+  has_joined_ = has_joined;
+}
+
+bool RecordReplicator::copy_from_peer(HostIndex peer_index) {
+  httplib::Client client = create_client(peer_index);
+  const nlohmann::json listing = request_listing(client);
+  if (run_id_ == 0 || listing.value("run_id", std::int64_t{0}) != run_id_) {
     return is_copied_[peer_index];
   }
-  const auto listing = nlohmann::json::parse(response->body);
   bool is_copied = listing.at("has_finished");
   for (const auto& [name, size] : listing.at("sizes").items()) {
     if (parse_record_file_name(name) && name != own_file_name_) {
@@ -124,11 +160,20 @@ bool RecordReplicator::copy_from_peer(HostIndex peer_index) {
 }
 
 void RecordReplicator::copy_until_stopped() {
+  std::string last_error;
   for (bool is_complete = false; !is_complete && !is_stopping_;) {
     std::this_thread::sleep_for(copy_period);
     is_complete = has_finished_;
     for (HostIndex index = 0; index < deployment_.get_host_count() && !is_stopping_; ++index) {
-      is_complete = (index == deployment_.host_index || copy_from_peer(index)) && is_complete;
+      try {
+        is_complete = (index == deployment_.host_index || copy_from_peer(index)) && is_complete;
+      } catch (const std::exception& error) {
+        is_complete = false;
+        if (std::exchange(last_error, error.what()) != error.what()) {
+          spdlog::error("copying the records of host {} failed, and is retried: {}", index,
+                        error.what());
+        }
+      }
     }
   }
 }
@@ -138,6 +183,12 @@ void RecordReplicator::finish_exchange(std::chrono::seconds timeout) {
   copy_task_.wait_for(timeout);
   is_stopping_ = true;
   copy_task_.get();
+  for (HostIndex index = 0; index < deployment_.get_host_count(); ++index) {
+    if (index != deployment_.host_index && !is_copied_[index]) {
+      spdlog::warn("host {} did not deliver its last records within --merge-timeout-s {}", index,
+                   timeout.count());
+    }
+  }
 }
 
 }  // namespace ridgeline

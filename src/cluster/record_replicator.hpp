@@ -31,6 +31,11 @@ class RecordReplicator {
   RecordReplicator& operator=(const RecordReplicator&) = delete;
   ~RecordReplicator();
 
+  /// Copies this host's earlier files from a peer that is running, for a host that has lost them.
+  void restore_own_files();
+  /// Starts the exchange with the peers that state the same `incident_start_unix_s`. No file of
+  /// another run is copied. `has_joined` is true once this host's medium has joined the run.
+  void set_run(std::int64_t incident_start_unix_s, bool has_joined);
   /// Announces that `own_file` is complete. Returns when this host has the complete files of all
   /// peers and they have its files, or after `timeout`.
   void finish_exchange(std::chrono::seconds timeout);
@@ -38,6 +43,7 @@ class RecordReplicator {
  private:
   void serve_files();
   void copy_until_stopped();
+  [[nodiscard]] httplib::Client create_client(HostIndex peer_index) const;
   /// Returns true if the exchange with the peer is complete in both directions.
   bool copy_from_peer(HostIndex peer_index);
   /// Returns true if the local copy of `name` has at least `size` bytes afterwards.
@@ -49,6 +55,9 @@ class RecordReplicator {
   std::string own_file_name_;
   const DurableFile& own_file_;
   std::string token_;
+  /// 0 until `set_run`.
+  std::atomic<std::int64_t> run_id_ = 0;
+  std::atomic<bool> has_joined_ = false;
   std::atomic<bool> has_finished_ = false;
   std::atomic<bool> is_stopping_ = false;
   /// Indexed by host: whether this host has copied that peer's complete files.

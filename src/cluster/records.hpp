@@ -134,10 +134,16 @@ struct ProcessEnd {
   }
 };
 
-/// Every host stores the `ReportLogEntry` and `FrameRecord` of every radio, so that the loss of a
+/// What the scenario does not state about a run. It precedes each `HostJoin`.
+struct RunSettings {
+  std::vector<char> protocol_name;
+  auto get_fields() { return std::tie(protocol_name); }
+};
+
+/// Every host stores the log entries and each `FrameRecord` of every radio, so that the loss of a
 /// host cannot remove the evidence for an entry that another host still shows.
 using Record = std::variant<HostJoin, ClockDisagreement, RunEnd, RadioChanges, FaultSelection,
                             StorageSnapshotRequest, FrameRecord, ReportLogEntry, HostSecond,
-                            ViewBatch, ProcessEnd, EmergencyLogEntry>;
+                            ViewBatch, ProcessEnd, EmergencyLogEntry, RunSettings>;
 
 }  // namespace ridgeline

@@ -24,6 +24,7 @@ class FileLoader {
       std::visit([this](const auto& alternative) { this->add_record(alternative); }, *record);
       location_.offset = lseek(file.get(), 0, SEEK_CUR);
     }
+    check_file_tail(get_path(), location_.offset);
   }
 
  private:
@@ -61,6 +62,12 @@ class FileLoader {
     host_->sessions.emplace_back().join_us = std::max<TrueTimeUs>(join.time_us, 0);
   }
 
+  void add_record(const RunSettings& settings) {
+    const std::string name(settings.protocol_name.begin(), settings.protocol_name.end());
+    history_.check_protocol(name);
+    history_.protocol_name = name;
+  }
+
   void add_record(const RunEnd& /*end*/) {
     history_.hosts.at(parse_record_file_name(get_path().filename()).value_or(0)).has_ended = true;
     if (host_ != nullptr) {
@@ -71,6 +78,12 @@ class FileLoader {
   void add_record(const HostSecond& second) {
     mark_active(second.time_s);
     host_->seconds[second.time_s] = location_;
+    update_checkpoints(host_->checkpoints, second);
+    for (std::size_t index = 0; index < second.peer_states.size(); ++index) {
+      if (second.peer_states[index] == PeerState::agreeing) {
+        history_.hosts.at(index).witnessed_seconds.insert(second.time_s);
+      }
+    }
     history_.counters.add_counters(second.counters);
     history_.largest_clock_difference_us =
         std::max(history_.largest_clock_difference_us, second.largest_clock_difference_us);
@@ -120,6 +133,13 @@ void sort_and_deduplicate(std::vector<Element>& elements, GetKey get_key) {
 
 }  // namespace
 
+void RunHistory::check_protocol(const std::string& name) const {
+  if (!protocol_name.empty() && protocol_name != name) {
+    throw InputError(fmt::format("{} holds a run with --protocol {}, not {}",
+                                 files.front().parent_path().string(), protocol_name, name));
+  }
+}
+
 Record RunHistory::read_record_at(const RecordLocation& location) const {
   const FileDescriptor file = open_file(files[location.file_index], O_RDONLY);
   lseek(file.get(), location.offset, SEEK_SET);
@@ -147,6 +167,9 @@ RunHistory load_run_history(const std::filesystem::path& directory, const Deploy
     return std::tuple(entry.confirmed_time_s, entry.radio_id, fix.time_s, fix.position.east_cm,
                       fix.position.north_cm, fix.velocity.east_cmps, fix.velocity.north_cmps,
                       fix.period_s);
+  });
+  sort_and_deduplicate(history.emergencies, [](const EmergencyLogEntry& entry) {
+    return std::tuple(entry.time_us, entry.radio_id, entry.is_raised);
   });
   return history;
 }

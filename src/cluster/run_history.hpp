@@ -5,9 +5,11 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "cluster/deployment.hpp"
+#include "cluster/radio_checkpoint.hpp"
 #include "cluster/records.hpp"
 
 namespace ridgeline {
@@ -31,8 +33,11 @@ struct HostHistory {
   /// In time order.
   std::vector<HostSession> sessions;
   std::map<IncidentTimeS, RecordLocation> seconds;
+  /// The seconds in which a host recorded that this one agreed with its clock.
+  std::set<IncidentTimeS> witnessed_seconds;
   /// The starts of its radios' frames in ascending order, whichever host has recorded them.
   std::vector<TrueTimeUs> frame_starts_us;
+  RadioCheckpoints checkpoints;
   bool has_ended = false;
 };
 
@@ -41,12 +46,15 @@ struct RunHistory {
   std::vector<std::filesystem::path> files;
   /// Empty if no host has joined.
   std::optional<std::int64_t> incident_start_unix_s;
+  /// Empty for records before version 5.
+  std::string protocol_name;
   std::vector<HostHistory> hosts;
   std::multimap<IncidentTimeS, RecordLocation> view_batches;
   /// In the order of their starts, without duplicates.
   std::vector<SentFrame> frames;
   /// In the order of their confirmation times, without duplicates.
   std::vector<ReportLogEntry> reports;
+  /// In time order, without duplicates.
   std::vector<EmergencyLogEntry> emergencies;
   /// By fault index, for `busiest` faults.
   std::map<std::uint32_t, std::set<RadioId>> fault_selections;
@@ -56,12 +64,14 @@ struct RunHistory {
   /// The newest second that any host recorded, or -1.
   IncidentTimeS last_time_s = -1;
 
+  /// Throws `InputError` if the records state another protocol than `name`.
+  void check_protocol(const std::string& name) const;
   /// Thread-safe.
   [[nodiscard]] Record read_record_at(const RecordLocation& location) const;
 };
 
-/// Reads each record file in `directory` up to its first torn block. Throws `InputError` if the
-/// files belong to another scenario or host count, or to several runs.
+/// Reads each record file in `directory` except a torn last block. Throws `InputError` if the
+/// files are corrupt, or belong to another scenario or host count, or to several runs.
 RunHistory load_run_history(const std::filesystem::path& directory, const Deployment& deployment);
 
 }  // namespace ridgeline

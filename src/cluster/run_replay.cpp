@@ -7,6 +7,7 @@
 #include <optional>
 #include <utility>
 
+#include "cluster/missing_records.hpp"
 #include "cluster/scenario_timeline.hpp"
 #include "cluster/view_codec.hpp"
 #include "medium/gnss_receiver.hpp"
@@ -89,6 +90,7 @@ class RunReplay {
       tally.dropped_frames[std::string(transport_drop_names[index])] =
           history_.counters.transport_drops[index];
     }
+    result_.missing_records = list_missing_records(history_, scenario_.duration_s);
     result_.report = build_report(setup_, tally);
     for (const auto& [hosts, begin_us] : cut_begin_times_us_) {
       result_.outages.push_back(

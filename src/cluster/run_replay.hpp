@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "cluster/host_outages.hpp"
@@ -16,6 +17,8 @@ struct ReplayResult {
   /// Seconds in which a radio should have been running, but served no view.
   std::uint64_t missing_view_count = 0;
   IncidentTimeS longest_view_gap_s = 0;
+  /// The result of `list_missing_records`.
+  std::vector<std::string> missing_records;
 };
 
 /// Scores the recorded views of all hosts, up to `history.last_time_s`. An outage changes only

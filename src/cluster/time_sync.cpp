@@ -94,6 +94,21 @@ bool TimeSync::should_start_run(HostTimeUs now_us) const {
          });
 }
 
+bool TimeSync::should_resume_run(HostTimeUs now_us) {
+  const auto is_reachable = [now_us](const Peer& peer) { return peer.is_reachable(now_us); };
+  const bool has_running_peer = std::ranges::any_of(
+      peers_, [&](const Peer& peer) { return is_reachable(peer) && !peer.samples.empty(); });
+  const bool has_quorum =
+      2 * (1 + std::ranges::count_if(peers_, is_reachable)) > std::ssize(peers_);
+  if (timebase_ || earliest_join_us_ != -end_of_time_us || has_running_peer || !has_quorum) {
+    quorum_since_us_.reset();
+    return false;
+  }
+  quorum_since_us_ = quorum_since_us_.value_or(now_us);
+  const auto rank = std::count_if(peers_.begin(), peers_.begin() + host_index_, is_reachable);
+  return now_us - *quorum_since_us_ >= (2 + rank) * peer_timeout_us;
+}
+
 void TimeSync::update_timebase(HostTimeUs now_us) {
   if (!timebase_) {
     continue_join(now_us);

@@ -61,6 +61,9 @@ class TimeSync {
 
   /// True on host 0 while every host is reachable and none has a timebase.
   [[nodiscard]] bool should_start_run(HostTimeUs now_us) const;
+  /// True once most hosts have been reachable for some seconds, and none has a timebase. A host
+  /// that has taken part in a run may then continue it. Hosts with lower indices go first.
+  [[nodiscard]] bool should_resume_run(HostTimeUs now_us);
   void start_run(const Timebase& timebase) { timebase_ = timebase; }
 
   /// Empty while this host is joining.
@@ -104,6 +107,7 @@ class TimeSync {
   std::optional<Timebase> timebase_;
   std::optional<JoinAttempt> join_attempt_;
   std::optional<HostTimeUs> outvoted_since_us_;
+  std::optional<HostTimeUs> quorum_since_us_;
   TrueTimeUs earliest_join_us_ = -end_of_time_us;
   double slew_allowance_us_ = 0;
 };

@@ -135,6 +135,8 @@ struct Report {
   std::uint64_t scored_entry_count = 0;
   /// The exit status is 1 if `violations.get_failure_count()` is not 0.
   ViolationLog violations;
+  /// False if a cluster lacks too many views for the run to pass.
+  bool is_fully_checked = true;
   std::uint64_t recovered_regressions = 0;
   Accuracy accuracy;
   std::vector<ContractRow> contract;

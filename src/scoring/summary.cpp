@@ -119,9 +119,11 @@ std::string format_promises(const Report& report) {
   for (std::size_t index = 0; index < promise_count; ++index) {
     counts.push_back(fmt::format("{} {}", check_names.at(index), violations.counts.at(index)));
   }
-  std::string text = violations.get_failure_count() == 0
-                         ? "Promises: all kept\n"
-                         : fmt::format("Promises: {} VIOLATIONS\n", violations.get_failure_count());
+  std::string text =
+      report.is_fully_checked ? "Promises: all kept\n" : "Promises: NOT CHECKED IN FULL\n";
+  if (violations.get_failure_count() > 0) {
+    text = fmt::format("Promises: {} VIOLATIONS\n", violations.get_failure_count());
+  }
   text += fmt::format(
       "  {}\n  recovered regressions {}, vanished entries {}, wrong emergency flags {}\n",
       fmt::join(counts, ", "), report.recovered_regressions, violations.get_count(Check::vanished),

@@ -79,6 +79,17 @@ class Incident:
         self.commands.append(command)
         return command
 
+    def start_host(self, ports, index, *arguments):
+        hosts = ",".join(f"127.0.0.1:{port}" for port in ports)
+        return self.start_command(
+            f"--hosts={hosts}", f"--host-index={index}", f"--key-file={self.key_path}",
+            "--transmit-lead-ms=20", *arguments)
+
+    def get_record_bytes(self, work_directory, host_index=0):
+        """Each second adds at least 500 bytes to a host's records."""
+        paths = (self.directory / work_directory / "records").glob(f"host-{host_index:03}-*")
+        return sum(path.stat().st_size for path in paths)
+
     def run_command(self, *arguments):
         """Return the exit status and the output."""
         return finish_command(self.start_command(*arguments))
@@ -112,6 +123,11 @@ def finish_command(command):
     """Return the exit status and the output."""
     output = "".join(command.communicate(timeout=TIMEOUT_S))
     return command.returncode, output
+
+
+def kill_command(command):
+    command.kill()
+    finish_command(command)
 
 
 def read_map_address(command):

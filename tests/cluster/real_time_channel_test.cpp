@@ -25,7 +25,7 @@ class RealTimeChannelTest : public testing::Test, public MediumIo {
   void emit_record(Record record) override { records.push_back(std::move(record)); }
 
   void start_channel() {
-    channel.emplace(scenario, deployment, 5000, *this, counters);
+    channel.emplace(scenario, deployment, 5000, *this, counters, checkpoints);
     for (const RadioId radio : {0, 2}) {
       channel->handle_radio_status(
           {.radio_id = radio, .boot_time_us = origin_us, .http_port = 80, .is_listening = true});
@@ -86,6 +86,7 @@ class RealTimeChannelTest : public testing::Test, public MediumIo {
   Timebase timebase{1'800'000'000, origin_us};
   TrueTimeUs now_us = -1000;
   MediumCounters counters;
+  RadioCheckpoints checkpoints;
   std::optional<RealTimeChannel> channel;
   std::vector<LinkMessage> radio_messages;
   std::vector<PeerPayload> peer_payloads;
@@ -104,6 +105,38 @@ TEST_F(RealTimeChannelTest, LateWakeupDeliversTheExactStartTime) {
   EXPECT_EQ(select_all<TransmitRequest>(peer_payloads).at(0).start_time_us, 100'123);
   EXPECT_EQ(select_all<FrameRecord>(records).size(), 1);
   EXPECT_EQ(counters.delivery_latency.counts[10], 1);
+}
+
+TEST_F(RealTimeChannelTest, RejoinSendsOnlyTheEmergencyInputsThatARadioHasMissed) {
+  for (const auto& [radio, duration_s] : {std::pair<RadioId, double>{0, 90}, {2, 25}}) {
+    Fault& fault = scenario.faults.emplace_back();
+    fault.kind = FaultKind::emergency;
+    fault.selection = RadioSelection::listed;
+    fault.radios = {radio};
+    fault.at_s = 5;
+    fault.duration_s = duration_s;
+    checkpoints[radio].last_running_s = 25;
+  }
+  now_us = 35'500'000;
+  start_channel();
+  advance_to(36'000'000);
+  EXPECT_THAT(select_all<EmergencyInput>(radio_messages),
+              ElementsAre(testing::FieldsAre(2, false)));
+}
+
+TEST_F(RealTimeChannelTest, RejoinKeepsTheBatteryShare) {
+  checkpoints[2].battery_share = 0.25;
+  now_us = 35'500'000;
+  start_channel();
+  advance_to(36'000'000);
+  EXPECT_NEAR(select_all<HostSecond>(records).at(0).radios.at(1).battery_share, 0.25, 1e-4);
+}
+
+TEST_F(RealTimeChannelTest, EmergencyLogEntryReachesThePeers) {
+  start_channel();
+  channel->handle_local_emergency({2, origin_us + 7, true});
+  EXPECT_THAT(select_all<EmergencyLogEntry>(peer_payloads),
+              ElementsAre(testing::FieldsAre(2, 7, true)));
 }
 
 TEST_F(RealTimeChannelTest, EmptyBatteryCrashesTheRadioOnce) {

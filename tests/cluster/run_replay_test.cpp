@@ -10,6 +10,7 @@
 #include "cluster/view_codec.hpp"
 #include "medium/test_scenario.hpp"
 #include "scenario/input_error.hpp"
+#include "scenario/text_file.hpp"
 #include "simulator/scoring_inputs.hpp"
 #include "support/temporary_directory.hpp"
 
@@ -195,6 +196,33 @@ TEST_F(RunReplayTest, TornTailEndsAFile) {
   std::filesystem::resize_file(paths[0], size - 1);
   std::ofstream(paths[0], std::ios::app) << "torn";
   EXPECT_EQ(load_run_history(directory, deployment).last_time_s, 9);
+}
+
+TEST_F(RunReplayTest, HostThatRanWithoutRecordsFailsTheRunButALostOneDoesNot) {
+  join_host(0, 0);
+  run_host(0, 0, 100);
+  run_host(0, 101, 150, PeerState::unreachable);
+  EXPECT_THAT(score_records().missing_records, ElementsAre("no second of host 1 is recorded"));
+  join_host(1, 0);
+  run_host(1, 0, 19);
+  EXPECT_THAT(score_records().missing_records,
+              ElementsAre("host 1 ran from 20 s to 100 s, but its records are missing"));
+  run_host(1, 20, 97);
+  EXPECT_THAT(score_records().missing_records, ElementsAre());
+}
+
+TEST_F(RunReplayTest, FlippedBitBeforeTheLastBlockIsRefused) {
+  join_host(0, 0);
+  run_host(0, 0, 0);
+  const std::uintmax_t size = std::filesystem::file_size(paths[0]);
+  append_record(0, RunEnd{});
+  const std::string content = read_binary_file(paths[0], 1);
+  for (std::size_t offset = 0; offset < size; ++offset) {
+    std::string damaged = content;
+    damaged[offset] ^= 1;
+    std::ofstream(paths[0]) << damaged;
+    EXPECT_THROW(load_run_history(directory, deployment), InputError) << offset;
+  }
 }
 
 TEST_F(RunReplayTest, RefusesRecordsOfAnotherScenarioOrRun) {

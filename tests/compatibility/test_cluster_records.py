@@ -25,6 +25,7 @@ def select_known_keys(value, expected):
 @pytest.mark.parametrize("name, record_version, options", [
     ("d20fe9f", 2, []),
     ("fe364f0", 3, []),
+    ("81be83c", 4, []),
     ("fe364f0-long-shift", 3, ["--set=budget.shift_s=86400", "--set=duration_s=60"]),
 ])
 def test_records_of_a_released_commit_score_as_they_did(tmp_path, name, record_version, options):
@@ -47,3 +48,12 @@ def test_records_of_a_released_commit_score_as_they_did(tmp_path, name, record_v
     report = json.loads((output_directory / "report.json").read_text())
     expected_report = json.loads((expected_directory / "report.json").read_text())
     assert select_known_keys(report, expected_report) == expected_report
+
+
+def test_old_records_are_not_checked_against_new_scenario_defaults(tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / "cluster-fe364f0-projected-grid.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    subprocess.run(
+        [os.environ["RIDGELINE"], "cluster", "scenario.toml", "--score-only",
+         "--work-directory=run"],
+        cwd=tmp_path, check=True, timeout=300)

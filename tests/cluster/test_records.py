@@ -1,0 +1,69 @@
+"""Records that are incomplete, corrupt or from another run never give a passing report."""
+
+import signal
+import time
+
+from conftest import find_free_ports, finish_command, kill_command, read_map_address, wait_until
+
+
+def test_interrupted_run_never_passes(incident):
+    incident.write_scenario(duration_s=10)
+    command = incident.start_command("--work-directory=run")
+    read_map_address(command)
+    record_bytes = incident.get_record_bytes("run")
+    wait_until(lambda: incident.get_record_bytes("run") > record_bytes + 2000)
+    command.send_signal(signal.SIGINT)
+    assert finish_command(command)[0] == 130
+    time.sleep(10)
+    exit_status, output = incident.run_command("--work-directory=run")
+    assert exit_status == 2 and "the run ended at 10 s" in output
+    exit_status, output = incident.run_command("--work-directory=run", "--score-only")
+    assert exit_status == 3 and "FAILED: the records end at" in output and "all kept" not in output
+
+
+def test_score_only_uses_the_recorded_protocol_and_refuses_corruption(incident):
+    incident.write_scenario(duration_s=5)
+    assert incident.run_command("--work-directory=run", "--protocol=slotted")[0] == 0
+    arguments = "--work-directory=run", "--score-only", "--report=report.json"
+    assert incident.run_command(*arguments)[0] == 0
+    assert incident.read_report()["protocol"] == "slotted"
+    exit_status, output = incident.run_command(*arguments, "--protocol=ridgeline")
+    assert exit_status == 2 and "--protocol slotted" in output
+    (path,) = incident.directory.glob("run/records/*")
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= 1
+    path.write_bytes(content)
+    exit_status, output = incident.run_command(*arguments)
+    assert exit_status == 2 and f"{path.name} is corrupt at offset" in output
+
+
+def test_records_of_an_earlier_run_are_not_copied(incident):
+    incident.write_scenario(duration_s=20)
+    ports = find_free_ports(2)
+    commands = [
+        incident.start_host(ports, index, f"--work-directory=old-{index}") for index in (0, 1)]
+    read_map_address(commands[1])
+    for command in commands:
+        kill_command(command)
+    wait_until(lambda: not incident.find_processes())
+    first_command = incident.start_host(ports, 0)
+    exit_status, output = finish_command(incident.start_host(ports, 1, "--work-directory=old-1"))
+    assert exit_status == 2 and "the other hosts have start time" in output
+    for command in (first_command, incident.start_host(ports, 1)):
+        exit_status, output = finish_command(command)
+        assert exit_status == 0, output
+
+
+def test_copying_continues_after_a_failure(incident):
+    incident.write_scenario(duration_s=20)
+    ports = find_free_ports(2)
+    commands = [
+        incident.start_host(ports, index, f"--work-directory=host-{index}") for index in (0, 1)]
+    read_map_address(commands[0])
+    record_directory = incident.directory / "host-0/records"
+    moved_directory = record_directory.rename(incident.directory / "moved")
+    assert any("failed, and is retried" in line for line in commands[0].stderr)
+    moved_directory.rename(record_directory)
+    for command in commands:
+        exit_status, output = finish_command(command)
+        assert exit_status == 0, output
