@@ -35,6 +35,29 @@ std::uint64_t compute_digest(const Scenario& scenario, const std::vector<std::st
   return digest;
 }
 
+/// Values are rounded, because the last bits of generated ones can depend on the C library.
+std::uint64_t compute_data_digest(const Scenario& scenario) {
+  std::uint64_t digest = 0;
+  const auto add_value = [&digest](double value) {
+    digest = mix_bits(digest + static_cast<std::uint64_t>(std::llround(value)) + 1);
+  };
+  for (const Track& track : *scenario.tracks) {
+    for (std::size_t index = 0; index < track.get_row_count(); ++index) {
+      const TrackRow row = track.get_row(index);
+      add_value(row.time_s);
+      add_value(row.position_m.east);
+      add_value(row.position_m.north);
+      add_value(row.is_aboard ? 1 : 0);
+    }
+  }
+  if (scenario.terrain.grid) {
+    std::ranges::for_each(scenario.terrain.grid->elevations_m, add_value);
+    add_value(scenario.terrain.grid->southwest_m.east);
+    add_value(scenario.terrain.grid->southwest_m.north);
+  }
+  return digest;
+}
+
 }  // namespace
 
 std::vector<RadioId> Deployment::list_radios(HostIndex host, std::size_t radio_count) const {
@@ -46,7 +69,8 @@ std::vector<RadioId> Deployment::list_radios(HostIndex host, std::size_t radio_c
 }
 
 std::string Deployment::get_label(std::string_view purpose) const {
-  return fmt::format("ridgeline {} {:016x} {}", purpose, digest, protocol_name);
+  return fmt::format("ridgeline {} {:016x} {:016x} {}", purpose, digest, data_digest,
+                     protocol_name);
 }
 
 Deployment make_deployment(const Scenario& scenario, const std::vector<std::string>& overrides,
@@ -71,6 +95,7 @@ Deployment make_deployment(const Scenario& scenario, const std::vector<std::stri
   }
   deployment.host_index = static_cast<HostIndex>(host_index);
   deployment.digest = compute_digest(scenario, overrides, deployment.get_host_count());
+  deployment.data_digest = compute_data_digest(scenario);
   return deployment;
 }
 

@@ -23,6 +23,8 @@ struct Deployment {
   IncidentKey key{};
   /// Equal on hosts that have the same scenario and host count.
   std::uint64_t digest = 0;
+  /// Equal on hosts that have the same tracks and elevation grid.
+  std::uint64_t data_digest = 0;
   std::string protocol_name{};
 
   [[nodiscard]] HostIndex get_host_count() const {

@@ -225,7 +225,8 @@ class Launcher {
     spdlog::info("joined the run at scenario time {:.1f} s of {} s", to_seconds(join.time_us),
                  scenario_.duration_s);
     // The state directories are bound to this start time, so it is durable before they exist.
-    store_record(RunSettings{{deployment_.protocol_name.begin(), deployment_.protocol_name.end()}});
+    store_record(RunSettings{{deployment_.protocol_name.begin(), deployment_.protocol_name.end()},
+                             deployment_.data_digest});
     store_record(join);
     record_file_.sync_to_disk();
     if (replicator_ != nullptr) {

@@ -54,6 +54,7 @@ RealTimeChannel::RealTimeChannel(const Scenario& scenario, const Deployment& dep
     RadioCheckpoint checkpoint;
     if (checkpoints.contains(radio)) {
       checkpoint = checkpoints.at(radio);
+      timeline_.get_faults().apply_battery_share(decided_us_, radio, checkpoint.battery_share);
       // A `Transceiver` counts its use from time 0.
       budget.initial_charge = 1;
       budget.initial_charge += checkpoint.battery_share -

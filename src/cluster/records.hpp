@@ -134,10 +134,11 @@ struct ProcessEnd {
   }
 };
 
-/// What the scenario does not state about a run. It precedes each `HostJoin`.
+/// The fields of `Deployment` that `HostJoin` lacks. It precedes each join.
 struct RunSettings {
   std::vector<char> protocol_name;
-  auto get_fields() { return std::tie(protocol_name); }
+  std::uint64_t data_digest = 0;
+  auto get_fields() { return std::tie(protocol_name, data_digest); }
 };
 
 /// Every host stores the log entries and each `FrameRecord` of every radio, so that the loss of a

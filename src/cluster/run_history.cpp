@@ -64,6 +64,10 @@ class FileLoader {
 
   void add_record(const RunSettings& settings) {
     const std::string name(settings.protocol_name.begin(), settings.protocol_name.end());
+    if (settings.data_digest != deployment_.data_digest) {
+      throw InputError(fmt::format("{} is from a run with other tracks or another elevation grid",
+                                   get_path().string()));
+    }
     history_.check_protocol(name);
     history_.protocol_name = name;
   }

@@ -126,10 +126,13 @@ TEST_F(RealTimeChannelTest, RejoinSendsOnlyTheEmergencyInputsThatARadioHasMissed
 
 TEST_F(RealTimeChannelTest, RejoinKeepsTheBatteryShare) {
   checkpoints[2].battery_share = 0.25;
+  checkpoints[0].battery_share = 0;
   now_us = 35'500'000;
   start_channel();
   advance_to(36'000'000);
   EXPECT_NEAR(select_all<HostSecond>(records).at(0).radios.at(1).battery_share, 0.25, 1e-4);
+  EXPECT_THAT(select_all<RadioChanges>(records).at(0).changes,
+              ElementsAre(testing::FieldsAre(2, RadioEvent::boot, 0)));
 }
 
 TEST_F(RealTimeChannelTest, EmergencyLogEntryReachesThePeers) {

@@ -37,6 +37,29 @@ def test_score_only_uses_the_recorded_protocol_and_refuses_corruption(incident):
     assert exit_status == 2 and f"{path.name} is corrupt at offset" in output
 
 
+def test_score_only_refuses_another_elevation_grid(incident):
+    def write_grid(elevation_m):
+        (incident.directory / "grid.asc").write_text(
+            "ncols 2\nnrows 2\nxllcorner -5000\nyllcorner -5000\ncellsize 5000\n"
+            f"0 0\n0 {elevation_m}\n")
+
+    arguments = "--work-directory=run", "--duration-s=3", "--set=terrain.grid=grid.asc"
+    write_grid(0)
+    assert incident.run_command(*arguments)[0] == 0
+    write_grid(300)
+    exit_status, output = incident.run_command(*arguments, "--score-only")
+    assert exit_status == 2 and "another elevation grid" in output
+
+
+def test_run_is_scored_with_the_scenario_that_it_started_with(incident):
+    incident.write_scenario(duration_s=10)
+    command = incident.start_command("--report=report.json")
+    read_map_address(command)
+    incident.write_scenario(duration_s=5)
+    finish_command(command)
+    assert incident.read_report()["duration_s"] == 10
+
+
 def test_records_of_an_earlier_run_are_not_copied(incident):
     incident.write_scenario(duration_s=20)
     ports = find_free_ports(2)
