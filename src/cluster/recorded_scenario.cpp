@@ -19,6 +19,7 @@ struct FormerDefault {
 
 /// In descending order of `last_format_version`, because the last assignment of a key takes effect.
 constexpr auto former_defaults = std::to_array<FormerDefault>({
+    {4, "incident.confine_movement", "false"},
     {3, "radio.carrier_sense_us", "0"},
     {3, "radio.rssi_bias_db", "0"},
     {3, "radio.rssi_noise_db", "0"},
@@ -37,8 +38,10 @@ Scenario load_recorded_scenario(const std::filesystem::path& path,
   const toml::table document = parse_toml_file(path.string(), overrides);
   std::vector<std::string> assignments = overrides;
   for (const auto& [last_format_version, key, value] : former_defaults) {
-    // A `terrain` key would create the table, which is an error without a grid.
-    const bool is_applicable = !key.starts_with("terrain.") || document.contains("terrain");
+    // Such a key would create its table, which is an error without the table's files.
+    const std::string_view table = key.substr(0, key.find('.'));
+    const bool is_applicable =
+        (table != "terrain" && table != "incident") || document.contains(table);
     if (format_version <= last_format_version && is_applicable && !document.at_path(key)) {
       assignments.push_back(fmt::format("{}={}", key, value));
     }

@@ -44,6 +44,22 @@ TEST_F(RecordedScenarioTest, Version3HasThePessimisticTerrainModel) {
   EXPECT_NE(load_tables(table, 4).terrain.model, TerrainModel::pessimistic);
 }
 
+TEST_F(RecordedScenarioTest, Version4HasTheIncidentTracksOfItsRelease) {
+  directory_.write_file("fire.geojson",
+                        R"({"type": "LineString", "coordinates": [[-121, 39.5], [-121, 39.501]]})");
+  directory_.write_file("crews.csv", "crew,division,people,location\nStaff,,1,39.5 -121.0\n");
+  const auto path = directory_.write_file(
+      "run.toml",
+      "duration_s = 60\n[incident]\nperimeter = 'fire.geojson'\ncrews = 'crews.csv'\n"
+      "command_post = '39.5 -121.0'\n");
+  const Scenario scenario = load_recorded_scenario(path, {}, 4);
+  // As `ridgeline generate` of commit 81be83c writes it.
+  const Vector2 expected_m{-38.74, -56.32};
+  EXPECT_LT(get_length(scenario.get_track_state(1 - scenario.command_post.value(), 60).position_m -
+                       expected_m),
+            0.01);
+}
+
 TEST_F(RecordedScenarioTest, StatedKeysTakePrecedenceOverFormerDefaults) {
   EXPECT_EQ(load_tables("[channel]\nrange_m = 900\n", 3).channel.range_m, 900);
   EXPECT_EQ(load_tables("", 3, {"channel.range_m=700"}).channel.range_m, 700);
