@@ -94,10 +94,10 @@ ReplayFrame::ReplayFrame(const SecondSnapshot& snapshot, RadioId first_root)
     radios_.push_back(
         {.east_m = static_cast<std::int32_t>(std::lround(snapshot.positions[radio].east_m)),
          .north_m = static_cast<std::int32_t>(std::lround(snapshot.positions[radio].north_m)),
-         .flags =
-             pack_bits({condition.is_crashed, condition.is_paused, snapshot.is_relay[radio] != 0,
-                        condition.has_gnss_outage, condition.partition_group != 0,
-                        condition.loss >= 0, condition.has_limit_fault})});
+         .flags = pack_bits({condition.is_crashed, condition.is_paused,
+                             snapshot.is_relay[radio] != 0, condition.has_gnss_outage,
+                             condition.partition_group != 0, condition.loss >= 0,
+                             condition.has_limit_fault, snapshot.battery_shares[radio] <= 0})});
   }
 }
 

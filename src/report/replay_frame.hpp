@@ -26,7 +26,7 @@ struct ReplayEntry {
 /// The ground truth and all observers' maps at one second.
 class ReplayFrame {
  public:
-  /// The tree of links that contains `first_root` has that radio as its root.
+  /// The tree of links that contains `first_root` has that radio as its root, if it runs.
   ReplayFrame(const SecondSnapshot& snapshot, RadioId first_root);
 
   /// Required for each running radio. May run concurrently for distinct observers.
@@ -46,7 +46,8 @@ class ReplayFrame {
   struct Radio {
     std::int32_t east_m = 0;
     std::int32_t north_m = 0;
-    /// From bit 0: crashed, paused, relay, GNSS outage, partitioned, extra loss, broken limits.
+    /// From bit 0: crashed, paused, relay, GNSS outage, partitioned, extra loss, broken limits,
+    /// empty battery.
     std::int32_t flags = 0;
   };
 

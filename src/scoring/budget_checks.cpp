@@ -46,8 +46,17 @@ void check_airtime(const ScoringSetup& setup, const SentFrame& frame, AirtimeWin
 
 bool is_energy_limited(const Budget& budget, IncidentTimeS time_s, double battery_share) {
   constexpr double tolerance_share = 0.001;
-  const double min_share =
-      std::max(Budget::lead_share, budget.initial_charge - get_allowed_use(budget, time_s));
+  // The lead expires at `shift_s`. A radio that repays it with half of its spare power starts
+  // early.
+  const double spare_power_mw = budget.get_allowed_power_mw() - budget.get_listening_power_mw();
+  const double repayable_share =
+      (budget.shift_s - time_s) * spare_power_mw / 2 / (budget.battery_wh * 3.6e6);
+  const double repaid_share =
+      time_s < budget.shift_s
+          ? Budget::lead_share - std::clamp(repayable_share, 0.0, Budget::lead_share)
+          : 0;
+  const double min_share = std::max(
+      Budget::lead_share, budget.initial_charge - get_allowed_use(budget, time_s) + repaid_share);
   return battery_share < min_share + tolerance_share;
 }
 

@@ -71,8 +71,10 @@ CommandPostTally CommandPostTracker::get_tally() const {
   CommandPostTally tally = tally_;
   for (std::size_t radio = 0; radio < people_.size(); ++radio) {
     if (const std::optional<OpenGap>& gap = people_[radio].gap) {
+      const auto end_s =
+          std::min(world_.time_s + 1, static_cast<IncidentTimeS>(world_.setup.duration_s));
       tally.gaps.push_back({static_cast<RadioId>(radio), gap->start_s,
-                            world_.time_s + 1 - gap->start_s, gap->get_main_diagnosis(), true});
+                            std::max(1, end_s - gap->start_s), gap->get_main_diagnosis(), true});
     }
   }
   return tally;

@@ -55,6 +55,10 @@ struct ScoringSetup {
   [[nodiscard]] std::uint32_t get_person_count() const {
     return radio_count - static_cast<std::uint32_t>(repeater_budgets.size());
   }
+  /// False for a repeater, unless it is the command post.
+  [[nodiscard]] bool has_map_reader(RadioId radio_id) const {
+    return radio_id < get_person_count() || radio_id == command_post;
+  }
   [[nodiscard]] const Budget& get_budget(RadioId radio_id) const {
     return radio_id < get_person_count() ? budget : repeater_budgets[radio_id - get_person_count()];
   }

@@ -65,6 +65,13 @@ std::vector<RadioId> find_link_parents(const BitMatrix& links, const RadioSet& m
                                        RadioId first_root) {
   std::vector<RadioId> parents(positions.size());
   std::iota(parents.begin(), parents.end(), RadioId{0});
+  // A search also follows the links of a root that is not a member.
+  for (RadioId radio = 0; !test_bit(members, first_root); ++radio) {
+    if (radio == positions.size()) {
+      return parents;
+    }
+    first_root = radio;
+  }
   visit_components(links, members, positions.size(), first_root, [&](const LinkSearch& search) {
     for (const std::size_t radio : search.get_order()) {
       double nearest_m2 = infinity;

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "scoring/budget_checks.hpp"
+#include "scoring/connectivity.hpp"
 
 namespace ridgeline {
 namespace {
@@ -183,19 +184,24 @@ void fill_traffic(Report& report, const ScoringSetup& setup, const Tally& tally,
 }
 
 Visibility build_visibility(const Tally& tally) {
-  constexpr double min_live_share = 0.9;
+  constexpr double max_cut_off_share = 0.1;
   Visibility visibility;
   LiveCount total;
-  for (std::size_t radio = 0; radio < tally.radios.size(); ++radio) {
-    const LiveCount& count = tally.radios[radio].on_all_maps;
+  for (std::size_t radio = 0; radio < tally.people.size(); ++radio) {
+    const PersonTally& person = tally.people[radio];
+    const LiveCount& count = person.on_all_maps;
     total.add_entries(count.scored_count, count.live_count);
-    if (get_live_share(count) < min_live_share) {
-      visibility.cut_off_people.push_back({static_cast<RadioId>(radio), get_live_share(count)});
+    if (person.longest_cut_off_s > settling_s ||
+        person.cut_off_second_count > max_cut_off_share * person.second_count) {
+      visibility.cut_off_people.push_back(
+          {static_cast<RadioId>(radio), get_live_share(count), person.longest_cut_off_s});
     }
   }
   std::ranges::stable_sort(visibility.cut_off_people, {}, &CutOffPerson::live_share);
   visibility.live_share = get_live_share(total);
   visibility.undelivered_flags = tally.undelivered_flags;
+  visibility.late_flags = tally.late_flags;
+  visibility.flag_latency = summarize_durations(tally.flag_reach_s);
   return visibility;
 }
 

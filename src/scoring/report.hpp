@@ -99,6 +99,7 @@ struct RadioReport {
 struct CutOffPerson {
   RadioId radio = 0;
   double live_share = 0;
+  IncidentTimeS longest_cut_off_s = 0;
 };
 
 /// Covers everyone on the roster, connected or not.
@@ -107,6 +108,8 @@ struct Visibility {
   /// In ascending order of `live_share`.
   std::vector<CutOffPerson> cut_off_people;
   std::vector<UndeliveredFlag> undelivered_flags;
+  std::vector<LateFlag> late_flags;
+  DurationSummary flag_latency;
 };
 
 struct Report {

@@ -98,7 +98,8 @@ Json convert_visibility(const Report& report) {
   for (const CutOffPerson& person : report.everyone.cut_off_people) {
     people.push_back({{"radio", person.radio},
                       {"name", report.get_name(person.radio)},
-                      {"live_share", person.live_share}});
+                      {"live_share", person.live_share},
+                      {"longest_cut_off_s", person.longest_cut_off_s}});
   }
   Json flags = Json::array();
   for (const UndeliveredFlag& flag : report.everyone.undelivered_flags) {
@@ -106,11 +107,22 @@ Json convert_visibility(const Report& report) {
                      {"name", report.get_name(flag.radio)},
                      {"raised_s", flag.raised_s},
                      {"reached_map_count", flag.reached_map_count},
-                     {"map_count", flag.map_count}});
+                     {"map_count", flag.map_count},
+                     {"is_inconclusive", flag.is_inconclusive}});
+  }
+  Json late_flags = Json::array();
+  for (const LateFlag& flag : report.everyone.late_flags) {
+    late_flags.push_back({{"radio", flag.radio},
+                          {"name", report.get_name(flag.radio)},
+                          {"raised_s", flag.raised_s},
+                          {"late_map_count", flag.late_map_count},
+                          {"worst_delay_s", flag.worst_delay_s}});
   }
   return {{"live_share", report.everyone.live_share},
           {"cut_off_people", people},
-          {"undelivered_flags", flags}};
+          {"undelivered_flags", flags},
+          {"late_flags", late_flags},
+          {"flag_latency", convert_durations(report.everyone.flag_latency)}};
 }
 
 }  // namespace

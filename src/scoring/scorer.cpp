@@ -14,6 +14,7 @@
 #include "scoring/budget_checks.hpp"
 #include "scoring/command_post_tracker.hpp"
 #include "scoring/emergency_tracker.hpp"
+#include "scoring/flag_reach_tracker.hpp"
 #include "scoring/observer_history.hpp"
 #include "scoring/recorder.hpp"
 #include "scoring/view_checker.hpp"
@@ -67,7 +68,8 @@ struct Scorer::State {
         airtime_windows(setup.radio_count),
         pending_frames(setup.radio_count),
         emergencies(setup.radio_count),
-        visibility(setup.get_person_count()),
+        visibility(world),
+        flag_reach(setup),
         thread_tallies(std::size_t{setup.radio_count}) {
     for (ObserverHistory& history : histories) {
       history.pairs.resize(setup.radio_count);
@@ -142,6 +144,7 @@ struct Scorer::State {
   std::vector<std::vector<SentFrame>> pending_frames;
   EmergencyTracker emergencies;
   VisibilityTracker visibility;
+  FlagReachTracker flag_reach;
   std::optional<CommandPostTracker> command_post;
   std::optional<Recorder> recorder;
   tbb::enumerable_thread_specific<ThreadTally> thread_tallies;
@@ -170,7 +173,7 @@ void Scorer::record_event(std::int64_t time_us, RadioId radio, RadioEvent event)
     state.recorder->write_event(time_us, radio, event);
   }
   state.emergencies.apply_event(time_us, radio, event, state.total);
-  state.visibility.apply_event(time_us, radio, event);
+  state.flag_reach.apply_event(time_us, radio, event);
   state.world.apply_event(time_us, radio, event);
 }
 
@@ -232,7 +235,8 @@ void Scorer::check_view(const ObserverView& view) {
   thread.relay_view_count += view.is_relay ? 1 : 0;
   check_entries(state.world, view, scored_subjects, history, thread.caches, thread.tally);
   history.update_recovery_timers(state.world, view.observer, scored_subjects, thread.tally);
-  state.visibility.add_view(view, thread.tally);
+  state.visibility.add_view(view);
+  state.flag_reach.add_view(view);
   if (view.observer == state.setup.command_post) {
     state.command_post->add_view(view);
   }
@@ -248,6 +252,7 @@ void Scorer::end_second() {
     resolve_neighbor_queries(state.world, observer, state.histories, state.total);
   }
   state.emergencies.end_second(state.world.get_time_us());
+  state.visibility.end_second();
   if (state.command_post) {
     state.command_post->end_second();
   }
@@ -278,7 +283,8 @@ Tally Scorer::get_tally() {
     history.tally_open_intervals(state.world.time_s + 1, tally);
   }
   state.emergencies.tally_pending_deliveries(tally);
-  tally.undelivered_flags = state.visibility.list_undelivered_flags();
+  state.flag_reach.fill_tally(tally);
+  tally.people = state.visibility.get_tally();
   if (state.command_post) {
     tally.command_post = state.command_post->get_tally();
   }

@@ -35,19 +35,26 @@ std::string format_share(double share) {
 
 std::string format_visibility(const Report& report) {
   constexpr std::size_t max_listed_person_count = 20;
-  const auto& [live_share, people, flags] = report.everyone;
+  const auto& [live_share, people, flags, late_flags, flag_latency] = report.everyone;
   std::string text = std::isnan(live_share)
                          ? "Everyone: live share not measured\n"
                          : fmt::format("Everyone, connected or not: live {} of the time\n",
                                        format_share(live_share));
   for (const UndeliveredFlag& flag : flags) {
+    text +=
+        fmt::format("  UNDELIVERED EMERGENCY: {}, raised at {} s, reached {} of {} other maps{}\n",
+                    report.get_name(flag.radio), flag.raised_s, flag.reached_map_count,
+                    flag.map_count, flag.is_inconclusive ? " before the run ended" : "");
+  }
+  for (const LateFlag& flag : late_flags) {
     text += fmt::format(
-        "  UNDELIVERED EMERGENCY: {}, raised at {} s, reached {} of {} other maps\n",
-        report.get_name(flag.radio), flag.raised_s, flag.reached_map_count, flag.map_count);
+        "  LATE EMERGENCY: {}, raised at {} s, took up to {} s to reach {} other maps\n",
+        report.get_name(flag.radio), flag.raised_s, flag.worst_delay_s, flag.late_map_count);
   }
   for (std::size_t index = 0; index < std::min(people.size(), max_listed_person_count); ++index) {
-    text += fmt::format("  CUT OFF: {}, live {}\n", report.get_name(people[index].radio),
-                        format_share(people[index].live_share));
+    text += fmt::format("  CUT OFF: {}, live {}, for up to {} s\n",
+                        report.get_name(people[index].radio),
+                        format_share(people[index].live_share), people[index].longest_cut_off_s);
   }
   if (people.size() > max_listed_person_count) {
     text +=
@@ -187,7 +194,8 @@ std::string format_recovery(const Report& report) {
       format_durations("full view after restart", report.recovery.restart) +
       format_durations("healed partition live", report.recovery.partition_heal) +
       format_durations("connected entry stale", report.recovery.connected_stale) +
-      format_durations("emergency flag latency", report.emergency_latency) +
+      format_durations("flag to every map", report.everyone.flag_latency) +
+      format_durations("flag to connected maps", report.emergency_latency) +
       format_durations("wrong under broken limits", report.limit_faults.wrong_duration);
   return text.empty() ? "" : "\nDurations (p50 / p99 / worst)\n" + text;
 }

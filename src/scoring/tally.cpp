@@ -17,7 +17,6 @@ void merge_value(ClassTally& total, const ClassTally& other) {
 void merge_value(RadioTally& total, const RadioTally& other) {
   merge_value(total.as_observer, other.as_observer);
   merge_value(total.as_subject, other.as_subject);
-  merge_value(total.on_all_maps, other.on_all_maps);
   total.sent_bytes += other.sent_bytes;
   total.peak_airtime_ns = std::max(total.peak_airtime_ns, other.peak_airtime_ns);
 }

@@ -55,13 +55,30 @@ struct UndeliveredFlag {
   std::int64_t reached_map_count = 0;
   /// Other radios that ran while the flag was raised.
   std::int64_t map_count = 0;
+  /// The run ended less than `settling_s` after the raise, with the flag still raised.
+  bool is_inconclusive = false;
+};
+
+/// A flag that some maps showed only after they had run without it for more than `settling_s`.
+struct LateFlag {
+  RadioId radio = 0;
+  double raised_s = 0;
+  std::int64_t late_map_count = 0;
+  std::uint32_t worst_delay_s = 0;
+};
+
+/// One person after the settling time. docs/report-format.md defines "cut off".
+struct PersonTally {
+  /// Entries on all other maps, scored or not.
+  LiveCount on_all_maps;
+  IncidentTimeS second_count = 0;
+  IncidentTimeS cut_off_second_count = 0;
+  IncidentTimeS longest_cut_off_s = 0;
 };
 
 struct RadioTally {
   LiveCount as_observer;
   LiveCount as_subject;
-  /// Entries of this subject on all other running maps after the settling time, scored or not.
-  LiveCount on_all_maps;
   std::uint64_t sent_bytes = 0;
   /// The largest time on air in any 60 s window.
   std::int64_t peak_airtime_ns = 0;
@@ -111,6 +128,9 @@ struct Tally {
 
   /// Set by `Scorer::get_tally`, and not merged.
   std::vector<UndeliveredFlag> undelivered_flags;
+  std::vector<LateFlag> late_flags;
+  Histogram flag_reach_s;
+  std::vector<PersonTally> people;
   CommandPostTally command_post;
 
   // Filled by the host, by reason. Merging adds the counts.

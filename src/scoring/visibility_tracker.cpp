@@ -2,56 +2,72 @@
 
 #include <algorithm>
 
-#include "scoring/connectivity.hpp"
-
 namespace ridgeline {
 
-void VisibilityTracker::apply_event(std::int64_t time_us, RadioId radio, RadioEvent event) {
-  const auto raised_flag = std::find_if(flags_.begin(), flags_.end(), [&](const Flag& flag) {
-    return flag.radio == radio && flag.is_raised;
-  });
-  if (event == RadioEvent::emergency_raise && raised_flag == flags_.end()) {
-    flags_.push_back({radio, time_us, std::vector<Delivery>(person_count_)});
-  } else if (event == RadioEvent::emergency_clear && raised_flag != flags_.end()) {
-    raised_flag->is_raised = false;
-  }
-}
+VisibilityTracker::VisibilityTracker(const World& world)
+    : world_(world),
+      maps_(world.get_radio_count()),
+      people_(world.setup.get_person_count()),
+      cut_off_durations_s_(people_.size()) {}
 
-void VisibilityTracker::add_view(const ObserverView& view, Tally& tally) {
-  if (view.observer >= person_count_) {
+void VisibilityTracker::add_view(const ObserverView& view) {
+  if (!world_.setup.has_map_reader(view.observer) || world_.time_s < settling_s) {
     return;
   }
-  for (Flag& flag : flags_) {
-    Delivery& delivery = flag.deliveries[view.observer];
-    if (flag.is_raised && flag.radio != view.observer && delivery != Delivery::shown) {
-      delivery = view.entries[flag.radio].has_emergency ? Delivery::shown : Delivery::missing;
-    }
-  }
-  if (view.time_us < settling_s * microseconds_per_second) {
-    return;
-  }
-  for (std::size_t subject = 0; subject < person_count_; ++subject) {
-    if (subject != view.observer) {
-      tally.radios[subject].on_all_maps.add_entries(
-          1, view.entries[subject].status == EntryStatus::live ? 1 : 0);
+  Map& map = maps_[view.observer];
+  const std::size_t person_count = people_.size();
+  map.has_view = true;
+  map.missing_people.assign(get_word_count(person_count), 0);
+  for (std::size_t subject = 0; subject < person_count; ++subject) {
+    if (view.entries[subject].status != EntryStatus::live && subject != view.observer) {
+      set_bit(map.missing_people, subject);
     }
   }
 }
 
-std::vector<UndeliveredFlag> VisibilityTracker::list_undelivered_flags() const {
-  std::vector<UndeliveredFlag> undelivered_flags;
-  for (const Flag& flag : flags_) {
-    const auto count_maps = [&](Delivery delivery) {
-      return std::count(flag.deliveries.begin(), flag.deliveries.end(), delivery);
-    };
-    const std::int64_t reached_count = count_maps(Delivery::shown);
-    const std::int64_t missing_count = count_maps(Delivery::missing);
-    if (reached_count == 0 || missing_count > 0) {
-      undelivered_flags.push_back({flag.radio, static_cast<double>(flag.raised_us) / 1e6,
-                                   reached_count, reached_count + missing_count});
+void VisibilityTracker::end_second() {
+  if (world_.time_s < settling_s) {
+    return;
+  }
+  // A cluster can miss the view of a running radio, which says nothing about its map.
+  const auto is_stopped = [&](std::size_t radio) {
+    return !maps_[radio].has_view && !world_.statuses[radio].is_executing();
+  };
+  std::uint32_t view_count = 0;
+  std::uint32_t stopped_count = 0;
+  std::vector<std::uint32_t> missing_counts(people_.size());
+  for (RadioId observer = 0; observer < world_.get_radio_count(); ++observer) {
+    if (maps_[observer].has_view) {
+      ++view_count;
+      visit_set_bits(maps_[observer].missing_people,
+                     [&](std::size_t subject) { ++missing_counts[subject]; });
+    } else if (world_.setup.has_map_reader(observer) && is_stopped(observer)) {
+      ++stopped_count;
     }
   }
-  return undelivered_flags;
+  const std::optional<RadioId> command_post = world_.setup.command_post;
+  for (std::size_t subject = 0; subject < people_.size(); ++subject) {
+    const std::uint32_t other_view_count = view_count - (maps_[subject].has_view ? 1 : 0);
+    const std::uint32_t other_stopped_count = stopped_count - (is_stopped(subject) ? 1 : 0);
+    PersonTally& person = people_[subject];
+    person.on_all_maps.add_entries(other_view_count + other_stopped_count,
+                                   other_view_count - missing_counts[subject]);
+    bool is_cut_off = other_view_count == 0 ? is_stopped(subject)
+                                            : 2 * missing_counts[subject] > other_view_count;
+    if (command_post && maps_[*command_post].has_view) {
+      is_cut_off = test_bit(maps_[*command_post].missing_people, subject);
+    }
+    cut_off_durations_s_[subject] = is_cut_off ? cut_off_durations_s_[subject] + 1 : 0;
+    // The run ends at the instant of its last views, which add no time to an interval.
+    const IncidentTimeS last_view_count = world_.time_s >= world_.setup.duration_s ? 1 : 0;
+    person.longest_cut_off_s =
+        std::max(person.longest_cut_off_s, cut_off_durations_s_[subject] - last_view_count);
+    person.cut_off_second_count += is_cut_off ? 1 : 0;
+    ++person.second_count;
+  }
+  for (Map& map : maps_) {
+    map.has_view = false;
+  }
 }
 
 }  // namespace ridgeline

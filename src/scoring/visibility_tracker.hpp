@@ -3,35 +3,37 @@
 #include <cstdint>
 #include <vector>
 
-#include "scoring/inputs.hpp"
 #include "scoring/tally.hpp"
+#include "scoring/world.hpp"
 
 namespace ridgeline {
 
-/// Measures which people and emergency flags the other maps show, connected or not. The maps
-/// and entries of repeaters, whose numbers start at `person_count`, do not count.
+/// Measures which people the other maps show, connected or not, from `settling_s` on. The calls
+/// follow those of `Scorer`.
 class VisibilityTracker {
  public:
-  explicit VisibilityTracker(std::size_t person_count) : person_count_(person_count) {}
+  /// `world` must outlive this object.
+  explicit VisibilityTracker(const World& world);
 
-  void apply_event(std::int64_t time_us, RadioId radio, RadioEvent event);
   /// May run in parallel for distinct observers.
-  void add_view(const ObserverView& view, Tally& tally);
-  /// Returns the flags that no other map showed, or that some running map never showed.
-  [[nodiscard]] std::vector<UndeliveredFlag> list_undelivered_flags() const;
+  void add_view(const ObserverView& view);
+  void end_second();
+  /// Indexed by radio, without repeaters.
+  [[nodiscard]] const std::vector<PersonTally>& get_tally() const { return people_; }
 
  private:
-  enum class Delivery : std::uint8_t { unobserved, missing, shown };
-  struct Flag {
-    RadioId radio = 0;
-    std::int64_t raised_us = 0;
-    /// Indexed by observer.
-    std::vector<Delivery> deliveries;
-    bool is_raised = true;
+  struct Map {
+    bool has_view = false;
+    /// The other people that this second's view does not show as live.
+    RadioSet missing_people;
   };
 
-  std::size_t person_count_;
-  std::vector<Flag> flags_;
+  const World& world_;
+  /// Indexed by observer.
+  std::vector<Map> maps_;
+  std::vector<PersonTally> people_;
+  /// By person: the seconds on end, until now, in which the person was cut off.
+  std::vector<IncidentTimeS> cut_off_durations_s_;
 };
 
 }  // namespace ridgeline

@@ -214,7 +214,7 @@ test("the verdict names the least connected people first", () => {
   const roster = ["Lookout", "Medic", "Scout"].map((name) => ({ name }));
   const describe = (shares) =>
     describeIsolatedPeople(
-      { ...report, duration_s: 240, radios: shares.map((share) => ({ scored_share: share })) },
+      { ...report, duration_s: 239, radios: shares.map((share) => ({ scored_share: share })) },
       roster,
     );
   assert.deepEqual(describe([0.25, 0.5, 0]), ["Least connected: Scout (0%), Lookout (50%)."]);
@@ -223,7 +223,7 @@ test("the verdict names the least connected people first", () => {
 
 test("the verdict passes only a measured, connected run that meets every target", () => {
   const contract = { live_share: { minimum: 0.995, is_met: true } };
-  const everyone = { live_share: 1, cut_off_people: [], undelivered_flags: [] };
+  const everyone = { live_share: 1, cut_off_people: [], undelivered_flags: [], late_flags: [] };
   const passing = { ...report, everyone, contract, scored_share: 0.79 };
   const getHeadline = (changes) => selectVerdict({ ...passing, ...changes }).headline;
   assert.equal(getHeadline({}), "The mesh holds.");
@@ -235,8 +235,9 @@ test("the verdict passes only a measured, connected run that meets every target"
   assert.match(getHeadline({ scored_share: 0.4 }), /has gaps/);
   assert.match(getHeadline({ contract: { live_share: { is_met: false } } }), /misses targets/);
   assert.match(getHeadline({ accuracy: { live_share: null } }), /cannot show/);
-  assert.match(getHeadline({ vanished_entries: 1 }), /wrong in other ways/);
-  assert.match(getHeadline({ emergency: { wrong_flag_count: 1 } }), /wrong in other ways/);
+  assert.match(getHeadline({ vanished_entries: 1 }), /does not hold/);
+  assert.match(getHeadline({ emergency: { wrong_flag_count: 1 } }), /does not hold/);
+  assert.match(getHeadline({ limit_faults: { wrong_subject_count: 1 } }), /wrong in other ways/);
   assert.match(getHeadline({ violations: { energy: 1 } }), /does not hold/);
 });
 

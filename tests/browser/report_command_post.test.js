@@ -109,7 +109,11 @@ test("the replay draws the links and islands of the selected second", async (con
     });
   });
   await page.click("#islands tbody button");
-  await waitForText(page, "#island-summary", "No path to 3 radios on 2 islands.");
+  await waitForText(
+    page,
+    "#island-summary",
+    "No reliable path to 3 radios on 2 islands. Weak or lossy links, or earlier reports, keep 1 of them live.",
+  );
   // One segment per radio: the islands' halos, their links, and the command post's component.
   await page.waitForFunction(() => String(window.scene.overlay) === "3,3,1");
   assert.equal(await page.inputValue("#subject"), "3");

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "scoring/budget_checks.hpp"
 #include "scoring/islands.hpp"
 #include "scoring/scripted_incident.hpp"
 
@@ -115,6 +116,17 @@ TEST(CommandPostTest, BatteryWithoutSpareEnergyExplainsOnlyThoseBehindIt) {
   chain.battery_shares[2] = 0.005;
   chain.run_stale_until(210, 2);
   EXPECT_THAT(chain.list_gaps(), ElementsAre("2 200+10 congestion", "3 200+10 battery:2"));
+}
+
+TEST(CommandPostTest, RelayThatMustRepayItsLeadIsEnergyLimited) {
+  const Budget budget;
+  const auto is_limited_with_half_lead = [&](double time_s) {
+    const double used_share =
+        (1 - budget.reserve) * time_s / budget.shift_s + Budget::lead_share / 2;
+    return is_energy_limited(budget, static_cast<IncidentTimeS>(time_s), 1 - used_share);
+  };
+  EXPECT_FALSE(is_limited_with_half_lead(3600));
+  EXPECT_TRUE(is_limited_with_half_lead(budget.shift_s - 600));
 }
 
 TEST(CommandPostTest, CrashedRadioIsNotTheCauseIfAnotherPathExists) {

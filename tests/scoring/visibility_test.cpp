@@ -27,5 +27,24 @@ TEST(VisibilityTest, NamesACutOffPairAndOnlyTheFlagThatMissedSomeMaps) {
                                      "29.*CUT OFF: Radio 0, live 3.44%.*Promises"));
 }
 
+TEST(VisibilityTest, FlagThatAMapKeptFromAnEarlierRaiseIsNotADelivery) {
+  ScriptedIncident incident(3);
+  const auto edit_entry = [&](RadioId observer, RadioId subject, MapEntry& entry) {
+    const IncidentTimeS time_s = incident.get_time_s();
+    if (observer == 0 && subject == 1 && time_s > 100) {
+      entry = incident.make_entry(1, 100, EntryStatus::stale);
+    }
+    entry.has_emergency = subject == 1 && (observer == 0 || time_s < 200 || time_s >= 250);
+  };
+  incident.apply_event(1, RadioEvent::emergency_raise);
+  incident.run_until(200, edit_entry);
+  incident.apply_event(1, RadioEvent::emergency_clear);
+  incident.run_until(250, edit_entry);
+  incident.apply_event(1, RadioEvent::emergency_raise);
+  incident.run_until(400, edit_entry);
+  EXPECT_THAT(incident.get_report().everyone.undelivered_flags,
+              testing::ElementsAre(testing::Field(&UndeliveredFlag::raised_s, 250)));
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -45,7 +45,18 @@ TEST(CommandPost, GroupsTheRosterAndChangesNoOtherFigure) {
   EXPECT_EQ(divisions.at(0).at("longest_silence").at("duration_s"), 400);
   EXPECT_EQ(divisions.at(1).at("crews").at(0).at("name"), "Crew 2");
   scenario.command_post.reset();
-  EXPECT_EQ(report.dump(), simulate_to_json(scenario).dump());
+  auto expected = simulate_to_json(scenario);
+  // The command post's map decides who is cut off, so its own radio 0 never is.
+  const auto take_cut_off_radios = [](nlohmann::ordered_json& document) {
+    std::vector<int> radios;
+    for (const auto& person : std::exchange(document["everyone"]["cut_off_people"], nullptr)) {
+      radios.push_back(person.at("radio"));
+    }
+    return radios;
+  };
+  EXPECT_THAT(take_cut_off_radios(report), testing::UnorderedElementsAre(1, 2, 3));
+  EXPECT_THAT(take_cut_off_radios(expected), testing::UnorderedElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(report.dump(), expected.dump());
 }
 
 TEST(CommandPost, DistinguishesEachLinkFaultFromMissingRange) {

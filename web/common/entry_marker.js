@@ -20,7 +20,7 @@ const MAX_NAME_LENGTH = 24;
  * reorder the age after it.
  * @param {string} name
  */
-function formatLabelName(name) {
+export function formatLabelName(name) {
   const characters = [...name];
   const isLong = characters.length > MAX_NAME_LENGTH;
   return `\u2068${isLong ? `${characters.slice(0, MAX_NAME_LENGTH - 1).join("")}…` : name}\u2069`;

@@ -10,6 +10,7 @@ import { createSeekButton, fillTable, formatNames } from "./tables.js";
 /** @typedef {import("./tables.js").SeekHandler} SeekHandler */
 
 const MAX_LISTED_GAP_COUNT = 200;
+const STALE_AGE_S = 60;
 
 /** @param {number} share */
 function formatGapShare(share) {
@@ -108,9 +109,13 @@ class CommandPostPanel {
   /**
    * @param {number} timeS
    * @param {number} subject
+   * @param {[number, number]} eventS
    */
-  #createSeekButton(timeS, subject) {
-    return createSeekButton({ timeS, observer: this.#post.radio, subject }, this.#handleSeek);
+  #createSeekButton(timeS, subject, eventS = [timeS, timeS + 1]) {
+    return createSeekButton(
+      { timeS, eventS, observer: this.#post.radio, subject },
+      this.#handleSeek,
+    );
   }
 
   /** @param {GroupVisibility} group */
@@ -128,7 +133,10 @@ class CommandPostPanel {
             "span",
             "",
             `${formatExactDuration(silence.duration_s)}, ${silence.name}, until `,
-            this.#createSeekButton(silence.end_s, silence.radio),
+            this.#createSeekButton(silence.end_s, silence.radio, [
+              Math.min(silence.end_s, silence.end_s - silence.duration_s + STALE_AGE_S),
+              silence.end_s + 1,
+            ]),
           )
         : "",
     ];
@@ -163,7 +171,10 @@ class CommandPostPanel {
     fillTable(
       "gaps",
       gaps.map((gap) => [
-        this.#createSeekButton(gap.start_s, gap.radio),
+        this.#createSeekButton(gap.start_s, gap.radio, [
+          gap.start_s,
+          gap.is_open ? Infinity : gap.start_s + gap.duration_s,
+        ]),
         formatExactDuration(gap.duration_s) + (gap.is_open ? ", to the end" : ""),
         this.#roster[gap.radio].name,
         this.#roster[gap.radio].crew,

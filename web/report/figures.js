@@ -37,10 +37,11 @@ export function formatShare(share, decimalCount = 2) {
  * Formats `value` in the unit that the suffix of its report `key` names.
  * @param {string} key
  * @param {number} value
+ * @param {number} extraDecimalCount
  */
-export function formatFigure(key, value) {
-  if (key.endsWith("_share")) return formatShare(value);
-  return `${Number(value.toFixed(1))} ${key.endsWith("_m") ? "m" : "B"}`;
+export function formatFigure(key, value, extraDecimalCount = 0) {
+  if (key.endsWith("_share")) return formatShare(value, 2 + extraDecimalCount);
+  return `${Number(value.toFixed(1 + extraDecimalCount))} ${key.endsWith("_m") ? "m" : "B"}`;
 }
 
 /**
@@ -51,8 +52,13 @@ export function formatFigure(key, value) {
  */
 export function formatContractFigure(report, key) {
   const value = key === "bytes_per_radio_minute" ? report[key] : report.accuracy[key];
-  if (value !== null) return formatFigure(key, value);
-  return report.contract[key]?.is_met === false ? "unbounded" : "no data";
+  const { is_met: isMet, maximum = -Infinity } = report.contract[key] ?? {};
+  if (value === null) return isMet === false ? "unbounded" : "no data";
+  // Rounding must not move a value across its maximum.
+  const extraDecimalCount = [0, 1, 2, 3, 4, 5].find(
+    (count) => isMet === Number(value.toFixed(1 + count)) <= maximum,
+  );
+  return formatFigure(key, value, extraDecimalCount);
 }
 
 /** @param {import("./report_data.js").Fault} fault */
@@ -117,4 +123,24 @@ export const PROMISE_TEXTS = {
     promise: "Each battery lasts the shift",
     failure: "a radio drained its battery too fast to last the shift",
   },
+  vanished: {
+    promise: "A restart loses no last known position",
+    failure: "a last known position was missing after a restart",
+  },
+  emergency: {
+    promise: "Connected maps show the right emergency flags",
+    failure: "an emergency flag was missing or false",
+  },
 };
+
+/**
+ * Returns each key of `PROMISE_TEXTS` with its count of violations.
+ * @param {import("./report_data.js").Report} report
+ */
+export function listViolationCounts(report) {
+  return Object.entries({
+    ...report.violations,
+    vanished: report.vanished_entries,
+    emergency: report.emergency.wrong_flag_count,
+  });
+}

@@ -186,7 +186,7 @@ function createOptions(plot, durationS, handleClick) {
         ticks: {
           stepSize: TICK_STEPS_S.find((stepS) => durationS / stepS <= 7),
           maxRotation: 0,
-          callback: (timeS) => formatClockTime(Number(timeS)).replace(/:00$/, ""),
+          callback: (timeS) => formatClockTime(Number(timeS)),
         },
       },
       y: {

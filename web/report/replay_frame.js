@@ -14,6 +14,7 @@
 const STATUSES = /** @type {const} */ (["unknown", "live", "stale", "recovered"]);
 const ENTRY_FLAGS = { status: 3, emergency: 4, aboard: 8 };
 const RADIO_FLAGS = { stopped: 3, relay: 4 };
+export const EMPTY_BATTERY = "battery empty";
 const CONDITION_FLAGS = {
   crashed: 1,
   paused: 2,
@@ -21,6 +22,7 @@ const CONDITION_FLAGS = {
   "cut off": 16,
   "under extra loss": 32,
   "beyond the stated limits": 64,
+  [EMPTY_BATTERY]: 128,
 };
 
 /** Reads zigzag varints in sequence. */
@@ -81,7 +83,8 @@ export class ReplayFrame {
       parent: radio + parentOffsets[radio],
       conditions: Object.entries(CONDITION_FLAGS)
         .filter(([, flag]) => flags[radio] & flag)
-        .map(([name]) => name),
+        .map(([name]) => name)
+        .filter((name) => name !== "crashed" || !(flags[radio] & CONDITION_FLAGS[EMPTY_BATTERY])),
     }));
     this.#roster = roster;
     this.#paletteEnds = readSums();

@@ -12,7 +12,13 @@ import {
   showSubject,
 } from "./replay_view.js";
 
-/** @typedef {{timeS: number, observer?: number, subject?: number}} ReplayTarget */
+/**
+ * @typedef {object} ReplayTarget
+ * @property {number} timeS
+ * @property {[number, number]} [eventS] The start and the exclusive end of the event at `timeS`.
+ * @property {number} [observer]
+ * @property {number} [subject]
+ */
 
 const PLAYBACK_INTERVAL_MS = 125;
 
@@ -32,6 +38,9 @@ export class ReplayPanel {
   /** @type {{index: number, frame: import("./replay_frame.js").ReplayFrame} | undefined} */
   #decoded;
   #isDecoding = false;
+  #isPanPending = false;
+  /** @type {{index: number, timeS: number} | undefined} The frame that replaces an event without one. */
+  #missedEvent;
   /** @type {number | undefined} */
   #playbackTimer;
 
@@ -67,13 +76,19 @@ export class ReplayPanel {
   }
 
   /**
-   * Shows the first frame at or after `target.timeS`.
+   * Shows the frame nearest to `target.timeS`, if possible within `target.eventS`.
    * @param {ReplayTarget} target
    */
-  async seekTarget({ timeS, observer, subject }) {
+  async seekTarget({ timeS, eventS: [startS, endS] = [0, Infinity], observer, subject }) {
     const { frames } = this.#data.replay;
-    const index = frames.findIndex((frame) => frame.time_s >= timeS);
-    this.#slider.valueAsNumber = index < 0 ? frames.length - 1 : index;
+    const eventFrames = frames.filter((frame) => startS <= frame.time_s && frame.time_s < endS);
+    const nearest = (eventFrames.length > 0 ? eventFrames : frames).reduce((best, frame) =>
+      Math.abs(frame.time_s - timeS) <= Math.abs(best.time_s - timeS) ? frame : best,
+    );
+    const index = frames.indexOf(nearest);
+    this.#slider.valueAsNumber = index;
+    this.#missedEvent = eventFrames.length > 0 ? undefined : { index, timeS };
+    this.#isPanPending = subject !== undefined;
     if (observer !== undefined) this.#observerSelect.value = String(observer);
     if (subject !== undefined) this.#subjectSelect.value = String(subject);
     await this.#refresh();
@@ -84,10 +99,7 @@ export class ReplayPanel {
   }
 
   #showSubjectPosition() {
-    const subject = this.#getSubject();
-    if (subject !== undefined && this.#decoded) {
-      this.#map.showPosition(this.#decoded.frame.radios[subject].position);
-    }
+    this.#isPanPending = true;
     this.#refresh();
   }
 
@@ -98,7 +110,9 @@ export class ReplayPanel {
       bar.title = `${formatClockTime(fault.start_s)}: ${describeFault(fault)}`;
       bar.style.left = `${(100 * fault.start_s) / durationS}%`;
       bar.style.right = `${100 * Math.max(0, 1 - (fault.end_s ?? Infinity) / durationS)}%`;
-      bar.addEventListener("click", () => this.seekTarget({ timeS: fault.start_s }));
+      bar.addEventListener("click", () =>
+        this.seekTarget({ timeS: fault.start_s, eventS: [fault.start_s, fault.end_s ?? Infinity] }),
+      );
       getElement("fault-timeline").append(bar);
     }
   }
@@ -148,12 +162,21 @@ export class ReplayPanel {
     setText(getElement("clock"), formatClockTime(timeS));
     this.#map.setMarkers(createReplayMarkers(frame.radios, entries, { observer, selected }));
     if (isFirstFrame) this.#map.fitMarkers();
+    if (this.#decoded?.index === this.#slider.valueAsNumber) {
+      if (this.#isPanPending && selected !== undefined)
+        this.#map.showPosition(frame.radios[selected].position);
+      this.#isPanPending = false;
+    }
+    const missed =
+      this.#missedEvent?.index === this.#decoded?.index ? this.#missedEvent : undefined;
+    getElement("missed-event").hidden = !missed;
+    if (missed) setText(getElement("missed-event-time"), formatClockTime(missed.timeS));
     showFrameSummary(frame.radios, entries, this.#data.faults, timeS);
     const components = findComponents(frame.radios, observer);
     this.#map.setOverlay(
       this.#linkCheckbox.checked ? createLinkOverlay(frame.radios, components) : undefined,
     );
-    showIslandSummary(components);
+    showIslandSummary(components, entries);
     showLargestErrors(frame.radios, entries);
     getElement("largest-errors").hidden = selected !== undefined;
     getElement("subject-details").hidden = selected === undefined;

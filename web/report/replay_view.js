@@ -1,21 +1,22 @@
 import { createElement, getElement, setText, updateDescriptions } from "../common/dom.js";
-import { createEntryMarkers } from "../common/entry_marker.js";
-import {
-  STATUS_LABELS,
-  formatCount,
-  formatDistance,
-  formatDuration,
-  formatRadius,
-} from "../common/format.js";
+import { createEntryMarkers, formatLabelName } from "../common/entry_marker.js";
+import { STATUS_LABELS, formatCount } from "../common/format.js";
 import { getDistanceM } from "../common/geodesy.js";
 import { formatAssignment } from "../common/roster.js";
-import { describeFault } from "./figures.js";
+import { describeFault, formatExactDuration } from "./figures.js";
+import { EMPTY_BATTERY } from "./replay_frame.js";
+import { formatNames } from "./tables.js";
 
 /** @typedef {import("../common/entry_marker.js").Entry} Entry */
 /** @typedef {import("../common/scene.js").Marker} Marker */
 /** @typedef {import("./replay_frame.js").RadioState} RadioState */
 
 const LISTED_ERROR_COUNT = 6;
+
+/** @param {number} lengthM */
+function formatMeters(lengthM) {
+  return `${Math.round(lengthM).toLocaleString("en-US")} m`;
+}
 
 /**
  * Returns the marker of a radio's true position, with a line to the observer's estimate.
@@ -30,6 +31,16 @@ function createTruthMarker(state, radio, entry, selected) {
   const symbols = [state.conditions.length > 0 ? "fault" : "truth"];
   if (state.isRelay) symbols.push("relay");
   if (radio === selected && !entry?.position) symbols.push("selection");
+  if (entry?.hasEmergency && !entry.position) {
+    const label = `${formatLabelName(entry.person.name)} · no position`;
+    return {
+      radio,
+      position: state.position,
+      symbols: [...symbols, "emergency"],
+      label,
+      priority: 4,
+    };
+  }
   const priority = state.isRelay || !state.isRunning ? 0.5 : -1;
   return { radio, position: state.position, symbols, lineEnd: entry?.position, priority };
 }
@@ -66,6 +77,13 @@ export function showFrameSummary(radios, entries, faults, timeS) {
   const lines = faults
     .filter((fault) => fault.start_s <= timeS && timeS < (fault.end_s ?? Infinity))
     .map(describeFault);
+  const emptyCount = radios.filter((state) => state.conditions.includes(EMPTY_BATTERY)).length;
+  if (emptyCount > 0) lines.push(`${formatCount(emptyCount, "radio")} with an empty battery`);
+  const names = entries
+    .filter((entry) => entry.hasEmergency)
+    .map(({ person, position }) => person.name + (position ? "" : " (no position)"));
+  getElement("emergency-names").hidden = names.length === 0;
+  setText(getElement("emergency-names"), `Emergency: ${formatNames(names)}`);
   const relayCount = radios.filter((state) => state.isRelay).length;
   getElement("network-state").replaceChildren(
     ...[formatCount(relayCount, "relay"), ...(lines.length > 0 ? lines : ["No active fault"])].map(
@@ -74,14 +92,22 @@ export function showFrameSummary(radios, entries, faults, timeS) {
   );
 }
 
-/** @param {import("./link_overlay.js").Components} components */
-export function showIslandSummary({ islands }) {
-  setText(
-    getElement("island-summary"),
-    islands.length === 0
-      ? "Every running radio has a path to this one."
-      : `No path to ${formatCount(islands.flat().length, "radio")} on ${formatCount(islands.length, "island")}.`,
-  );
+/**
+ * @param {import("./link_overlay.js").Components} components
+ * @param {Entry[]} entries
+ */
+export function showIslandSummary({ connected, islands }, entries) {
+  const members = islands.flat();
+  const liveCount = members.filter((radio) => entries[radio]?.status === "live").length;
+  const subject = `${formatCount(members.length, "radio")} on ${formatCount(islands.length, "island")}`;
+  let text = `No path to ${subject}.`;
+  if (islands.length === 0) {
+    text =
+      connected.length > 0 ? "Every running radio has a path to this one." : "No radio is running.";
+  } else if (liveCount > 0) {
+    text = `No reliable path to ${subject}. Weak or lossy links, or earlier reports, keep ${liveCount} of them live.`;
+  }
+  setText(getElement("island-summary"), text);
 }
 
 /**
@@ -90,6 +116,8 @@ export function showIslandSummary({ islands }) {
  * @param {Entry[]} entries
  */
 export function showLargestErrors(radios, entries) {
+  // Replacing a pressed button would lose its click.
+  if (getElement("error-list").matches(":active")) return;
   const rows = entries
     .flatMap(({ person, position, status }) =>
       position
@@ -101,7 +129,7 @@ export function showLargestErrors(radios, entries) {
     .map(({ person, status, errorM }) => {
       const button = createElement("button", "link", person.name);
       button.value = String(person.radio);
-      return createElement("li", "", button, `${status}, ${formatDistance(errorM)}`);
+      return createElement("li", "", button, `${status}, ${formatMeters(errorM)}`);
     });
   getElement("error-list").replaceChildren(...rows);
 }
@@ -123,9 +151,9 @@ export function showSubject(person, state, entry) {
   }
   if (entry?.position) {
     rows.push(
-      ["Age", formatDuration(entry.ageS)],
-      ["Radius", formatRadius(entry.radiusM)],
-      ["Error", formatDistance(getDistanceM(entry.position, state.position))],
+      ["Age", formatExactDuration(entry.ageS)],
+      ["Radius", formatMeters(entry.radiusM)],
+      ["Error", formatMeters(getDistanceM(entry.position, state.position))],
     );
   }
   setText(getElement("subject-assignment"), formatAssignment(person));

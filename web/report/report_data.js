@@ -8,7 +8,7 @@ import { getElement } from "../common/dom.js";
  * @property {number} seed
  * @property {number} radio_count
  * @property {number} duration_s
- * @property {{live_share: number | null, cut_off_people: CutOffPerson[], undelivered_flags: UndeliveredFlag[]}} everyone
+ * @property {{live_share: number | null, cut_off_people: CutOffPerson[], undelivered_flags: UndeliveredFlag[], late_flags: LateFlag[], flag_latency: Durations}} everyone
  * @property {CommandPost | null} command_post
  * @property {number} bytes_per_radio_minute
  * @property {number} lowest_battery_share
@@ -26,8 +26,9 @@ import { getElement } from "../common/dom.js";
  * @property {{scored_share: number | null}[]} radios
  * @property {Minute[]} minutes
  *
- * @typedef {{name: string, live_share: number}} CutOffPerson
- * @typedef {{name: string, raised_s: number, reached_map_count: number, map_count: number}} UndeliveredFlag
+ * @typedef {{name: string, live_share: number, longest_cut_off_s: number}} CutOffPerson
+ * @typedef {{name: string, raised_s: number, reached_map_count: number, map_count: number, is_inconclusive: boolean}} UndeliveredFlag
+ * @typedef {{name: string, raised_s: number, late_map_count: number, worst_delay_s: number}} LateFlag
  * @typedef {{check: string, time_s: number, observer: number, subject: number, detail: string}} Violation
  * @typedef {{count: number, p50_s: number | null, p99_s: number | null, worst_s: number | null}} Durations
  * @typedef {Record<string, number | null> & {bytes_by_purpose: Record<string, number>}} Minute

@@ -7,6 +7,7 @@ import {
   formatContractFigure,
   formatExactDuration,
   formatFigure,
+  listViolationCounts,
 } from "./figures.js";
 
 /** @typedef {import("./report_data.js").Report} Report */
@@ -20,7 +21,8 @@ const DURATION_LABELS = {
   restart: "First GNSS fix to full map, after a restart",
   partition_heal: "End of a partition to full map",
   connected_stale: "Connected person shown as stale",
-  emergency: "Emergency raised to shown",
+  flag_latency: "Emergency raised to shown, on every map",
+  emergency: "Emergency raised to shown, on connected maps",
 };
 
 /**
@@ -73,7 +75,7 @@ export function formatNames(names) {
 function getContractRows(report) {
   return Object.entries(report.contract).map(([key, { minimum, maximum, is_met: isMet }]) => {
     const figure = formatContractFigure(report, key);
-    const target = `${minimum === undefined ? "≤" : "≥"} ${formatFigure(key, minimum ?? Number(maximum))}`;
+    const target = `${minimum === undefined ? "≤" : "≥"} ${formatFigure(key, minimum ?? Number(maximum), 5)}`;
     return [
       CONTRACT_LABELS[key],
       target,
@@ -84,7 +86,11 @@ function getContractRows(report) {
 
 /** @param {Report} report */
 function getDurationRows(report) {
-  return Object.entries({ ...report.recovery, emergency: report.emergency.latency })
+  return Object.entries({
+    ...report.recovery,
+    flag_latency: report.everyone.flag_latency,
+    emergency: report.emergency.latency,
+  })
     .filter(([, durations]) => durations.count > 0)
     .map(([key, durations]) => [
       DURATION_LABELS[key],
@@ -101,7 +107,14 @@ function getDurationRows(report) {
  */
 function getFaultRows({ faults, roster }, handleSeek) {
   return faults.map((fault) => [
-    createSeekButton({ timeS: fault.start_s, subject: fault.radios[0] }, handleSeek),
+    createSeekButton(
+      {
+        timeS: fault.start_s,
+        eventS: [fault.start_s, fault.end_s ?? Infinity],
+        subject: fault.radios[0],
+      },
+      handleSeek,
+    ),
     fault.end_s === null ? "to the end" : formatExactDuration(fault.end_s - fault.start_s),
     describeFault(fault),
     formatNames(fault.radios.map((radio) => roster[radio].name)),
@@ -116,7 +129,7 @@ export function showTables(data, handleSeek) {
   const { report, roster } = data;
   fillTable(
     "promises",
-    Object.entries(report.violations).map(([key, count]) => [
+    listViolationCounts(report).map(([key, count]) => [
       PROMISE_TEXTS[key].promise,
       createResult(count === 0, count.toLocaleString("en-US")),
     ]),
@@ -127,7 +140,7 @@ export function showTables(data, handleSeek) {
   fillTable(
     "violations",
     report.violation_examples.map(({ time_s: timeS, check, observer, subject, detail }) => [
-      createSeekButton({ timeS, observer, subject }, handleSeek),
+      createSeekButton({ timeS, eventS: [timeS, timeS + 1], observer, subject }, handleSeek),
       check,
       roster[observer].name,
       roster[subject].name,

@@ -6,7 +6,9 @@ import {
   PROMISE_TEXTS,
   formatClockTime,
   formatContractFigure,
+  formatExactDuration,
   formatShare,
+  listViolationCounts,
 } from "./figures.js";
 
 /** @typedef {import("./report_data.js").Report} Report */
@@ -25,7 +27,7 @@ const MAX_LISTED_CUT_OFF_COUNT = 20;
  * @param {number | null} scoredShare Of all pairs, or of those with one radio.
  */
 function getConnectedShare(report, scoredShare = report.scored_share) {
-  const scorableShare = 1 - SETTLING_TIME_S / report.duration_s;
+  const scorableShare = 1 - SETTLING_TIME_S / (report.duration_s + 1);
   return scorableShare > 0 ? Math.min(1, (scoredShare ?? 0) / scorableShare) : 0;
 }
 
@@ -34,7 +36,7 @@ function describeEveryone({ everyone }) {
   const { live_share: liveShare, cut_off_people: people, undelivered_flags: flags } = everyone;
   const names = people
     .slice(0, MAX_LISTED_CUT_OFF_COUNT)
-    .map((person) => `${person.name} (live ${formatShare(person.live_share, 0)})`);
+    .map((person) => `${person.name} (up to ${formatExactDuration(person.longest_cut_off_s)})`);
   if (people.length > names.length) names.push(`and ${people.length - names.length} more`);
   return [
     liveShare !== null &&
@@ -42,7 +44,13 @@ function describeEveryone({ everyone }) {
     ...flags.map(
       (flag) =>
         `The emergency of ${flag.name} at ${formatClockTime(flag.raised_s)} reached ` +
-        `${flag.reached_map_count} of ${formatCount(flag.map_count, "other map")}.`,
+        `${flag.reached_map_count} of ${formatCount(flag.map_count, "other map")}` +
+        (flag.is_inconclusive ? " before the run ended." : "."),
+    ),
+    ...everyone.late_flags.map(
+      (flag) =>
+        `The emergency of ${flag.name} at ${formatClockTime(flag.raised_s)} took up to ` +
+        `${formatExactDuration(flag.worst_delay_s)} to reach ${formatCount(flag.late_map_count, "other map")}.`,
     ),
     names.length > 0 && `Cut off: ${names.join(", ")}.`,
   ].filter((sentence) => sentence !== false);
@@ -50,7 +58,7 @@ function describeEveryone({ everyone }) {
 
 /** @param {Report} report */
 function describePromises(report) {
-  const failures = Object.entries(report.violations).filter(([, count]) => count > 0);
+  const failures = listViolationCounts(report).filter(([, count]) => count > 0);
   if (failures.length === 0) {
     return "Every promise held, on every radio's map, in every second.";
   }
@@ -77,17 +85,19 @@ function describeCoverage(report) {
  * @param {import("../common/roster.js").Person[]} roster
  */
 export function describeIsolatedPeople(report, roster) {
+  const bestShare = Math.max(
+    ...report.radios.map((radio) => getConnectedShare(report, radio.scored_share)),
+  );
   const isolated = report.radios
     .map(({ scored_share }, radio) => ({ radio, share: getConnectedShare(report, scored_share) }))
-    .filter(({ share }) => share < MIN_CONNECTED_SHARE)
+    .filter(({ share }) => share < MIN_CONNECTED_SHARE * bestShare)
     .sort((first, second) => first.share - second.share);
   if (isolated.length === 0 || report.accuracy.live_share === null) return [];
   const names = isolated
     .slice(0, MAX_LISTED_PERSON_COUNT)
     .map(({ radio, share }) => `${roster[radio].name} (${formatShare(share, 0)})`);
   const omittedCount = isolated.length - names.length;
-  if (omittedCount > 0)
-    names.push(`and ${omittedCount} more below ${formatShare(MIN_CONNECTED_SHARE, 0)}`);
+  if (omittedCount > 0) names.push(`and ${omittedCount} more`);
   return [`Least connected: ${names.join(", ")}.`];
 }
 
@@ -97,14 +107,10 @@ export function describeIsolatedPeople(report, roster) {
  */
 function describeOtherErrors(report) {
   const { wrong_subject_count: subjectCount, worst_excess_m: excessM } = report.limit_faults;
-  const { wrong_flag_count: flagCount } = report.emergency;
   return [
     subjectCount > 0 &&
       `Faults that break the motion or GNSS limits put ${formatCount(subjectCount, "radio")} ` +
         `up to ${formatRadius(excessM)} outside the radius.`,
-    report.vanished_entries > 0 &&
-      `A last known position was missing after a restart ${formatCount(report.vanished_entries, "time")}.`,
-    flagCount > 0 && `An emergency flag was missing or false ${formatCount(flagCount, "time")}.`,
   ].filter((sentence) => sentence !== false);
 }
 
@@ -117,16 +123,36 @@ function describeMissedTargets(report) {
   return labels.length > 0 ? [`${formatCount(labels.length, "target")} missed: ${list}.`] : [];
 }
 
+/** @param {Report} report */
+function describeUnrecoveredEntries(report) {
+  return Number(report.recovery.unrecovered_entry_count) > 0
+    ? [`Some map did not show a connected person as live for ${SETTLING_TIME_S} s or more.`]
+    : [];
+}
+
+/** @param {Report} report */
+function hasGaps(report) {
+  const { everyone, command_post: post } = report;
+  return (
+    everyone.cut_off_people.length > 0 ||
+    everyone.late_flags.length > 0 ||
+    post?.gaps.some((gap) => gap.duration_s > SETTLING_TIME_S) ||
+    describeUnrecoveredEntries(report).length > 0 ||
+    Math.min(getConnectedShare(report), everyone.live_share ?? 1, post?.live_share ?? 1) <
+      MIN_CONNECTED_SHARE
+  );
+}
+
 /**
  * Returns the most serious finding.
  * @param {Report} report
  */
 export function selectVerdict(report) {
   const createWarning = (/** @type {string} */ headline) => ({ level: "warning", headline });
-  if (Object.values(report.violations).some((count) => count > 0)) {
+  if (listViolationCounts(report).some(([, count]) => count > 0)) {
     return { level: "fail", headline: "The mesh does not hold: it broke its promises." };
   }
-  const { cut_off_people: people, undelivered_flags: flags } = report.everyone;
+  const flags = report.everyone.undelivered_flags.filter((flag) => !flag.is_inconclusive);
   if (flags.length > 0) {
     const flagCount = formatCount(flags.length, "emergency flag");
     return {
@@ -134,13 +160,16 @@ export function selectVerdict(report) {
       headline: `The mesh does not hold: ${flagCount} did not reach everyone.`,
     };
   }
-  if (report.accuracy.live_share === null) {
+  if (report.command_post?.live_share === 0) {
+    return { level: "fail", headline: "The mesh does not hold: the command post saw nobody." };
+  }
+  if (report.accuracy.live_share === null || report.everyone.undelivered_flags.length > 0) {
     return createWarning("This run cannot show whether the mesh holds.");
   }
   if (describeOtherErrors(report).length > 0) {
     return createWarning("The promises held, but some maps were wrong in other ways.");
   }
-  if (people.length > 0 || getConnectedShare(report) < MIN_CONNECTED_SHARE) {
+  if (hasGaps(report)) {
     return createWarning("The maps stay truthful, but the mesh has gaps.");
   }
   if (describeMissedTargets(report).length > 0) {
@@ -158,6 +187,7 @@ export function showVerdict({ report, roster }) {
     describePromises(report),
     ...describeOtherErrors(report),
     describeCoverage(report),
+    ...describeUnrecoveredEntries(report),
     ...describeIsolatedPeople(report, roster),
     ...describeMissedTargets(report),
   ];

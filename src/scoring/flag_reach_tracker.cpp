@@ -1,0 +1,81 @@
+#include "scoring/flag_reach_tracker.hpp"
+
+#include <algorithm>
+
+#include "scoring/connectivity.hpp"
+
+namespace ridgeline {
+
+void FlagReachTracker::apply_event(std::int64_t time_us, RadioId radio, RadioEvent event) {
+  const auto newest = std::ranges::find_if(flags_, [&](const Flag& flag) {
+    return flag.radio == radio && flag.state != FlagState::superseded;
+  });
+  const bool is_raised = newest != flags_.end() && newest->state == FlagState::raised;
+  if (event == RadioEvent::emergency_clear && is_raised) {
+    newest->state = FlagState::cleared;
+  } else if (event == RadioEvent::emergency_raise && !is_raised) {
+    std::vector<Delivery> deliveries(setup_.radio_count);
+    if (newest != flags_.end()) {
+      newest->state = FlagState::superseded;
+      for (std::size_t observer = 0; observer < deliveries.size(); ++observer) {
+        deliveries[observer].is_outdated = newest->deliveries[observer].is_outdated;
+      }
+    }
+    flags_.push_back({radio, time_us, std::move(deliveries)});
+  }
+}
+
+void FlagReachTracker::add_view(const ObserverView& view) {
+  if (!setup_.has_map_reader(view.observer)) {
+    return;
+  }
+  for (Flag& flag : flags_) {
+    Delivery& delivery = flag.deliveries[view.observer];
+    const MapEntry& entry = view.entries[flag.radio];
+    if (flag.state == FlagState::cleared) {
+      delivery.is_outdated = entry.has_emergency;
+    } else if (flag.state == FlagState::raised && flag.radio != view.observer &&
+               !delivery.delay_s) {
+      const std::int64_t elapsed_us = std::max<std::int64_t>(0, view.time_us - flag.raised_us);
+      const bool is_current =
+          entry.status != EntryStatus::unknown && std::int64_t{entry.age_ms} * 1000 <= elapsed_us;
+      delivery.is_outdated = delivery.is_outdated && entry.has_emergency && !is_current;
+      if (entry.has_emergency && !delivery.is_outdated) {
+        delivery.delay_s = divide_rounding_up(elapsed_us, microseconds_per_second);
+      } else {
+        ++delivery.missing_view_count;
+      }
+    }
+  }
+}
+
+void FlagReachTracker::fill_tally(Tally& tally) const {
+  for (const Flag& flag : flags_) {
+    const double raised_s = static_cast<double>(flag.raised_us) / microseconds_per_second;
+    UndeliveredFlag undelivered{flag.radio, raised_s};
+    LateFlag late{flag.radio, raised_s};
+    for (const Delivery& delivery : flag.deliveries) {
+      undelivered.map_count += delivery.delay_s || delivery.missing_view_count > 0 ? 1 : 0;
+      if (delivery.delay_s) {
+        ++undelivered.reached_map_count;
+        tally.flag_reach_s.add_value(*delivery.delay_s);
+      }
+      if (delivery.delay_s && delivery.missing_view_count > settling_s) {
+        ++late.late_map_count;
+        late.worst_delay_s = std::max(late.worst_delay_s, *delivery.delay_s);
+      }
+    }
+    const std::int64_t missing_count = undelivered.map_count - undelivered.reached_map_count;
+    tally.flag_reach_s.add_infinite(static_cast<std::uint64_t>(missing_count));
+    if (undelivered.reached_map_count == 0 || missing_count > 0) {
+      undelivered.is_inconclusive =
+          flag.state == FlagState::raised && setup_.duration_s - raised_s < settling_s;
+      tally.undelivered_flags.push_back(undelivered);
+    }
+    if (late.late_map_count > 0) {
+      tally.late_flags.push_back(late);
+    }
+  }
+}
+
+}  // namespace ridgeline

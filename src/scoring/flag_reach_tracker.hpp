@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "scoring/inputs.hpp"
+#include "scoring/tally.hpp"
+
+namespace ridgeline {
+
+/// Measures when each emergency flag reaches the other maps, connected or not.
+class FlagReachTracker {
+ public:
+  /// `setup` must outlive this object.
+  explicit FlagReachTracker(const ScoringSetup& setup) : setup_(setup) {}
+
+  void apply_event(std::int64_t time_us, RadioId radio, RadioEvent event);
+  /// May run in parallel for distinct observers.
+  void add_view(const ObserverView& view);
+  /// Sets `undelivered_flags`, `late_flags` and `flag_reach_s`.
+  void fill_tally(Tally& tally) const;
+
+ private:
+  struct Delivery {
+    /// Empty until the map shows this raise.
+    std::optional<std::uint32_t> delay_s;
+    /// Views before that, while the flag was raised.
+    std::int32_t missing_view_count = 0;
+    /// The map has shown the flag ever since a clear, so it may not know of a later raise.
+    bool is_outdated = false;
+  };
+  enum class FlagState : std::uint8_t { raised, cleared, superseded };
+  struct Flag {
+    RadioId radio = 0;
+    std::int64_t raised_us = 0;
+    /// Indexed by observer.
+    std::vector<Delivery> deliveries;
+    FlagState state = FlagState::raised;
+  };
+
+  const ScoringSetup& setup_;
+  std::vector<Flag> flags_;
+};
+
+}  // namespace ridgeline

@@ -1,0 +1,180 @@
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { pathToFileURL } from "node:url";
+import { formatContractFigure } from "../../web/report/figures.js";
+import { PHONE, createPage, hasHorizontalOverflow, launchBrowser } from "./support/browser.js";
+import { createDirectory, runRidgeline } from "./support/ridgeline.js";
+
+const formatTracks = (eastsM) =>
+  `time_s,radio,east_m,north_m,aboard\n${eastsM.map((eastM, radio) => `0,${radio},${eastM},0,0\n`).join("")}`;
+const directory = createDirectory({
+  "group.csv": formatTracks([0, 100, 200, 300, 400, 500]),
+  "chain.csv": formatTracks([0, -1700, 1700]),
+  "long-names.csv": `radio,name\n0,${"M".repeat(120)}\n5,${"W".repeat(120)}\n`,
+});
+const browser = await launchBrowser();
+after(() => browser.close());
+
+async function openReport(context, durationS, keys, { tracks = "group.csv", device } = {}) {
+  writeFileSync(
+    join(directory, "scenario.toml"),
+    `duration_s = ${durationS}\ntracks = "${tracks}"\n${keys}`,
+  );
+  const { status, stderr } = runRidgeline(directory, "simulate scenario.toml --html report.html");
+  assert.ok(status === 0 || status === 1, stderr);
+  const url = pathToFileURL(join(directory, "report.html")).href;
+  const page = await createPage(context, browser, url, device);
+  await page.goto(url);
+  await waitForFrame(page);
+  return page;
+}
+
+function waitForFrame(page) {
+  return page.waitForSelector('#replay[aria-busy="false"]');
+}
+
+test("a command post that is a repeater counts as a map", async (context) => {
+  const post = "command_post = 6\nrepeater = [{ latitude_deg = 39.5, longitude_deg = -121.3 }]\n";
+  const page = await openReport(
+    context,
+    600,
+    `${post}fault = [{ at_s = 200, kind = "emergency", radios = [5] }]`,
+  );
+  assert.match(await page.innerText("#verdict"), /does not hold.*reached 5 of 6 other maps/s);
+  assert.match(await page.innerText("#gaps tbody tr"), /\s8 min, to the end/);
+  const pageWithoutFlag = await openReport(context, 600, post);
+  assert.match(
+    await pageWithoutFlag.innerText("#headline"),
+    /does not hold: the command post saw nobody/,
+  );
+});
+
+for (const post of ["", "command_post = 0\n"]) {
+  test(`a partition of 5% of the run is a gap that names its people and its flag (${post.trim()})`, async (context) => {
+    const page = await openReport(
+      context,
+      12000,
+      `${post}fault = [
+      { at_s = 1000, kind = "partition", radios = [4, 5], duration_s = 600 },
+      { at_s = 1010, kind = "emergency", radios = [5] }]`,
+    );
+    const verdict = await page.innerText("#verdict");
+    assert.match(
+      verdict,
+      /has gaps.*Radio 5 at 0:16:50 took up to (9|10|11) min.* to reach 4 other maps/s,
+    );
+    assert.match(verdict, /Cut off: Radio [45] \([^)]*\), Radio [45] \([^)]*\)\./);
+    assert.match(await page.innerText("#durations"), /on every map.*(9|10|11) min/);
+  });
+}
+
+test("stopped radios show nobody, and nobody shows them", async (context) => {
+  const page = await openReport(
+    context,
+    1119,
+    'fault = [{ at_s = 220, kind = "crash", radios = "all" }]',
+  );
+  assert.match(await page.innerText("#findings"), /people were live 10% of the time/);
+});
+
+test("the ends of a run cause no false verdict", async (context) => {
+  const page = await openReport(
+    context,
+    600,
+    'fault = [{ at_s = 600, kind = "emergency", radios = [5] }]',
+  );
+  assert.match(await page.innerText("#verdict"), /cannot show.*before the run ended/s);
+  const shortPage = await openReport(context, 120, "");
+  assert.match(await shortPage.innerText("#headline"), /mesh holds\.$|misses targets/);
+  assert.match(await shortPage.innerText("#findings"), /steadily connected 100%/);
+});
+
+test("no link passes through a crashed radio 0", async (context) => {
+  const page = await openReport(
+    context,
+    600,
+    `channel = { range_m = 2500, shadowing_db = 0 }
+    fault = [{ at_s = 130, kind = "crash", radios = [0] }]`,
+    { tracks: "chain.csv" },
+  );
+  await page.selectOption("#observer", "1");
+  assert.equal(await page.innerText("#island-summary"), "No path to 1 radio on 1 island.");
+});
+
+test("a time link shows a frame within its event, pans there, or says that there is none", async (context) => {
+  const page = await openReport(
+    context,
+    30000,
+    `command_post = 0\nfault = [
+    { at_s = 1000, kind = "partition", radios = [5], duration_s = 292 },
+    { at_s = 3001, kind = "pause", radios = [2], duration_s = 5 }]`,
+  );
+  assert.equal(await page.innerText("#replay-step"), "30 s");
+  await page.evaluate(() => {
+    const { setView } = window.L.Map.prototype;
+    window.L.Map.prototype.setView = function (center, ...options) {
+      window.centerEastM = window.L.latLng(center).lng;
+      return setView.call(this, center, ...options);
+    };
+  });
+  await page.click("#divisions tbody button");
+  await waitForFrame(page);
+  assert.match(await page.innerText("#subject-facts"), /Stale/);
+  assert.equal(await page.evaluate(() => window.centerEastM), 500);
+  assert.equal(await page.isVisible("#missed-event"), false);
+  await page.click("#faults >> text=0:50:01");
+  await waitForFrame(page);
+  assert.equal(await page.isVisible("#missed-event"), true);
+});
+
+test("an emergency without a position has a name and a label", async (context) => {
+  const page = await openReport(
+    context,
+    600,
+    `fault = [
+    { at_s = 0, kind = "gnss_outage", radios = [5] }, { at_s = 150, kind = "emergency", radios = [5] }]`,
+  );
+  assert.match(await page.innerText("aside"), /Emergency: Radio 5 \(no position\)/);
+  await page.waitForFunction(() =>
+    window.scene.labels.some((label) => /Radio 5.*no position/.test(label)),
+  );
+});
+
+test("an empty battery is not called a crash", async (context) => {
+  const page = await openReport(context, 600, "budget = { initial_charge = 0.002 }");
+  await page.selectOption("#subject", "1");
+  assert.match(
+    await page.innerText("aside"),
+    /6 radios with an empty battery.*Radio\s+battery empty/s,
+  );
+});
+
+test("a click on an error during playback selects that person", async (context) => {
+  const page = await openReport(context, 1800, "");
+  await page.click("#play");
+  await page.click("#error-list", { position: { x: 10, y: 10 }, delay: 500 });
+  assert.notEqual(await page.inputValue("#subject"), "");
+});
+
+test("long names do not widen the page, and a time axis has one format", async (context) => {
+  const page = await openReport(
+    context,
+    450,
+    `roster = "long-names.csv"\ncommand_post = 0
+    fault = [{ at_s = 130, kind = "crash", radios = [5] }]`,
+    { device: PHONE },
+  );
+  assert.equal(await hasHorizontalOverflow(page), false);
+  const labels = await page.$eval("#plots canvas", (canvas) =>
+    window.Chart.getChart(canvas).scales.x.ticks.map((tick) => tick.label),
+  );
+  assert.match(`${labels},`, /^(0:\d\d:\d\d,)+$/);
+});
+
+test("a figure that misses its maximum is not rounded to it", () => {
+  const key = "bytes_per_radio_minute";
+  const report = { [key]: 146.83, contract: { [key]: { maximum: 146.8, is_met: false } } };
+  assert.equal(formatContractFigure(report, key), "146.83 B");
+});
