@@ -63,10 +63,15 @@ constexpr float mean_priority_count = 1.5F;
 constexpr int capture_margin_db = 12;
 /// A request leaves this many slots for its reply.
 constexpr int min_reply_slot_count = 3;
+/// Two restarted radios in one vehicle would jam each other's request in every aligned slot.
+constexpr float aligned_request_probability = 0.5F;
+/// An aligned request waits for one whole aligned slot without progress.
+constexpr int min_idle_slot_count = 2;
+/// Above this level, the missing subjects include those whose first step has yet to arrive.
+constexpr int max_residual_gap_level = 6;
 
 /// A request has failed unless it closes about a quarter of the gaps, or this many.
-constexpr int sufficient_progress_count = 16;
-constexpr int mass_start_progress_count = 100;
+constexpr int sufficient_progress_count = 100;
 /// In a general start, neighbors lack the same reports. Each failure then adds this many cycles to
 /// the backoff window.
 constexpr int general_start_backoff_cycles = 2;
@@ -214,7 +219,10 @@ void PeerExchange::update_backoff(Cycle cycle, int progress_count) {
 }
 
 void PeerExchange::plan_request(Cycle cycle) {
-  finish_reply();
+  // Most aligned requests are lost, so the reply to a received one continues for another cycle.
+  if (!uses_aligned_slots() || cycle - reply_cycle_ > 1) {
+    finish_reply();
+  }
   const int progress_count = std::exchange(progress_count_, 0);
   const bool is_starved =
       std::exchange(request_, std::nullopt) && progress_count < min_overheard_count;
@@ -236,26 +244,58 @@ void PeerExchange::plan_request(Cycle cycle) {
   }
   const std::optional<RadioId> peer = select_peer(get_gap_level_limit(gap_level));
   is_promising_ = peer && failure_count_ < backoff_failure_count;
-  if (!peer || cycle < next_cycle_) {
+  if (peer && (cycle >= next_cycle_ || is_request_aligned_)) {
+    prepare_request(cycle, *peer, is_starved);
+    expected_progress_count_ = std::clamp((1 << gap_level) / 8, 1, sufficient_progress_count);
+  }
+}
+
+void PeerExchange::repeat_request(const Slot& slot) {
+  if (!is_request_aligned_ || !state_.context.schedule.is_aligned(slot)) {
     return;
   }
-  list_needs(cycle, *peer);
+  if (++idle_slot_count_ < min_idle_slot_count || !has_requested_ || request_) {
+    return;
+  }
+  if (const std::optional<RadioId> peer =
+          select_peer(get_gap_level_limit(state_.progress.get_gap_level()))) {
+    prepare_request(slot.cycle, *peer, /*is_starved=*/false);
+  }
+}
+
+void PeerExchange::prepare_request(Cycle cycle, RadioId peer, bool is_starved) {
+  list_needs(cycle, peer);
   if (state_.digest.needs.empty()) {
     return;
   }
-  request_ = {*peer, state_.digest.needs.size() >= min_bulk_need_count,
-              draw_priority_slot_index(*peer, is_starved)};
-  expected_progress_count_ = std::clamp(
-      (1 << gap_level) / 8, 1,
-      state_.neighborhood.is_mass_start() ? mass_start_progress_count : sufficient_progress_count);
-  const int spare_db = state_.neighborhood.get_neighbor(*peer).margin_db - peer_link_margin_db -
+  request_ = {peer, state_.digest.needs.size() >= min_bulk_need_count,
+              draw_priority_slot_index(peer, is_starved)};
+  const auto is_held_by_peer = [&](const NeedEntry& need) {
+    const MapProgress& progress = state_.progress;
+    const Subject& held = state_.table[need.subject];
+    return progress.is_missing(need.subject) && !progress.is_absent(need.subject) &&
+           (held.has_gap() || held.track.confirmed_time_s == no_time ||
+            progress.get_gap_level() > max_residual_gap_level);
+  };
+  is_request_aligned_ =
+      uses_aligned_slots() && std::ranges::any_of(state_.digest.needs, is_held_by_peer);
+  const int spare_db = state_.neighborhood.get_neighbor(peer).margin_db - peer_link_margin_db -
                        (state_.get_fitness().is_aboard ? moving_margin_db : 0);
-  request_power_index_ = std::max<std::uint8_t>(
-      1, find_least_power_index(state_.context.provisioning.radio, spare_db));
+  // A pair that loses the capture to its neighbors wins it at the next higher power.
+  const int power_index = find_least_power_index(state_.context.provisioning.radio, spare_db) -
+                          (is_request_aligned_ ? failure_count_ : 0);
+  request_power_index_ = static_cast<std::uint8_t>(std::max(1, power_index));
 }
 
 std::optional<Slot> PeerExchange::draw_request_turn(const Slot& slot) const {
   const Schedule& schedule = state_.context.schedule;
+  if (is_request_aligned_) {
+    const bool is_idle = progress_count_ == 0 || idle_slot_count_ >= min_idle_slot_count;
+    return schedule.is_aligned(slot) && is_idle &&
+                   state_.context.draw_event(aligned_request_probability)
+               ? std::optional(slot)
+               : std::nullopt;
+  }
   if (request_ && slot.index >= request_->priority_slot_index) {
     return slot;
   }
@@ -287,6 +327,7 @@ bool PeerExchange::build_request(Cycle cycle, std::size_t capacity, Body& body) 
 
 void PeerExchange::record_sent_request() {
   has_requested_ = true;
+  idle_slot_count_ = 0;
   if (const std::optional<Request> request = std::exchange(request_, std::nullopt)) {
     std::shift_right(recent_peers_.begin(), recent_peers_.end(), 1);
     recent_peers_.front() = request->peer;
@@ -294,6 +335,7 @@ void PeerExchange::record_sent_request() {
 }
 
 void PeerExchange::record_request(Cycle cycle) {
+  reply_cycle_ = cycle;
   for (const NeedEntry& need : state_.digest.needs) {
     state_.table.queue_reply(need.subject, Queue::near_reply, catch_up_.find_answer(need, cycle));
   }
@@ -304,6 +346,9 @@ void PeerExchange::record_request(Cycle cycle) {
 bool PeerExchange::send_pending_reply(LocalTimeUs now_us, const Slot& slot) {
   if (!reply_power_index_) {
     return false;
+  }
+  if (uses_aligned_slots() && !state_.context.schedule.is_aligned(slot)) {
+    return true;
   }
   const Slot extended = state_.context.schedule.extend_slot(
       slot, state_.context.provisioning.radio.max_payload_bytes);

@@ -16,6 +16,10 @@ namespace ridgeline::core {
 /// with a lower gap level, its *peer*. The request names the peer, which replies at once and
 /// without contention: in the long contention slots, and then in the next cycle's `DistantSlots`.
 /// Both use low power, so all crews exchange at the same time. See journal/large-rosters.md.
+///
+/// Outside a mass start, both begin in the first turn of an *aligned* slot. A receiver captures its
+/// near sender only among frames that start together, and carrier sense would leave one exchange at
+/// a time to a whole camp.
 class PeerExchange {
  public:
   PeerExchange(NodeState& state, const Requester& requester, const CatchUp& catch_up)
@@ -33,12 +37,19 @@ class PeerExchange {
   /// Returns false unless `slot` is from `find_relay_slot`.
   bool continue_reply(LocalTimeUs now_us, const Slot& slot);
 
-  /// Drops the last cycle's frames, and decides whether to send a request in `cycle`. Call once per
+  /// Drops outdated frames, and decides whether to send a request in `cycle`. Call once per
   /// cycle, before its long contention slots.
   void plan_request(Cycle cycle);
   /// True if a peer probably holds the missing reports, so that other requests are not needed.
   [[nodiscard]] bool is_promising() const { return is_promising_; }
-  [[nodiscard]] bool is_active() const { return request_ || reply_power_index_; }
+  [[nodiscard]] bool is_active() const {
+    return request_ || reply_power_index_ || (has_requested_ && is_request_aligned_);
+  }
+  [[nodiscard]] bool uses_aligned_slots() const {
+    return state_.context.is_large() && !state_.neighborhood.is_mass_start();
+  }
+  /// Plans another aligned request if no reply is arriving. Call for each long contention slot.
+  void repeat_request(const Slot& slot);
 
   [[nodiscard]] bool has_request() const { return request_.has_value(); }
   [[nodiscard]] std::uint8_t get_request_power_index() const { return request_power_index_; }
@@ -49,7 +60,10 @@ class PeerExchange {
   /// Call once the request is known to be sent.
   void record_sent_request();
   /// A reply has brought a report that this radio lacked.
-  void record_progress() { ++progress_count_; }
+  void record_progress() {
+    ++progress_count_;
+    idle_slot_count_ = 0;
+  }
 
   /// Call for a request in `NodeState::digest` that names this radio as its peer.
   void record_request(Cycle cycle);
@@ -77,6 +91,7 @@ class PeerExchange {
   [[nodiscard]] int draw_priority_slot_index(RadioId peer, bool is_starved) const;
   /// True if a failed request suggests that the relays have yet to bring the missing subjects.
   [[nodiscard]] bool is_shared_gap_likely() const;
+  void prepare_request(Cycle cycle, RadioId peer, bool is_starved);
   void update_backoff(Cycle cycle, int progress_count);
   void send_reply(const Slot& slot, std::size_t capacity);
   void finish_reply();
@@ -89,7 +104,12 @@ class PeerExchange {
   std::uint8_t request_power_index_ = 0;
   /// Present while `Queue::near_reply` may hold items for a radio that has named this one.
   std::optional<std::uint8_t> reply_power_index_;
+  Cycle reply_cycle_ = never;
   bool is_promising_ = false;
+  /// The last request was for subjects that the peer probably holds, and uses aligned slots.
+  bool is_request_aligned_ = false;
+  /// The number of aligned slots that have begun since the last request or progress.
+  int idle_slot_count_ = 0;
   /// The peers of the last requests, the newest first.
   std::array<std::optional<RadioId>, 4> recent_peers_{};
   /// These refer to the time since `plan_request`.

@@ -30,19 +30,32 @@ TEST(LargeRosterTest, ThousandRadiosKeepEveryPromiseThroughStartAndDeparture) {
 }
 
 // The run ends just after the `rebuild` deadlines of the start, at 300 s, and of the restarts.
-TEST(LargeRosterTest, TwoThousandRadiosKeepEveryPromiseThroughHundredRestarts) {
+void expect_no_violation_through_hundred_restarts(int seed) {
   const std::filesystem::path path =
       std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY) / "restart-empty.toml";
-  const std::vector<std::string> overrides = {
-      "generator.radio_count=2000", "generator.departure_s=385", "duration_s=385",
-      "fault.0.at_s=380",           "fault.1.at_s=250",          "fault.1.random=100",
-      "fault.1.duration_s=10"};
+  const std::vector<std::string> overrides = {"generator.radio_count=2000",
+                                              "generator.departure_s=385",
+                                              "duration_s=385",
+                                              "fault.0.at_s=380",
+                                              "fault.1.at_s=250",
+                                              "fault.1.random=100",
+                                              "fault.1.duration_s=10",
+                                              "seed=" + std::to_string(seed)};
   SimulationOptions options;
   options.thread_count = 4;
   const Report report =
       run_simulation(load_scenario(path, overrides), Protocol(default_protocol_name), options);
   EXPECT_EQ(report.violations.get_total_count(), 0) << format_summary(report);
   EXPECT_EQ(report.radio_count, 2000);
+}
+
+TEST(LargeRosterTest, TwoThousandRadiosKeepEveryPromiseThroughHundredRestarts) {
+  expect_no_violation_through_hundred_restarts(/*seed=*/1);
+}
+
+// With a 28 s round and unaligned peer exchanges, this seed has 138,381 violations.
+TEST(LargeRosterTest, TwoThousandRadiosKeepEveryPromiseInASecondDeployment) {
+  expect_no_violation_through_hundred_restarts(/*seed=*/7);
 }
 
 }  // namespace

@@ -127,6 +127,13 @@ class Schedule {
   /// Returns the number of *extra slots*: open slots in place of the last long contention
   /// slots, which the relays of a large roster use while they have a backlog of anchors.
   [[nodiscard]] int count_extra_slots() const { return extra_slot_count_; }
+  /// True for the long contention slots that are one frame of the largest size apart, in phase with
+  /// the extra slots.
+  [[nodiscard]] bool is_aligned(const Slot& slot) const {
+    return (get_slot_count(SlotKind::long_contention) - slot.index) % extra_slot_span_ == 0;
+  }
+  /// Shortens a long contention slot so that it ends before the next aligned one.
+  [[nodiscard]] Slot truncate_at_aligned_slot(Slot slot) const;
   /// Extra slots are numbered backward from the end of the cycle, and have turn 0.
   [[nodiscard]] Slot get_extra_slot(Cycle cycle, int index) const;
   [[nodiscard]] Slot get_slot(Cycle cycle, SlotKind kind, int index) const;
