@@ -1,0 +1,106 @@
+// The evidence that `CatchUp` requires before it shows a last known position after a storage loss.
+#include <gtest/gtest.h>
+
+#include "protocol/catch_up.hpp"
+#include "protocol/harness/test_mesh.hpp"
+
+namespace ridgeline::core {
+namespace {
+
+constexpr RadioId neighbor = 1;
+constexpr RadioId subject = 2;
+constexpr RadioId control_subject = 3;
+constexpr IncidentTimeS boot_s = 1500;
+constexpr Track old_track{600, 600};
+/// After the release of last known positions at 116 s, and before the catch-up's timeout.
+constexpr int check_uptime_s = 130;
+
+/// Radio 0, which boots at `boot_s` without recent storage and hears each uplink of `neighbor`.
+class CatchUpEvidenceTest : public testing::Test {
+ protected:
+  explicit CatchUpEvidenceTest(std::uint32_t radio_count = 400)
+      : provisioning(harness::make_provisioning(radio_count)) {
+    state.clock.update({.unix_time_s = harness::incident_start_unix_s + boot_s + uptime_s,
+                        .local_time_us = get_local_time_us(),
+                        .position = {},
+                        .velocity = {}});
+    catch_up.restart_timers(get_local_time_us());
+  }
+
+  [[nodiscard]] LocalTimeUs get_local_time_us() const { return uptime_s * microseconds_per_second; }
+  void run_cycle() {
+    const int cycle_s = state.context.schedule.get_cycle_s();
+    uptime_s += cycle_s;
+    const Cycle cycle = (boot_s + uptime_s) / cycle_s;
+    if (is_overloaded) {
+      state.gossip.request_level(cycle, 1);
+      state.backbone.set_suspended(true);
+    }
+    state.neighborhood.start_cycle(cycle, is_overloaded);
+    state.neighborhood.record_uplink(neighbor, cycle, -60, {});
+    catch_up.record_uplink(neighbor, 30);
+    catch_up.start_cycle(get_local_time_us());
+    catch_up.update_view(get_local_time_us());
+  }
+  void run_until(int end_uptime_s) {
+    while (uptime_s < end_uptime_s) {
+      run_cycle();
+    }
+  }
+  void receive_old_track(RadioId owner) {
+    ASSERT_TRUE(state.table.merge_anchor(owner, old_track));
+    catch_up.record_news(owner, true);
+  }
+
+  Provisioning provisioning;
+  harness::MemoryPlatform platform{1};
+  RadioState radio{provisioning, resolve_settings(provisioning, {}), platform};
+  NodeState state{radio};
+  CatchUp catch_up{state};
+  int uptime_s = 1;
+  bool is_overloaded = false;
+};
+
+TEST_F(CatchUpEvidenceTest, EqualAnchorUnderOverloadCountsOnlyWithUnansweredQueries) {
+  is_overloaded = true;
+  ASSERT_TRUE(state.table.merge_anchor(subject, old_track));
+  catch_up.record_match(subject);
+  receive_old_track(control_subject);
+  run_until(check_uptime_s);
+  EXPECT_TRUE(state.view.is_recovered(control_subject));
+  EXPECT_FALSE(state.view.is_recovered(subject));
+
+  for (int query_count = 0; query_count < 10; ++query_count) {
+    state.start_digest(state.neighborhood.get_cycle());
+    state.digest.needs.append({.subject = subject,
+                               .kind = NeedKind::last_known,
+                               .held_time_s = catch_up.get_query_time_s(subject)});
+    catch_up.record_query(true);
+    run_cycle();
+  }
+  EXPECT_TRUE(state.view.is_recovered(subject));
+}
+
+class LargeRosterEvidenceTest : public CatchUpEvidenceTest {
+ protected:
+  LargeRosterEvidenceTest() : CatchUpEvidenceTest(1000) {}
+};
+
+TEST_F(LargeRosterEvidenceTest, TrackFromAPeerIsWithheldWhileALaterStepIsLogged) {
+  ASSERT_TRUE(state.context.is_large());
+  ASSERT_TRUE(state.table.merge_step(subject, boot_s - 10, {}));
+  catch_up.record_news(subject, false);
+  receive_old_track(subject);
+  receive_old_track(control_subject);
+  run_until(check_uptime_s);
+  EXPECT_TRUE(state.view.is_recovered(control_subject));
+  EXPECT_FALSE(state.view.is_recovered(subject));
+
+  ASSERT_TRUE(state.table.merge_anchor(subject, {boot_s - 10, boot_s - 10}));
+  catch_up.record_news(subject, true);
+  run_cycle();
+  EXPECT_TRUE(state.view.is_recovered(subject));
+}
+
+}  // namespace
+}  // namespace ridgeline::core
