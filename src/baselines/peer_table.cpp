@@ -82,6 +82,7 @@ MapEntry PeerTable::build_entry(const Message& message, std::int64_t latest_time
       latest_time_ms - fix.time_s * 1000LL, 0, std::numeric_limits<std::uint32_t>::max()));
   entry.motion = message.is_aboard ? get_aboard_state(message) : foot_state_;
   entry.has_emergency = message.has_emergency;
+  entry.flag_version = static_cast<std::uint64_t>(fix.time_s) + 1;
   entry.status = EntryStatus::stale;
   std::uint32_t drift_cm = reach_.get_reach_cm(entry.motion, entry.age_ms);
   if (entry.age_ms < settings_->timeout_s * 1000) {

@@ -22,6 +22,10 @@ constexpr std::string_view placeholder_alert_suffix = "-unlocated-9-1-1";
 /// The cancellation of an alert that only an earlier process can have sent repeats at this
 /// interval.
 constexpr std::size_t cancellation_cycle_view_count = 60;
+/// The time within which a flag reaches a connected radio.
+constexpr LocalTimeUs flag_delivery_timeout_us = 120 * microseconds_per_second;
+/// TAK Server would repeat the first event with ATAK's usual "911 Alert", and ignore its updates.
+constexpr std::string_view emergency_type = "911";
 
 /// One map entry at the time of the view.
 struct Subject {
@@ -29,16 +33,18 @@ struct Subject {
   std::size_t radio_id;
   const MapEntry& entry;
   std::int64_t now_unix_ms;
+  /// The point of an event for an `unknown` entry.
+  Position placeholder_position{};
 
   [[nodiscard]] std::string get_uid() const {
-    return fmt::format("ridgeline-{}-{}", incident.start_unix_s, radio_id);
+    return fmt::format("ridgeline.{}-{}-{}", incident.mesh_id, incident.start_unix_s, radio_id);
   }
 };
 
 /// `ce` is the radius at the end of the event's validity, so it holds for all of it.
 void append_point(pugi::xml_node event, const Subject& subject, std::uint32_t validity_ms) {
   const MapEntry& entry = subject.entry;
-  GeodeticPosition position = subject.incident.origin;
+  GeodeticPosition position = subject.incident.to_geodetic(subject.placeholder_position);
   std::string circular_error_m(unknown_value);
   if (entry.status != EntryStatus::unknown) {
     const ReachModel reach(subject.incident.motion);
@@ -107,7 +113,7 @@ std::string encode_alert(const Subject& subject, std::string_view uid_suffix, bo
       append_event(document, subject, subject.get_uid().append(uid_suffix),
                    is_raised ? "b-a-o-tbl" : "b-a-o-can", validity_ms);
   if (is_raised) {
-    append_element(detail, "emergency", {{"type", "911 Alert"}}, name);
+    append_element(detail, "emergency", {{"type", emergency_type}}, name);
     append_element(detail, "link",
                    {{"uid", subject.get_uid()}, {"type", person_type}, {"relation", "p-p"}});
     const char* suffix =
@@ -135,30 +141,48 @@ std::string encode_cot_ping(const IncidentInfo& incident, const ViewSnapshot& vi
 CotEncoder::CotEncoder(const IncidentInfo& incident, std::uint32_t validity_ms)
     : incident_(incident), validity_ms_(validity_ms), alert_states_(incident.roster.size()) {}
 
+bool CotEncoder::update_contact_time(const ViewSnapshot& view) {
+  const int own_live_count = view.entries.at(view.observer).status == EntryStatus::live ? 1 : 0;
+  if (std::ranges::count(view.entries, EntryStatus::live, &MapEntry::status) == own_live_count) {
+    contact_start_us_.reset();
+    return false;
+  }
+  contact_start_us_ = contact_start_us_.value_or(view.uptime_us);
+  return view.uptime_us - *contact_start_us_ >= flag_delivery_timeout_us;
+}
+
 std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
+  const bool are_stored_flags_current = update_contact_time(view);
   ++view_count_;
   std::vector<std::string> alerts;
   std::vector<std::string> positions;
   std::vector<std::string> precautionary_cancellations;
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     const MapEntry& entry = view.entries[radio_id];
-    const Subject subject{incident_, radio_id, entry, view.host_unix_time_us / 1000};
+    Subject subject{incident_, radio_id, entry, view.host_unix_time_us / 1000};
+    if (view.withheld_positions.contains(radio_id)) {
+      subject.placeholder_position = view.withheld_positions.at(radio_id);
+    }
     const bool has_position = entry.status != EntryStatus::unknown;
     const bool is_repetition_due = (view_count_ + radio_id) % cancellation_cycle_view_count == 0;
     const auto cancel_alert = [&](AlertState& state, std::string_view uid_suffix) {
       if (state == AlertState::raised) {
         alerts.push_back(encode_alert(subject, uid_suffix, false, validity_ms_));
-      } else if (has_position && (state == AlertState::unknown || is_repetition_due)) {
-        // Notices accompany positions. Without one, an absent flag is no evidence of a clear.
+      } else if (state == AlertState::unknown || is_repetition_due) {
         precautionary_cancellations.push_back(
             encode_alert(subject, uid_suffix, false, validity_ms_));
         state = AlertState::cancelled_as_precaution;
       }
     };
-    auto& [located_state, placeholder_state] = alert_states_.at(radio_id);
+    auto& [located_state, placeholder_state, initial_version] = alert_states_.at(radio_id);
+    initial_version = view_count_ == 1 ? entry.flag_version : initial_version;
     if (!entry.has_emergency) {
-      cancel_alert(located_state, located_alert_suffix);
-      cancel_alert(placeholder_state, placeholder_alert_suffix);
+      // An absent flag is no evidence of a clear, and a stored clear may precede an active raise.
+      if (located_state == AlertState::raised || entry.flag_version > initial_version ||
+          (entry.flag_version != 0 && are_stored_flags_current)) {
+        cancel_alert(located_state, located_alert_suffix);
+        cancel_alert(placeholder_state, placeholder_alert_suffix);
+      }
     } else if (has_position) {
       alerts.push_back(encode_alert(subject, located_alert_suffix, true, validity_ms_));
       located_state = AlertState::raised;

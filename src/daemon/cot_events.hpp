@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -29,13 +30,20 @@ class CotEncoder {
   struct SubjectAlertStates {
     AlertState located = AlertState::unknown;
     AlertState placeholder = AlertState::unknown;
+    /// `flag_version` in the first view, which may come from old storage.
+    std::uint64_t initial_version = 0;
   };
+
+  /// Returns true once neighbors have had the time to correct the stored flags.
+  bool update_contact_time(const ViewSnapshot& view);
 
   const IncidentInfo& incident_;
   std::uint32_t validity_ms_;
   /// Indexed by radio.
   std::vector<SubjectAlertStates> alert_states_;
   std::size_t view_count_ = 0;
+  /// The uptime since which every view has had another radio as live.
+  std::optional<LocalTimeUs> contact_start_us_;
 };
 
 }  // namespace ridgeline

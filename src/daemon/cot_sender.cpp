@@ -5,10 +5,8 @@
 
 #include <algorithm>
 #include <asio/post.hpp>
-#include <asio/write.hpp>
 #include <utility>
 
-#include "daemon/tcp_status.hpp"
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {
@@ -17,12 +15,19 @@ namespace {
 /// A client's socket buffer holds about a hundred events, so a view is sent in short bursts.
 constexpr std::size_t burst_datagram_count = 16;
 constexpr std::chrono::milliseconds max_burst_interval{10};
-/// A connection that is busy for this many periods is reported, and reset if its peer is silent.
+/// A connection that is busy for this many periods is reported or reset.
 constexpr int max_busy_period_count = 3;
 
 /// An event outlasts the loss of its successor.
 std::uint32_t get_validity_ms(std::chrono::milliseconds period) {
   return static_cast<std::uint32_t>(period.count() * 2 + 1000);
+}
+
+std::vector<bool> list_flags(const ViewSnapshot& view) {
+  std::vector<bool> flags(view.entries.size());
+  std::transform(view.entries.begin(), view.entries.end(), flags.begin(),
+                 [](const MapEntry& entry) { return entry.has_emergency; });
+  return flags;
 }
 
 }  // namespace
@@ -39,14 +44,10 @@ CotDestination parse_cot_url(std::string_view url) {
 CotSender::CotSender(const CotDestination& destination, std::chrono::milliseconds period,
                      const IncidentInfo& incident, RadioService& radio)
     : destination_(destination),
-      address_(resolve_host(destination.address)),
       period_(period),
       incident_(incident),
       radio_(radio),
       encoder_(incident, get_validity_ms(period)) {
-  if (!destination_.is_tcp) {
-    datagram_socket_.open(address_.is_v4() ? asio::ip::udp::v4() : asio::ip::udp::v6());
-  }
   asio::post(io_context_, [this] { handle_period(); });
   thread_ = std::thread([this] { io_context_.run(); });
 }
@@ -57,30 +58,84 @@ CotSender::~CotSender() {
 }
 
 void CotSender::handle_period() {
-  if (!destination_.is_tcp) {
-    pacing_timer_.cancel();
-    datagrams_ = encoder_.encode_view(radio_.get_view());
-    send_burst(0);
-  } else if (stream_state_ == StreamState::closed) {
-    connect_stream();
-  } else if (stream_state_ == StreamState::idle &&
-             !has_unacknowledged_output(stream_.native_handle())) {
-    // A completed write is only in the kernel's send queue, where views must not accumulate.
-    write_stream(fmt::to_string(fmt::join(encoder_.encode_view(radio_.get_view()), "")));
-  } else if (++busy_period_count_ >= max_busy_period_count) {
-    handle_stream_timeout();
+  if (datagram_socket_.is_open()) {
+    send_datagrams();
+  } else if (stream_ && !stream_->is_closed()) {
+    send_to_stream();
+  } else {
+    resolve_destination();
+    open_socket();
   }
   period_timer_.expires_after(period_);
   period_timer_.async_wait([this](const asio::error_code& /*error*/) { handle_period(); });
+}
+
+void CotSender::resolve_destination() {
+  if (std::exchange(is_resolving_, true)) {
+    return;
+  }
+  resolver_.async_resolve(
+      destination_.address.host, std::to_string(destination_.address.port),
+      asio::ip::resolver_base::numeric_service,
+      [this](const asio::error_code& error, const asio::ip::tcp::resolver::results_type& results) {
+        is_resolving_ = false;
+        if (error) {
+          report_result(error);
+          return;
+        }
+        addresses_.assign(results.begin(), results.end());
+        if (attempt_count_ == 0) {
+          open_socket();
+        }
+      });
+}
+
+void CotSender::open_socket() {
+  if (addresses_.empty()) {
+    return;
+  }
+  std::vector<asio::ip::tcp::endpoint> addresses = addresses_;
+  const auto first_index = static_cast<std::ptrdiff_t>(attempt_count_++ % addresses.size());
+  std::rotate(addresses.begin(), addresses.begin() + first_index, addresses.end());
+  if (destination_.is_tcp) {
+    const ViewSnapshot view = radio_.get_view();
+    written_flags_ = list_flags(view);
+    has_unconfirmed_flags_ = false;
+    busy_period_count_ = 0;
+    stream_ =
+        std::make_shared<CotStream>(io_context_, std::bind_front(&CotSender::report_result, this));
+    stream_->connect_socket(addresses, encode_cot_ping(incident_, view));
+    return;
+  }
+  // Only a connected socket reports that nothing receives at this address.
+  asio::error_code error;
+  if (datagram_socket_.connect({addresses[0].address(), addresses[0].port()}, error)) {
+    report_result(error);
+    datagram_socket_.close(error);
+  } else {
+    send_datagrams();
+  }
+}
+
+void CotSender::send_datagrams() {
+  pacing_timer_.cancel();
+  datagrams_ = encoder_.encode_view(radio_.get_view());
+  send_burst(0);
 }
 
 void CotSender::send_burst(std::size_t event_index) {
   const std::size_t end_index = std::min(datagrams_.size(), event_index + burst_datagram_count);
   for (; event_index < end_index; ++event_index) {
     asio::error_code error;
-    datagram_socket_.send_to(asio::buffer(datagrams_[event_index]),
-                             {address_, destination_.address.port}, 0, error);
-    report_result(error);
+    datagram_socket_.send(asio::buffer(datagrams_[event_index]), 0, error);
+    // A refusal is normal while no client runs.
+    if (error != asio::error::connection_refused) {
+      report_result(error);
+    }
+    if (error) {
+      datagram_socket_.close(error);
+      return;
+    }
   }
   if (end_index == datagrams_.size()) {
     return;
@@ -96,73 +151,41 @@ void CotSender::send_burst(std::size_t event_index) {
   });
 }
 
-// A peer that stopped reading still holds events, and would process them after those of a second
-// connection. So the connection stays open for as long as the peer's host responds.
-void CotSender::handle_stream_timeout() {
-  if (is_tcp_peer_silent(stream_.native_handle(), period_ * max_busy_period_count)) {
-    close_stream(asio::error::timed_out);
-  } else if (!std::exchange(has_failed_, true)) {
+void CotSender::send_to_stream() {
+  const ViewSnapshot view = radio_.get_view();
+  const bool have_flags_changed = list_flags(view) != written_flags_;
+  // Views must accumulate neither in the kernel's send queue nor in the server's receive buffer.
+  if (stream_->is_output_acknowledged() && !stream_->is_pong_pending()) {
+    busy_period_count_ = 0;
+    written_flags_ = list_flags(view);
+    has_unconfirmed_flags_ =
+        have_flags_changed || (has_unconfirmed_flags_ && !stream_->has_received_pong());
+    stream_->write_events(encoder_.encode_view(view), encode_cot_ping(incident_, view));
+    return;
+  }
+  if (++busy_period_count_ < max_busy_period_count) {
+    return;
+  }
+  // A peer that stopped reading still holds events, and may process them after those of a second
+  // connection. Only a changed emergency flag outweighs that.
+  if (stream_->is_peer_silent(period_ * max_busy_period_count) || have_flags_changed ||
+      has_unconfirmed_flags_) {
+    stream_->close_socket(asio::error::timed_out);
+    open_socket();
+  } else if (stream_->is_output_acknowledged() && busy_period_count_ % max_busy_period_count == 0) {
+    // The server may have dropped the ping or its pong.
+    stream_->write_events({}, encode_cot_ping(incident_, view));
+  }
+  if (!std::exchange(has_failed_, true)) {
     spdlog::warn("Cursor on Target to {} is blocked: the server reads too slowly; skipping views",
                  format_network_address(destination_.address));
   }
 }
 
-void CotSender::connect_stream() {
-  stream_state_ = StreamState::busy;
-  busy_period_count_ = 0;
-  stream_.async_connect({address_, destination_.address.port},
-                        [this](const asio::error_code& error) {
-                          if (error) {
-                            close_stream(error);
-                            return;
-                          }
-                          discard_stream_input();
-                          // Closing must discard queued events, or they would arrive after those of
-                          // the next connection.
-                          asio::error_code ignored_error;
-                          stream_.set_option(asio::socket_base::linger(true, 0), ignored_error);
-                          write_stream(encode_cot_ping(incident_, radio_.get_view()));
-                        });
-}
-
-void CotSender::write_stream(std::string output) {
-  stream_state_ = StreamState::busy;
-  busy_period_count_ = 0;
-  stream_output_ = std::move(output);
-  asio::async_write(stream_, asio::buffer(stream_output_),
-                    [this](const asio::error_code& error, std::size_t /*byte_count*/) {
-                      if (error) {
-                        close_stream(error);
-                      } else if (stream_.is_open()) {
-                        stream_state_ = StreamState::idle;
-                        report_result(error);
-                      }
-                    });
-}
-
-// A TAK server forwards other clients' events, and would stall if they were not read.
-void CotSender::discard_stream_input() {
-  stream_.async_read_some(asio::buffer(stream_input_),
-                          [this](const asio::error_code& error, std::size_t /*byte_count*/) {
-                            if (error) {
-                              close_stream(error);
-                            } else {
-                              discard_stream_input();
-                            }
-                          });
-}
-
-void CotSender::close_stream(const asio::error_code& error) {
-  if (error == asio::error::operation_aborted) {
+void CotSender::report_result(const asio::error_code& error) {
+  if (!error && busy_period_count_ >= max_busy_period_count) {
     return;
   }
-  report_result(error);
-  asio::error_code ignored_error;
-  stream_.close(ignored_error);
-  stream_state_ = StreamState::closed;
-}
-
-void CotSender::report_result(const asio::error_code& error) {
   if (error && !has_failed_) {
     spdlog::warn("Cursor on Target to {} failed: {}; retrying",
                  format_network_address(destination_.address), error.message());

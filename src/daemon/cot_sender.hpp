@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
 #include <asio/ip/udp.hpp>
@@ -11,6 +10,7 @@
 #include <thread>
 
 #include "daemon/cot_events.hpp"
+#include "daemon/cot_stream.hpp"
 #include "daemon/network_address.hpp"
 #include "daemon/radio_service.hpp"
 
@@ -27,25 +27,22 @@ CotDestination parse_cot_url(std::string_view url);
 /// Sends a radio's view as Cursor on Target once per period, on its own thread.
 class CotSender {
  public:
-  /// `incident` and `radio` must outlive the sender. Throws `InputError` for an unknown host.
+  /// `incident` and `radio` must outlive the sender.
   CotSender(const CotDestination& destination, std::chrono::milliseconds period,
             const IncidentInfo& incident, RadioService& radio);
   ~CotSender();
 
  private:
-  enum class StreamState : std::uint8_t { closed, busy, idle };
-
   void handle_period();
+  /// Updates `addresses_` in the background. A failure keeps the previous ones.
+  void resolve_destination();
+  void open_socket();
+  void send_datagrams();
   void send_burst(std::size_t event_index);
-  void connect_stream();
-  void handle_stream_timeout();
-  void write_stream(std::string output);
-  void discard_stream_input();
-  void close_stream(const asio::error_code& error);
+  void send_to_stream();
   void report_result(const asio::error_code& error);
 
   const CotDestination destination_;
-  const asio::ip::address address_;
   const std::chrono::milliseconds period_;
   const IncidentInfo& incident_;
   RadioService& radio_;
@@ -54,12 +51,18 @@ class CotSender {
   asio::steady_timer period_timer_{io_context_};
   asio::steady_timer pacing_timer_{io_context_};
   asio::ip::udp::socket datagram_socket_{io_context_};
-  asio::ip::tcp::socket stream_{io_context_};
-  StreamState stream_state_ = StreamState::closed;
+  asio::ip::tcp::resolver resolver_{io_context_};
+  bool is_resolving_ = false;
+  std::vector<asio::ip::tcp::endpoint> addresses_;
+  /// Each attempt starts with the next of `addresses_`.
+  std::size_t attempt_count_ = 0;
+  std::shared_ptr<CotStream> stream_;
   int busy_period_count_ = 0;
+  /// The emergency flags of the last view on `stream_`, or from the time of its connect.
+  std::vector<bool> written_flags_;
+  /// True if `stream_` has carried a change of a flag that no pong has confirmed.
+  bool has_unconfirmed_flags_ = false;
   std::vector<std::string> datagrams_;
-  std::string stream_output_;
-  std::array<char, 4096> stream_input_{};
   bool has_failed_ = false;
   std::thread thread_;
 };

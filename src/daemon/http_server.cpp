@@ -20,6 +20,10 @@
 namespace ridgeline {
 namespace {
 
+/// The hash is that of the inline script in web/index.html.
+constexpr const char* content_security_policy =
+    "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; "
+    "script-src 'self' 'sha256-AvCQ2PTsx8PHRg2K7rVpM/2FIv1S+4uKNieoMhcIuFs='";
 constexpr const char* json_type = "application/json";
 
 void set_body(httplib::Response& response, std::string body, const std::string& content_type,
@@ -144,8 +148,7 @@ HttpServer::HttpServer(HttpOptions options, const IncidentInfo& incident, RadioS
   options_.host_names.push_back(options_.address.host);
   codec_->set_error_handler(describe_parser_error).set_exception_handler(describe_exception);
   codec_->set_default_headers({{"Cache-Control", "no-store"},
-                               {"Content-Security-Policy",
-                                "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'"},
+                               {"Content-Security-Policy", content_security_policy},
                                {"Cross-Origin-Resource-Policy", "same-origin"},
                                {"X-Content-Type-Options", "nosniff"}});
   // This hook runs before a request body is read, so no body is ever buffered.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <asio/io_context.hpp>
 #include <asio/ip/udp.hpp>
 #include <charconv>
@@ -53,7 +54,10 @@ asio::ip::address resolve_host(const NetworkAddress& address) {
   if (error) {
     throw InputError(fmt::format("cannot resolve host '{}': {}", address.host, error.message()));
   }
-  return results.begin()->endpoint().address();
+  const auto ipv4_result = std::find_if(results.begin(), results.end(), [](const auto& result) {
+    return result.endpoint().address().is_v4();
+  });
+  return (ipv4_result == results.end() ? results.begin() : ipv4_result)->endpoint().address();
 }
 
 }  // namespace ridgeline

@@ -19,7 +19,8 @@ NetworkAddress parse_network_address(std::string_view text);
 /// As `parse_network_address`, but refuses port 0.
 NetworkAddress parse_remote_address(std::string_view text);
 std::string format_network_address(const NetworkAddress& address);
-/// Returns the first IP address of `address.host`. Throws `InputError`.
+/// Returns the first IPv4 address of `address.host`, or else its first address. Throws
+/// `InputError`.
 asio::ip::address resolve_host(const NetworkAddress& address);
 
 }  // namespace ridgeline

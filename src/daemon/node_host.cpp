@@ -111,7 +111,26 @@ ViewSnapshot NodeHost::get_view() {
   view.own_status = get_own_status(view.uptime_us);
   view.raise_count = raise_count_;
   node_->get_view(view.uptime_us, view.entries);
+  add_unshown_positions(view);
   return view;
+}
+
+void NodeHost::add_unshown_positions(ViewSnapshot& view) const {
+  std::vector<MapEntry> stale_entries(view.entries.size());
+  if (std::ranges::count(view.entries, EntryStatus::live, &MapEntry::status) > 0) {
+    node_->get_view(view.uptime_us + stale_age_ms * LocalTimeUs{1000}, stale_entries);
+  }
+  for (std::size_t subject = 0; subject < view.entries.size(); ++subject) {
+    const MapEntry& entry = view.entries[subject];
+    const MapEntry& stale_entry = stale_entries[subject];
+    if (entry.status == EntryStatus::unknown) {
+      if (const auto position = node_->find_held_position(static_cast<RadioId>(subject))) {
+        view.withheld_positions[subject] = *position;
+      }
+    } else if (stale_entry.status == EntryStatus::stale && stale_entry.estimate != entry.estimate) {
+      view.confirmed_positions[subject] = stale_entry.estimate;
+    }
+  }
 }
 
 RadioStatistics NodeHost::get_statistics() {

@@ -78,6 +78,7 @@ class NodeHost final : public RadioService, private Platform {
   /// Call when the medium has transmitted the frame with this `start_us`.
   void confirm_frame(LocalTimeUs start_us);
   void check_no_sync_in_progress() const;
+  void add_unshown_positions(ViewSnapshot& view) const;
   [[nodiscard]] NodeStatus get_own_status(LocalTimeUs now_us) const;
   [[nodiscard]] EmergencyResult check_request(LocalTimeUs now_us,
                                               const EmergencyRequest& request) const;

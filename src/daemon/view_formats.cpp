@@ -19,26 +19,63 @@ constexpr int api_version = 1;
 /// Rounds to seven decimals, about 1 cm.
 double round_degrees(double degrees) { return std::round(degrees * 1e7) / 1e7; }
 
-std::string format_incident_time(const IncidentInfo& incident, IncidentTimeS time_s) {
+/// A recovered entry shows its last sample, which can be older than its last confirmation.
+std::string format_position_time(const IncidentInfo& incident, const MapEntry& entry) {
+  const IncidentTimeS time_s =
+      entry.status == EntryStatus::recovered ? entry.fix_time_s : entry.estimate_time_s;
   return format_utc_time((incident.start_unix_s + time_s) * 1000);
 }
 
+/// Returns the view's time on the clock of its positions' times, since the wall clock may differ.
+std::string format_view_time(const IncidentInfo& incident, const ViewSnapshot& view) {
+  std::optional<std::int64_t> time_ms;
+  for (const MapEntry& entry : view.entries) {
+    if (entry.status != EntryStatus::unknown) {
+      const std::int64_t bound_ms = (incident.start_unix_s + entry.estimate_time_s) * 1000 +
+                                    (entry.status == EntryStatus::live ? 0 : entry.age_ms);
+      time_ms = std::min(time_ms.value_or(bound_ms), bound_ms);
+    }
+    if (entry.status == EntryStatus::live) {
+      break;
+    }
+  }
+  return format_utc_time(time_ms.value_or(view.host_unix_time_us / 1000));
+}
+
+void append_position_json(std::string& json, const IncidentInfo& incident, Position position) {
+  const GeodeticPosition geodetic = incident.to_geodetic(position);
+  fmt::format_to(std::back_inserter(json),
+                 FMT_COMPILE(R"("east_m":{},"north_m":{},"latitude_deg":{},"longitude_deg":{})"),
+                 position.east_cm / 100.0, position.north_cm / 100.0,
+                 round_degrees(geodetic.latitude_deg), round_degrees(geodetic.longitude_deg));
+}
+
 /// The view holds no user text and is rendered every second, so it bypasses the JSON library.
-void append_entry_json(std::string& json, const IncidentInfo& incident, std::size_t radio_id,
-                       const MapEntry& entry) {
+void append_entry_json(std::string& json, const IncidentInfo& incident, const ViewSnapshot& view,
+                       std::size_t radio_id) {
+  const MapEntry& entry = view.entries[radio_id];
   const auto output = std::back_inserter(json);
   fmt::format_to(output, FMT_COMPILE(R"({{"radio":{},"status":"{}","emergency":{})"), radio_id,
                  get_status_name(entry), entry.has_emergency);
+  if (entry.flag_version != 0) {
+    fmt::format_to(output, FMT_COMPILE(R"(,"emergency_version":{})"), entry.flag_version);
+  }
+  if (view.withheld_positions.contains(radio_id)) {
+    json += R"(,"is_position_withheld":true)";
+  }
+  if (view.confirmed_positions.contains(radio_id)) {
+    json += R"(,"confirmed":{)";
+    append_position_json(json, incident, view.confirmed_positions.at(radio_id));
+    json += '}';
+  }
   if (entry.status != EntryStatus::unknown) {
-    const GeodeticPosition position = incident.to_geodetic(entry.estimate);
+    json += ',';
+    append_position_json(json, incident, entry.estimate);
     fmt::format_to(
         output,
-        FMT_COMPILE(R"(,"east_m":{},"north_m":{},"latitude_deg":{},"longitude_deg":{},)"
-                    R"("radius_m":{},"age_s":{},"estimate_time_s":{},)"
+        FMT_COMPILE(R"(,"radius_m":{},"age_s":{},"estimate_time_s":{},)"
                     R"("motion":{{"aboard":{},"speed_ceiling_mps":{},"foot_limit_s":{}}},)"
                     R"("{}":{{"time_s":{},"east_m":{},"north_m":{}}})"),
-        entry.estimate.east_cm / 100.0, entry.estimate.north_cm / 100.0,
-        round_degrees(position.latitude_deg), round_degrees(position.longitude_deg),
         entry.radius_cm / 100.0, entry.age_ms / 1000.0, entry.estimate_time_s,
         entry.motion.is_aboard, entry.motion.speed_ceiling_cmps / 100.0, entry.motion.foot_limit_s,
         entry.status == EntryStatus::recovered ? "last_known" : "fix", entry.fix_time_s,
@@ -82,7 +119,7 @@ Json make_feature(const IncidentInfo& incident, std::size_t radio_id, const MapE
     properties["radius_m"] = entry.radius_cm / 100.0;
     properties["age_s"] = entry.age_ms / 1000.0;
     properties["aboard"] = entry.motion.is_aboard;
-    properties["time"] = format_incident_time(incident, entry.estimate_time_s);
+    properties["time"] = format_position_time(incident, entry);
   }
   return {
       {"type", "Feature"}, {"id", radio_id}, {"geometry", geometry}, {"properties", properties}};
@@ -110,7 +147,7 @@ void append_waypoint(pugi::xml_node gpx, const IncidentInfo& incident, std::size
   const RosterEntry& person = incident.roster.at(radio_id);
   const char* separator = person.crew.empty() || person.role.empty() ? "" : ", ";
   // The GPX 1.1 schema fixes this order.
-  append_element(waypoint, "time", {}, format_incident_time(incident, entry.estimate_time_s));
+  append_element(waypoint, "time", {}, format_position_time(incident, entry));
   append_element(waypoint, "name", {}, incident.get_name(radio_id));
   append_element(waypoint, "cmt", {}, person.crew + separator + person.role);
   append_element(waypoint, "desc", {}, describe_entry(entry));
@@ -123,7 +160,10 @@ std::string describe_unknown_entries(const IncidentInfo& incident, const ViewSna
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     const MapEntry& entry = view.entries[radio_id];
     if (entry.status == EntryStatus::unknown) {
-      names.push_back(fmt::format("{} (radio {}{})", incident.get_name(radio_id), radio_id,
+      names.push_back(fmt::format("{} (radio {}{}{})", incident.get_name(radio_id), radio_id,
+                                  view.withheld_positions.contains(radio_id)
+                                      ? ", withheld until this radio has caught up"
+                                      : "",
                                   entry.has_emergency ? ", EMERGENCY" : ""));
     }
   }
@@ -176,7 +216,7 @@ std::string format_view_json(const IncidentInfo& incident, const ViewSnapshot& v
       view.host_unix_time_us / 1000, make_status_json(view).dump());
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     json += radio_id == 0 ? "" : ",";
-    append_entry_json(json, incident, radio_id, view.entries[radio_id]);
+    append_entry_json(json, incident, view, radio_id);
   }
   json += "]}";
   return json;
@@ -186,9 +226,13 @@ std::string format_view_geojson(const IncidentInfo& incident, const ViewSnapshot
   const Json object = {{"type", "FeatureCollection"},
                        {"version", api_version},
                        {"observer", view.observer},
-                       {"time", format_utc_time(view.host_unix_time_us / 1000)}};
+                       {"time", format_view_time(incident, view)}};
   return dump_with_array(object, "features", view.entries.size(), [&](std::size_t radio_id) {
-    return make_feature(incident, radio_id, view.entries[radio_id]);
+    Json feature = make_feature(incident, radio_id, view.entries[radio_id]);
+    if (view.withheld_positions.contains(radio_id)) {
+      feature["properties"]["is_position_withheld"] = true;
+    }
+    return feature;
   });
 }
 
@@ -198,7 +242,7 @@ std::string format_view_gpx(const IncidentInfo& incident, const ViewSnapshot& vi
   const pugi::xml_node metadata = append_element(gpx, "metadata");
   append_element(metadata, "name", {}, "View of " + incident.get_name(view.observer));
   append_element(metadata, "desc", {}, describe_unknown_entries(incident, view));
-  append_element(metadata, "time", {}, format_utc_time(view.host_unix_time_us / 1000));
+  append_element(metadata, "time", {}, format_view_time(incident, view));
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     if (view.entries[radio_id].status != EntryStatus::unknown) {
       append_waypoint(gpx, incident, radio_id, view.entries[radio_id]);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -28,6 +29,12 @@ struct ViewSnapshot {
   std::uint64_t raise_count = 0;
   /// Indexed by subject.
   std::vector<MapEntry> entries;
+  /// By subject, where a live entry will be once it is stale, if that is not its estimate. Not part
+  /// of the binary encoding.
+  std::map<std::size_t, Position> confirmed_positions{};
+  /// By subject, the positions of `unknown` entries that the radio holds but may not show yet. Not
+  /// part of the binary encoding.
+  std::map<std::size_t, Position> withheld_positions{};
 };
 
 /// Returns the body of `/api/view.bin`: a magic number with the format version, the entry count,

@@ -167,8 +167,13 @@ class Node {
   [[nodiscard]] virtual LocalTimeUs get_earliest_channel_access(LocalTimeUs now_us) const {
     return now_us;
   }
-  /// Fills `entries[subject]` for all `radio_count` subjects, this radio included.
+  /// Fills `entries[subject]` for all `radio_count` subjects, this radio included. It changes no
+  /// state, so `now_us` may also lie in the future.
   virtual void get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const = 0;
+  /// Returns the newest position that the node holds of `subject`, even if its view withholds it.
+  [[nodiscard]] virtual std::optional<Position> find_held_position(RadioId /*subject*/) const {
+    return std::nullopt;
+  }
   [[nodiscard]] virtual NodeStatus get_status(LocalTimeUs /*now_us*/) const { return {}; }
   /// True while the node forwards other radios' state as an elected relay.
   [[nodiscard]] virtual bool is_relay() const = 0;

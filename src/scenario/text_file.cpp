@@ -97,7 +97,11 @@ std::string_view get_utf8_prefix(std::string_view text) {
   const int valid_size =
       std::use_facet<std::codecvt<char32_t, char8_t, std::mbstate_t>>(std::locale::classic())
           .length(state, bytes.data(), bytes.data() + bytes.size(), bytes.size());
-  return text.substr(0, static_cast<std::size_t>(valid_size));
+  // The facet accepts the surrogates U+D800 to U+DFFF, which UTF-8 excludes.
+  const auto end = std::adjacent_find(
+      bytes.begin(), bytes.begin() + valid_size,
+      [](char8_t first, char8_t second) { return first == 0xED && second >= 0xA0; });
+  return text.substr(0, static_cast<std::size_t>(end - bytes.begin()));
 }
 
 bool is_valid_utf8(std::string_view text) { return get_utf8_prefix(text).size() == text.size(); }

@@ -41,9 +41,11 @@ pugi::xml_node append_gpx_root(pugi::xml_document& document) {
 }
 
 pugi::xml_node append_gpx_waypoint(pugi::xml_node gpx, GeodeticPosition position) {
+  // GPX 1.1 excludes a longitude of 180.
+  const std::string longitude = fmt::format("{:.7f}", position.longitude_deg);
   return append_element(gpx, "wpt",
                         {{"lat", fmt::format("{:.7f}", position.latitude_deg)},
-                         {"lon", fmt::format("{:.7f}", position.longitude_deg)}});
+                         {"lon", longitude.starts_with("180") ? "-" + longitude : longitude}});
 }
 
 std::string serialize_xml(const pugi::xml_document& document, unsigned int flags) {

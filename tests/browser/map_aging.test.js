@@ -82,7 +82,10 @@ test("a restart of the radio removes no position or emergency and resets no age"
   assert.equal((await map.getRowFigures(1))[0], "Stale 102 s");
   assert.equal(await map.page.isVisible("#emergency-banner"), true);
 
-  await map.pollAgain([ENTRIES[0], createEntry({ status: "recovered", age_s: 30 })], "second");
+  await map.pollAgain(
+    [ENTRIES[0], createEntry({ status: "recovered", age_s: 30, emergency_version: 1 })],
+    "second",
+  );
   assert.equal((await map.getRowFigures(1))[0], "Recovered 31 s");
   assert.equal(await map.page.isVisible("#emergency-banner"), false);
 });

@@ -43,6 +43,8 @@ test("a real cluster's map shows positions and emergencies, and sets its own fla
   await page.click("text=Clear emergency");
   await page.click("#dialog-confirm");
   await waitForText(page, "#emergency-button", "Raise emergency");
+  // The button follows the request, and the banner its acknowledgement.
+  await page.locator('#emergencies [data-radio="0"]').waitFor({ state: "detached" });
   assert.deepEqual(await page.locator("#emergencies .row-name").allTextContents(), [
     MARKUP_PERSON.name,
   ]);

@@ -144,6 +144,8 @@ test("the emergency button sends only after a confirmation, and reports a failur
   await page.click("#dialog-confirm");
   await waitForText(page, "#dialog-error", "The radio did not confirm");
 
+  await page.click("#dialog-cancel");
+  await page.click("text=Raise emergency");
   // The dialog still raises, although the flag appears while it is open.
   await map.pollAgain([createEntry({ emergency: true }), ...ENTRIES.slice(1)]);
   status = 202;

@@ -61,3 +61,12 @@ test("search ignores punctuation, spacing, accents and letter variants", () => {
     assert.deepEqual(findNames(people, query), names, query);
   }
 });
+
+test("a crew's number precedes a member's number in another crew", () => {
+  const people = [
+    { name: "Crew 2 #10", crew: "Crew 2" },
+    { name: "Sugar Pine Crew #2", crew: "Sugar Pine Crew" },
+  ];
+  assert.deepEqual(findNames(people, "crew 2"), ["Crew 2 #10"]);
+  assert.deepEqual(findNames(people, "pine crew 2"), ["Sugar Pine Crew #2"]);
+});

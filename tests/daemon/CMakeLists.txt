@@ -1,6 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 find_package(pugixml REQUIRED)
-ridgeline_add_process_tests(daemon http)
+ridgeline_add_process_tests(daemon cot http)
 ridgeline_add_tests(daemon ridgeline_daemon nlohmann_json::nlohmann_json pugixml::pugixml
                     PkgConfig::httplib)
 ridgeline_add_process_tests(daemon command_line emergency fixture gpsd mesh)

@@ -48,17 +48,16 @@ class CotAlertTest : public CotEncoderTest {
   CotEncoder restarted_encoder{incident, 11'000};
   /// The client's alerts, by uid.
   std::map<std::string, std::string> alert_latitudes;
-  const std::pair<const std::string, std::string> located_alert{"ridgeline-1818223200-2-9-1-1",
-                                                                "39.5090070"};
+  const std::pair<const std::string, std::string> located_alert{
+      "ridgeline.0a1b2c3d-1818223200-2-9-1-1", "39.5090070"};
   const std::pair<const std::string, std::string> placeholder_alert{
-      "ridgeline-1818223200-2-unlocated-9-1-1", "39.5000000"};
+      "ridgeline.0a1b2c3d-1818223200-2-unlocated-9-1-1", "39.5000000"};
 };
 
 TEST_F(CotEncoderTest, CircularErrorOfALiveEntryHoldsUntilItsStaleTime) {
   const std::vector<std::string> events = encoder.encode_view(view);
-  // Three positions, each with the precautionary cancellations of two alert uids.
-  ASSERT_EQ(events.size(), 9U);
-  EXPECT_EQ(select_value(events[0], "event/@uid"), "ridgeline-1818223200-0");
+  ASSERT_EQ(events.size(), 3U);
+  EXPECT_EQ(select_value(events[0], "event/@uid"), "ridgeline.0a1b2c3d-1818223200-0");
   EXPECT_EQ(select_value(events[0], "event/@start"), "2027-08-14T06:16:40.000Z");
   EXPECT_EQ(select_value(events[0], "event/@time"), "2027-08-14T06:16:40.000Z");
   EXPECT_EQ(select_value(events[0], "event/@stale"), "2027-08-14T06:16:47.333Z");
@@ -106,7 +105,7 @@ TEST_F(CotEncoderTest, AnAlertOutlivesTheEntryAndIsCancelledInEveryLaterView) {
   const std::string alert = encoder.encode_view(view)[0];
   EXPECT_EQ(select_value(alert, "event/@type"), "b-a-o-tbl");
   EXPECT_EQ(select_value(alert, "event/@stale"), "2027-08-14T06:16:47.333Z");
-  EXPECT_EQ(select_value(alert, "event/detail/link/@uid"), "ridgeline-1818223200-2");
+  EXPECT_EQ(select_value(alert, "event/detail/link/@uid"), "ridgeline.0a1b2c3d-1818223200-2");
   view.entries[2].has_emergency = false;
   for (int count = 0; count < 200; ++count) {
     const std::string cancellation = encoder.encode_view(view)[0];
@@ -116,6 +115,10 @@ TEST_F(CotEncoderTest, AnAlertOutlivesTheEntryAndIsCancelledInEveryLaterView) {
 }
 
 TEST_F(CotEncoderTest, RepeatsPrecautionaryCancellationsOnceInSixtyViews) {
+  encoder.encode_view(view);
+  for (const std::size_t radio_id : {0U, 2U, 3U}) {
+    view.entries[radio_id].flag_version = 1;
+  }
   encoder.encode_view(view);
   std::vector<std::string> uids;
   for (int count = 0; count < 60; ++count) {
@@ -168,16 +171,35 @@ TEST_F(CotAlertTest, AClearWithoutAPositionCancelsTheAlertFromBeforeARestart) {
   EXPECT_THAT(alert_latitudes, IsEmpty());
 }
 
-TEST_F(CotAlertTest, TheFirstPositionCancelsAlertsThatWereClearedDuringARestart) {
-  for (const EntryStatus status : {EntryStatus::live, EntryStatus::stale, EntryStatus::recovered}) {
+TEST_F(CotAlertTest, OnlyAReceivedClearCancelsTheAlertsFromBeforeARestart) {
+  for (const EntryStatus status :
+       {EntryStatus::unknown, EntryStatus::live, EntryStatus::stale, EntryStatus::recovered}) {
     alert_latitudes = {located_alert, placeholder_alert};
     CotEncoder sender(incident, 11'000);
-    view.entries[2].status = EntryStatus::unknown;
-    send_view(sender);
     view.entries[2].status = status;
+    view.entries[2].flag_version = 0;
+    send_view(sender);
+    view.uptime_us += 3600 * microseconds_per_second;
+    send_view(sender);
+    EXPECT_THAT(alert_latitudes, ElementsAre(located_alert, placeholder_alert));
+    view.entries[2].flag_version = 1;
     send_view(sender);
     EXPECT_THAT(alert_latitudes, IsEmpty());
   }
+}
+
+TEST_F(CotAlertTest, AStoredClearCancelsOnlyAfterTwoMinutesWithANeighbor) {
+  alert_latitudes = {located_alert};
+  view.entries[2].flag_version = 1;
+  for (const EntryStatus status :
+       {EntryStatus::recovered, EntryStatus::recovered, EntryStatus::live}) {
+    view.entries[3].status = status;
+    send_view(restarted_encoder);
+    EXPECT_THAT(alert_latitudes, ElementsAre(located_alert));
+    view.uptime_us += 120 * microseconds_per_second;
+  }
+  send_view(restarted_encoder);
+  EXPECT_THAT(alert_latitudes, IsEmpty());
 }
 
 TEST_F(CotEncoderTest, AnAlertWithoutAPositionClaimsNone) {
@@ -206,7 +228,7 @@ TEST_F(CotSenderTest, SendsOneDatagramPerEventAcrossBursts) {
     std::string event(1500, '\0');
     event.resize(socket.receive(asio::buffer(event)));
     EXPECT_EQ(select_value(event, "event/@uid"),
-              "ridgeline-1818223200-" + std::to_string(radio_id));
+              "ridgeline.0a1b2c3d-1818223200-" + std::to_string(radio_id));
   }
 }
 
@@ -223,7 +245,7 @@ TEST_F(CotSenderTest, ReconnectsAndStartsEachConnectionWithAWholeEvent) {
     }));
     std::string text;
     text.resize(asio::read_until(stream, asio::dynamic_buffer(text), "</event>"));
-    EXPECT_EQ(select_value(text, "event/@uid"), "ridgeline-1818223200-0-ping");
+    EXPECT_EQ(select_value(text, "event/@uid"), "ridgeline.0a1b2c3d-1818223200-0-ping");
     EXPECT_LT(text.size(), 1024U);
   }
 }
@@ -249,12 +271,16 @@ TEST_F(CotSenderTest, AStalledReaderKeepsItsConnectionAndGetsNoBacklog) {
   // The ping and the first view, which exceeds the receive buffer.
   ASSERT_TRUE(wait_until([&] { return counting_radio.view_count >= 2; }));
   std::this_thread::sleep_for(period * 10);
-  EXPECT_EQ(counting_radio.view_count, 2);
+  ASSERT_TRUE(wait_until([&] { return counting_radio.view_count >= 10; }));
 
+  // The view after the first one was taken when the stall had ended.
   std::string text;
   asio::error_code error;
-  asio::read_until(stream, asio::dynamic_buffer(text), "time=\"2027-08-14T06:16:43.000Z\"", error);
-  EXPECT_FALSE(error) << error.message();
+  for (int event_index = 0; event_index < 401; ++event_index) {
+    text.erase(0, asio::read_until(stream, asio::dynamic_buffer(text), "</event>"));
+  }
+  text.resize(asio::read_until(stream, asio::dynamic_buffer(text), "</event>"));
+  EXPECT_GE(select_value(text, "event/@time"), "2027-08-14T06:16:50.000Z");
   acceptor.non_blocking(true);
   const asio::ip::tcp::socket second_stream = acceptor.accept(error);
   EXPECT_EQ(error, asio::error::would_block);

@@ -39,6 +39,15 @@ export function setText(element, text) {
 }
 
 /**
+ * @param {string} id
+ * @param {string} text Hides the element if it is empty.
+ */
+export function showText(id, text) {
+  getElement(id).hidden = text === "";
+  setText(getElement(id), text);
+}
+
+/**
  * Makes `children` the children of `parent`, and moves as few as possible, so that focus and a
  * click in progress survive a refresh.
  * @param {Element} parent

@@ -48,19 +48,22 @@ export function getDistanceM(first, second) {
 }
 
 /**
- * Returns the initial bearing from true north in whole degrees, from 0 to 359, by Gauss's
- * mid-latitude formula. The plane's north axis is true north only on the origin's meridian.
+ * Returns the initial bearing from true north in whole degrees, from 0 to 359, in the tangent
+ * plane at `from`. The map's north axis is true north only on the origin's meridian.
  * @param {GeodeticPosition} from
  * @param {GeodeticPosition} to
  */
 export function getBearingDeg(from, to) {
-  const latitude = ((from.latitude_deg + to.latitude_deg) / 2) * RADIANS_PER_DEGREE;
-  const longitudeOffsetDeg = ((to.longitude_deg - from.longitude_deg + 540) % 360) - 180;
-  const { normalM, meridianM } = getCurvatureRadii(latitude);
-  const midpointBearing = Math.atan2(
-    longitudeOffsetDeg * normalM * Math.cos(latitude),
-    (to.latitude_deg - from.latitude_deg) * meridianM,
-  );
-  const convergenceDeg = (longitudeOffsetDeg * Math.sin(latitude)) / 2;
-  return (Math.round(midpointBearing / RADIANS_PER_DEGREE - convergenceDeg) + 360) % 360;
+  const [start, end] = [from, to].map(({ latitude_deg: latitudeDeg }) => {
+    const latitude = latitudeDeg * RADIANS_PER_DEGREE;
+    const { normalM } = getCurvatureRadii(latitude);
+    const polarM = normalM * (1 - ECCENTRICITY_SQUARED) * Math.sin(latitude);
+    return { latitude, equatorialM: normalM * Math.cos(latitude), polarM };
+  });
+  const longitudeOffset = (to.longitude_deg - from.longitude_deg) * RADIANS_PER_DEGREE;
+  const eastM = end.equatorialM * Math.sin(longitudeOffset);
+  const northM =
+    Math.cos(start.latitude) * (end.polarM - start.polarM) -
+    Math.sin(start.latitude) * (end.equatorialM * Math.cos(longitudeOffset) - start.equatorialM);
+  return (Math.round(Math.atan2(eastM, northM) / RADIANS_PER_DEGREE) + 360) % 360;
 }

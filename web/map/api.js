@@ -1,3 +1,5 @@
+import { sleep, stopwatch } from "./stopwatch.js";
+
 /**
  * The documents of the radio's HTTP API, as far as the page reads them. See docs/radio.md.
  * @typedef {object} Incident
@@ -8,9 +10,18 @@
  * @property {boolean} has_terrain
  * @property {import("../common/roster.js").Person[]} roster
  *
+ * @typedef {{east_m: number, north_m: number, latitude_deg: number, longitude_deg: number}} Point
+ *
+ * @typedef {object} UnknownEntry
+ * @property {"unknown"} status
+ * @property {boolean} emergency
+ * @property {number} [emergency_version]
+ * @property {boolean} [is_position_withheld]
+ *
  * @typedef {object} KnownEntry
  * @property {"live" | "stale" | "recovered"} status
  * @property {boolean} emergency
+ * @property {number} [emergency_version]
  * @property {number} east_m
  * @property {number} north_m
  * @property {number} latitude_deg
@@ -18,6 +29,9 @@
  * @property {number} radius_m
  * @property {number} age_s
  * @property {import("./reach.js").MotionState} motion
+ * @property {Point} [confirmed]
+ * @property {{time_s: number}} [fix]
+ * @property {{time_s: number}} [last_known]
  *
  * @typedef {object} OwnStatus
  * @property {"none" | "no_gnss" | "gnss_time_refused" | "gnss_position_refused" |
@@ -25,6 +39,7 @@
  * @property {boolean} is_emergency_requested
  * @property {boolean} is_emergency_acknowledged
  * @property {"none" | "pending" | "sent" | "echoed"} emergency_delivery
+ * @property {number} raise_count
  * @property {boolean} is_battery_low
  * @property {number | null} battery_runtime_s
  *
@@ -32,7 +47,9 @@
  * @property {string} boot_id
  * @property {number} uptime_ms
  * @property {OwnStatus} own_status
- * @property {(KnownEntry | {status: "unknown", emergency: boolean})[]} entries
+ * @property {(KnownEntry | UnknownEntry)[]} entries
+ *
+ * @typedef {{bootId: string, raiseCount: number}} RaiseCounter
  */
 
 const API_VERSION = 1;
@@ -40,15 +57,19 @@ const REQUEST_TIMEOUT_MS = 10_000;
 /** Less than `REQUEST_TIMEOUT_MS`, by an allowance for clock drift. */
 const CLEAR_VALIDITY_MS = 9000;
 
+/** The radio has refused a request, which therefore never takes effect. */
+export class ConflictError extends Error {}
+
 /**
  * @param {string} method
  * @param {string} path
  */
-async function sendRequest(method, path) {
-  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
+async function sendRequest(method, path, timeoutMs = REQUEST_TIMEOUT_MS) {
+  const signal = AbortSignal.timeout(timeoutMs);
   const response = await fetch(path, { method, signal, cache: "no-store" });
-  if (!response.ok) throw new Error(`${method} ${path} returned status ${response.status}`);
-  return response;
+  if (response.ok) return response;
+  const message = `${method} ${path} returned status ${response.status}`;
+  throw response.status === 409 ? new ConflictError(message) : new Error(message);
 }
 
 /** @param {"incident" | "view" | "terrain"} name */
@@ -65,15 +86,27 @@ export async function raiseEmergency() {
 }
 
 /**
- * The request's deadline counts from a view taken before the request is sent. It has therefore
- * passed on the radio when the request times out here.
+ * Throws only once the request can no longer take effect. Its deadline counts from a view that is
+ * taken before it is sent, and has therefore passed on the radio when the timeout ends here.
+ * @param {RaiseCounter | undefined} expected A later raise or restart causes a `ConflictError`.
  */
-export async function clearEmergency() {
+export async function clearEmergency(expected) {
+  const startMs = stopwatch.getElapsedMs();
   /** @type {View} */
   const view = await fetchDocument("view");
-  const deadlineMs = view.uptime_ms + CLEAR_VALIDITY_MS;
-  await sendRequest(
-    "DELETE",
-    `api/emergency?boot_id=${view.boot_id}&deadline_uptime_ms=${deadlineMs}`,
-  );
+  const elapsedMs = Math.ceil(stopwatch.getElapsedMs() - startMs);
+  if (elapsedMs >= CLEAR_VALIDITY_MS) throw new Error(`api/view took ${elapsedMs} ms`);
+  const query = new URLSearchParams({
+    boot_id: expected?.bootId ?? view.boot_id,
+    deadline_uptime_ms: String(view.uptime_ms + CLEAR_VALIDITY_MS - elapsedMs),
+    raise_count: String(expected?.raiseCount ?? view.own_status.raise_count),
+  });
+  const timeoutMs = REQUEST_TIMEOUT_MS - elapsedMs;
+  const timeout = sleep(timeoutMs);
+  try {
+    await sendRequest("DELETE", `api/emergency?${query}`, timeoutMs);
+  } catch (cause) {
+    if (!(cause instanceof ConflictError)) await timeout;
+    throw cause;
+  }
 }

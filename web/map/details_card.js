@@ -17,17 +17,22 @@ function describeStatus(entry) {
     live: `Live, ${entry.isAboard ? "in a vehicle" : "on foot"}, confirmed ${age} ago`,
     stale: `Stale, silent for ${age}`,
     recovered: `Recovered after this radio restarted, last known ${age} ago`,
-    unknown: "Not heard by this radio",
+    unknown: entry.isPositionWithheld
+      ? "Catching up: this radio has yet to check its last known position with others"
+      : "Not heard by this radio",
   }[entry.status];
 }
 
 /**
- * Returns the row with the distance and bearing, or no row if a position is missing.
+ * Returns the row with the distance and bearing, or no row if `to` has no position.
  * @param {MapEntry} from
  * @param {MapEntry} to
  */
 function describeRoute(from, to) {
-  if (!from.position || !from.coordinates || !to.position || !to.coordinates) return [];
+  if (!to.position || !to.coordinates) return [];
+  if (from.status !== "live" || !from.position || !from.coordinates) {
+    return [["From here", "Unknown: this radio is not live"]];
+  }
   const distance = formatDistance(getDistanceM(from.position, to.position));
   const bearingDeg = getBearingDeg(from.coordinates, to.coordinates);
   return [["From here", `${distance} at ${bearingDeg}° from true north`]];
@@ -53,7 +58,6 @@ export function showDetails(entry, observer) {
       ["Radius", formatRadius(entry.radiusM)],
     );
   }
-  if (observer.status === "live" && entry !== observer)
-    rows.push(...describeRoute(observer, entry));
+  if (entry !== observer) rows.push(...describeRoute(observer, entry));
   updateDescriptions(getElement("details-facts"), rows);
 }

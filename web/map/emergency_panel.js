@@ -1,51 +1,99 @@
-import { getElement, getTypedElement, setText } from "../common/dom.js";
-import { clearEmergency, raiseEmergency } from "./api.js";
+import { getElement, getTypedElement, setText, showText } from "../common/dom.js";
+import { ConflictError, clearEmergency, raiseEmergency } from "./api.js";
+import { OwnRequest } from "./own_request.js";
 import { PersonList } from "./person_list.js";
+import { stopwatch } from "./stopwatch.js";
 
-/** The banner that lists all emergencies, and the button for this radio's own flag. */
+/**
+ * @param {boolean} isRaised
+ * @param {unknown} cause
+ */
+function describeFailure(isRaised, cause) {
+  if (isRaised) {
+    return "The radio did not confirm. The request may still take effect. Try again, or call by voice.";
+  }
+  return cause instanceof ConflictError
+    ? "Not cleared: the emergency was raised again, or the radio restarted or stalled. Check, and try again."
+    : "The radio did not confirm. The request cannot take effect later. Try again if the emergency is still shown.";
+}
+
+/** The banner that lists all emergencies, and the buttons and the notice for this radio's own flag. */
 export class EmergencyPanel {
   #list;
-  #isOwnFlagRaised = false;
+  /** @type {number[]} The radios in the banner, newest emergency first. */
+  #radios = [];
+  #ownRequest = new OwnRequest();
+  /** @type {boolean | undefined} The flag of the request whose failure the dialog shows. */
+  #failedFlag;
 
   /** @param {(radio: number) => void} handleSelection */
   constructor(handleSelection) {
     this.#list = new PersonList(getElement("emergencies"), handleSelection);
-    getElement("emergency-button").addEventListener("click", () => this.#openDialog());
+    getElement("emergency-button").addEventListener("click", () =>
+      this.#openDialog(!this.#ownRequest.isRaised),
+    );
+    getElement("withdraw-button").addEventListener("click", () => this.#openDialog(false));
     getElement("dialog-cancel").addEventListener("click", () => this.#getDialog().close());
     this.#getDialog().addEventListener("cancel", (event) => {
       if (getTypedElement("dialog-cancel", HTMLButtonElement).disabled) event.preventDefault();
     });
-    this.showOwnFlag(false);
+    this.#showOwnRequest();
   }
 
   /** @param {import("./view_store.js").MapEntry[]} entries In radio order. */
   showEntries(entries) {
-    const emergencies = entries.filter((entry) => entry.hasEmergency);
+    const listed = new Set(this.#radios);
+    const added = entries.filter((entry) => entry.hasEmergency && !listed.has(entry.person.radio));
+    const retained = this.#radios
+      .map((radio) => entries[radio])
+      .filter((entry) => entry.hasEmergency);
+    const emergencies = [...added, ...retained];
+    this.#radios = emergencies.map((entry) => entry.person.radio);
     const heading = emergencies.length > 1 ? `${emergencies.length} EMERGENCIES` : "EMERGENCY";
     const hasEmergency = emergencies.length > 0;
     this.#list.showEntries(emergencies);
     getElement("emergency-banner").hidden = !hasEmergency;
     setText(getElement("emergency-heading"), hasEmergency ? heading : "");
     document.title = hasEmergency ? `${heading} · Ridgeline` : "Ridgeline";
+    if (added.length > 0) {
+      getElement("emergency-banner").scrollTop = getElement("emergencies").scrollTop = 0;
+    }
+    this.#showOwnRequest();
   }
 
-  /** @param {boolean} isRaised The flag of the last request, even if it is still pending. */
-  showOwnFlag(isRaised) {
-    this.#isOwnFlagRaised = isRaised;
-    getElement("emergency-button").hidden = false;
-    setText(
-      getElement("emergency-button"),
-      this.#isOwnFlagRaised ? "Clear emergency" : "Raise emergency",
-    );
+  /**
+   * @param {import("./api.js").View} view
+   * @param {number} observer
+   * @param {number} requestTimeMs
+   */
+  applyView(view, observer, requestTimeMs) {
+    const request = this.#ownRequest;
+    request.applyView(view, observer, requestTimeMs);
+    if (this.#failedFlag === request.isRaised && !request.isRaiseMissing) {
+      this.#failedFlag = undefined;
+      this.#getDialog().close();
+    }
+  }
+
+  #showOwnRequest() {
+    const request = this.#ownRequest;
+    const { text, isConfirmed } = request.getNotice(stopwatch.getElapsedMs());
+    showText("delivery-notice", text);
+    getElement("delivery-notice").classList.toggle("confirmed", isConfirmed);
+    getElement("withdraw-button").hidden = !request.isRaiseMissing;
+    showText("emergency-button", request.isRaised ? "Clear emergency" : "Raise emergency");
   }
 
   #getDialog() {
     return getTypedElement("emergency-dialog", HTMLDialogElement);
   }
 
-  /** The action is fixed when the dialog opens, so that a refresh cannot invert it. */
-  #openDialog() {
-    const isRaising = !this.#isOwnFlagRaised;
+  /**
+   * The action and the raise that it clears are fixed here, so that a refresh cannot change them.
+   * @param {boolean} isRaising
+   */
+  #openDialog(isRaising) {
+    this.#failedFlag = undefined;
     setText(
       getElement("dialog-heading"),
       `${isRaising ? "Raise" : "Clear"} this radio's emergency?`,
@@ -58,7 +106,11 @@ export class EmergencyPanel {
     );
     setText(getElement("dialog-confirm"), isRaising ? "Raise" : "Clear");
     setText(getElement("dialog-error"), "");
-    getElement("dialog-confirm").onclick = () => this.#sendFlag(isRaising);
+    let { raiseCounter } = this.#ownRequest;
+    getElement("dialog-confirm").onclick = async () => {
+      const failure = await this.#sendFlag(isRaising, raiseCounter);
+      if (failure instanceof ConflictError) ({ raiseCounter } = this.#ownRequest);
+    };
     this.#getDialog().showModal();
   }
 
@@ -69,23 +121,33 @@ export class EmergencyPanel {
 
   /**
    * A request in flight cannot be withdrawn, so the dialog offers no Cancel until it has ended.
+   * Returns the cause of a failure.
    * @param {boolean} isRaised
+   * @param {import("./api.js").RaiseCounter | undefined} raiseCounter
    */
-  async #sendFlag(isRaised) {
+  async #sendFlag(isRaised, raiseCounter) {
+    this.#failedFlag = undefined;
     const error = getElement("dialog-error");
     setText(error, "Sending to the radio…");
     this.#setButtonsDisabled(true);
     try {
-      await (isRaised ? raiseEmergency() : clearEmergency());
+      if (isRaised) {
+        this.#ownRequest.recordRaiseAttempt();
+        await raiseEmergency();
+      } else {
+        await clearEmergency(raiseCounter);
+        this.#ownRequest.recordClear(stopwatch.getElapsedMs());
+      }
       this.#getDialog().close();
     } catch (cause) {
-      const consequence = isRaised
-        ? "The request may still take effect. Try again, or call by voice."
-        : "The request cannot take effect later. Try again if the emergency is still shown.";
-      setText(error, `The radio did not confirm. ${consequence} (${cause})`);
+      console.warn(cause);
+      this.#failedFlag = isRaised;
+      setText(error, describeFailure(isRaised, cause));
       // Browsers let a second Escape or Back close any dialog.
       if (!this.#getDialog().open) this.#getDialog().showModal();
+      return cause;
     } finally {
+      this.#showOwnRequest();
       this.#setButtonsDisabled(false);
     }
   }

@@ -3,7 +3,7 @@ import { formatDuration } from "../common/format.js";
 import { insertLegendSymbols } from "../common/symbols.js";
 import { fetchDocument } from "./api.js";
 import { MapPage } from "./map_page.js";
-import { Stopwatch } from "./stopwatch.js";
+import { sleep, stopwatch } from "./stopwatch.js";
 import { ViewStore } from "./view_store.js";
 
 const POLL_INTERVAL_MS = 1000;
@@ -11,13 +11,7 @@ const REFRESH_INTERVAL_MS = 1000;
 /** The page warns once its newest view is older than this. */
 const CONNECTION_TIMEOUT_MS = 5000;
 
-const stopwatch = new Stopwatch();
 let viewRequestTimeMs = 0;
-
-/** @param {number} durationMs */
-function sleep(durationMs) {
-  return new Promise((resolve) => setTimeout(resolve, durationMs));
-}
 
 /**
  * Calls `action` until it succeeds, and returns its result.
@@ -95,8 +89,8 @@ if (incident.has_terrain) {
   retryUntilSuccess(() => fetchDocument("terrain")).then((terrain) => page.map.setTerrain(terrain));
 }
 pollViews(incident, (view, requestTimeMs) => {
-  store.applyView(view, requestTimeMs);
-  page.showOwnStatus(view.own_status, requestTimeMs);
+  store.applyView(view, requestTimeMs, stopwatch.getElapsedMs());
+  page.showOwnStatus(view, requestTimeMs);
   viewRequestTimeMs = requestTimeMs;
   refreshPage();
 });

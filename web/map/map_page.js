@@ -4,7 +4,8 @@ import { PlaneMap } from "../common/plane_map.js";
 import { showDetails } from "./details_card.js";
 import { DirectoryPanel } from "./directory_panel.js";
 import { EmergencyPanel } from "./emergency_panel.js";
-import { OwnStatusPanel } from "./own_status_panel.js";
+import { showOwnStatus } from "./own_status_panel.js";
+import { ignoreRepeatedRowTaps } from "./person_list.js";
 
 /** @typedef {import("./view_store.js").MapEntry} MapEntry */
 
@@ -13,7 +14,6 @@ export class MapPage {
   #observer;
   #directory;
   #emergencies;
-  #ownStatus = new OwnStatusPanel();
   /** @type {MapEntry[]} */
   #entries = [];
   /** @type {number | undefined} */
@@ -37,6 +37,7 @@ export class MapPage {
     this.#emergencies = new EmergencyPanel(handleSelection);
     getElement("details-close").addEventListener("click", () => this.#selectPerson(undefined));
     getElement("details-follow").addEventListener("click", () => this.#toggleFollowing());
+    ignoreRepeatedRowTaps();
     setText(getElement("observer"), incident.roster[incident.observer].name);
   }
 
@@ -51,12 +52,12 @@ export class MapPage {
   }
 
   /**
-   * @param {import("./api.js").OwnStatus} status
+   * @param {import("./api.js").View} view
    * @param {number} timeMs
    */
-  showOwnStatus(status, timeMs) {
-    this.#ownStatus.showStatus(status, timeMs);
-    this.#emergencies.showOwnFlag(status.is_emergency_requested);
+  showOwnStatus(view, timeMs) {
+    showOwnStatus(view.own_status);
+    this.#emergencies.applyView(view, this.#observer, timeMs);
   }
 
   /** @param {number | undefined} radio */
@@ -68,9 +69,11 @@ export class MapPage {
 
   /** @param {number} radio */
   #showPerson(radio) {
+    const { position } = this.#entries[radio];
+    // The map must not stay centered on the previous person.
+    if (!position) this.map.fitMarkers();
     this.#selectPerson(radio);
     this.map.hasUserMoved = true;
-    const { position } = this.#entries[radio];
     if (position) this.map.showPosition(position);
   }
 
@@ -80,8 +83,13 @@ export class MapPage {
   }
 
   #showMatches() {
+    const { matches } = this.#directory;
+    if (this.#selected !== undefined && matches?.size && !matches.has(this.#selected)) {
+      if (matches.size === 1) return this.#showPerson([...matches][0]);
+      this.#selectPerson(undefined);
+    }
     this.map.hasUserMoved = true;
-    this.map.fitMarkers(this.#directory.matches);
+    this.map.fitMarkers(matches);
   }
 
   #render() {

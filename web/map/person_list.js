@@ -5,6 +5,30 @@ import { createSymbol, getStatusSymbol } from "../common/symbols.js";
 
 /** @typedef {import("./view_store.js").MapEntry} MapEntry */
 
+const DOUBLE_TAP_INTERVAL_MS = 500;
+const DOUBLE_TAP_DISTANCE_PX = 20;
+
+/** A tap on a row can move the layout, so the second tap of a double tap would hit another target. */
+export function ignoreRepeatedRowTaps() {
+  /** @type {MouseEvent | undefined} */
+  let rowTap;
+  const handleClick = (/** @type {MouseEvent} */ event) => {
+    if (
+      rowTap &&
+      event.timeStamp - rowTap.timeStamp < DOUBLE_TAP_INTERVAL_MS &&
+      Math.hypot(event.x - rowTap.x, event.y - rowTap.y) < DOUBLE_TAP_DISTANCE_PX
+    ) {
+      event.stopPropagation();
+      return;
+    }
+    // A click from the keyboard has a `detail` of 0.
+    const isRowTap =
+      event.detail > 0 && event.target instanceof Element && event.target.closest(".person");
+    rowTap = isRowTap ? event : undefined;
+  };
+  document.addEventListener("click", handleClick, { capture: true });
+}
+
 /** A button that summarizes one person. */
 class PersonRow {
   #symbol = createSymbol("unknown");
@@ -43,7 +67,7 @@ class PersonRow {
     }
     this.button.dataset.status = entry.status;
     this.button.ariaCurrent = String(isSelected);
-    const label = STATUS_LABELS[entry.status];
+    const label = entry.isPositionWithheld ? "Catching up" : STATUS_LABELS[entry.status];
     setText(this.#status, entry.position ? `${label} ${formatDuration(entry.ageS)}` : label);
     setText(this.#radius, entry.position ? `± ${formatRadius(entry.radiusM)}` : "no position");
   }

@@ -81,21 +81,31 @@ export class SearchIndex {
   constructor(roster) {
     this.#records = roster.map(({ radio, name, crew, role }) => ({
       radio,
+      crewPhrases: parsePhrases(crew),
       phrases: [name, crew, role, `Radio ${radio}`].flatMap(parsePhrases),
     }));
   }
 
   /**
    * Returns the radios that match every word and number of `query`. A number matches only a whole
-   * number, so "engine 1" excludes "Engine 12".
+   * number, so "engine 1" excludes "Engine 12". A crew's number precedes a number in another field,
+   * so "crew 2" excludes "Pine Crew #2" if there is a Crew 2.
    * @param {string} query
    */
   findRadios(query) {
     const predicates = parsePhrases(query).flatMap((phrase) => this.#createPredicates(phrase));
-    const matches = this.#records.filter(
+    let matches = this.#records.filter(
       ({ phrases }) =>
         predicates.length > 0 && predicates.every((predicate) => phrases.some(predicate)),
     );
+    for (const { words, numbers } of parsePhrases(query)) {
+      const label = words.at(-1);
+      if (label === undefined || numbers.length === 0) continue;
+      const members = matches.filter(({ crewPhrases }) =>
+        crewPhrases.some((phrase) => hasPrefix(phrase, label) && phrase.numbers[0] === numbers[0]),
+      );
+      if (members.length > 0) matches = members;
+    }
     return new Set(matches.map(({ radio }) => radio));
   }
 

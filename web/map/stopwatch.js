@@ -14,3 +14,11 @@ export class Stopwatch {
     return this.#elapsedMs;
   }
 }
+
+/** The page's time base. */
+export const stopwatch = new Stopwatch();
+
+/** @param {number} durationMs */
+export function sleep(durationMs) {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}

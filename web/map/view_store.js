@@ -3,11 +3,46 @@ import { getReachCm } from "./reach.js";
 /** @typedef {import("./api.js").KnownEntry} KnownEntry */
 /**
  * @typedef {import("../common/entry_marker.js").Entry &
- *     {coordinates?: import("../common/geodesy.js").GeodeticPosition}} MapEntry
+ *     {coordinates?: import("../common/geodesy.js").GeodeticPosition,
+ *     isPositionWithheld?: boolean}} MapEntry
+ * @typedef {{version: number, bootId: string}} Raise
+ * @typedef {{reported: KnownEntry, bootId: string, requestTimeMs: number, responseTimeMs: number}} Report
  */
 
+/** Two boots of a radio state the age of one confirmation to within this. */
+const AGE_TOLERANCE_MS = 2000;
+
 /**
- * Returns the age, radius and status that `reported` implies `elapsedMs` after it was taken.
+ * Returns the raise that stands after a view of boot `bootId` with the entry `reported`. A radio
+ * that lost storage can report an older clear, or none.
+ * @param {Raise | undefined} raise
+ * @param {import("./api.js").View["entries"][number]} reported
+ * @param {string} bootId
+ */
+function mergeFlag(raise, { emergency, emergency_version: version = 0 }, bootId) {
+  if (emergency) return raise && raise.version > version ? raise : { version, bootId };
+  return raise?.bootId === bootId || version > (raise?.version ?? 0) ? undefined : raise;
+}
+
+/**
+ * True if `next` replaces `held`. Only a last known position of a later boot can be older.
+ * @param {Report} next
+ * @param {Report} held
+ */
+function isNewerReport(next, held) {
+  if (next.reported.status !== "recovered" || next.bootId === held.bootId) return true;
+  const [nextFixTimeS, heldFixTimeS] = [next, held].map(
+    ({ reported }) => (reported.fix ?? reported.last_known)?.time_s ?? 0,
+  );
+  if (nextFixTimeS !== heldFixTimeS) return nextFixTimeS > heldFixTimeS;
+  return (
+    next.requestTimeMs - next.reported.age_s * 1000 >
+    held.responseTimeMs - held.reported.age_s * 1000 + AGE_TOLERANCE_MS
+  );
+}
+
+/**
+ * Returns the position, age, radius and status that `reported` implies `elapsedMs` after it was taken.
  * @param {import("./api.js").Incident} incident
  * @param {KnownEntry} reported
  * @param {number} elapsedMs
@@ -21,45 +56,48 @@ function extrapolateEntry(incident, reported, elapsedMs) {
     getReachCm(incident.motion, reported.motion, reportedAgeMs) +
     1;
   const hasExpired = reported.status === "live" && ageMs >= incident.stale_age_s * 1000;
+  const point = (hasExpired && reported.confirmed) || reported;
   return {
+    position: { eastM: point.east_m, northM: point.north_m },
+    coordinates: point,
     status: hasExpired ? /** @type {const} */ ("stale") : reported.status,
     ageS: ageMs / 1000,
     radiusM: reported.radius_m + growthCm / 100,
   };
 }
 
-/** Holds the last entry that the radio reported for each person, and ages it. */
+/** Holds the newest entry that the radio reported for each person, and ages it. */
 export class ViewStore {
   #incident;
-  /** @type {{hasEmergency: boolean, flagBootId?: string, known?: {reported: KnownEntry, requestTimeMs: number}}[]} */
+  /** @type {{raise?: Raise, known?: Report, isPositionWithheld?: boolean}[]} */
   #records;
 
   /** @param {import("./api.js").Incident} incident */
   constructor(incident) {
     this.#incident = incident;
-    this.#records = incident.roster.map(() => ({ hasEmergency: false }));
+    this.#records = incident.roster.map(() => ({}));
   }
 
   /**
-   * A restarted radio reports "unknown" until it has caught up. That removes neither a position
-   * nor another radio's emergency, as an earlier boot reported it, from the page.
+   * A restarted radio can report less than an earlier boot did. That removes neither a position
+   * nor another radio's emergency from the page.
    * @param {import("./api.js").View} view
    * @param {number} requestTimeMs When the request was sent. The view is no older than this,
    *     however long its response was delayed.
+   * @param {number} responseTimeMs
    */
-  applyView(view, requestTimeMs) {
-    view.entries.forEach((reported, radio) => {
+  applyView({ boot_id: bootId, entries }, requestTimeMs, responseTimeMs) {
+    entries.forEach((reported, radio) => {
       const record = this.#records[radio];
-      const isFlagLost =
-        reported.status === "unknown" &&
-        record.known !== undefined &&
-        record.flagBootId !== view.boot_id &&
-        radio !== this.#incident.observer;
-      if (reported.emergency || !isFlagLost) {
-        record.hasEmergency = reported.emergency;
-        record.flagBootId = view.boot_id;
+      // `OwnRequest` reports the loss of this radio's own raise.
+      const heldRaise = radio === this.#incident.observer ? undefined : record.raise;
+      record.raise = mergeFlag(heldRaise, reported, bootId);
+      if (reported.status === "unknown") {
+        record.isPositionWithheld = reported.is_position_withheld;
+        return;
       }
-      if (reported.status !== "unknown") record.known = { reported, requestTimeMs };
+      const report = { reported, bootId, requestTimeMs, responseTimeMs };
+      if (!record.known || isNewerReport(report, record.known)) record.known = report;
     });
   }
 
@@ -69,17 +107,24 @@ export class ViewStore {
    * @returns {MapEntry[]}
    */
   getEntries(timeMs) {
-    return this.#records.map(({ hasEmergency, known }, radio) => {
+    return this.#records.map(({ raise, known, isPositionWithheld }, radio) => {
+      const hasEmergency = raise !== undefined;
       const person = this.#incident.roster[radio];
       if (!known) {
-        return { person, hasEmergency, status: "unknown", ageS: 0, radiusM: 0, isAboard: false };
+        return {
+          person,
+          hasEmergency,
+          status: "unknown",
+          ageS: 0,
+          radiusM: 0,
+          isAboard: false,
+          isPositionWithheld,
+        };
       }
       const { reported, requestTimeMs } = known;
       return {
         person,
         hasEmergency,
-        position: { eastM: reported.east_m, northM: reported.north_m },
-        coordinates: reported,
         isAboard: reported.motion.aboard,
         ...extrapolateEntry(this.#incident, reported, timeMs - requestTimeMs),
       };

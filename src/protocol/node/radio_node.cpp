@@ -138,6 +138,14 @@ void RadioNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const 
   radio_.emergency.fill_entry(entries[radio_.context.get_own_id()]);
 }
 
+std::optional<Position> RadioNode::find_held_position(RadioId subject) const {
+  const Track& track = radio_.table[subject].track;
+  if (subject == radio_.context.get_own_id() || track.confirmed_time_s == no_time) {
+    return std::nullopt;
+  }
+  return radio_.context.model.get_fix(track).position;
+}
+
 NodeStatus RadioNode::get_status(LocalTimeUs now_us) const {
   NodeStatus status;
   status.visibility_fault = find_visibility_fault(radio_, filter_.get_observation(), now_us);

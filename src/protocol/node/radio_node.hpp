@@ -24,6 +24,7 @@ class RadioNode : public Node {
   [[nodiscard]] LocalTimeUs get_next_timeout() const final;
   [[nodiscard]] LocalTimeUs get_earliest_channel_access(LocalTimeUs now_us) const final;
   void get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const final;
+  [[nodiscard]] std::optional<Position> find_held_position(RadioId subject) const final;
   [[nodiscard]] NodeStatus get_status(LocalTimeUs now_us) const final;
 
  protected:

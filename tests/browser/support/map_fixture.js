@@ -25,6 +25,7 @@ export function createOwnStatus(overrides) {
     is_emergency_requested: false,
     is_emergency_acknowledged: true,
     emergency_delivery: "none",
+    raise_count: 0,
     is_battery_low: false,
     battery_runtime_s: null,
     ...overrides,

@@ -10,7 +10,7 @@ import { fileURLToPath } from "node:url";
 export const BUILD_DIRECTORY =
   process.env.RIDGELINE_BUILD_DIRECTORY ??
   fileURLToPath(new URL("../../../build", import.meta.url));
-const EXECUTABLE = join(BUILD_DIRECTORY, "ridgeline");
+export const EXECUTABLE = join(BUILD_DIRECTORY, "ridgeline");
 
 /** Roster fields that would create an `<x-injected>` element if a page parsed them as markup. */
 export const MARKUP_PERSON = {

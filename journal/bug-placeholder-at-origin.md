@@ -1,0 +1,10 @@
+# A restarted TAK sender put a second alert at the origin
+
+- **Found by** a model, as tester (K11 d).
+- **Symptom:** For 36 s, clients showed an alert at a place where nobody was.
+- **Cause:** The radio withholds stored positions after a boot, so it sent the placeholder for an unknown position.
+- **Fix:** The placeholder is at the stored position, still with its own uid and an unknown `ce`.
+- **Test:** `test_placeholder_after_a_restart_is_at_the_stored_position` in tests/daemon/test_cot.py.
+
+The second alert remains. The sender cannot know whether a client has the first, so omitting the placeholder could hide
+an emergency. Using the first alert's uid would move it back after a restart with old storage.

@@ -1,0 +1,13 @@
+# A restarted TAK sender cancelled active alerts, or never cancelled a cleared one
+
+- **Found by** a model, as tester (clients 7, K11 b).
+- **Symptom:** After 3 of 30 restarts with empty storage, an active alert was cancelled for 4 to 24 s. The clear of a
+  person without a position was never sent.
+- **Cause:** `CotEncoder` took a position without a flag as evidence of a clear, and nothing else.
+- **Fix:** Only an entry with the version of a clear cancels, with or without a position. A clear that is already in the
+  first view may come from old storage, and counts only after 120 s of contact with other radios. The baselines use
+  their fix time as the version.
+- **Test:** `OnlyAReceivedClearCancelsTheAlertsFromBeforeARestart` and
+  `AStoredClearCancelsOnlyAfterTwoMinutesWithANeighbor` in tests/daemon/cot_test.cpp. The first replaces a test that
+  required the wrong cancellation.
+- **Cost:** If a sender dies between storing a clear and sending it, the alert stays 120 s longer.

@@ -1,0 +1,104 @@
+#include "daemon/cot_stream.hpp"
+
+#include <asio/connect.hpp>
+#include <asio/read_until.hpp>
+#include <iterator>
+#include <utility>
+
+#include "daemon/tcp_status.hpp"
+
+namespace ridgeline {
+namespace {
+
+constexpr std::string_view pong_type = "t-x-c-t-r";
+constexpr std::size_t max_input_byte_count = 16'384;
+
+}  // namespace
+
+void CotStream::connect_socket(const std::vector<asio::ip::tcp::endpoint>& endpoints,
+                               std::string ping) {
+  output_.push_back(std::move(ping));
+  asio::async_connect(
+      socket_, endpoints,
+      [this, self = shared_from_this()](const asio::error_code& error,
+                                        const asio::ip::tcp::endpoint& /*endpoint*/) {
+        if (error) {
+          close_socket(error);
+          return;
+        }
+        // Queued events must not arrive after those of the next connection.
+        asio::error_code ignored_error;
+        socket_.set_option(asio::socket_base::linger(true, 0), ignored_error);
+        socket_.set_option(asio::ip::tcp::no_delay(true), ignored_error);
+        wait_for_pong();
+        write_next_event();
+      });
+}
+
+void CotStream::write_events(std::vector<std::string> events, std::string ping) {
+  std::ranges::move(events, std::back_inserter(output_));
+  if (has_received_pong_) {
+    output_.push_back(std::move(ping));
+    is_pong_pending_ = true;
+  }
+  write_next_event();
+}
+
+void CotStream::write_next_event() {
+  if (is_closed_) {
+    return;
+  }
+  if (output_.empty()) {
+    handle_result_({});
+    return;
+  }
+  // `MSG_EOR` ends a segment with the event. FreeTAKServer discards all that it has read if its
+  // input pauses for 1 ms inside one.
+  socket_.async_send(
+      asio::buffer(output_.front()), asio::socket_base::message_end_of_record,
+      [this, self = shared_from_this()](const asio::error_code& error, std::size_t byte_count) {
+        if (error) {
+          close_socket(error);
+        } else if (output_.front().erase(0, byte_count).empty()) {
+          output_.pop_front();
+        }
+        write_next_event();
+      });
+}
+
+// A TAK server also forwards other clients' events, and would stall if they were not read.
+void CotStream::wait_for_pong() {
+  asio::async_read_until(
+      socket_, asio::dynamic_buffer(input_, max_input_byte_count), pong_type,
+      [this, self = shared_from_this()](const asio::error_code& error, std::size_t byte_count) {
+        if (!error) {
+          has_received_pong_ = true;
+          is_pong_pending_ = false;
+          input_.erase(0, byte_count);
+        } else if (error == asio::error::not_found) {
+          input_.erase(0, input_.size() - pong_type.size());
+        } else {
+          close_socket(error);
+          return;
+        }
+        wait_for_pong();
+      });
+}
+
+void CotStream::close_socket(const asio::error_code& cause) {
+  if (!std::exchange(is_closed_, true)) {
+    asio::error_code ignored_error;
+    socket_.close(ignored_error);
+    handle_result_(cause);
+  }
+}
+
+bool CotStream::is_output_acknowledged() {
+  return output_.empty() && !has_unacknowledged_output(socket_.native_handle());
+}
+
+bool CotStream::is_peer_silent(std::chrono::milliseconds timeout) {
+  return is_tcp_peer_silent(socket_.native_handle(), timeout);
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,107 @@
+import { spawn } from "node:child_process";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
+import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { EXECUTABLE, createDirectory, runRidgeline, startServer } from "./ridgeline.js";
+
+export const DELIVERY_TIMEOUT_MS = 200_000;
+
+/** Returns the first truthy result of `getValue`. */
+export async function waitUntil(getValue) {
+  for (const deadlineMs = Date.now() + DELIVERY_TIMEOUT_MS; Date.now() < deadlineMs;) {
+    const value = await getValue();
+    if (value) return value;
+    await sleep(200);
+  }
+  throw new Error(`no truthy result of ${getValue}`);
+}
+
+/** A medium process and its radio processes, which end with the test. */
+export class Mesh {
+  radios = [];
+  /** No outgoing connection can take a port of this address while its radio restarts. */
+  #host = `127.1.${Math.floor(Math.random() * 256)}.${1 + Math.floor(Math.random() * 254)}`;
+  #directory;
+  #options;
+
+  /** `tracks` has the rows of tracks.csv. By default, the radios stand 100 m apart. */
+  static async start(context, { radioCount, tables = "", tracks = undefined }) {
+    const mesh = new Mesh();
+    const ids = [...Array(radioCount).keys()];
+    const rows = tracks ?? ids.map((radio) => `0,${radio},${100 * radio},0,0`);
+    mesh.#directory = createDirectory({
+      "scenario.toml": `duration_s = 3600\ntracks = "tracks.csv"\ngnss.first_fix_s = 0\nchannel.loss = 0\n${tables}`,
+      "tracks.csv": `time_s,radio,east_m,north_m,aboard\n${rows.join("\n")}\n`,
+    });
+    runRidgeline(mesh.#directory, "keygen incident.key");
+    const probe = createSocket("udp4").bind(0, "127.0.0.1");
+    await once(probe, "listening");
+    const { port } = probe.address();
+    await once(probe.close(), "close");
+    const options = `scenario.toml --key-file incident.key --transmit-lead-ms 50 --incident-start ${Math.floor(Date.now() / 1000)}`;
+    const medium = spawn(
+      "setpriv",
+      ["--pdeathsig=KILL", EXECUTABLE, ...`medium ${options} --port ${port}`.split(" ")],
+      { cwd: mesh.#directory, stdio: "ignore" },
+    );
+    context.after(() => {
+      for (const child of [medium, ...mesh.radios.map((radio) => radio.child)])
+        child.kill("SIGKILL");
+    });
+    mesh.#options = `${options} --radio-count ${radioCount} --medium 127.0.0.1:${port}`;
+    for (const radio of ids) await mesh.startRadio(radio);
+    return mesh;
+  }
+
+  /** A restart keeps the address. `state` replaces the state file, and `null` removes it. */
+  async startRadio(radio, state = undefined) {
+    if (state === null) rmSync(this.#getStatePath(radio));
+    if (state) writeFileSync(this.#getStatePath(radio), state);
+    const address = this.radios[radio] ? new URL(this.radios[radio].url).host : `${this.#host}:0`;
+    this.radios[radio] = await startServer(
+      this.#directory,
+      `radio ${this.#options} --id ${radio} --state-directory state${radio} --http ${address}`,
+      "KILL",
+    );
+  }
+
+  async killRadio(radio) {
+    const { child } = this.radios[radio];
+    child.kill("SIGKILL");
+    await once(child, "exit");
+  }
+
+  #getStatePath(radio) {
+    return join(this.#directory, `state${radio}`, "state.bin");
+  }
+
+  readState(radio) {
+    return readFileSync(this.#getStatePath(radio));
+  }
+
+  async getView(radio) {
+    return (await fetch(`${this.radios[radio].url}/api/view`)).json();
+  }
+
+  /** Returns the entry of `subject` on the map of `observer`, once it satisfies `predicate`. */
+  waitForEntry(observer, subject, predicate) {
+    return waitUntil(async () => {
+      const entry = (await this.getView(observer)).entries[subject];
+      return predicate(entry) && entry;
+    });
+  }
+
+  waitForEcho(radio) {
+    return waitUntil(
+      async () => (await this.getView(radio)).own_status.emergency_delivery === "echoed",
+    );
+  }
+
+  /** Raises or clears the flag of `radio`, and waits for the echo. */
+  async setEmergency(radio, isRaised) {
+    await fetch(`${this.radios[radio].url}/api/emergency`, { method: isRaised ? "PUT" : "DELETE" });
+    await this.waitForEcho(radio);
+  }
+}

@@ -1,0 +1,154 @@
+"""The Cursor on Target output of radio processes, against servers that are slow or stalled."""
+
+import contextlib
+import select
+import socket
+import struct
+import time
+from collections.abc import Iterator
+from xml.etree import ElementTree
+
+import pytest
+from conftest import Incident, Radio, wait_until
+
+ALERT, PING = "b-a-o-tbl", "t-x-c-t"
+PONG = b"<event version='2.0' uid='takPong' type='t-x-c-t-r'/>"
+
+
+@pytest.fixture
+def listener() -> Iterator[socket.socket]:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(60)
+        yield server
+
+
+def start_sender(incident: Incident, listener: socket.socket, **overrides: object) -> Radio:
+    url = "tcp://{}:{}".format(*listener.getsockname())
+    return incident.start_radio(0, cot=url, cot_period_s=1, **overrides)
+
+
+def read_event(connection: socket.socket, event_type: str) -> ElementTree.Element:
+    """Return the next event of `event_type`, and leave all later bytes unread."""
+    connection.settimeout(60)
+    deadline_s = time.monotonic() + 60
+    while time.monotonic() < deadline_s:
+        text = b""
+        while not text.endswith(b"</event>"):
+            assert (byte := connection.recv(1)), "the connection has ended"
+            text += byte
+        if (event := ElementTree.fromstring(text)).get("type") == event_type:
+            return event
+    raise TimeoutError(f"no event with type={event_type}")
+
+
+def test_no_view_is_sent_before_the_server_has_read_the_last(
+    incident: Incident, listener: socket.socket
+) -> None:
+    start_sender(incident, listener).send_request("/api/emergency", "PUT")
+    with listener.accept()[0] as connection:
+        read_event(connection, ALERT)
+        for _ in range(2):
+            connection.sendall(b" " * 16_350 + PONG)
+            read_event(connection, PING)
+        time.sleep(5)
+        unread = connection.recv(65_536)
+        assert ALERT.encode() not in unread
+        assert PING.encode() in unread
+        connection.sendall(PONG)
+        read_event(connection, ALERT)
+
+
+def test_emergency_replaces_a_stalled_connection(
+    incident: Incident, listener: socket.socket
+) -> None:
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1024)
+    radio = start_sender(incident, listener)
+    with listener.accept()[0]:
+        radio.send_request("/api/emergency", "PUT")
+        with listener.accept()[0] as connection:
+            read_event(connection, ALERT)
+
+
+def test_each_event_has_its_own_segment(incident: Incident, listener: socket.socket) -> None:
+    radios = [start_sender(incident, listener), incident.start_radio(1)]
+    for radio in radios:
+        radio.send_request("/api/emergency", "PUT")
+    with listener.accept()[0] as connection:
+        uids = []
+        while len(set(uids[:-4])) < 2:
+            uids.append(read_event(connection, ALERT).get("uid"))
+        tcp_info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 256)
+    data_segments_in_offset = 152
+    assert struct.unpack_from("I", tcp_info, data_segments_in_offset)[0] > len(uids)
+
+
+def test_tak_server_does_not_repeat_an_alert(incident: Incident, listener: socket.socket) -> None:
+    repeated_types = {"911 Alert", "Ring The Bell", "Geo-fence Breached", "Troops In Contact",
+                      "In Contact", "Alert"}
+    start_sender(incident, listener).send_request("/api/emergency", "PUT")
+    with listener.accept()[0] as connection:
+        alert = read_event(connection, ALERT)
+    assert alert.find("detail/emergency").attrib["type"] not in repeated_types
+
+
+def test_incidents_with_one_start_have_distinct_uids(
+    incident: Incident, listener: socket.socket
+) -> None:
+    other_key_path = incident.directory / "other-key"
+    other_key_path.touch(0o600)
+    key_text = (incident.directory / "key").read_text()
+    other_key_path.write_text(key_text.replace(incident.key_digits, incident.key_digits[::-1]))
+    uids = set()
+    for key_path in incident.directory / "key", other_key_path:
+        radio = start_sender(incident, listener, key_file=key_path,
+                             state_directory=key_path.with_suffix(".state"))
+        radio.send_request("/api/emergency", "PUT")
+        with listener.accept()[0] as connection:
+            uids.add(read_event(connection, ALERT).get("uid"))
+            radio.kill_process()
+    assert len(uids) == 2
+
+
+def test_radio_runs_although_the_server_name_does_not_resolve(incident: Incident) -> None:
+    # The resolver refuses an empty label without a query.
+    radio = incident.start_radio(0, cot="tcp://tak..invalid:8087")
+    assert any("Cursor on Target to tak..invalid" in line for line in radio.process.stderr)
+    assert radio.send_request("/api/emergency", "PUT")[0] == 202
+
+
+def test_placeholder_after_a_restart_is_at_the_stored_position(
+    incident: Incident, listener: socket.socket
+) -> None:
+    observer, subject = incident.start_radio(0), incident.start_radio(2)
+    subject.send_request("/api/emergency", "PUT")
+    wait_until(lambda: observer.get_entry(2)["emergency"])
+    longitude_deg = observer.wait_for_live_entry(2)["longitude_deg"]
+    subject.kill_process()
+    observer.kill_process()
+    observer = start_sender(incident, listener)
+    with listener.accept()[0] as connection:
+        point = read_event(connection, ALERT).find("point")
+    assert float(point.get("lon")) == pytest.approx(longitude_deg, abs=1e-6)
+    assert point.get("ce") == "9999999.0"
+    assert "radio 2, withheld until" in observer.send_request("/api/view.gpx")[1]
+
+
+class OutdatedEventError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=OutdatedEventError,
+                   reason="a sender cannot recall events from the server's receive buffer")
+def test_unread_alert_does_not_outlast_a_restart(
+    incident: Incident, listener: socket.socket
+) -> None:
+    radio = start_sender(incident, listener)
+    radio.send_request("/api/emergency", "PUT")
+    with listener.accept()[0] as connection:
+        read_event(connection, ALERT)
+        assert select.select([connection], [], [], 60)[0]
+        wait_until(lambda: ALERT.encode() in connection.recv(65_536, socket.MSG_PEEK))
+        radio.kill_process()
+        with contextlib.suppress(ConnectionResetError):
+            if ALERT.encode() in connection.recv(65_536):
+                raise OutdatedEventError

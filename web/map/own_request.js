@@ -1,0 +1,119 @@
+/** How long the page shows that another radio has echoed a clear. */
+const CLEAR_NOTICE_DURATION_MS = 30_000;
+
+const RAISE_NOTICES = {
+  none: "Your emergency may have reached nobody. Call by voice.",
+  pending: "Your emergency has reached nobody: it is not sent yet. Call by voice.",
+  sent: "Your emergency is sent, but has reached nobody so far. Call by voice.",
+  echoed: "Another radio has received your emergency.",
+};
+
+const CLEAR_NOTICES = {
+  none: "",
+  pending: "Your clear is not sent yet. Others may still see your emergency.",
+  sent: "Your clear is sent, but has reached nobody so far. Others may still see your emergency.",
+  echoed: "Another radio has received your clear.",
+};
+
+const UNCONFIRMED_NOTICE = "The radio has not confirmed your emergency. Call by voice.";
+const LOST_NOTICE =
+  "The radio restarted and lost your emergency, so others may not see it. Raise it again.";
+
+/**
+ * Follows this radio's emergency request across views. `own_status` alone can describe an older
+ * request, if the last one never reached the radio or a restart has lost it.
+ */
+export class OwnRequest {
+  /** @type {import("./api.js").RaiseCounter | undefined} Of the last view. */
+  raiseCounter;
+  /** @type {import("./api.js").OwnStatus | undefined} */
+  #status;
+  /** @type {{bootId: string, version: number} | undefined} A raise that no clear has followed. */
+  #raise;
+  /** @type {import("./api.js").RaiseCounter | undefined} From before a raise that no view shows. */
+  #attempt;
+  /** True from a request that this page has seen until the echo of a clear. */
+  #isEchoExpected = false;
+  /**
+   * The last clear with an echo, which a restart does not make pending again. Its `timeMs` is
+   * `-Infinity` if this page has not seen the request.
+   * @type {{version: number, timeMs: number} | undefined}
+   */
+  #echoedClear;
+  /** A view that was requested before this time may predate the last clear. */
+  #clearTimeMs = 0;
+
+  get isRaised() {
+    return this.#status?.is_emergency_requested ?? false;
+  }
+
+  /** True if the user's last request is a raise that the radio does not hold. */
+  get isRaiseMissing() {
+    return !this.isRaised && (this.#attempt ?? this.#raise) !== undefined;
+  }
+
+  /** Call before a raise is sent. */
+  recordRaiseAttempt() {
+    this.#attempt = this.raiseCounter ?? { bootId: "", raiseCount: 0 };
+  }
+
+  /** @param {number} timeMs When the radio accepted the clear. */
+  recordClear(timeMs) {
+    this.#attempt = this.#raise = this.#echoedClear = this.#status = undefined;
+    this.#clearTimeMs = timeMs;
+    this.#isEchoExpected = true;
+  }
+
+  /**
+   * @param {import("./api.js").View} view
+   * @param {number} observer
+   * @param {number} timeMs When `view` was requested.
+   */
+  applyView({ boot_id: bootId, own_status: status, entries }, observer, timeMs) {
+    if (timeMs < this.#clearTimeMs) return;
+    const version = entries[observer].emergency_version ?? 0;
+    const previousRaiseCount = this.#attempt?.bootId === bootId ? this.#attempt.raiseCount : 0;
+    const hasNewRaise = this.raiseCounter !== undefined && status.raise_count > previousRaiseCount;
+    this.#status = status;
+    this.raiseCounter = { bootId, raiseCount: status.raise_count };
+    if (this.isRaised || hasNewRaise) this.#attempt = undefined;
+    if (
+      this.isRaised ||
+      !status.is_emergency_acknowledged ||
+      version > (this.#echoedClear?.version ?? 0)
+    ) {
+      this.#echoedClear = undefined;
+    }
+    if (this.isRaised) {
+      // The entry keeps the previous request's version until the raise is acknowledged.
+      this.#raise = { bootId, version: Math.max(this.#raise?.version ?? 0, version) };
+      this.#isEchoExpected = true;
+      return;
+    }
+    if (this.#raise && (this.#raise.bootId === bootId || version > this.#raise.version)) {
+      this.#raise = undefined;
+    }
+    if (status.emergency_delivery === "echoed" && !this.isRaiseMissing) {
+      this.#echoedClear ??= { version, timeMs: this.#isEchoExpected ? timeMs : -Infinity };
+      this.#isEchoExpected = false;
+    }
+  }
+
+  /** @param {number} timeMs */
+  getNotice(timeMs) {
+    const status = this.#status;
+    if (this.isRaiseMissing) {
+      return { text: this.#attempt ? UNCONFIRMED_NOTICE : LOST_NOTICE, isConfirmed: false };
+    }
+    if (!status) return { text: "", isConfirmed: false };
+    if (this.#echoedClear) {
+      const isRecent = timeMs - this.#echoedClear.timeMs < CLEAR_NOTICE_DURATION_MS;
+      return { text: isRecent ? CLEAR_NOTICES.echoed : "", isConfirmed: true };
+    }
+    const suffix = status.is_emergency_acknowledged ? "" : " Not saved: a restart would undo it.";
+    return {
+      text: (this.isRaised ? RAISE_NOTICES : CLEAR_NOTICES)[status.emergency_delivery] + suffix,
+      isConfirmed: status.emergency_delivery === "echoed",
+    };
+  }
+}
