@@ -14,8 +14,8 @@ namespace {
 /// Within this many reports of one receiver, every other active receiver has reported too.
 constexpr std::size_t selection_report_count = 10;
 constexpr std::ptrdiff_t min_used_satellite_count = 3;
-/// Two receivers of one person or vehicle agree within this distance.
-constexpr double max_receiver_separation_m = 200;
+/// A replacement agrees with the receiver within this distance.
+constexpr double max_receiver_separation_m = 10;
 
 std::string get_string(const nlohmann::json& message, const char* key) {
   return message.contains(key) && message[key].is_string() ? message[key].get<std::string>() : "";
@@ -104,24 +104,27 @@ void GpsdDevices::add_report(const std::string& path, const nlohmann::json& repo
   }
   const auto latitude_deg = find_number(report, "lat");
   const auto longitude_deg = find_number(report, "lon");
-  if (find_number(report, "mode") != 3 || !latitude_deg || !longitude_deg) {
-    return;
+  device.position.reset();
+  if (find_number(report, "mode") == 3 && latitude_deg && longitude_deg) {
+    device.position = GeodeticPosition{*latitude_deg, *longitude_deg};
   }
-  device.fix_time = get_string(report, "time");
-  device.position = {*latitude_deg, *longitude_deg};
-  const std::optional<std::string> receiver_path = find_receiver_path();
-  if (!receiver_path) {
-    return;
+  device.has_new_report = true;
+  if (find_receiver_path() == path && is_selection_final(path)) {
+    compare_with_receiver(path);
   }
-  const Device& receiver = devices_[*receiver_path];
-  for (const auto& [other_path, other] : devices_) {
-    if (other.fix_time.empty() || other.fix_time != receiver.fix_time) {
+}
+
+void GpsdDevices::compare_with_receiver(const std::string& receiver_path) {
+  const std::optional<GeodeticPosition> position = devices_[receiver_path].position;
+  for (auto& [path, device] : devices_) {
+    if (!std::exchange(device.has_new_report, false) || path == receiver_path) {
       continue;
     }
-    if (get_geodesic_distance_m(other.position, receiver.position) > max_receiver_separation_m) {
-      remote_paths_.insert(other_path);
+    if (position && device.position &&
+        get_geodesic_distance_m(*device.position, *position) <= max_receiver_separation_m) {
+      remote_paths_.erase(path);
     } else {
-      remote_paths_.erase(other_path);
+      remote_paths_.insert(path);
     }
   }
 }

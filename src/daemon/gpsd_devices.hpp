@@ -38,12 +38,14 @@ class GpsdDevices {
     bool marks_used_satellites = false;
     /// An upper bound.
     std::optional<std::ptrdiff_t> used_satellite_count;
-    /// Those of the last 3D fix.
-    std::string fix_time;
-    GeodeticPosition position;
+    /// That of the last report, if it had a 3D fix.
+    std::optional<GeodeticPosition> position;
+    /// True from a report until the receiver's next one.
+    bool has_new_report = false;
   };
 
   void add_report(const std::string& path, const nlohmann::json& report);
+  void compare_with_receiver(const std::string& receiver_path);
   void add_sky_view(Device& device, const nlohmann::json& sky) const;
   [[nodiscard]] std::optional<std::string> find_receiver_path() const;
   [[nodiscard]] std::optional<std::string> find_only_receiver(bool needs_pulse) const;
@@ -53,7 +55,8 @@ class GpsdDevices {
   std::string configured_path_;
   std::optional<std::string> first_path_;
   std::map<std::string, Device> devices_;
-  /// Devices that were far from the receiver at one instant, and so cannot replace it.
+  /// Devices that last reported beside the receiver without being at its position. They are
+  /// neither that receiver under a new path nor its replacement.
   std::set<std::string> remote_paths_;
   /// True if gpsd has no receiver but those in `devices_`, or the next one to report.
   bool has_all_receivers_ = false;

@@ -116,5 +116,20 @@ TEST(GpsdDevicesTest, TheReceiversOwnPulseExcludesOthers) {
   EXPECT_FALSE(devices.add_message(R"({"class":"PPS","device":"/dev/pps1"})"));
 }
 
+TEST(GpsdDevicesTest, OnlyADeviceAtTheReceiversPositionReplacesIt) {
+  for (const auto& [latitude, is_usable] : {std::pair{"39.50001", true}, {"39.501", false}}) {
+    const std::string other_report =
+        std::string(R"({"class":"TPV","device":"/dev/b","mode":3,"lon":1,"lat":)") + latitude + "}";
+    GpsdDevices devices = make_devices_with_one_receiver();
+    devices.add_message(other_report);
+    devices.add_message(R"({"class":"TPV","device":"/dev/a","mode":3,"lon":1,"lat":39.5})");
+    devices.reset_selection();
+    for (int index = 0; index < 10; ++index) {
+      devices.add_message(other_report);
+    }
+    EXPECT_EQ(devices.find_error().empty(), is_usable) << latitude;
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline
