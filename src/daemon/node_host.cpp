@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <asio/post.hpp>
+#include <asio/use_future.hpp>
 #include <chrono>
 #include <stdexcept>
 #include <utility>
@@ -291,6 +292,10 @@ void NodeHost::start_sync() {
       dispatch_event([&](LocalTimeUs now_us) { handle_sync_completion(now_us, error); });
     });
   });
+}
+
+bool NodeHost::wait_for_sync(std::chrono::milliseconds timeout) {
+  return asio::post(sync_thread_, asio::use_future).wait_for(timeout) == std::future_status::ready;
 }
 
 void NodeHost::check_no_sync_in_progress() const {

@@ -3,6 +3,7 @@
 #include <asio/io_context.hpp>
 #include <asio/steady_timer.hpp>
 #include <asio/thread_pool.hpp>
+#include <chrono>
 #include <condition_variable>
 #include <functional>
 #include <map>
@@ -44,6 +45,8 @@ class NodeHost final : public RadioService, private Platform {
   /// Refuses further emergency requests, and stops `io_context` once the last one is stored and
   /// transmitted, or after 2 s. Call on the thread of `io_context`.
   void begin_shutdown();
+  /// Returns false if a sync is still in progress after `timeout`. The destructor waits for it.
+  bool wait_for_sync(std::chrono::milliseconds timeout);
   /// Thread-safe.
   void post_gnss_sample(const GnssDelivery& delivery);
   /// Records why the GNSS source gave no sample. Thread-safe.
@@ -62,6 +65,7 @@ class NodeHost final : public RadioService, private Platform {
   void read_storage(std::size_t offset, std::span<std::uint8_t> bytes) override;
   void write_storage(std::size_t offset, std::span<const std::uint8_t> bytes) override;
   void start_sync() override;
+  bool may_have_unsynced_writes() override { return store_.has_loaded_unsynced_writes(); }
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
   void record_emergency_transmission() override { has_event_sent_request_ = true; }

@@ -7,6 +7,7 @@
 
 #include <asio/signal_set.hpp>
 #include <csignal>
+#include <cstdlib>
 #include <functional>
 
 #include "daemon/background_writer.hpp"
@@ -18,6 +19,9 @@
 
 namespace ridgeline {
 namespace {
+
+/// A disk that hangs delays the start and the exit by at most this.
+constexpr std::chrono::seconds max_sync_wait(2);
 
 /// Returns the provisioning with GNSS limits no tighter than the GNSS source supports.
 Provisioning get_checked_provisioning(const RadioConfiguration& configuration) {
@@ -71,6 +75,9 @@ void run_radio(const RadioConfiguration& configuration) {
                    configuration.protocol.list_stored_parameters(provisioning));
   NodeHost host(io_context, {provisioning, configuration.medium, !configuration.gpsd}, store,
                 std::bind_front(&Protocol::create_node, &configuration.protocol));
+  // On a working disk, the first view already includes the result of the boot's sync.
+  host.wait_for_sync(max_sync_wait);
+  io_context.poll();
   const HttpServer server(configuration.http, configuration.incident, host);
   const std::optional<GpsdClient> gpsd = start_gpsd_client(configuration, provisioning, host);
   std::optional<CotSender> cot_sender;
@@ -86,6 +93,9 @@ void run_radio(const RadioConfiguration& configuration) {
   standard_output.write_line(
       fmt::format("listening on http://{}\n", format_network_address(server.get_address())));
   io_context.run();
+  if (!host.wait_for_sync(max_sync_wait)) {
+    std::_Exit(EXIT_SUCCESS);
+  }
 }
 
 }  // namespace ridgeline

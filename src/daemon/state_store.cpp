@@ -4,70 +4,22 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
-#include <fstream>
-#include <sstream>
+#include <array>
+#include <cstdio>
 #include <stdexcept>
+#include <tuple>
 
-#include "link/datagram.hpp"
+#include "daemon/state_header.hpp"
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {
 namespace {
 
-constexpr int format_version = 1;
-constexpr std::string_view checksum_key = "checksum=";
-/// A block of its own, so that a torn write that adds it cannot damage the header.
-constexpr std::size_t parameters_offset = 1024;
-
-/// Returns the first 64 bits of the HMAC-SHA-256 of `text`, in hexadecimal.
-std::string compute_digest(const IncidentKey& key, std::string_view text) {
-  const DerivedKey digest = derive_key(key, text);
-  return fmt::format("{:02x}", fmt::join(std::span(digest).first(8), ""));
-}
-
-/// The checksum uses the zero key, so that a wrong incident key differs from corruption.
-std::string append_checksum(std::string_view fields) {
-  return fmt::format("{}{}{}\n", fields, checksum_key, compute_digest({}, fields));
-}
-
-std::string format_header(const Provisioning& provisioning, std::string_view protocol_name) {
-  const std::string key_fingerprint =
-      compute_digest(provisioning.key, "ridgeline state fingerprint");
-  return append_checksum(
-      fmt::format("ridgeline_state_version={}\nkey_fingerprint={}\nincident_start_unix_s={}\n"
-                  "radio_id={}\nradio_count={}\nprotocol={}\n",
-                  format_version, key_fingerprint, provisioning.incident_start_unix_s,
-                  provisioning.radio_id, provisioning.radio_count, protocol_name));
-}
-
-std::string format_parameters(std::span<const SettingValue> parameters) {
-  std::string text;
-  for (const SettingValue& parameter : parameters) {
-    text += fmt::format("{}={}\n", parameter.name, parameter.value);
-  }
-  return append_checksum(text);
-}
-
-bool has_valid_checksum(std::string_view header) {
-  return header == append_checksum(header.substr(0, header.find(checksum_key)));
-}
-
-/// Throws `InputError` with the first line in which the headers differ.
-void check_header(const std::filesystem::path& path, const std::string& header,
-                  const std::string& expected_header) {
-  std::istringstream lines(header);
-  std::istringstream expected_lines(expected_header);
-  std::string line;
-  for (std::string expected_line; std::getline(expected_lines, expected_line);) {
-    if (!std::getline(lines, line) || line != expected_line) {
-      throw InputError(
-          fmt::format("{}: the state has {}, but this radio has {}; use another --state-directory",
-                      path.string(), line, expected_line));
-    }
-  }
-}
+constexpr std::string_view marker_name = "unsynced";
+constexpr mode_t file_mode = 0600;
 
 void check_range(std::size_t offset, std::size_t byte_count) {
   if (offset > storage_capacity_bytes || byte_count > storage_capacity_bytes - offset) {
@@ -82,82 +34,151 @@ std::size_t get_page_count(std::size_t byte_count) {
 
 std::error_code get_last_error() { return {errno, std::generic_category()}; }
 
+/// `result` is that of a system call that returns 0 on success.
+std::error_code check_result(int result) {
+  return result == 0 ? std::error_code() : get_last_error();
+}
+
+/// True if the disk is the cause, and not the path that the user gave.
+bool is_disk_error(std::error_code error) {
+  constexpr std::array numbers = {EIO,     ENOSPC, EDQUOT, EROFS, EUCLEAN,
+                                  EBADMSG, ENXIO,  ENODEV, ESTALE};
+  return std::ranges::count(numbers, error.value()) > 0;
+}
+
+/// False if the open file has been deleted, moved or replaced.
+bool is_file_at_path(const FileDescriptor& file, const std::filesystem::path& path) {
+  struct stat file_status {};
+  struct stat path_status {};
+  return fstat(file.get(), &file_status) == 0 && stat(path.c_str(), &path_status) == 0 &&
+         file_status.st_dev == path_status.st_dev && file_status.st_ino == path_status.st_ino;
+}
+
+/// Copies `image` from `offset` to `end_offset` into the file, and advances `offset`.
+std::error_code write_bytes(const FileDescriptor& file, std::span<const std::uint8_t> image,
+                            std::size_t& offset, std::size_t end_offset) {
+  while (offset < end_offset) {
+    const ssize_t byte_count =
+        pwrite(file.get(), &image[offset], end_offset - offset, static_cast<off_t>(offset));
+    if (byte_count < 0) {
+      return get_last_error();
+    }
+    offset += static_cast<std::size_t>(byte_count);
+  }
+  return {};
+}
+
 }  // namespace
 
 StateStore::StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
                        std::string_view protocol_name, std::span<const SettingValue> parameters)
     : path_(directory / file_name) {
-  lock_directory(directory);
-  const std::string header = format_header(provisioning, protocol_name);
-  load_file(header);
-  write_text(0, header);
-  const std::string parameter_block = format_parameters(parameters);
-  if (const std::string stored_block = read_text(parameters_offset);
-      has_valid_checksum(stored_block)) {
-    check_header(path_, stored_block, parameter_block);
+  std::error_code error = lock_directory();
+  if (error == std::errc::operation_would_block) {
+    throw InputError(fmt::format(
+        "{}: cannot lock the state directory: another radio process uses it", directory.string()));
   }
-  write_text(parameters_offset, parameter_block);
-  // A killed predecessor may have left writes that are readable but not durable yet.
-  for (std::size_t page = 0; page < get_page_count(image_.size()); ++page) {
+  if (error && !is_disk_error(error)) {
+    throw InputError(fmt::format("{}: cannot open the state directory: {}", directory.string(),
+                                 error.message()));
+  }
+  read_error_ = read_file();
+  if (read_error_) {
+    const std::string message =
+        fmt::format("{}: cannot read: {}", path_.string(), read_error_.message());
+    if (!is_disk_error(read_error_)) {
+      throw InputError(message);
+    }
+    spdlog::error("{}; the file is kept, and the radio has no storage until it restarts", message);
+    image_.clear();
+  }
+  const StateHeader header(provisioning, protocol_name, parameters);
+  if (!image_.empty()) {
+    const StateHeader::Version version =
+        header.check_page(path_, std::span(image_).first(page_bytes));
+    has_current_file_ = version == StateHeader::Version::current;
+    is_file_corrupt_ = version == StateHeader::Version::corrupt;
+  }
+  if (is_file_corrupt_) {
+    spdlog::warn("{}: corrupt header; starting with empty storage", path_.string());
+    image_.clear();
+    // `sync` repeats a failed attempt, and reports its error.
+    std::ignore = rename_corrupt_file();
+  }
+  if (!has_current_file_) {
+    std::vector<std::uint8_t> page(page_bytes);
+    std::ranges::copy(header.format_text(), page.begin());
+    write_image(0, page);
+  }
+  synced_image_ = image_;
+  has_loaded_unsynced_writes_ = std::filesystem::file_size(directory / marker_name, error) != 0 &&
+                                error != std::errc::no_such_file_or_directory;
+  has_unsynced_writes_ = has_loaded_unsynced_writes_;
+  // Linux marks pages clean after a failed writeback, so only writing them again syncs them.
+  for (std::size_t page = 1; has_unsynced_writes_ && page < get_page_count(image_.size()); ++page) {
     dirty_pages_.set(page);
-  }
-  if (const std::error_code error = sync()) {
-    spdlog::warn("{}: sync failed: {}", path_.string(), error.message());
   }
 }
 
-void StateStore::lock_directory(const std::filesystem::path& directory) {
+std::error_code StateStore::lock_directory() {
+  const std::filesystem::path directory = path_.parent_path();
   std::error_code error;
-  unsynced_directories_ = {std::filesystem::absolute(directory, error)};
+  unsynced_directories_.push_back(std::filesystem::absolute(directory, error));
   while (!error && !std::filesystem::exists(unsynced_directories_.back(), error) &&
          unsynced_directories_.back().has_relative_path()) {
     unsynced_directories_.push_back(unsynced_directories_.back().parent_path());
   }
+  std::ranges::sort(unsynced_directories_);
+  unsynced_directories_.erase(
+      std::unique(unsynced_directories_.begin(), unsynced_directories_.end()),
+      unsynced_directories_.end());
   std::filesystem::create_directories(directory, error);
-  directory_ = FileDescriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory_.is_open()) {
-    throw InputError(fmt::format("{}: cannot open the state directory: {}", directory.string(),
-                                 error ? error.message() : get_errno_message()));
+  FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.is_open()) {
+    return error ? error : get_last_error();
   }
-  if (flock(directory_.get(), LOCK_EX | LOCK_NB) != 0) {
-    throw InputError(
-        fmt::format("{}: cannot lock the state directory: {}", directory.string(),
-                    errno == EWOULDBLOCK ? "another radio process uses it" : get_errno_message()));
+  if (flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+    return get_last_error();
   }
+  directory_ = std::move(descriptor);
+  return {};
 }
 
-void StateStore::load_file(const std::string& expected_header) {
+std::error_code StateStore::read_file() {
   std::error_code error;
   const std::uintmax_t file_bytes = std::filesystem::file_size(path_, error);
-  if (error || file_bytes == 0) {
-    return;
+  if (error) {
+    return error == std::errc::no_such_file_or_directory ? std::error_code() : error;
   }
-  std::ifstream file(path_, std::ios::binary);
-  if (!file) {
-    throw InputError(fmt::format("{}: cannot read: {}", path_.string(), get_errno_message()));
+  const FileDescriptor file(open(path_.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file.is_open()) {
+    return get_last_error();
   }
   image_.resize(std::min(get_page_count(file_bytes), dirty_pages_.size()) * page_bytes);
-  file.read(reinterpret_cast<char*>(image_.data()), std::ssize(image_));
-
-  const std::string header = read_text(0);
-  if (has_valid_checksum(header)) {
-    check_header(path_, header, expected_header);
-    return;
+  for (std::span<std::uint8_t> unread(image_); !unread.empty();) {
+    const ssize_t byte_count = ::read(file.get(), unread.data(), unread.size());
+    if (byte_count <= 0) {
+      return check_result(static_cast<int>(byte_count));
+    }
+    unread = unread.subspan(static_cast<std::size_t>(byte_count));
   }
-  const std::string backup_path = path_.string() + ".corrupt";
-  spdlog::warn("{}: corrupt header; renaming the file to {} and starting with empty storage",
-               path_.string(), backup_path);
-  std::filesystem::rename(path_, backup_path);
-  image_.clear();
+  return {};
 }
 
-std::string StateStore::read_text(std::size_t file_offset) const {
-  const auto bytes = std::span(image_).first(page_bytes).subspan(file_offset);
-  return {bytes.begin(), std::ranges::find(bytes, 0)};
-}
-
-void StateStore::write_text(std::size_t file_offset, const std::string& text) {
-  write_image(file_offset, {reinterpret_cast<const std::uint8_t*>(text.c_str()), text.size() + 1});
+std::error_code StateStore::rename_corrupt_file() {
+  std::error_code error;
+  std::string backup_path = path_.string() + ".corrupt";
+  for (int index = 2; std::filesystem::exists(backup_path, error); ++index) {
+    backup_path = fmt::format("{}.corrupt.{}", path_.string(), index);
+  }
+  if (!error) {
+    std::filesystem::rename(path_, backup_path, error);
+  }
+  if (!error) {
+    spdlog::warn("{}: renamed to {}", path_.string(), backup_path);
+  }
+  is_file_corrupt_ = error && error != std::errc::no_such_file_or_directory;
+  return error;
 }
 
 void StateStore::read(std::size_t offset, std::span<std::uint8_t> bytes) const {
@@ -182,41 +203,65 @@ void StateStore::write_image(std::size_t file_offset, std::span<const std::uint8
   }
 }
 
-std::error_code StateStore::write_pages(std::size_t first_page, std::size_t end_page) {
-  const std::size_t end_offset = end_page * page_bytes;
-  for (std::size_t offset = first_page * page_bytes; offset < end_offset;) {
-    const ssize_t byte_count = pwrite(file_.get(), image_.data() + offset, end_offset - offset,
-                                      static_cast<off_t>(offset));
-    if (byte_count < 0) {
-      return get_last_error();
+std::error_code StateStore::set_unsynced_marker(bool is_set) const {
+  // The marker is a size, which needs no free block. It is not synced: after a power loss, all that
+  // can be read is durable.
+  const FileDescriptor marker(
+      open((path_.parent_path() / marker_name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, file_mode));
+  return marker.is_open() ? check_result(ftruncate(marker.get(), is_set ? 1 : 0))
+                          : get_last_error();
+}
+
+std::error_code StateStore::replace_file() {
+  std::error_code error;
+  if (!is_file_at_path(directory_, path_.parent_path())) {
+    error = lock_directory();
+    // The lock was missing, so a file is another process's, or was unreachable at the boot.
+    if (!error && std::filesystem::exists(path_, error)) {
+      error = read_error_ = std::make_error_code(std::errc::file_exists);
     }
-    offset += static_cast<std::size_t>(byte_count);
   }
+  if (!error && is_file_corrupt_) {
+    error = rename_corrupt_file();
+  }
+  if (error) {
+    return error;
+  }
+  const std::string new_path = path_.string() + ".new";
+  FileDescriptor file(open(new_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, file_mode));
+  std::size_t offset = 0;
+  error = file.is_open() ? write_bytes(file, image_, offset, image_.size()) : get_last_error();
+  error = error ? error : check_result(fdatasync(file.get()));
+  error = error ? error : set_unsynced_marker(true);
+  error = error ? error : check_result(std::rename(new_path.c_str(), path_.c_str()));
+  if (error) {
+    unlink(new_path.c_str());
+    return error;
+  }
+  file_ = std::move(file);
+  has_current_file_ = has_unsynced_writes_ = true;
+  unsynced_directories_.push_back(path_.parent_path());
   return {};
 }
 
-std::error_code StateStore::sync() {
-  if (!file_.is_open()) {
-    // Creation is part of the sync, because a full disk can refuse it.
-    file_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-    if (!file_.is_open()) {
-      return get_last_error();
-    }
-  }
+std::error_code StateStore::update_file(std::vector<ByteRange>& written_ranges) {
+  std::error_code error = dirty_pages_.any() ? set_unsynced_marker(true) : std::error_code();
   // One system call for each run of adjacent dirty pages.
-  for (std::size_t page = 0; page < dirty_pages_.size(); ++page) {
-    const std::size_t first_page = page;
+  for (std::size_t page = 0; !error && page < dirty_pages_.size(); ++page) {
+    const std::size_t first_offset = page * page_bytes;
     while (page < dirty_pages_.size() && dirty_pages_[page]) {
       ++page;
     }
-    if (const std::error_code error = write_pages(first_page, page)) {
-      return error;
+    std::size_t offset = first_offset;
+    error = write_bytes(file_, image_, offset, page * page_bytes);
+    if (offset > first_offset) {
+      written_ranges.push_back({first_offset, offset - first_offset});
     }
   }
-  // Linux marks pages clean after a failed writeback, so `dirty_pages_` must outlast a failure.
-  if (fdatasync(file_.get()) != 0) {
-    return get_last_error();
-  }
+  return error ? error : check_result(fdatasync(file_.get()));
+}
+
+std::error_code StateStore::sync_directories() {
   for (; !unsynced_directories_.empty(); unsynced_directories_.pop_back()) {
     const FileDescriptor directory(
         open(unsynced_directories_.back().c_str(), O_RDONLY | O_CLOEXEC));
@@ -225,8 +270,48 @@ std::error_code StateStore::sync() {
       return get_last_error();
     }
   }
-  dirty_pages_.reset();
   return {};
+}
+
+std::error_code StateStore::undo_writes(std::span<const ByteRange> written_ranges) {
+  synced_image_.resize(image_.size());
+  for (ByteRange range : written_ranges) {
+    if (const std::error_code error =
+            write_bytes(file_, synced_image_, range.offset, range.offset + range.byte_count)) {
+      return error;
+    }
+  }
+  return {};
+}
+
+std::error_code StateStore::sync() {
+  if (read_error_) {
+    return read_error_;
+  }
+  if (has_current_file_ && !file_.is_open() && directory_.is_open()) {
+    file_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_CLOEXEC));
+    if (!file_.is_open() && errno != ENOENT) {
+      return get_last_error();
+    }
+    // A copy from a backup may be readable by others. Not all file systems have modes.
+    fchmod(file_.get(), file_mode);
+  }
+  std::vector<ByteRange> written_ranges;
+  std::error_code error =
+      is_file_at_path(file_, path_) ? update_file(written_ranges) : replace_file();
+  error = error ? error : sync_directories();
+  if (error) {
+    has_unsynced_writes_ = undo_writes(written_ranges) || has_unsynced_writes_;
+  } else {
+    has_unsynced_writes_ = false;
+    synced_image_ = image_;
+    dirty_pages_.reset();
+  }
+  if (!has_unsynced_writes_) {
+    // A marker that stays set only delays what the next process shows.
+    std::ignore = set_unsynced_marker(false);
+  }
+  return error;
 }
 
 }  // namespace ridgeline

@@ -19,17 +19,19 @@ namespace ridgeline {
 /// touches the disk. `sync` may run on another thread, concurrently with `read` but not `write`.
 ///
 /// `state.bin` holds one header page and then the storage. The header has a format version and a
-/// checksum, and names the incident and the radio. A second block in that page lists the
-/// parameters that give the stored positions their meaning. The protocol checksums its own records.
+/// checksum, and names the incident, the radio and the parameters that give the stored positions
+/// their meaning. The protocol checksums its own records. The file `unsynced` is empty unless
+/// `state.bin` may read differently than it did at the last successful sync.
 class StateStore {
  public:
   static constexpr std::size_t page_bytes = 4096;
   static constexpr std::string_view file_name = "state.bin";
 
-  /// Creates and locks `directory`. A file with a corrupt header is renamed, and the storage starts
-  /// empty. Throws `InputError` if another process holds the lock, or if the state belongs to
-  /// another format version, incident or radio, or has other `parameters`. A state without that
-  /// block, as earlier releases wrote it, adopts `parameters`.
+  /// Creates and locks `directory`, and reads the file. One with a corrupt header is renamed, and
+  /// the storage starts empty. Throws `InputError` if the path or its permissions are wrong, if
+  /// another process holds the lock, or if the state belongs to a later format version, to another
+  /// incident or radio, or has other `parameters`. A failing disk only fails `sync`. A file that
+  /// could not be read is never overwritten.
   StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
              std::string_view protocol_name, std::span<const SettingValue> parameters = {});
 
@@ -37,19 +39,40 @@ class StateStore {
   void write(std::size_t offset, std::span<const std::uint8_t> bytes);
   /// Makes all earlier writes durable. After an error, the next call writes them again.
   [[nodiscard]] std::error_code sync();
+  /// True if the last process stopped during a sync, whose writes may be readable but not durable.
+  [[nodiscard]] bool has_loaded_unsynced_writes() const { return has_loaded_unsynced_writes_; }
 
  private:
-  void lock_directory(const std::filesystem::path& directory);
-  void load_file(const std::string& expected_header);
-  /// Returns the text from `file_offset` to the next zero byte of the header page.
-  [[nodiscard]] std::string read_text(std::size_t file_offset) const;
-  void write_text(std::size_t file_offset, const std::string& text);
+  struct ByteRange {
+    std::size_t offset = 0;
+    std::size_t byte_count = 0;
+  };
+
+  [[nodiscard]] std::error_code lock_directory();
+  [[nodiscard]] std::error_code read_file();
+  [[nodiscard]] std::error_code rename_corrupt_file();
   void write_image(std::size_t file_offset, std::span<const std::uint8_t> bytes);
-  [[nodiscard]] std::error_code write_pages(std::size_t first_page, std::size_t end_page);
+  [[nodiscard]] std::error_code set_unsynced_marker(bool is_set) const;
+  /// Atomically replaces the file with `image_`.
+  [[nodiscard]] std::error_code replace_file();
+  /// Syncs the dirty pages, and appends the ranges that it has changed to `written_ranges`.
+  [[nodiscard]] std::error_code update_file(std::vector<ByteRange>& written_ranges);
+  [[nodiscard]] std::error_code sync_directories();
+  /// Restores `synced_image_`, so that the next process does not read the writes of a failed sync.
+  [[nodiscard]] std::error_code undo_writes(std::span<const ByteRange> written_ranges);
 
   std::filesystem::path path_;
   FileDescriptor directory_;
   FileDescriptor file_;
+  /// Why the file could not be read. It fails every sync.
+  std::error_code read_error_;
+  bool is_file_corrupt_ = false;
+  /// The file was read, and has the current version.
+  bool has_current_file_ = false;
+  bool has_loaded_unsynced_writes_ = false;
+  /// The file may read differently than at the last successful sync.
+  bool has_unsynced_writes_ = false;
+  std::vector<std::uint8_t> synced_image_;
   /// Content of the file, as a whole number of pages. It grows with the highest offset written.
   std::vector<std::uint8_t> image_;
   std::bitset<storage_capacity_bytes / page_bytes + 1> dirty_pages_;

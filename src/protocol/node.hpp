@@ -80,12 +80,16 @@ class Platform {
   virtual std::uint64_t get_random() = 0;
 
   /// Reads from storage of `storage_capacity_bytes`. Bytes that were never written read as 0.
+  /// The node also reads during a sync, and in `Node::get_view`.
   virtual void read_storage(std::size_t offset, std::span<std::uint8_t> bytes) = 0;
   /// A crash may lose or tear the write until a later sync completes.
   virtual void write_storage(std::size_t offset, std::span<const std::uint8_t> bytes) = 0;
   /// Starts a sync of all earlier writes, which ends with `Node::handle_sync_result`.
   /// The node neither writes nor starts another sync until then.
   virtual void start_sync() = 0;
+  /// True if, at the boot, storage may return writes that no successful sync followed. That takes a
+  /// write cache that outlives the node, such as an operating system's.
+  virtual bool may_have_unsynced_writes() { return false; }
 
   /// Appends to the radio's own log, before the report is transmitted: its sample at
   /// `confirmed_time_s` is `fix`, or is within the error bound of the prediction from `fix`.

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "baselines/registry.hpp"
 #include "daemon/key_file.hpp"
 #include "daemon/state_store.hpp"
@@ -10,28 +12,37 @@
 namespace ridgeline {
 namespace {
 
-constexpr std::int64_t incident_start_unix_s = 1'799'471'108;
 constexpr std::int64_t restart_s = 210;
 constexpr std::int64_t view_time_s = 400;
 
-/// Opens copies of the state directories that commit fe364f0 wrote.
-class ReleasedStateTest : public testing::Test {
+struct Release {
+  std::string commit;
+  std::int64_t incident_start_unix_s = 0;
+};
+
+void PrintTo(const Release& release, std::ostream* stream) { *stream << release.commit; }
+
+const Release first_release{"fe364f0", 1'799'471'108};
+const Release second_release{"81be83c", 1'799'510'691};
+
+/// Opens copies of the state directories that a released commit wrote.
+class ReleasedStateTest : public testing::TestWithParam<Release> {
  protected:
   void SetUp() override {
-    std::filesystem::copy(fixture_directory / "state-fe364f0", directory.get_path(),
+    std::filesystem::copy(fixture_directory / ("state-" + GetParam().commit), directory.get_path(),
                           std::filesystem::copy_options::recursive);
   }
 
   /// Restarts `radio` alone, saves what it stores, and returns its map at `view_time_s`.
   std::vector<MapEntry> restart_radio(RadioId radio, std::vector<std::string> overrides = {}) {
     overrides.emplace_back("duration_s=3600");
-    const Provisioning provisioning =
-        make_provisioning(load_scenario(fixture_directory / "scenario.toml", overrides), radio,
-                          read_key_file(fixture_directory / "test.key"), incident_start_unix_s);
+    const Provisioning provisioning = make_provisioning(
+        load_scenario(fixture_directory / "scenario.toml", overrides), radio,
+        read_key_file(fixture_directory / "test.key"), GetParam().incident_start_unix_s);
     const Protocol protocol(default_protocol_name);
     StateStore store(directory.get_path() / std::to_string(radio), provisioning,
                      protocol.get_name(), protocol.list_stored_parameters(provisioning));
-    harness::Bytes image(StateStore::page_bytes);
+    harness::Bytes image(2 * StateStore::page_bytes);
     store.read(0, image);
     harness::MemoryPlatform platform(1);
     platform.replace_storage(image);
@@ -45,6 +56,7 @@ class ReleasedStateTest : public testing::Test {
 
   const std::filesystem::path fixture_directory = FIXTURE_DIRECTORY;
   TemporaryDirectory directory;
+  const std::filesystem::path first_path = directory.get_path() / "0" / StateStore::file_name;
 };
 
 /// The expected values are from the run's `views.csv`, or for radio 1 from its stored cell (157,
@@ -57,7 +69,7 @@ void expect_last_known(const MapEntry& entry, IncidentTimeS fix_time_s, Position
   EXPECT_EQ(entry.age_ms / 1000, view_time_s - confirmed_time_s);
 }
 
-TEST_F(ReleasedStateTest, PositionsAndFlagsSurviveTheUpgradeAndTheNextRestart) {
+TEST_P(ReleasedStateTest, PositionsAndFlagsSurviveTheUpgradeAndTheNextRestart) {
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
     const std::vector<MapEntry> view = restart_radio(0);
     expect_last_known(view[1], 200, {119'715, 19'701}, 200);
@@ -67,7 +79,7 @@ TEST_F(ReleasedStateTest, PositionsAndFlagsSurviveTheUpgradeAndTheNextRestart) {
   }
 }
 
-TEST_F(ReleasedStateTest, OwnEmergencySurvivesTheUpgradeAndTheNextRestart) {
+TEST_P(ReleasedStateTest, OwnEmergencySurvivesTheUpgradeAndTheNextRestart) {
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
     const std::vector<MapEntry> view = restart_radio(2);
     expect_last_known(view[0], 15, {0, 0}, 195);
@@ -75,11 +87,33 @@ TEST_F(ReleasedStateTest, OwnEmergencySurvivesTheUpgradeAndTheNextRestart) {
   }
 }
 
-TEST_F(ReleasedStateTest, FirstUseBindsTheOrigin) {
+TEST_P(ReleasedStateTest, FirstUseBindsTheOrigin) {
   restart_radio(0);
   EXPECT_THAT([&] { restart_radio(0, {"origin.latitude_deg=39.51"}); },
               throws_input_error("the state has origin.latitude_deg=39.5,"));
 }
+
+/// Both releases refuse a header whose first line differs from theirs.
+TEST_P(ReleasedStateTest, UpgradeChangesTheVersion) {
+  restart_radio(0);
+  std::string line;
+  std::getline(std::ifstream(first_path), line);
+  EXPECT_EQ(line, "ridgeline_state_version=2");
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedStateTest,
+                         testing::Values(first_release, second_release));
+
+using ParameterBlockTest = ReleasedStateTest;
+
+TEST_P(ParameterBlockTest, DamagedBlockAdoptsNoOtherOrigin) {
+  std::fstream(first_path, std::ios::in | std::ios::out).seekp(1100).put('#');
+  EXPECT_THAT([&] { restart_radio(0, {"origin.latitude_deg=39.51"}); },
+              throws_input_error("the state has origin.latitude_deg=39.5,"));
+  expect_last_known(restart_radio(0)[2], 10, {240'120, 0}, 190);
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, ParameterBlockTest, testing::Values(second_release));
 
 }  // namespace
 }  // namespace ridgeline

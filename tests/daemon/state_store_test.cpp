@@ -5,12 +5,10 @@
 #include <csignal>
 #include <fstream>
 
-#include "daemon/fixtures.hpp"
+#include "daemon/state_store_fixture.hpp"
 
 namespace ridgeline {
 namespace {
-
-using Bytes = std::vector<std::uint8_t>;
 
 /// Makes writes beyond `byte_count` fail, as a full disk does.
 class FileSizeLimit {
@@ -25,33 +23,6 @@ class FileSizeLimit {
 
  private:
   rlimit original_limit_{};
-};
-
-class StateStoreTest : public testing::Test {
- public:
-  StateStoreTest() {
-    provisioning.radio_id = 3;
-    provisioning.radio_count = 10;
-  }
-
-  [[nodiscard]] StateStore open_store() const { return {directory, provisioning, "ridgeline"}; }
-
-  void store_durably(std::size_t offset, const Bytes& bytes) const {
-    StateStore store = open_store();
-    store.write(offset, bytes);
-    ASSERT_FALSE(store.sync());
-  }
-
-  [[nodiscard]] Bytes read_after_restart(std::size_t offset, std::size_t byte_count) const {
-    Bytes bytes(byte_count, 0xEE);
-    open_store().read(offset, bytes);
-    return bytes;
-  }
-
-  TemporaryDirectory parent_directory;
-  std::filesystem::path directory = parent_directory.get_path() / "state" / "3";
-  std::filesystem::path path = directory / StateStore::file_name;
-  Provisioning provisioning;
 };
 
 TEST_F(StateStoreTest, KeepsSyncedWritesAndReadsZeroElsewhere) {
@@ -106,17 +77,17 @@ TEST_F(StateStoreTest, RefusesAndKeepsTheStateOfAnotherRadioOrIncident) {
   EXPECT_EQ(read_after_restart(0, 1), Bytes{9});
 }
 
-TEST_F(StateStoreTest, AdoptsParametersOnceAndThenRefusesOthers) {
+TEST_F(StateStoreTest, RefusesOtherParameters) {
   const auto open_with_origin = [&](double latitude_deg) {
     const std::array parameters = {SettingValue{"origin.latitude_deg", latitude_deg}};
+    StateStore store(directory, provisioning, "ridgeline", parameters);
     Bytes bytes(1);
-    StateStore(directory, provisioning, "ridgeline", parameters).read(0, bytes);
+    store.read(0, bytes);
+    store.write(0, Bytes{9});
+    EXPECT_FALSE(store.sync());
     return bytes;
   };
-  store_durably(0, {9});
-  // A torn parameter block counts as absent.
-  std::fstream(path, std::ios::in | std::ios::out).seekp(1030).put('#');
-  EXPECT_EQ(open_with_origin(39.5), Bytes{9});
+  open_with_origin(39.5);
   EXPECT_THAT([&] { open_with_origin(39.51); },
               throws_input_error("the state has origin.latitude_deg=39.5, but this radio has "
                                  "origin.latitude_deg=39.51"));

@@ -1,6 +1,7 @@
 // Conditional frames: the schedule, and what a node does with their results.
 #include <gtest/gtest.h>
 
+#include "protocol/harness/verified_clock.hpp"
 #include "protocol/mesh_test.hpp"
 #include "protocol/platform/budget_guard.hpp"
 #include "protocol/wire/frame_link.hpp"
@@ -40,11 +41,13 @@ TEST(ListenBeforeTalk, FramesAroundTheRootsSlotEndBeforeTheNextIsBuilt) {
 class ConditionalFrameTest : public testing::Test {
  protected:
   void SetUp() override {
+    clock.restore_record({.reserved_s = 3});
     clock.update({.unix_time_s = incident_start_unix_s + 4,
                   .local_time_us = 500'000,
                   .position = {},
                   .velocity = {},
                   .accuracy_cm = 500});
+    verify_and_reserve(clock, 500'000);
     budget.update_energy(500'000, 4);
     platform.on_transmit = [this](const Transmission& frame) { transmission = frame; };
     now_us = link.get_submit_time_us(slot);

@@ -51,6 +51,43 @@ TEST(StorageFormatTest, Version1ImageIsRecovered) {
   EXPECT_TRUE(view[2].has_emergency);
 }
 
+TEST(StorageFormatTest, MigrationSurvivesTornWritesInEachOfItsSyncs) {
+  for (std::uint64_t seed = 0; seed < 90; ++seed) {
+    MemoryPlatform platform(seed);
+    platform.replace_storage(version_1_image);
+    // Two boots end in their first, second or third sync. Later syncs overwrite version 1.
+    for (const std::uint64_t completed_count : {seed % 3, seed / 3 % 3}) {
+      const auto node = create_node(make_provisioning(3), {}, platform);
+      node->handle_boot(0);
+      for (std::uint64_t index = 0; index < completed_count; ++index) {
+        node->handle_emergency(0, index == 0);
+        node->handle_sync_result(0, platform.complete_sync());
+      }
+      ASSERT_TRUE(platform.is_sync_pending());
+      platform.lose_power(/*is_torn=*/true);
+    }
+    NodeDriver driver(make_provisioning(3), platform, /*boot_s=*/200);
+    driver.run_until(320 * microseconds_per_second);
+    const std::span<const MapEntry> view = driver.get_view();
+    EXPECT_EQ(view[1].age_ms / 1000, 320U - 110) << "seed=" << seed;
+    EXPECT_EQ(view[2].age_ms / 1000, 320U - 115) << "seed=" << seed;
+    EXPECT_TRUE(view[2].has_emergency) << "seed=" << seed;
+  }
+}
+
+TEST(StorageFormatTest, BothCopiesOfTheLargestRosterFit) {
+  MemoryPlatform platform(1);
+  const Provisioning provisioning = make_provisioning(max_radio_count);
+  const core::Context context(provisioning, core::resolve_settings(provisioning, {}), platform);
+  for (const IncidentTimeS time_s : {3, 2, 1}) {
+    core::TrackStore store(context);
+    store.scan_records();
+    store.write_record(max_radio_count - 1, {.track = {time_s, time_s}});
+    store.scan_records();
+    EXPECT_EQ(store.load_record(max_radio_count - 1).track.fix_time_s, time_s);
+  }
+}
+
 /// Returns the track of `subject` that a radio of a large roster loads from `platform`.
 core::Track load_track(MemoryPlatform& platform, RadioId subject, double error_bound_m) {
   const Provisioning provisioning = make_provisioning(2000);
@@ -58,9 +95,9 @@ core::Track load_track(MemoryPlatform& platform, RadioId subject, double error_b
   const core::Context context(provisioning, core::resolve_settings(provisioning, settings),
                               platform);
   core::TrackStore store(context);
-  const core::StoredRecord record = store.load(subject);
-  store.write(subject, record);
-  return record.track;
+  store.scan_records();
+  store.migrate_records();
+  return store.load_record(subject).track;
 }
 
 TEST(StorageFormatTest, ConfirmationUnderAWiderBoundKeepsItsSlack) {

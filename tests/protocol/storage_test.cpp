@@ -4,6 +4,7 @@
 
 #include "protocol/harness/frame_codec.hpp"
 #include "protocol/mesh_test.hpp"
+#include "protocol/state/stored_record.hpp"
 
 namespace ridgeline::harness {
 namespace {
@@ -113,6 +114,10 @@ TEST_F(StorageTest, DamagedByteNeverYieldsAWrongEntry) {
   }
   int recovered_count = 0;
   for (std::size_t offset = 0; offset < storage.size(); offset += 3) {
+    // Each of the two copies starts a page.
+    if (offset % 4096 >= mesh.get_radio_count() * core::stored_record_bytes) {
+      continue;
+    }
     SCOPED_TRACE(testing::Message() << "offset=" << offset);
     Bytes damaged = storage;
     damaged[offset] ^= 1U << (offset % 8);
@@ -186,7 +191,12 @@ TEST_P(OldStorageTest, DoesNotStandInForATrackWhoseSyncFails) {
   observer_radio.is_view_checked = false;
   restart_radio(observer, 1, old_storage);
   observer_radio.platform.is_sync_failing = true;
-  mesh.run_until(700, [&] { ASSERT_EQ(get_subject_entry().status, EntryStatus::unknown); });
+  mesh.run_until(700, [&] {
+    const MapEntry entry = get_subject_entry();
+    ASSERT_TRUE(entry.status == EntryStatus::unknown ? mesh.get_time_s() < 541
+                                                     : entry.fix_time_s == newest_fix_s)
+        << "time_s=" << mesh.get_time_s();
+  });
   observer_radio.platform.is_sync_failing = false;
   mesh.run_until(705);
   EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
@@ -195,9 +205,9 @@ TEST_P(OldStorageTest, DoesNotStandInForATrackWhoseSyncFails) {
 
 TEST_F(StorageTest, OnlyALaterBootWithoutStorageIsStoredAsALoss) {
   const auto has_stored_loss = [&] {
-    constexpr std::size_t flags_offset = 28;
+    constexpr std::size_t flags_offset = 36;
     const Bytes storage = observer_radio.platform.get_durable_storage();
-    return ((storage.at(flags_offset) | storage.at(flags_offset + 40)) & 4U) != 0;
+    return ((storage.at(flags_offset) | storage.at(flags_offset + 4096)) & 4U) != 0;
   };
   mesh.run_until(100);
   EXPECT_FALSE(has_stored_loss());

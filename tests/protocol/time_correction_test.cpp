@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "protocol/harness/test_mesh.hpp"
+#include "protocol/harness/time_error.hpp"
 #include "protocol/platform/gnss_clock.hpp"
 
 namespace ridgeline::harness {
@@ -12,16 +13,6 @@ namespace {
 /// The promised time from a correction until the radio is live on other maps.
 constexpr int recovery_timeout_s = 60;
 constexpr int never_s = 100'000;
-
-/// Adds `offset_s` to the radio's GNSS time until `correction_s`. Its own map then has no true
-/// time, and so is not checked.
-void add_time_error(TestMesh& mesh, RadioId radio, int offset_s, int correction_s) {
-  mesh.get_radio(radio).is_view_checked = false;
-  mesh.get_radio(radio).filter_sample = [=](GnssSample sample) {
-    sample.unix_time_s += sample.unix_time_s - incident_start_unix_s < correction_s ? offset_s : 0;
-    return sample;
-  };
-}
 
 /// The parameters are the time error and the time of its correction, which covers a round's phases.
 class TimeCorrectionTest : public testing::TestWithParam<std::tuple<int, int>> {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "protocol/harness/test_mesh.hpp"
+#include "protocol/harness/verified_clock.hpp"
 #include "protocol/vacant_slot_sender.hpp"
 
 namespace ridgeline::core {
@@ -26,7 +27,7 @@ class VacantSlotTest : public testing::Test {
   VacantSlotTest() {
     platform.set_listening(true);
     update_clock();
-    state.clock.verify(get_local_time_us(), 0);
+    harness::verify_and_reserve(state.clock, get_local_time_us());
     state.view.check_storage_age();
     state.backbone.set_suspended(true);
   }

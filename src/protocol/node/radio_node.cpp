@@ -14,6 +14,10 @@ constexpr std::int64_t commit_lead_us = 7000;
 constexpr LocalTimeUs earliest_sample_us = -1000;
 /// A tick that is later than this ends a pause.
 constexpr std::int64_t min_pause_us = 5 * microseconds_per_second;
+/// After this, frames and flags no longer wait for a sync in progress.
+constexpr std::int64_t overdue_sync_us = 2 * microseconds_per_second;
+/// After this, it counts as failed for tracks too.
+constexpr std::int64_t hung_sync_us = 30 * microseconds_per_second;
 
 }  // namespace
 
@@ -24,41 +28,49 @@ RadioNode::RadioNode(const Provisioning& provisioning, const Settings& settings,
 
 void RadioNode::handle_boot(LocalTimeUs now_us) {
   radio_.context.platform.set_listening(true);
-  radio_.view.load_storage();
-  radio_.clock.restore_backward_step(radio_.view.load_backward_step());
+  radio_.clock.restore_record(radio_.view.load_storage());
   for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
     radio_.clock.record_stored_time(radio_.table[subject].track.confirmed_time_s);
   }
   radio_.emergency.load_notice();
+  radio_.emergency.set_durable_notice(radio_.view.load_durable_own_notice());
+  radio_.emergency.record_sync_start();
+  start_commit(now_us);
   plan_tick(now_us);
 }
 
-void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, bool is_aboard) {
-  const Context& context = radio_.context;
-
-  const BackwardStep previous_step = radio_.clock.get_backward_step();
-  const GnssClock::Update update = sample.local_time_us < earliest_sample_us
-                                       ? GnssClock::Update::refused
-                                       : radio_.clock.update(sample);
+bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample) {
+  GnssClock& clock = radio_.clock;
+  const bool could_repeat_time = clock.may_repeat_time();
+  const IncidentTimeUs previous_time_us = clock.has_time() ? clock.get_time_us(now_us) : 0;
+  const GnssClock::Update update =
+      sample.local_time_us < earliest_sample_us ? GnssClock::Update::refused : clock.update(sample);
   if (update == GnssClock::Update::refused) {
-    context.platform.count_refusal(Refusal::gnss_time, 1);
-    return;
+    return false;
   }
   last_sample_us_ = now_us;
-  if (radio_.clock.get_backward_step() != previous_step) {
-    radio_.view.store_backward_step();
-  }
-  if (update == GnssClock::Update::stepped) {
-    radio_.view.reset_own_entry();
+  // No step may build on a report with a wrong time, or with one that an earlier boot has used.
+  if (update != GnssClock::Update::accepted || (could_repeat_time && !clock.may_repeat_time())) {
+    radio_.view.restart_own_chain();
+    cycle_observation_ = {};
   }
   if (update != GnssClock::Update::accepted) {
     filter_.reset();
-    cycle_observation_ = {};
-    radio_.table.set_backward_step_time(radio_.clock.get_backward_step().time_s);
+    radio_.view.record_clock_shift(clock.get_time_us(now_us) - previous_time_us);
+    radio_.table.set_backward_step_time(clock.get_backward_step().time_s);
     handle_clock_step(now_us);
     run_tick(now_us);
   }
   update_action_time(now_us, update != GnssClock::Update::accepted);
+  return true;
+}
+
+void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, bool is_aboard) {
+  const Context& context = radio_.context;
+  if (!update_clock(now_us, sample)) {
+    context.platform.count_refusal(Refusal::gnss_time, 1);
+    return;
+  }
   const auto time_s =
       static_cast<IncidentTimeS>(sample.unix_time_s - context.provisioning.incident_start_unix_s);
   if (!filter_.add_sample(time_s, sample, is_aboard)) {
@@ -72,7 +84,11 @@ void RadioNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
   if (flags_.receive_frame(now_us, frame.payload)) {
     return;
   }
+  const bool had_shared_time = radio_.clock.has_shared_time();
   if (const std::optional<OpenedFrame> opened = radio_.link.open(now_us, frame)) {
+    if (!had_shared_time) {
+      request_commit(now_us);
+    }
     receive_frame(now_us, *opened, frame.rssi_dbm);
   }
 }
@@ -87,11 +103,19 @@ void RadioNode::handle_timeout(LocalTimeUs now_us) {
   }
 }
 
-void RadioNode::handle_sync_result(LocalTimeUs /*now_us*/, bool is_durable) {
+void RadioNode::handle_sync_result(LocalTimeUs now_us, bool is_durable) {
+  const bool had_writes = radio_.view.has_synced();
   radio_.view.finish_commit(is_durable);
-  radio_.emergency.record_sync_result(is_durable);
-  if (std::exchange(has_unsaved_emergency_, false)) {
-    start_commit();
+  // The loaded notice waits for the first sync that succeeds.
+  if (radio_.view.has_synced()) {
+    radio_.emergency.record_sync_result(is_durable);
+  }
+  if (had_writes || !is_durable) {
+    radio_.clock.get_reservation().record_sync_result(is_durable &&
+                                                      now_us - commit_start_us_ < overdue_sync_us);
+  }
+  if (std::exchange(is_commit_requested_, false)) {
+    start_commit(now_us);
   }
 }
 
@@ -105,20 +129,47 @@ void RadioNode::handle_transmit_result(LocalTimeUs /*now_us*/, LocalTimeUs start
 void RadioNode::handle_emergency(LocalTimeUs now_us, bool is_raised) {
   radio_.emergency.handle_request(is_raised, get_verified_time_s(now_us));
   flags_.announce_request(now_us);
-  has_unsaved_emergency_ = radio_.view.is_committing();
-  if (!has_unsaved_emergency_) {
-    start_commit();
-  }
+  request_commit(now_us);
   handle_notice_change(now_us);
 }
 
-void RadioNode::start_commit() {
-  radio_.emergency.record_sync_start();
+void RadioNode::start_commit(LocalTimeUs now_us) {
+  radio_.view.store_clock_record(radio_.clock.update_record(now_us));
+  if (radio_.view.has_synced()) {
+    radio_.emergency.record_sync_start();
+    radio_.clock.get_reservation().record_sync_start();
+  }
+  commit_start_us_ = now_us;
   radio_.view.start_commit();
 }
 
+void RadioNode::request_commit(LocalTimeUs now_us) {
+  is_commit_requested_ = radio_.view.is_committing();
+  if (!is_commit_requested_) {
+    start_commit(now_us);
+  }
+}
+
+void RadioNode::update_storage(LocalTimeUs now_us) {
+  MapView& view = radio_.view;
+  if (!view.is_committing()) {
+    view.store_clock_record(radio_.clock.update_record(now_us));
+    if (radio_.table.has_changes() || !view.has_synced()) {
+      start_commit(now_us);
+    }
+    return;
+  }
+  if (now_us - commit_start_us_ >= overdue_sync_us) {
+    radio_.clock.get_reservation().record_sync_result(false);
+    view.show_unsynced_notices();
+  }
+  if (now_us - commit_start_us_ >= hung_sync_us) {
+    view.show_unsynced_tracks();
+  }
+}
+
 std::optional<IncidentTimeS> RadioNode::get_verified_time_s(LocalTimeUs now_us) const {
-  if (!radio_.clock.is_verified() || radio_.clock.is_contradicted()) {
+  if (!radio_.clock.has_shared_time() || radio_.clock.is_contradicted()) {
     return std::nullopt;
   }
   return static_cast<IncidentTimeS>(radio_.clock.get_time_us(now_us) / microseconds_per_second);
@@ -172,9 +223,7 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
     radio_.emergency.handle_verified_time(*now_s);
   }
   flags_.update_timers(now_us);
-  if (radio_.table.has_changes() && !radio_.view.is_committing()) {
-    start_commit();
-  }
+  update_storage(now_us);
   if (!radio_.clock.has_time()) {
     radio_.budget.update_energy(now_us, std::nullopt);
     return;

@@ -52,7 +52,12 @@ class RadioNode : public Node {
 
   void run_tick(LocalTimeUs now_us);
   void plan_tick(LocalTimeUs now_us);
-  void start_commit();
+  void start_commit(LocalTimeUs now_us);
+  /// Commits now, or as soon as the sync in progress ends.
+  void request_commit(LocalTimeUs now_us);
+  void update_storage(LocalTimeUs now_us);
+  /// Returns false if the clock refuses the sample's time.
+  bool update_clock(LocalTimeUs now_us, const GnssSample& sample);
   /// Returns the time by which emergency requests are ordered, if the clock is verified.
   [[nodiscard]] std::optional<IncidentTimeS> get_verified_time_s(LocalTimeUs now_us) const;
 
@@ -64,8 +69,8 @@ class RadioNode : public Node {
   /// Once a second the node commits its changes and checks its energy.
   LocalTimeUs tick_us_ = 0;
   LocalTimeUs last_sample_us_ = 0;
-  /// The flag has changed during a sync, and is committed as soon as that ends.
-  bool has_unsaved_emergency_ = false;
+  LocalTimeUs commit_start_us_ = 0;
+  bool is_commit_requested_ = false;
 };
 
 }  // namespace ridgeline::core

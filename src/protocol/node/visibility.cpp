@@ -29,6 +29,9 @@ VisibilityFault find_visibility_fault(const RadioState& state, const Observation
   if (!clock.has_frame_since(now_us - neighbor_timeout_us)) {
     return VisibilityFault::no_neighbors;
   }
+  if (clock.may_repeat_time()) {
+    return VisibilityFault::clock_uncertain;
+  }
   // Only the samples of the radio's report seconds are sent, and a receiver may omit those.
   const IncidentTimeS report_time_s =
       state.table[state.context.get_own_id()].track.confirmed_time_s;

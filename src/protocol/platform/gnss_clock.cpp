@@ -20,9 +20,6 @@ constexpr std::int64_t stale_age_us = std::int64_t{stale_age_ms} * 1000;
 /// jitter, or the crystal drifts more than provisioned. Frames cannot arbitrate such a difference,
 /// because they are authenticated under either mapping.
 constexpr std::int64_t max_correction_us = 5000;
-/// Receivers that do not know all leap seconds yet are up to 18 s ahead, and many by the same
-/// amount. So other radios' frames are no evidence against a backward shift of this size.
-constexpr std::int64_t max_leap_error_us = 20 * microseconds_per_second;
 
 }  // namespace
 
@@ -30,7 +27,8 @@ GnssClock::GnssClock(const Provisioning& provisioning)
     : incident_start_unix_s_(provisioning.incident_start_unix_s),
       incident_duration_s_(provisioning.incident_duration_s),
       time_error_us_(static_cast<std::int64_t>(std::ceil(provisioning.gnss.time_error_us))),
-      drift_(provisioning.gnss.drift_ppm / (1e6 - provisioning.gnss.drift_ppm)) {}
+      drift_(provisioning.gnss.drift_ppm / (1e6 - provisioning.gnss.drift_ppm)),
+      reservation_(provisioning.transmit_lead_us) {}
 
 GnssClock::Update GnssClock::update(const GnssSample& sample) {
   last_input_us_ = sample.local_time_us;
@@ -42,10 +40,6 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
   const IncidentTimeUs time_us =
       (sample.unix_time_s - incident_start_unix_s_) * microseconds_per_second;
   const Mapping mapping{time_us - sample.local_time_us, sample.local_time_us};
-  if (!last_verified_ && time_us < stored_time_us_) {
-    // The earlier boot may have transmitted after the stored time.
-    earliest_step_us_ = stored_time_us_ + stale_age_us;
-  }
   if (!current_ && !check_step_time(mapping)) {
     return Update::refused;
   }
@@ -69,16 +63,23 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
     record_use(time_us);
   }
   current_ = mapping;
+  may_repeat_time_ = time_us < reservation_.get_first_unused_us(mapping.offset_us);
   candidate_count_ = 0;
   slot_correction_us_ = 0;
   return result;
 }
 
 bool GnssClock::check_step_time(const Mapping& sample) {
+  IncidentTimeUs earliest_us = earliest_step_us_;
+  if (contradicts_storage(sample)) {
+    // Storage of version 1 has no bound, and its radio may have transmitted after the stored time.
+    const IncidentTimeUs bound_us = reservation_.get_restored_us();
+    earliest_us = std::max(
+        {earliest_us, bound_us, stored_time_us_ + (bound_us > 0 ? step_margin_us : stale_age_us)});
+  }
   const std::int64_t remaining_us =
-      std::max<std::int64_t>(0, earliest_step_us_ - sample.sampled_us - sample.offset_us);
-  lockout_remaining_s_ = static_cast<IncidentTimeS>((remaining_us + microseconds_per_second - 1) /
-                                                    microseconds_per_second);
+      std::max<std::int64_t>(0, earliest_us - sample.sampled_us - sample.offset_us);
+  lockout_remaining_s_ = round_up_to_seconds(remaining_us);
   return remaining_us == 0;
 }
 
@@ -92,17 +93,30 @@ bool GnssClock::accept_shift(const Mapping& sample) {
   candidate_count_ = is_next_sample ? candidate_count_ + 1 : 1;
   is_candidate_confirmed_ = is_candidate_confirmed_ && is_next_sample && candidate_count_ > 1;
   candidate_ = sample;
-  return is_contradicted() && check_step_time(sample) && !has_recent_frame(sample.sampled_us);
+  // Where frames are frequent, a shorter silence shows that no neighbor uses the old time.
+  const bool is_vetoed = has_recent_frame(sample.sampled_us) &&
+                         has_frame_since(sample.sampled_us - 2 * frame_gap_us_);
+  return is_contradicted() && check_step_time(sample) && !is_vetoed;
+}
+
+std::int64_t GnssClock::get_backward_shift_us(const Mapping& sample) const {
+  return last_verified_ && !is_consistent(*last_verified_, sample)
+             ? std::max<std::int64_t>(0, last_verified_->offset_us - sample.offset_us)
+             : 0;
+}
+
+bool GnssClock::contradicts_storage(const Mapping& sample) const {
+  return !last_verified_ && sample.offset_us + get_error_us(sample, 0) < stored_time_us_ &&
+         stored_time_us_ > 0;
 }
 
 void GnssClock::record_step(const Mapping& sample) {
   backward_step_ = verified_backward_step_;
-  if (last_verified_ && sample.offset_us < last_verified_->offset_us &&
-      !is_consistent(*last_verified_, sample)) {
-    backward_step_.size_us += last_verified_->offset_us - sample.offset_us;
+  if (const std::int64_t shift_us = get_backward_shift_us(sample); shift_us > 0) {
+    backward_step_.size_us += shift_us;
     backward_step_.time_s = static_cast<IncidentTimeS>((sample.sampled_us + sample.offset_us) /
                                                        microseconds_per_second);
-  } else if (!last_verified_ && sample.offset_us + get_error_us(sample, 0) < stored_time_us_) {
+  } else if (contradicts_storage(sample)) {
     // This boot began before a stored report's time, so an earlier boot's clock was ahead. The time
     // between the boots is unknown, so only the incident's start bounds the error.
     backward_step_ = {static_cast<IncidentTimeS>(stored_time_us_ / microseconds_per_second) + 1,
@@ -132,12 +146,32 @@ void GnssClock::record_stored_time(IncidentTimeS time_s) {
   stored_time_us_ = std::max(stored_time_us_, time_s * microseconds_per_second);
 }
 
-void GnssClock::restore_backward_step(BackwardStep step) {
-  backward_step_ = verified_backward_step_ = step;
-  record_stored_time(step.time_s);
+void GnssClock::restore_record(const ClockRecord& record) {
+  backward_step_ =
+      verified_backward_step_ = {record.step_time_s, record.step_size_s * microseconds_per_second};
+  reservation_.restore_times(record.reached_s, record.reserved_s);
+  record_stored_time(record.reserved_s > 0 ? record.reached_s : record.step_time_s);
+}
+
+ClockRecord GnssClock::update_record(LocalTimeUs now_us) {
+  if (is_verified_ && !is_contradicted() && !is_abandoned(now_us)) {
+    reservation_.extend_bound(get_time_us(now_us), current_->offset_us);
+  }
+  BackwardStep step = backward_step_;
+  // The radio may stop before it can make the step that its receiver states.
+  if (const std::int64_t shift_us = candidate_count_ > 1 ? get_backward_shift_us(candidate_) : 0;
+      shift_us > 0) {
+    step = {std::max(step.time_s, round_up_to_seconds(earliest_step_us_)),
+            verified_backward_step_.size_us + shift_us};
+  }
+  return {reservation_.get_reached_s(), reservation_.get_reserved_s(), step.time_s,
+          round_up_to_seconds(step.size_us)};
 }
 
 void GnssClock::verify(LocalTimeUs now_us, std::int64_t lateness_us) {
+  const std::int64_t gap_us =
+      is_verified_ ? std::min(now_us - last_frame_us_, recent_frame_us) : recent_frame_us;
+  frame_gap_us_ = std::max(gap_us, frame_gap_us_ - gap_us / 8);
   is_verified_ = true;
   last_verified_ = current_;
   verified_backward_step_ = backward_step_;

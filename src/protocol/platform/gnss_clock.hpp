@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "protocol/platform/schedule.hpp"
+#include "protocol/platform/time_reservation.hpp"
 #include "protocol/provisioning.hpp"
 
 namespace ridgeline::core {
@@ -13,6 +14,17 @@ struct BackwardStep {
   IncidentTimeS time_s = 0;
   std::int64_t size_us = 0;
   friend bool operator==(const BackwardStep&, const BackwardStep&) = default;
+};
+
+/// What a clock passes on to later boots.
+struct ClockRecord {
+  /// See `TimeReservation`.
+  IncidentTimeS reached_s = 0;
+  IncidentTimeS reserved_s = 0;
+  /// The `BackwardStep`, including one that the clock has yet to make.
+  IncidentTimeS step_time_s = 0;
+  IncidentTimeS step_size_s = 0;
+  friend bool operator==(const ClockRecord&, const ClockRecord&) = default;
 };
 
 /// Maps the local clock to incident time, with an error bound, and refuses implausible GNSS times.
@@ -31,8 +43,11 @@ class GnssClock {
   void record_use(IncidentTimeUs time_us);
   /// Records a time from storage that an earlier boot has reached.
   void record_stored_time(IncidentTimeS time_s);
-  /// Adopts the steps of earlier boots. Call before the first sample.
-  void restore_backward_step(BackwardStep step);
+  /// Call before the first sample.
+  void restore_record(const ClockRecord& record);
+  /// Extends the reservation of a verified clock, and returns the values to store.
+  ClockRecord update_record(LocalTimeUs now_us);
+  TimeReservation& get_reservation() { return reservation_; }
 
   /// True while the receiver persistently states another time than the mapping's.
   [[nodiscard]] bool is_contradicted() const;
@@ -61,7 +76,16 @@ class GnssClock {
   [[nodiscard]] IncidentTimeS get_lockout_remaining_s() const { return lockout_remaining_s_; }
   [[nodiscard]] BackwardStep get_backward_step() const { return backward_step_; }
   [[nodiscard]] bool has_time() const { return current_.has_value(); }
-  [[nodiscard]] bool is_verified() const { return is_verified_; }
+  [[nodiscard]] bool is_verified() const { return is_verified_ && !may_repeat_time_; }
+  /// Like `is_verified`, but also true while `may_repeat_time`.
+  [[nodiscard]] bool has_shared_time() const { return is_verified_; }
+  /// True if an earlier boot may have used the last sample's time.
+  [[nodiscard]] bool may_repeat_time() const { return may_repeat_time_; }
+  /// True if a nonce may consist of `time_us`.
+  [[nodiscard]] bool is_usable(IncidentTimeUs time_us) const {
+    return is_verified() && reservation_.is_usable(time_us) &&
+           time_us >= reservation_.get_first_unused_us(current_->offset_us);
+  }
   /// The methods below require `has_time`.
   [[nodiscard]] IncidentTimeUs get_time_us(LocalTimeUs local_us) const {
     return local_us + current_->offset_us;
@@ -97,6 +121,10 @@ class GnssClock {
   bool check_step_time(const Mapping& sample);
   bool accept_shift(const Mapping& sample);
   void record_step(const Mapping& sample);
+  /// Returns by how much `sample` lies before the last verified mapping, or 0.
+  [[nodiscard]] std::int64_t get_backward_shift_us(const Mapping& sample) const;
+  /// True if, by `sample`, this boot began before a stored time. One of the two is then wrong.
+  [[nodiscard]] bool contradicts_storage(const Mapping& sample) const;
 
   std::int64_t incident_start_unix_s_;
   IncidentTimeS incident_duration_s_;
@@ -110,6 +138,8 @@ class GnssClock {
   /// A new mapping must start at or after this time.
   IncidentTimeUs earliest_step_us_ = 0;
   IncidentTimeUs stored_time_us_ = 0;
+  TimeReservation reservation_;
+  bool may_repeat_time_ = false;
   IncidentTimeS lockout_remaining_s_ = 0;
   /// The steps up to `current_`, and those up to `last_verified_`.
   BackwardStep backward_step_;
@@ -119,6 +149,8 @@ class GnssClock {
   std::optional<LocalTimeUs> last_input_us_;
   bool is_verified_ = false;
   LocalTimeUs last_frame_us_ = 0;
+  /// A decaying maximum of the time between authentic frames.
+  std::int64_t frame_gap_us_ = 0;
   std::int64_t slot_correction_us_ = 0;
 };
 

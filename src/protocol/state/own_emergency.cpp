@@ -105,6 +105,13 @@ void OwnEmergency::issue_notice(const Notice& previous, IncidentTimeS min_time_s
   request_.version = notice.get_version();
 }
 
+void OwnEmergency::set_durable_notice(const Notice& notice) {
+  if (notice != get_notice()) {
+    // No request has this number.
+    acknowledged_ = {UINT32_MAX, notice.is_raised, notice.get_version()};
+  }
+}
+
 void OwnEmergency::record_transmission() {
   context_.platform.record_emergency_transmission();
   delivery_ = std::max(delivery_, EmergencyDelivery::sent);

@@ -30,6 +30,8 @@ class OwnEmergency {
   /// frame may be a replay, which is no echo.
   void receive_notice(const Notice& notice, bool is_fresh);
 
+  /// Call after `load_notice`. If that notice is newer than `notice`, it is not yet acknowledged.
+  void set_durable_notice(const Notice& notice);
   void record_transmission();
   /// Call when a sync starts that includes the current notice, and when any sync ends.
   void record_sync_start() { syncing_ = request_; }

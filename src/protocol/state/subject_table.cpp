@@ -149,6 +149,17 @@ void SubjectTable::mark_changed(RadioId subject) {
   }
 }
 
+void SubjectTable::set_backward_step_time(IncidentTimeS time_s) {
+  backward_step_time_s_ = time_s;
+  for (Subject& subject : subjects_) {
+    if (subject.log_time_s != no_time && subject.log_time_s < time_s) {
+      subject.log_time_s = no_time;
+      subject.logged = subject.late = 0;
+      subject.queued = {};
+    }
+  }
+}
+
 StepEntry SubjectTable::make_step_entry(RadioId subject, int index, Cycle cycle) const {
   const Schedule& schedule = context_.schedule;
   const Subject& state = subjects_[subject];

@@ -112,8 +112,9 @@ class SubjectTable {
   /// Returns true if `notice` is newer than the held one.
   bool merge_notice(RadioId subject, const Notice& notice);
 
-  /// Tracks from before `time_s` have too late a time; see `BackwardStep`.
-  void set_backward_step_time(IncidentTimeS time_s) { backward_step_time_s_ = time_s; }
+  /// Tracks from before `time_s` have too late a time; see `BackwardStep`. Drops the logged steps
+  /// from before it, for the reason in `has_sendable_track`.
+  void set_backward_step_time(IncidentTimeS time_s);
   /// True if the subject has a track that may be sent at `time_s`. One from before a backward clock
   /// step may not, because a receiver that did not make the step would understate its age.
   [[nodiscard]] bool has_sendable_track(const Subject& subject, IncidentTimeS time_s) const {

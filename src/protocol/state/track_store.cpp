@@ -1,160 +1,107 @@
 #include "protocol/state/track_store.hpp"
 
 #include <algorithm>
-#include <array>
-#include <cmath>
-#include <numeric>
-#include <optional>
 #include <tuple>
-
-#include "protocol/platform/byte_order.hpp"
-#include "protocol/platform/hash.hpp"
-#include "protocol/platform/position_parameters.hpp"
-#include "protocol/wire/frame_cipher.hpp"
 
 namespace ridgeline::core {
 namespace {
 
-constexpr std::uint64_t storage_format_version = 1;
-constexpr std::uint8_t storage_key_domain = 0x80;
-/// A record of a large roster states its error bound at this bit of its fourth word. Without one,
-/// it is from a release whose default was at most `legacy_error_bound_m`.
-constexpr unsigned error_bound_shift = 40;
-constexpr int legacy_error_bound_m = 40;
-/// Four words of data and a checksum, each stored little-endian.
-using Words = std::array<std::uint64_t, stored_record_bytes / 8>;
-using Bytes = std::array<std::uint8_t, stored_record_bytes>;
+constexpr std::size_t page_bytes = 4096;
+/// Any higher number shows that the migration was durable, and that version 1 may be overwritten.
+constexpr std::uint32_t migration_commit_number = 1;
 
-std::uint64_t pack_cell(Cell cell) {
-  return std::uint64_t{static_cast<std::uint16_t>(cell.column)} |
-         std::uint64_t{static_cast<std::uint16_t>(cell.row)} << 16U;
-}
-
-Cell unpack_cell(std::uint64_t bits) {
-  return {static_cast<std::int16_t>(bits), static_cast<std::int16_t>(bits >> 16U)};
-}
-
-std::uint64_t pack_time(IncidentTimeS time_s) { return static_cast<std::uint32_t>(time_s); }
-
-Words pack_record(const StoredRecord& record) {
-  const Track& track = record.track;
-
-  return {storage_format_version | std::uint64_t{track.motion} << 8U |
-              std::uint64_t{track.attributes.slack_level} << 16U |
-              std::uint64_t{record.notice.lineage >> 16U} << 24U |
-              std::uint64_t{track.attributes.sparseness} << 40U |
-              (track.attributes.has_emergency ? 1ULL : 0) << 42U |
-              std::uint64_t{track.attributes.gnss_level} << 44U |
-              std::uint64_t{record.notice.sequence} << 48U,
-          pack_time(track.fix_time_s) | pack_time(track.confirmed_time_s) << 32U,
-          pack_cell(track.cell) | pack_cell(track.drift) << 32U,
-          pack_time(record.notice.time_s) | (record.notice.is_raised ? 1ULL : 0) << 32U |
-              (record.is_provisional ? 1ULL : 0) << 33U | (record.is_incomplete ? 1ULL : 0) << 34U |
-              std::uint64_t{record.notice.lineage} << 48U,
-          0};
-}
-
-std::optional<StoredRecord> unpack_record(const Words& words, IncidentTimeS duration_s) {
-  const Track track{
-      static_cast<IncidentTimeS>(words[1]),
-      static_cast<IncidentTimeS>(words[1] >> 32U),
-      unpack_cell(words[2]),
-      unpack_cell(words[2] >> 32U),
-      static_cast<MotionClass>(words[0] >> 8U),
-      false,
-      {static_cast<std::uint8_t>(words[0] >> 16U), static_cast<std::uint8_t>(words[0] >> 40U),
-       (words[0] >> 42U & 1U) != 0, static_cast<std::uint8_t>(words[0] >> 44U)}};
-  const Notice notice{static_cast<IncidentTimeS>(words[3]), (words[3] >> 32U & 1U) != 0,
-                      static_cast<std::uint16_t>(words[0] >> 48U),
-                      static_cast<std::uint32_t>(words[0] >> 24U << 16U | words[3] >> 48U)};
-  const bool has_valid_times = track.fix_time_s >= 0 &&
-                               track.fix_time_s <= track.confirmed_time_s &&
-                               track.confirmed_time_s <= duration_s;
-  const bool is_valid = (words[0] & 0xffU) == storage_format_version &&
-                        (has_valid_times || track == Track{}) && track.motion <= airborne_motion &&
-                        (words[0] >> 16U & 0xffU) < slack_level_count && notice.time_s >= 0 &&
-                        notice.time_s <= max_notice_time_s;
-  return is_valid ? std::optional(StoredRecord{track, notice, (words[3] >> 33U & 1U) != 0,
-                                               (words[3] >> 34U & 1U) != 0})
-                  : std::nullopt;
-}
-
-/// Raises the slack level of a track that was confirmed under a wider bound than `error_bound_m`.
-void widen_slack(const Words& words, int error_bound_m, Track& track) {
-  const int stated_m = static_cast<std::uint8_t>(words[3] >> error_bound_shift);
-  const int stored_m = stated_m > 0 ? stated_m : legacy_error_bound_m;
-  // Two levels double the slack.
-  for (int bound_m = error_bound_m; bound_m < stored_m && track.fix_time_s < track.confirmed_time_s;
-       bound_m *= 2) {
-    track.attributes.slack_level =
-        std::min(track.attributes.slack_level + 2, slack_level_count - 1);
-  }
-}
-
-std::uint64_t compute_checksum(std::uint64_t seed, RadioId subject, const Words& words) {
-  return std::accumulate(
-      words.begin(), words.end() - 1, mix_bits(seed + subject),
-      [](std::uint64_t sum, std::uint64_t word) { return mix_bits(sum ^ word); });
-}
-
-std::size_t get_offset(RadioId subject, bool copy) {
-  return (2 * std::size_t{subject} + (copy ? 1 : 0)) * stored_record_bytes;
-}
-
-std::uint64_t derive_checksum_seed(const IncidentKey& incident_key, std::uint64_t label) {
-  const IncidentKey key = derive_key(incident_key, storage_key_domain, label);
-  return load_little_endian(std::span(key).first(8));
+/// Returns the key by which version 1 ordered a subject's copies.
+auto get_version_1_order_key(const StoredRecord& record) {
+  return std::tuple(record.track.confirmed_time_s, record.notice.time_s, record.notice.sequence,
+                    record.notice.is_raised);
 }
 
 }  // namespace
 
 TrackStore::TrackStore(const Context& context)
-    : platform_(context.platform),
-      checksum_seed_(derive_checksum_seed(
-          context.provisioning.key, hash_parameters(hash_provisioning(context.provisioning),
-                                                    list_track_parameters(context.settings)))),
-      legacy_checksum_seed_(derive_checksum_seed(
-          context.provisioning.key,
-          static_cast<std::uint64_t>(context.provisioning.incident_start_unix_s))),
-      incident_duration_s_(context.provisioning.incident_duration_s),
-      error_bound_m_(static_cast<std::uint8_t>(
-          context.is_large() ? std::ceil(context.settings.error_bound_m) : 0)),
-      write_copy_(context.provisioning.radio_count) {}
+    : context_(context), codec_(context), write_copy_(context.provisioning.radio_count) {}
 
-StoredRecord TrackStore::load(RadioId subject) {
-  StoredRecord newest;
-  for (const bool copy : {false, true}) {
-    Bytes bytes{};
-    platform_.read_storage(get_offset(subject, copy), bytes);
-    Words words{};
-    for (std::size_t index = 0; index < words.size(); ++index) {
-      words[index] = load_little_endian(std::span(bytes).subspan(8 * index, 8));
-    }
-    const auto record = unpack_record(words, incident_duration_s_);
-    const bool is_intact = words.back() == compute_checksum(checksum_seed_, subject, words) ||
-                           words.back() == compute_checksum(legacy_checksum_seed_, subject, words);
-    if (record && is_intact &&
-        std::tuple(record->track.confirmed_time_s, record->notice.get_order_key()) >
-            std::tuple(newest.track.confirmed_time_s, newest.notice.get_order_key())) {
-      newest = *record;
-      if (error_bound_m_ > 0) {
-        widen_slack(words, error_bound_m_, newest.track);
-      }
-      write_copy_[subject] = !copy;
+/// Copy 0 lies in the pages after the records of version 1, and copy 1 replaces those.
+std::size_t TrackStore::get_offset(RadioId subject, bool copy) const {
+  const std::size_t version_1_page_count =
+      (2 * version_1_record_bytes * write_copy_.size() + page_bytes - 1) / page_bytes;
+  return (copy ? 0 : version_1_page_count * page_bytes) + subject * stored_record_bytes;
+}
+
+RecordCodec::Bytes TrackStore::read_bytes(RadioId subject, bool copy) const {
+  RecordCodec::Bytes bytes{};
+  context_.platform.read_storage(get_offset(subject, copy), bytes);
+  return bytes;
+}
+
+StoredRecord TrackStore::read_copy(RadioId subject, bool copy) const {
+  return codec_.decode_record(subject, read_bytes(subject, copy)).value_or(StoredRecord{});
+}
+
+std::optional<StoredRecord> TrackStore::read_version_1_record(RadioId subject) const {
+  std::optional<StoredRecord> newest;
+  for (const std::size_t copy : {0, 1}) {
+    RecordCodec::Version1Bytes bytes{};
+    context_.platform.read_storage((2 * std::size_t{subject} + copy) * bytes.size(), bytes);
+    const std::optional<StoredRecord> record = codec_.decode_version_1_record(subject, bytes);
+    if (record &&
+        (!newest || get_version_1_order_key(*record) > get_version_1_order_key(*newest))) {
+      newest = record;
     }
   }
   return newest;
 }
 
-void TrackStore::write(RadioId subject, const StoredRecord& record) {
-  Words words = pack_record(record);
-  words[3] |= std::uint64_t{error_bound_m_} << error_bound_shift;
-  words.back() = compute_checksum(checksum_seed_, subject, words);
-  Bytes bytes{};
-  for (std::size_t index = 0; index < words.size(); ++index) {
-    store_little_endian(words[index], std::span(bytes).subspan(8 * index, 8));
+void TrackStore::scan_records() {
+  for (RadioId subject = 0; subject < static_cast<RadioId>(write_copy_.size()); ++subject) {
+    const std::uint32_t first_number = read_copy(subject, false).commit_number;
+    const std::uint32_t second_number = read_copy(subject, true).commit_number;
+    write_copy_[subject] = first_number > second_number;
+    loaded_commit_number_ = std::max({loaded_commit_number_, first_number, second_number});
   }
-  platform_.write_storage(get_offset(subject, write_copy_[subject]), bytes);
+  commit_number_ = std::max(loaded_commit_number_, migration_commit_number) + 1;
+}
+
+void TrackStore::migrate_records() {
+  if (loaded_commit_number_ > migration_commit_number) {
+    return;
+  }
+  for (RadioId subject = 0; subject < static_cast<RadioId>(write_copy_.size()); ++subject) {
+    // A torn commit may have damaged the source of an earlier copy. A failed sync may have dropped
+    // that copy, so it is written again.
+    const StoredRecord copied = read_copy(subject, false);
+    if (auto record = copied.commit_number > 0 ? copied : read_version_1_record(subject)) {
+      record->commit_number = migration_commit_number;
+      context_.platform.write_storage(get_offset(subject, false),
+                                      codec_.encode_record(subject, *record));
+      write_copy_[subject] = true;
+    }
+  }
+}
+
+StoredRecord TrackStore::load_record(RadioId subject) const {
+  return read_copy(subject, !write_copy_[subject]);
+}
+
+StoredRecord TrackStore::load_durable_record(RadioId subject) const {
+  const StoredRecord record = load_record(subject);
+  const bool may_be_unsynced = record.commit_number == loaded_commit_number_ &&
+                               record.commit_number > migration_commit_number &&
+                               context_.platform.may_have_unsynced_writes();
+  return may_be_unsynced ? read_copy(subject, write_copy_[subject]) : record;
+}
+
+bool TrackStore::has_damaged_copy(RadioId subject) const {
+  const RecordCodec::Bytes bytes = read_bytes(subject, write_copy_[subject]);
+  // The other copy of a migrated record still holds bytes of version 1.
+  return bytes != RecordCodec::Bytes{} && !codec_.decode_record(subject, bytes) &&
+         load_record(subject).commit_number != migration_commit_number;
+}
+
+void TrackStore::write_record(RadioId subject, StoredRecord record) {
+  record.commit_number = commit_number_;
+  context_.platform.write_storage(get_offset(subject, write_copy_[subject]),
+                                  codec_.encode_record(subject, record));
 }
 
 }  // namespace ridgeline::core

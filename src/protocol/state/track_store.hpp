@@ -4,43 +4,52 @@
 #include <cstdint>
 #include <vector>
 
+#include "protocol/state/stored_record.hpp"
 #include "protocol/tracking/context.hpp"
 
 namespace ridgeline::core {
 
-inline constexpr std::size_t stored_record_bytes = 40;
-
-struct StoredRecord {
-  Track track;
-  Notice notice;
-  /// The radio's own notice has no final time, because its clock was not yet verified.
-  bool is_provisional = false;
-  /// In the radio's own record: it may have lost storage, and has not caught up since.
-  bool is_incomplete = false;
-  friend bool operator==(const StoredRecord&, const StoredRecord&) = default;
-};
-
-/// Storage format version 1: two checksummed copies of one record per subject. A write replaces
-/// the copy that is not known to be durable, so a torn write never loses a synced record.
+/// Storage format version 2: two checksummed copies of one record per subject, in separate pages.
+/// A write replaces the older copy, so a torn write never loses a synced record.
+///
+/// That needs the newer copy to be durable, which reading it does not prove. So `write_record`
+/// requires that a sync has succeeded since the boot.
 class TrackStore {
  public:
   explicit TrackStore(const Context& context);
 
-  /// Returns the newest valid values. Records of another incident, key or subject are invalid.
-  StoredRecord load(RadioId subject);
-  void write(RadioId subject, const StoredRecord& record);
+  /// Finds each subject's newer copy. Call it first.
+  void scan_records();
+  /// Copies the records of version 1, if there are any, without overwriting them. Call it before
+  /// each sync until one has succeeded.
+  void migrate_records();
+
+  /// Returns the newer copy as of the scan or the last `mark_durable`.
+  [[nodiscard]] StoredRecord load_record(RadioId subject) const;
+  /// Like `load_record`, but without an earlier boot's last commit if that may not be durable.
+  [[nodiscard]] StoredRecord load_durable_record(RadioId subject) const;
+  /// True if a copy is invalid although it was written. It may have been the newer one.
+  [[nodiscard]] bool has_damaged_copy(RadioId subject) const;
+
+  /// Sets the `commit_number` itself.
+  void write_record(RadioId subject, StoredRecord record);
   /// Call when a sync has made the subject's last write durable.
   void mark_durable(RadioId subject) { write_copy_[subject].flip(); }
+  /// Call after each successful sync.
+  void advance_commit_number() { ++commit_number_; }
 
  private:
-  Platform& platform_;
-  std::uint64_t checksum_seed_;
-  /// Records of earlier releases are bound only to the key and the incident's start.
-  std::uint64_t legacy_checksum_seed_;
-  IncidentTimeS incident_duration_s_;
-  /// In a large roster the error bound, rounded up, and otherwise 0.
-  std::uint8_t error_bound_m_;
+  [[nodiscard]] std::size_t get_offset(RadioId subject, bool copy) const;
+  [[nodiscard]] RecordCodec::Bytes read_bytes(RadioId subject, bool copy) const;
+  [[nodiscard]] StoredRecord read_copy(RadioId subject, bool copy) const;
+  [[nodiscard]] std::optional<StoredRecord> read_version_1_record(RadioId subject) const;
+
+  const Context& context_;
+  RecordCodec codec_;
   std::vector<bool> write_copy_;
+  /// The highest number that the scan found, and the number of the next writes.
+  std::uint32_t loaded_commit_number_ = 0;
+  std::uint32_t commit_number_ = 0;
 };
 
 }  // namespace ridgeline::core

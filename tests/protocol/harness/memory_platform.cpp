@@ -78,7 +78,9 @@ void MemoryPlatform::lose_power(bool is_torn) {
     const std::size_t surviving_size = is_torn ? random_() % (write.bytes.size() + 1) : 0;
     write_image(image, write.offset, std::span(write.bytes).first(surviving_size));
   }
-  replace_storage(std::move(image));
+  if (!has_write_cache) {
+    replace_storage(std::move(image));
+  }
   is_listening_ = false;
   is_sync_pending_ = false;
 }

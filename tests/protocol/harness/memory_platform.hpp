@@ -31,6 +31,7 @@ class MemoryPlatform : public Platform {
   void read_storage(std::size_t offset, std::span<std::uint8_t> bytes) override;
   void write_storage(std::size_t offset, std::span<const std::uint8_t> bytes) override;
   void start_sync() override;
+  bool may_have_unsynced_writes() override { return has_write_cache; }
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
   core::ViewCache* get_view_cache() override { return view_cache; }
@@ -62,6 +63,8 @@ class MemoryPlatform : public Platform {
   core::ViewCache* view_cache = nullptr;
   /// While true, each sync fails and drops its writes, as on a full disk.
   bool is_sync_failing = false;
+  /// While true, unsynced writes stay readable after `lose_power`, as when only a process ends.
+  bool has_write_cache = false;
 
  private:
   struct Write {

@@ -1,0 +1,100 @@
+#include "daemon/state_header.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "link/datagram.hpp"
+#include "scenario/input_error.hpp"
+
+namespace ridgeline {
+namespace {
+
+constexpr int format_version = 2;
+constexpr std::string_view checksum_key = "checksum=";
+/// Version 1 has its parameters in a second block, which its first release did not write.
+constexpr std::size_t version_1_parameters_offset = 1024;
+
+/// Returns the first 64 bits of the HMAC-SHA-256 of `text`, in hexadecimal.
+std::string compute_digest(const IncidentKey& key, std::string_view text) {
+  const DerivedKey digest = derive_key(key, text);
+  return fmt::format("{:02x}", fmt::join(std::span(digest).first(8), ""));
+}
+
+/// The checksum uses the zero key, so that a wrong incident key differs from corruption.
+std::string append_checksum(std::string_view fields) {
+  return fmt::format("{}{}{}\n", fields, checksum_key, compute_digest({}, fields));
+}
+
+std::string format_version_field(int version) {
+  return fmt::format("ridgeline_state_version={}\n", version);
+}
+
+/// Returns the text before the first zero byte.
+std::string read_text(std::span<const std::uint8_t> bytes) {
+  return {bytes.begin(), std::ranges::find(bytes, 0)};
+}
+
+bool has_valid_checksum(std::string_view header) {
+  return header == append_checksum(header.substr(0, header.find(checksum_key)));
+}
+
+/// Throws `InputError` with the first line in which the headers differ.
+void check_header(const std::filesystem::path& path, const std::string& header,
+                  const std::string& expected_header) {
+  std::istringstream lines(header);
+  std::istringstream expected_lines(expected_header);
+  std::string line;
+  for (std::string expected_line; std::getline(expected_lines, expected_line);) {
+    if (!std::getline(lines, line) || line != expected_line) {
+      throw InputError(
+          fmt::format("{}: the state has {}, but this radio has {}; use another --state-directory",
+                      path.string(), line, expected_line));
+    }
+  }
+}
+
+}  // namespace
+
+StateHeader::StateHeader(const Provisioning& provisioning, std::string_view protocol_name,
+                         std::span<const SettingValue> parameters)
+    : identity_fields_(fmt::format("key_fingerprint={}\nincident_start_unix_s={}\nradio_id={}"
+                                   "\nradio_count={}\nprotocol={}\n",
+                                   compute_digest(provisioning.key, "ridgeline state fingerprint"),
+                                   provisioning.incident_start_unix_s, provisioning.radio_id,
+                                   provisioning.radio_count, protocol_name)) {
+  for (const SettingValue& parameter : parameters) {
+    parameter_fields_ += fmt::format("{}={}\n", parameter.name, parameter.value);
+  }
+}
+
+std::string StateHeader::format_text() const {
+  return append_checksum(format_version_field(format_version) + identity_fields_ +
+                         parameter_fields_);
+}
+
+StateHeader::Version StateHeader::check_page(const std::filesystem::path& path,
+                                             std::span<const std::uint8_t> page) const {
+  const std::string header = read_text(page);
+  if (!has_valid_checksum(header)) {
+    return Version::corrupt;
+  }
+  if (!header.starts_with(format_version_field(1))) {
+    check_header(path, header, format_text());
+    return Version::current;
+  }
+  check_header(path, header, append_checksum(format_version_field(1) + identity_fields_));
+  // Of a damaged block, either the fields or their checksum must still show the same values.
+  const std::string expected_block = append_checksum(parameter_fields_);
+  const auto bytes = page.subspan(version_1_parameters_offset);
+  std::string block(bytes.begin(), bytes.end());
+  block.erase(block.find_last_not_of('\0') + 1);
+  if (!expected_block.starts_with(block) && !block.starts_with(parameter_fields_) &&
+      block.find(expected_block.substr(parameter_fields_.size())) == std::string::npos) {
+    check_header(path, read_text(bytes), expected_block);
+  }
+  return Version::outdated;
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "protocol/platform/gnss_clock.hpp"
+#include "protocol/tracking/context.hpp"
+
+/// The bytes of the stored records, as docs/wire-format.md lists them.
+namespace ridgeline::core {
+
+inline constexpr std::size_t stored_record_bytes = 48;
+inline constexpr std::size_t version_1_record_bytes = 40;
+
+/// What a radio stores about one subject. Unused bits are written as 0 and ignored, so a field
+/// whose default is 0 needs no new version.
+struct StoredRecord {
+  /// Orders a subject's two copies. 0 stands for a missing record.
+  std::uint32_t commit_number = 0;
+  /// Empty in the radio's own record, because each boot starts a new chain.
+  Track track{};
+  Notice notice{};
+  /// The radio's own notice has no final time, because its clock was not yet verified.
+  bool is_provisional = false;
+  /// In the radio's own record: it may have lost storage, and has not caught up since.
+  bool is_incomplete = false;
+  /// Only in the radio's own record.
+  ClockRecord clock{};
+};
+
+/// Records of another incident, key or subject, or with other position parameters, are invalid.
+class RecordCodec {
+ public:
+  using Bytes = std::array<std::uint8_t, stored_record_bytes>;
+  using Version1Bytes = std::array<std::uint8_t, version_1_record_bytes>;
+
+  explicit RecordCodec(const Context& context);
+
+  [[nodiscard]] Bytes encode_record(RadioId subject, const StoredRecord& record) const;
+  /// These return `nullopt` for an invalid record.
+  [[nodiscard]] std::optional<StoredRecord> decode_record(RadioId subject,
+                                                          const Bytes& bytes) const;
+  [[nodiscard]] std::optional<StoredRecord> decode_version_1_record(
+      RadioId subject, const Version1Bytes& bytes) const;
+
+ private:
+  const Context& context_;
+  std::uint64_t checksum_seed_;
+  /// The first release bound its records only to the key and the incident's start.
+  std::uint64_t legacy_checksum_seed_;
+};
+
+}  // namespace ridgeline::core

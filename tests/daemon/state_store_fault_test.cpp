@@ -1,0 +1,171 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <cstdio>
+#include <fstream>
+
+#include "daemon/state_store_fixture.hpp"
+
+namespace ridgeline {
+namespace {
+
+/// The `errno` with which each call fails, or 0.
+struct DiskFaults {
+  int read = 0;
+  int sync = 0;
+  int rename = 0;
+  int mkdir = 0;
+  /// `fdatasync` throws `ProcessStop`.
+  bool stops_in_sync = false;
+};
+
+struct ProcessStop : std::exception {};
+
+DiskFaults& get_faults() {
+  static DiskFaults faults;
+  return faults;
+}
+
+int fail_call(int error_number) {
+  errno = error_number;
+  return -1;
+}
+
+}  // namespace
+
+// These replace the C library's functions. The linker option --wrap routes the first two.
+ssize_t read_without_fault(int file, void* bytes, std::size_t size) asm("__real_read");
+ssize_t read_with_fault(int file, void* bytes, std::size_t size) asm("__wrap_read");
+int sync_without_fault(int file) asm("__real_fdatasync");
+int sync_with_fault(int file) asm("__wrap_fdatasync");
+int rename_with_fault(const char* old_path, const char* new_path) asm("rename");
+int mkdir_with_fault(const char* path, mode_t mode) asm("mkdir");
+
+ssize_t read_with_fault(int file, void* bytes, std::size_t size) {
+  return get_faults().read != 0 ? fail_call(get_faults().read)
+                                : read_without_fault(file, bytes, size);
+}
+
+int sync_with_fault(int file) {
+  if (get_faults().stops_in_sync) {
+    throw ProcessStop();
+  }
+  return get_faults().sync != 0 ? fail_call(get_faults().sync) : sync_without_fault(file);
+}
+
+int rename_with_fault(const char* old_path, const char* new_path) {
+  return get_faults().rename != 0 ? fail_call(get_faults().rename)
+                                  : renameat(AT_FDCWD, old_path, AT_FDCWD, new_path);
+}
+
+int mkdir_with_fault(const char* path, mode_t mode) {
+  return get_faults().mkdir != 0 ? fail_call(get_faults().mkdir) : mkdirat(AT_FDCWD, path, mode);
+}
+
+namespace {
+
+class StateStoreFaultTest : public StateStoreTest {
+ protected:
+  void TearDown() override { faults = {}; }
+  void corrupt_header() const { std::fstream(path, std::ios::in | std::ios::out).put('#'); }
+
+  /// Requires that the store opens and fails to sync, and that it syncs once `faults` have ended.
+  void expect_recovery() {
+    {
+      StateStore store = open_store();
+      store.write(0, Bytes{4});
+      EXPECT_TRUE(store.sync());
+      faults = {};
+      EXPECT_FALSE(store.sync());
+    }
+    EXPECT_EQ(read_after_restart(0, 1), Bytes{4});
+  }
+
+  DiskFaults& faults = get_faults();
+};
+
+TEST_F(StateStoreFaultTest, UnreadableFileIsNeverOverwritten) {
+  store_durably(0, {9, 8});
+  {
+    faults.read = EIO;
+    StateStore store = open_store();
+    faults = {};
+    store.write(0, Bytes{4});
+    EXPECT_EQ(store.sync(), std::errc::io_error);
+  }
+  EXPECT_EQ(read_after_restart(0, 2), (Bytes{9, 8}));
+}
+
+TEST_F(StateStoreFaultTest, WritesOfAFailedSyncAreNotReadAfterARestart) {
+  store_durably(0, {9});
+  {
+    StateStore store = open_store();
+    faults.sync = EIO;
+    store.write(0, Bytes{4});
+    store.write(50'000, Bytes{4});
+    EXPECT_TRUE(store.sync());
+  }
+  EXPECT_EQ(read_after_restart(0, 1), Bytes{9});
+  EXPECT_EQ(read_after_restart(50'000, 1), Bytes{0});
+  EXPECT_FALSE(open_store().has_loaded_unsynced_writes());
+}
+
+TEST_F(StateStoreFaultTest, InterruptedSyncIsReportedUntilOneSucceeds) {
+  store_durably(0, {9});
+  faults.stops_in_sync = true;
+  EXPECT_THROW(store_durably(0, {4}), ProcessStop);
+  faults = {.sync = EIO};
+  EXPECT_TRUE(open_store().sync());
+  EXPECT_TRUE(open_store().has_loaded_unsynced_writes());
+  faults = {};
+  EXPECT_FALSE(open_store().sync());
+  EXPECT_FALSE(open_store().has_loaded_unsynced_writes());
+}
+
+TEST_F(StateStoreFaultTest, StartsWithACorruptHeaderOnAReadOnlyDisk) {
+  store_durably(0, {9});
+  corrupt_header();
+  faults.rename = EROFS;
+  expect_recovery();
+  EXPECT_TRUE(std::filesystem::exists(path.string() + ".corrupt"));
+}
+
+TEST_F(StateStoreFaultTest, StartsWithoutADirectoryOnAFullDisk) {
+  faults.mkdir = ENOSPC;
+  expect_recovery();
+}
+
+TEST_F(StateStoreFaultTest, SecondCorruptionKeepsTheFirstBackup) {
+  for (const std::size_t offset : {10'000, 0}) {
+    store_durably(offset, {9});
+    corrupt_header();
+  }
+  EXPECT_EQ(read_after_restart(0, 1), Bytes{0});
+  EXPECT_EQ(std::filesystem::file_size(path.string() + ".corrupt"), 4 * StateStore::page_bytes);
+  EXPECT_TRUE(std::filesystem::exists(path.string() + ".corrupt.2"));
+}
+
+TEST_F(StateStoreFaultTest, SyncRestoresADeletedFileOrDirectory) {
+  for (const std::filesystem::path& deleted_path : {path, directory}) {
+    store_durably(0, {9, 0});
+    {
+      StateStore store = open_store();
+      ASSERT_FALSE(store.sync());
+      std::filesystem::remove_all(deleted_path);
+      store.write(1, Bytes{4});
+      EXPECT_FALSE(store.sync());
+    }
+    EXPECT_EQ(read_after_restart(0, 2), (Bytes{9, 4})) << deleted_path;
+  }
+}
+
+TEST_F(StateStoreFaultTest, RestoredFileBecomesPrivate) {
+  using std::filesystem::perms;
+  store_durably(0, {9});
+  std::filesystem::permissions(path, perms::others_read, std::filesystem::perm_options::add);
+  store_durably(0, {4});
+  EXPECT_EQ(std::filesystem::status(path).permissions(), perms::owner_read | perms::owner_write);
+}
+
+}  // namespace
+}  // namespace ridgeline

@@ -1,0 +1,153 @@
+// Restarts on disks that fail, with both protocols.
+#include <gtest/gtest.h>
+
+#include "protocol/mesh_test.hpp"
+
+namespace ridgeline::harness {
+namespace {
+
+/// The parameter selects the slotted flood.
+class StorageFaultTest : public ParameterizedMeshTest<bool> {
+ protected:
+  void SetUp() override {
+    if (GetParam()) {
+      mesh.settings.assign(flood_settings.begin(), flood_settings.end());
+    }
+    subject_radio.track = make_patrol_track(subject_start_m, 4000);
+  }
+
+  /// Restarts the observer's process, whose unsynced writes stay readable.
+  void restart_process() {
+    disk.has_write_cache = true;
+    restart_radio(observer, 0);
+    disk.has_write_cache = false;
+  }
+
+  TestRadio& observer_radio = mesh.get_radio(observer);
+  MemoryPlatform& disk = observer_radio.platform;
+};
+
+INSTANTIATE_TEST_SUITE_P(Protocols, StorageFaultTest, testing::Bool());
+
+TEST_P(StorageFaultTest, RestartAcknowledgesNoUnsyncedRequest) {
+  observer_radio.is_isolated = true;
+  mesh.run_until(10);
+  disk.is_sync_failing = true;
+  mesh.set_emergency(observer, true);
+  mesh.run_until(15);
+  restart_process();
+  mesh.run_until(20);
+  EXPECT_TRUE(mesh.get_status(observer).is_emergency_requested);
+  EXPECT_FALSE(mesh.get_status(observer).is_emergency_acknowledged);
+  EXPECT_FALSE(mesh.get_entry(observer, observer).has_emergency);
+  disk.is_sync_failing = false;
+  mesh.run_until(22);
+  EXPECT_TRUE(mesh.get_status(observer).is_emergency_acknowledged);
+  EXPECT_TRUE(mesh.get_entry(observer, observer).has_emergency);
+}
+
+TEST_P(StorageFaultTest, RestartShowsNoUnsyncedTrack) {
+  warm_up_mesh();
+  disk.is_sync_failing = true;
+  const IncidentTimeS durable_fix_s = get_subject_entry().fix_time_s;
+  mesh.run_until(200);
+  observer_radio.is_isolated = true;
+  observer_radio.is_view_checked = false;
+  restart_process();
+  mesh.run_until(330);
+  EXPECT_LE(get_subject_entry().fix_time_s, durable_fix_s);
+  disk.is_sync_failing = false;
+  mesh.run_until(335);
+  EXPECT_GT(get_subject_entry().fix_time_s, durable_fix_s);
+}
+
+TEST_P(StorageFaultTest, NoEntryVanishesInARestartOnAFullDisk) {
+  warm_up_mesh();
+  disk.is_sync_failing = true;
+  mesh.run_until(135);
+  restart_radio(observer, 0);
+  mesh.run_until(255);
+  EXPECT_NE(get_subject_entry().status, EntryStatus::unknown);
+}
+
+TEST_P(StorageFaultTest, NoEntryVanishesInARestartOnADiskThatHangs) {
+  warm_up_mesh();
+  observer_radio.sync_duration_us = 1000 * microseconds_per_second;
+  restart_radio(observer, 0);
+  mesh.run_until(240);
+  EXPECT_NE(get_subject_entry().status, EntryStatus::unknown);
+}
+
+TEST_P(StorageFaultTest, RadioThatHasStoredNothingShowsItsNeighborsLastKnownPosition) {
+  disk.is_sync_failing = true;
+  warm_up_mesh();
+  const IncidentTimeS fix_time_s = get_subject_entry().fix_time_s;
+  mesh.crash_radio(subject);
+  restart_radio(observer, 1);
+  mesh.run_until(241);
+  EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
+  EXPECT_GE(get_subject_entry().fix_time_s, fix_time_s);
+}
+
+TEST_P(StorageFaultTest, ShownFlagSurvivesAnImmediatePowerLoss) {
+  warm_up_mesh();
+  for (const bool is_raised : {true, false}) {
+    mesh.run_until(mesh.get_time_s() + 60.3);
+    mesh.set_emergency(1, is_raised);
+    const double timeout_s = mesh.get_time_s() + 30;
+    while (mesh.get_entry(observer, 1).has_emergency != is_raised) {
+      ASSERT_LT(mesh.get_time_s(), timeout_s);
+      mesh.run_until(mesh.get_time_s() + 0.001);
+    }
+    restart_radio(observer, 0);
+    EXPECT_EQ(mesh.get_entry(observer, 1).has_emergency, is_raised);
+  }
+}
+
+TEST_P(StorageFaultTest, FlagIsShownWhileSyncsFailOrHang) {
+  warm_up_mesh();
+  disk.is_sync_failing = true;
+  mesh.get_radio(2).sync_duration_us = 1000 * microseconds_per_second;
+  mesh.set_emergency(1, true);
+  mesh.run_until(140);
+  EXPECT_TRUE(mesh.get_entry(observer, 1).has_emergency);
+  EXPECT_TRUE(mesh.get_entry(2, 1).has_emergency);
+}
+
+TEST_P(StorageFaultTest, RaiseSurvivesABootWithAShorterIncident) {
+  warm_up_mesh();
+  restart_radio(observer, 200);
+  for (const bool is_raised : {true, false}) {
+    mesh.run_until(mesh.get_time_s() + 130);
+    mesh.set_emergency(observer, is_raised);
+  }
+  mesh.run_until(600);
+  observer_radio.is_isolated = true;
+  observer_radio.is_view_checked = false;
+  const IncidentTimeS duration_s =
+      std::exchange(observer_radio.provisioning.incident_duration_s, 60);
+  restart_radio(observer, 0);
+  mesh.set_emergency(observer, true);
+  mesh.run_until(605);
+  ASSERT_TRUE(mesh.get_status(observer).is_emergency_acknowledged);
+  observer_radio.provisioning.incident_duration_s = duration_s;
+  restart_radio(observer, 0);
+  EXPECT_TRUE(mesh.get_status(observer).is_emergency_requested);
+}
+
+TEST_P(StorageFaultTest, LossOfOnePageLeavesACopyOfEachRecord) {
+  constexpr std::size_t page_bytes = 4096;
+  warm_up_mesh();
+  observer_radio.is_isolated = true;
+  const Bytes storage = disk.get_durable_storage();
+  for (std::size_t offset = 0; offset < storage.size(); offset += page_bytes) {
+    Bytes damaged = storage;
+    std::fill_n(&damaged[offset], std::min(page_bytes, storage.size() - offset), 0xff);
+    restart_radio(observer, 0, damaged);
+    mesh.run_until(mesh.get_time_s() + 120);
+    EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered) << "offset=" << offset;
+  }
+}
+
+}  // namespace
+}  // namespace ridgeline::harness
