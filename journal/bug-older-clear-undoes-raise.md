@@ -13,3 +13,6 @@
 
 The handshake order alone is wrong for browsers, which open connections in advance. The arrival order alone is wrong if
 the network delays an abandoned request. A PUT that is delayed in that way still applies: the raise wins.
+
+Another model broke the first version with 140 queued polls: the limit of 128 connections left the DELETE in the listen
+queue. Requests other than GET now wait until that queue has been read.

@@ -11,3 +11,6 @@
 - **Test:** `test_slow_clients_delay_no_request`, `test_request_may_arrive_seconds_after_the_handshake` and
   `test_shutdown_stores_an_accepted_request_and_waits_for_no_client` in tests/daemon/test_http.py.
 - **Cost:** The exit can take 2 s longer.
+
+Another model found that the first version counted a closed event stream for 2 s. The server now checks the streams
+before each request (`test_closed_event_stream_frees_its_slot_at_once`).

@@ -1,6 +1,7 @@
 #include "daemon/bounded_http_server.hpp"
 
 #include <algorithm>
+#include <asio/post.hpp>
 #include <asio/read.hpp>
 #include <asio/write.hpp>
 #include <map>
@@ -48,6 +49,15 @@ struct BoundedHttpServer::Connection {
     return true;
   }
 
+  [[nodiscard]] bool is_read_only() const { return input.starts_with("GET "); }
+
+  /// A client that has closed an event stream must not count against their limit.
+  void detect_stream_end() {
+    if (state == State::streaming && !is_tcp_established(socket.native_handle())) {
+      close_socket();
+    }
+  }
+
   void close_socket() {
     state = State::closed;
     asio::error_code ignored_error;
@@ -61,6 +71,8 @@ struct BoundedHttpServer::Connection {
   std::chrono::steady_clock::time_point deadline =
       std::chrono::steady_clock::now() + client_timeout;
   State state = State::receiving;
+  /// Connections above this number were opened after the request had arrived. 0 until then.
+  std::uint64_t max_older_number = 0;
   std::string input;
   Response response;
 };
@@ -116,18 +128,41 @@ void BoundedHttpServer::serve_arrived_requests() {
           connection;
     }
   });
+  const bool can_accept_backlog =
+      has_backlog_ && std::ranges::any_of(connections_, [](const ConnectionPointer& connection) {
+        return connection->state == Connection::State::responding ||
+               (connection->state == Connection::State::received && connection->is_read_only());
+      });
+  bool is_deferring = false;
   for (const auto& [arrival, connection] : arrivals) {
-    connection->timer.cancel();
-    connection->response = handle_request_(
-        {connection->input, connection->number,
-         std::ranges::count(connections_, Connection::State::streaming, &Connection::state)});
-    connection->state = Connection::State::responding;
-    if (connection->response.get_next_chunk) {
-      connection->state = Connection::State::streaming;
-      connection->response.bytes += connection->response.get_next_chunk();
+    if (connection->max_older_number == 0) {
+      connection->max_older_number =
+          accepted_count_ + asio::socket_base::max_listen_connections + 1;
     }
-    write_output(connection);
+    // A request with an effect waits for the older ones that may be in the listen queue.
+    if (can_accept_backlog && !connection->is_read_only() &&
+        (is_deferring || accepted_count_ < connection->max_older_number)) {
+      is_deferring = true;
+    } else {
+      serve_request(connection);
+    }
   }
+  if (is_deferring) {
+    asio::post(io_context_, [this] { serve_arrived_requests(); });
+  }
+}
+
+void BoundedHttpServer::serve_request(const ConnectionPointer& connection) {
+  connection->timer.cancel();
+  connection->response = handle_request_(
+      {connection->input, connection->number,
+       std::ranges::count(connections_, Connection::State::streaming, &Connection::state)});
+  connection->state = Connection::State::responding;
+  if (connection->response.get_next_chunk) {
+    connection->state = Connection::State::streaming;
+    connection->response.bytes += connection->response.get_next_chunk();
+  }
+  write_output(connection);
 }
 
 bool BoundedHttpServer::receive_requests() {
@@ -136,12 +171,14 @@ bool BoundedHttpServer::receive_requests() {
   });
   bool has_new_request = false;
   for (const ConnectionPointer& connection : connections_) {
+    connection->detect_stream_end();
     has_new_request = connection->receive_request() || has_new_request;
   }
   return accept_connections() || has_new_request;
 }
 
 bool BoundedHttpServer::accept_connections() {
+  has_backlog_ = true;
   bool has_new_request = false;
   for (std::size_t count = 0; count < max_connection_count &&
                               (connections_.size() <= max_connection_count || evict_connection());
@@ -150,6 +187,7 @@ bool BoundedHttpServer::accept_connections() {
     asio::ip::tcp::socket socket = acceptor_.accept(error);
     has_accept_failed_ = error && error != asio::error::would_block;
     if (error) {
+      has_backlog_ = false;
       break;
     }
     const ConnectionPointer connection = connections_.emplace_back(
@@ -170,13 +208,14 @@ bool BoundedHttpServer::accept_connections() {
 }
 
 bool BoundedHttpServer::evict_connection() {
-  const auto oldest = std::ranges::find_if(connections_, [](const ConnectionPointer& connection) {
-    return connection->state == Connection::State::receiving ||
-           connection->state == Connection::State::responding;
-  });
   // Requests that queued during a pause must not displace a client that has just connected.
-  if (oldest == connections_.end() ||
-      std::ranges::count(connections_, Connection::State::received, &Connection::state) > 0) {
+  const bool has_queued_request =
+      std::ranges::count(connections_, Connection::State::received, &Connection::state) > 0;
+  const auto oldest = std::ranges::find_if(connections_, [&](const ConnectionPointer& connection) {
+    return connection->state == Connection::State::responding ||
+           (connection->state == Connection::State::receiving && !has_queued_request);
+  });
+  if (oldest == connections_.end()) {
     return false;
   }
   (*oldest)->close_socket();

@@ -48,6 +48,7 @@ class BoundedHttpServer {
   void wait_for_connection();
   void wait_for_input(const ConnectionPointer& connection);
   void serve_arrived_requests();
+  void serve_request(const ConnectionPointer& connection);
   /// These return true if they completed a request.
   bool receive_requests();
   bool accept_connections();
@@ -62,6 +63,8 @@ class BoundedHttpServer {
   const std::uint16_t port_;
   asio::steady_timer accept_timer_{io_context_};
   bool has_accept_failed_ = false;
+  /// True if the last `accept_connections` ended at a limit, before the listen queue was empty.
+  bool has_backlog_ = false;
   /// In the order of `connection_number`.
   std::list<ConnectionPointer> connections_;
   std::uint64_t accepted_count_ = 0;

@@ -25,11 +25,15 @@ bool has_unacknowledged_output(int descriptor) {
   return ioctl(descriptor, SIOCOUTQ, &byte_count) != 0 || byte_count > 0;
 }
 
-bool is_tcp_peer_silent(int descriptor, std::chrono::milliseconds timeout) {
+bool is_tcp_established(int descriptor) {
   // `TCP_ESTABLISHED` of <netinet/tcp.h>, which conflicts with <linux/tcp.h>.
   constexpr int established_state = 1;
+  return read_tcp_info(descriptor).tcpi_state == established_state;
+}
+
+bool is_tcp_peer_silent(int descriptor, std::chrono::milliseconds timeout) {
   const tcp_info info = read_tcp_info(descriptor);
-  if (info.tcpi_state != established_state) {
+  if (!is_tcp_established(descriptor)) {
     return true;
   }
   return info.tcpi_unacked > 0 && info.tcpi_snd_wnd > 0 &&

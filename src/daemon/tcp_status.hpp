@@ -7,6 +7,9 @@ namespace ridgeline {
 /// Returns true if the send queue of the TCP socket `descriptor` is not empty, or cannot be read.
 bool has_unacknowledged_output(int descriptor);
 
+/// Returns false before the handshake, and once either side has closed the connection.
+bool is_tcp_established(int descriptor);
+
 /// Returns true if the connection is not established, or if segments are in flight and the peer
 /// has sent no acknowledgment for `timeout`. A peer with a zero receive window is not silent: the
 /// kernel probes it, and fails the connection if the probes get no reply.

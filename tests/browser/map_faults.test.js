@@ -240,20 +240,21 @@ describe("the page of a radio process in a mesh", { concurrency: 6 }, () => {
   });
 
   test("a double tap on a row opens that person", async (context) => {
-    const { page } = await openMesh(context, { radioCount: 6 }, SMALL_PHONE);
-    await page.tap("#everyone-tab");
-    const row = page.locator('#people [data-radio="5"]');
-    await row.scrollIntoViewIfNeeded();
+    const { mesh, page } = await openMesh(context, { radioCount: 6 }, SMALL_PHONE);
+    for (const subject of [0, 2]) await mesh.waitForEntry(0, subject, isLive);
+    await waitForRefresh(page);
+    await page.fill("#search", "radio");
+    const row = page.locator('#people [data-radio="2"]');
     // Both clicks are dispatched in one task, so that machine load cannot separate them.
     await row.evaluate((element) => {
       const { x, y } = element.getBoundingClientRect();
-      const options = { bubbles: true, detail: 1, clientX: x + 100, clientY: y + 20 };
+      const options = { bubbles: true, detail: 1, clientX: x + 100, clientY: y + 5 };
       for (let count = 0; count < 2; count++) {
         document
           .elementFromPoint(options.clientX, options.clientY)
           .dispatchEvent(new MouseEvent("click", options));
       }
     });
-    assert.equal(await page.innerText("#details-name"), "Radio 5");
+    assert.equal(await page.innerText("#details-name"), "Radio 2");
   });
 });

@@ -116,15 +116,21 @@ def test_radio_runs_although_the_server_name_does_not_resolve(incident: Incident
     assert radio.send_request("/api/emergency", "PUT")[0] == 202
 
 
-def test_placeholder_after_a_restart_is_at_the_stored_position(
-    incident: Incident, listener: socket.socket
-) -> None:
+def store_emergency(incident: Incident) -> float:
+    """Store a raise and a position of radio 2 on radio 0. Return that position's longitude."""
     observer, subject = incident.start_radio(0), incident.start_radio(2)
     subject.send_request("/api/emergency", "PUT")
     wait_until(lambda: observer.get_entry(2)["emergency"])
     longitude_deg = observer.wait_for_live_entry(2)["longitude_deg"]
     subject.kill_process()
     observer.kill_process()
+    return longitude_deg
+
+
+def test_placeholder_after_a_restart_is_at_the_stored_position(
+    incident: Incident, listener: socket.socket
+) -> None:
+    longitude_deg = store_emergency(incident)
     observer = start_sender(incident, listener)
     with listener.accept()[0] as connection:
         point = read_event(connection, ALERT).find("point")
@@ -133,11 +139,11 @@ def test_placeholder_after_a_restart_is_at_the_stored_position(
     assert "radio 2, withheld until" in observer.send_request("/api/view.gpx")[1]
 
 
-class OutdatedEventError(Exception):
+class SurplusEventError(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=OutdatedEventError,
+@pytest.mark.xfail(strict=True, raises=SurplusEventError,
                    reason="a sender cannot recall events from the server's receive buffer")
 def test_unread_alert_does_not_outlast_a_restart(
     incident: Incident, listener: socket.socket
@@ -151,4 +157,28 @@ def test_unread_alert_does_not_outlast_a_restart(
         radio.kill_process()
         with contextlib.suppress(ConnectionResetError):
             if ALERT.encode() in connection.recv(65_536):
-                raise OutdatedEventError
+                raise SurplusEventError
+
+
+@pytest.mark.xfail(strict=True, raises=SurplusEventError,
+                   reason="TCP does not state how much of a receive buffer is unread")
+def test_slow_server_without_pongs_gets_no_backlog(
+    incident: Incident, listener: socket.socket
+) -> None:
+    start_sender(incident, listener).send_request("/api/emergency", "PUT")
+    with listener.accept()[0] as connection:
+        read_event(connection, ALERT)
+        for _ in range(50):
+            time.sleep(1)
+            if connection.recv(65_536, socket.MSG_PEEK).count(ALERT.encode()) > 3:
+                raise SurplusEventError
+
+
+@pytest.mark.xfail(strict=True, raises=SurplusEventError,
+                   reason="a restarted sender cannot know whether a client has the first alert")
+def test_restart_adds_no_second_alert(incident: Incident, listener: socket.socket) -> None:
+    store_emergency(incident)
+    start_sender(incident, listener)
+    with listener.accept()[0] as connection:
+        if "unlocated" in read_event(connection, ALERT).get("uid"):
+            raise SurplusEventError

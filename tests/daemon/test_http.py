@@ -1,11 +1,13 @@
 """The HTTP server of a radio that is paused, stopped, or has slow clients or a blocked log."""
 
 import contextlib
+import ctypes
 import fcntl
 import json
 import os
 import signal
 import socket
+import struct
 import subprocess
 import time
 from collections.abc import Iterator
@@ -55,11 +57,16 @@ def test_queued_requests_apply_in_order(incident: Incident, first: str, second: 
         assert get_own_status(radio, "is_emergency_requested") == (second == "PUT")
 
 
-def test_raise_on_a_preconnected_socket_follows_an_earlier_clear(incident: Incident) -> None:
+@pytest.mark.parametrize("poll_count", [0, 300])
+def test_raise_on_a_preconnected_socket_follows_an_earlier_clear(
+    incident: Incident, poll_count: int
+) -> None:
     radio = incident.start_radio(0)
     for _ in range(10):
         connection = open_connection(radio)
         with pause_radio(radio):
+            for _ in range(poll_count):
+                open_connection(radio, format_request("GET", "/health")).close()
             open_connection(radio, format_request("DELETE")).close()
             time.sleep(0.2)
             connection.sendall(format_request("PUT"))
@@ -94,6 +101,40 @@ def test_slow_clients_delay_no_request(incident: Incident) -> None:
         for _ in range(300):
             stack.enter_context(open_connection(radio, b"GET /api"))
         assert read_response(open_connection(radio, format_request("PUT")))[0] == 202
+
+
+def test_closed_event_stream_frees_its_slot_at_once(incident: Incident) -> None:
+    radio = incident.start_radio(0)
+    for _ in range(12):
+        with open_connection(radio, format_request("GET", "/api/events")) as connection:
+            assert connection.recv(65_536).startswith(b"HTTP/1.1 200")
+
+
+def test_vanished_client_loses_its_event_stream(incident: Incident) -> None:
+    radio = incident.start_radio(0)
+    request = format_request("GET", "/api/events")
+    attach_filter_option = 26
+    drop_instruction = ctypes.create_string_buffer(struct.pack("HBBI", 6, 0, 0, 0))
+    drop_filter = struct.pack("HP", 1, ctypes.addressof(drop_instruction))
+
+    def can_open_stream() -> bool:
+        with open_connection(radio, request) as probe:
+            return probe.recv(65_536).startswith(b"HTTP/1.1 200")
+
+    with contextlib.ExitStack() as stack:
+        for _ in range(4):
+            connection = stack.enter_context(open_connection(radio, request))
+            assert connection.recv(65_536).startswith(b"HTTP/1.1 200")
+            connection.setsockopt(socket.SOL_SOCKET, attach_filter_option, drop_filter)
+        wait_until(can_open_stream, 60)
+
+
+def test_half_closed_connection_gets_its_response(incident: Incident) -> None:
+    radio = incident.start_radio(0)
+    with pause_radio(radio):
+        connection = open_connection(radio, format_request("DELETE"))
+        connection.shutdown(socket.SHUT_WR)
+    assert read_response(connection)[0] == 202
 
 
 def test_request_may_arrive_seconds_after_the_handshake(incident: Incident) -> None:
