@@ -11,3 +11,5 @@
 - **Test:** `GridFile.ReadsRawCellsOnlyFromItsOwnFilesAndNeverFromAKey`;
   `Mosaic.ReadsTilesWithSidecarFilesFromAnotherDirectory` guards what must keep working.
 - **Cost:** A header whose data file has another base name is refused.
+- **Follow-up:** Another model found refused subdataset names, and that GDAL's cache beside an archive counted as a
+  changed input. The names are parsed now, and the reader opens no stream for writing.

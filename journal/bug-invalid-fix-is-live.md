@@ -8,3 +8,5 @@
   invalid, estimated, manual or simulated. gpsd's NMEA mode would not do: it derives sentences from binary packets, with
   quality 0 for an unknown status.
 - **Test:** `InvalidFixesTest` and `test_position_that_the_receiver_marks_as_invalid_is_no_sample`.
+- **Follow-up:** Another model found that a chained gpsd then reports its receiver twice. The duplicates are ignored
+  (`AChainedGpsdIsNoSecondReceiver`).

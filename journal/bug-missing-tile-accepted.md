@@ -6,3 +6,5 @@
 - **Fix:** A track over 250 m inside a void is refused, and no filled cell is a candidate site. A path may still cross a
   void, which can be a lake or the sea.
 - **Test:** `GridFile.RefusesATrackFarFromAnyDataAndMarksFilledCells`.
+- **Follow-up:** Another model found that a mosaic without a no-data value still gave 0 m. The reader now assigns one in
+  memory (`AGapHasNoDataAndTheFileStaysUnchanged`).

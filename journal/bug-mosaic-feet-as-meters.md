@@ -6,3 +6,5 @@
 - **Fix:** The reader takes the unit from the tiles, and refuses different ones.
 - **Test:** `Mosaic.HasTheUnitOfItsTiles`.
 - **Cost:** Every tile is opened once.
+- **Follow-up:** Another model found that the first fix converted scaled tiles twice, and checked one tile per archive.
+  See `ScaledTilesAreNotConvertedAgain` and `ChecksEachTileOfAnArchiveAndReadsATableOfAGeoPackage`.

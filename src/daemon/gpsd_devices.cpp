@@ -70,6 +70,10 @@ bool GpsdDevices::add_message(std::string_view line) {
   const auto message = nlohmann::json::parse(line, nullptr, false);
   const std::string kind = get_string(message, "class");
   const std::string path = get_string(message, "device");
+  // A gpsd that reads another one forwards its reports, and derives duplicates from its sentences.
+  if (path.starts_with("gpsd://") && path.find('#') == std::string::npos) {
+    return false;
+  }
   if (kind == "TPV") {
     add_report(path, message);
   } else if (kind == "PPS") {

@@ -92,6 +92,11 @@ int open_descriptor(const char* name, int flags) {
 FILE* open_stream(const char* name, const char* mode) {
   static const auto open_unchecked =
       reinterpret_cast<decltype(&fopen64)>(dlsym(RTLD_NEXT, "fopen64"));
+  // GDAL would write caches beside the input, and save a VRT that was changed in memory.
+  if (std::string_view(mode).find_first_of("wa+") != std::string_view::npos && filter != nullptr) {
+    errno = EACCES;
+    return nullptr;
+  }
   return may_open_file(name) ? open_unchecked(name, mode) : nullptr;
 }
 

@@ -18,20 +18,24 @@ struct MosaicSource {
   std::string name;
   /// The file or directory that holds it.
   std::filesystem::path path;
+  /// The part of `name` that selects a dataset within that file.
+  std::string suffix{};
+  /// True if the mosaic computes other values from the cells, so that their unit does not apply.
+  bool is_converted = false;
 };
 
 /// `text` is a path, a member of an archive, or a variable as in `NETCDF:"tile.nc":elevation`.
 MosaicSource parse_source(const std::string& text, const std::filesystem::path& directory) {
-  static const std::regex member(R"((/vsi(?:zip|gzip|tar)/)(.+?\.(?:zip|gz|tar|tgz))(/[^<]*|))",
-                                 std::regex::icase);
-  static const std::regex variable(R"(((?:NETCDF|HDF5):")([^"<]+)(":[^<]*))");
+  static const std::regex member(
+      R"((/vsi(?:zip|gzip|tar)/\{?)(.+?\.(?:zip|gz|tar|tgz))(\}?/[^<]*|))", std::regex::icase);
+  static const std::regex variable(R"(((?:NETCDF|HDF5|GPKG|ZARR):"?)([^":<]+)("?:[^<]*))");
   if (text.size() > PATH_MAX) {
     throw InputError(fmt::format("the tile name {} exceeds {} bytes", quote_text(text), PATH_MAX));
   }
   if (std::smatch match;
       std::regex_match(text, match, member) || std::regex_match(text, match, variable)) {
     const std::filesystem::path path = directory / match.str(2);
-    return {match.str(1) + path.native() + match.str(3), path};
+    return {match.str(1) + path.native() + match.str(3), path, match.str(3)};
   }
   return {directory / text, directory / text};
 }
@@ -58,10 +62,16 @@ std::vector<MosaicSource> list_mosaic_sources(const std::string& name) {
       continue;
     }
     stack.push_back(node->psChild);
-    if (EQUAL(node->pszValue, "SourceFilename") || EQUAL(node->pszValue, "SourceDataset")) {
-      const bool is_relative = CPLTestBool(CPLGetXMLValue(node, "relativeToVRT", "0"));
-      sources.push_back(parse_source(CPLGetXMLValue(node, "", ""),
-                                     is_relative ? directory : std::filesystem::current_path()));
+    for (const std::string key : {"SourceFilename", "SourceDataset"}) {
+      if (const char* text = CPLGetXMLValue(node, key.c_str(), nullptr)) {
+        const bool is_relative =
+            CPLTestBool(CPLGetXMLValue(node, (key + ".relativeToVRT").c_str(), "0"));
+        sources.push_back(
+            parse_source(text, is_relative ? directory : std::filesystem::current_path()));
+        sources.back().is_converted = CPLAtof(CPLGetXMLValue(node, "ScaleRatio", "1")) != 1 ||
+                                      CPLGetXMLNode(node, "LUT") != nullptr ||
+                                      CPLGetXMLNode(node, "Exponent") != nullptr;
+      }
     }
   }
   return sources;
@@ -92,33 +102,56 @@ void check_file_size(GDALDataset& dataset) {
   }
 }
 
+GDALDatasetUniquePtr open_dataset(const std::string& name) {
+  GDALDatasetUniquePtr dataset(
+      GDALDataset::Open(name.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR));
+  if (!dataset) {
+    throw_gdal_error("expected a raster such as GeoTIFF, SRTM HGT or an ESRI ASCII grid");
+  }
+  check_file_size(*dataset);
+  return dataset;
+}
+
+/// Returns `mosaic` with a no-data value, without which GDAL reads its gaps as zeros.
+GDALDatasetUniquePtr mark_gaps(GDALDatasetUniquePtr mosaic) {
+  if (mosaic->GetRasterCount() != 1 || mosaic->GetRasterBand(1)->GetMaskFlags() != GMF_ALL_VALID) {
+    return mosaic;
+  }
+  // A band keeps the first mask that it returned.
+  mosaic = open_dataset(mosaic->GetDescription());
+  const GDALDataType type = mosaic->GetRasterBand(1)->GetRasterDataType();
+  const double value = GDALDataTypeIsSigned(type) != 0 ? -32768 : 65535;
+  mosaic->GetRasterBand(1)->SetNoDataValue(
+      GDALAdjustValueToDataType(type, value, nullptr, nullptr));
+  return mosaic;
+}
+
 class RasterOpener {
  public:
   explicit RasterOpener(const std::function<void(GDALDataset&)>& visit_tile)
       : visit_tile_(visit_tile) {}
 
-  GDALDatasetUniquePtr open_raster(const std::string& name) {
-    for (const MosaicSource& source : list_mosaic_sources(name)) {
+  GDALDatasetUniquePtr open_raster(const std::string& name, bool is_converted = false) {
+    const std::vector<MosaicSource> sources = list_mosaic_sources(name);
+    for (const MosaicSource& source : sources) {
       // A missing tile is an error only where its cells are read.
       if (std::error_code error;
           std::filesystem::exists(source.path, error) &&
-          visited_paths_.insert(std::filesystem::canonical(source.path)).second) {
+          visited_names_.insert(canonical(source.path).native() + source.suffix).second) {
         allow_dataset(source.path);
-        visit_tile_(*open_raster(source.name));
+        const GDALDatasetUniquePtr tile =
+            open_raster(source.name, is_converted || source.is_converted);
+        if (!is_converted && !source.is_converted) {
+          visit_tile_(*tile);
+        }
       }
     }
-    GDALDatasetUniquePtr dataset(
-        GDALDataset::Open(name.c_str(), GDAL_OF_RASTER | GDAL_OF_VERBOSE_ERROR));
-    if (!dataset) {
-      throw_gdal_error("expected a raster such as GeoTIFF, SRTM HGT or an ESRI ASCII grid");
-    }
-    check_file_size(*dataset);
-    return dataset;
+    return sources.empty() ? open_dataset(name) : mark_gaps(open_dataset(name));
   }
 
  private:
   const std::function<void(GDALDataset&)>& visit_tile_;
-  std::set<std::filesystem::path> visited_paths_;
+  std::set<std::string> visited_names_;
 };
 
 }  // namespace

@@ -131,5 +131,14 @@ TEST(GpsdDevicesTest, OnlyADeviceAtTheReceiversPositionReplacesIt) {
   }
 }
 
+TEST(GpsdDevicesTest, AChainedGpsdIsNoSecondReceiver) {
+  GpsdDevices devices("");
+  for (int index = 0; index < 10; ++index) {
+    devices.add_message(R"({"class":"TPV","device":"gpsd://host:2947"})");
+    devices.add_message(R"({"class":"TPV","device":"gpsd://host:2947#/dev/a"})");
+  }
+  EXPECT_EQ(devices.find_error(), "");
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -96,6 +96,52 @@ TEST_F(Mosaic, TilesAndTheirSidecarFilesCountAsInputs) {
               testing::IsSupersetOf({root / "terrain.asc", root / "terrain.prj"}));
 }
 
+TEST_F(Mosaic, AGapHasNoDataAndTheFileStaysUnchanged) {
+  for (const double longitude_deg : {-121.2, -120.8}) {
+    origin.longitude_deg = longitude_deg;
+    save_raster(*make_raster({.side = 251}), "GTiff", fmt::format("{}.tif", -longitude_deg));
+  }
+  origin.longitude_deg = -121;
+  join_tiles({"121.2.tif", "120.8.tif"});
+  const auto size = file_size(directory.get_path() / grid_name);
+  place_radios({}, {6000, 0});
+  EXPECT_THAT([&] { load_grid(); }, throws_input_error("where the grid has no data"));
+  EXPECT_EQ(file_size(directory.get_path() / grid_name), size);
+}
+
+TEST_F(Mosaic, ScaledTilesAreNotConvertedAgain) {
+  const GDALDatasetUniquePtr raster = make_raster({});
+  raster->GetRasterBand(1)->Fill(500);
+  raster->GetRasterBand(1)->SetUnitType("ft");
+  save_raster(*raster, "GTiff", "feet.tif");
+  grid_name = "grid.vrt";
+  directory.write_file(grid_name,
+                       format_mosaic("", "<ComplexSource>" + format_file_name("feet.tif") +
+                                             "<ScaleRatio>0.3048</ScaleRatio></ComplexSource>"));
+  EXPECT_NEAR(load_grid().elevations_m.at(0), 152, 1);
+}
+
+TEST_F(Mosaic, ChecksEachTileOfAnArchiveAndReadsATableOfAGeoPackage) {
+  const std::string prefix = directory.get_path() / "";
+  const GDALDatasetUniquePtr raster = make_raster({});
+  raster->GetRasterBand(1)->Fill(100);
+  save_raster(*raster, "GPKG", "a.gpkg");
+  grid_name = "grid.vrt";
+  directory.write_file(grid_name,
+                       format_mosaic("", "<SimpleSource><SourceFilename>GPKG:" + prefix +
+                                             "a.gpkg:a</SourceFilename></SimpleSource>"));
+  EXPECT_EQ(load_grid().elevations_m.at(0), 100);
+  std::vector<std::string> names;
+  for (const char* unit : {"m", "ft"}) {
+    raster->GetRasterBand(1)->SetUnitType(unit);
+    save_raster(*raster);
+    names.push_back(fmt::format("/vsizip/{}a.zip/{}.tif", prefix, unit));
+    CPLCopyFile(names.back().c_str(), (prefix + grid_name).c_str());
+  }
+  join_tiles(names);
+  EXPECT_THAT([&] { load_grid(); }, throws_input_error("state different units"));
+}
+
 TEST_F(Mosaic, HasTheUnitOfItsTiles) {
   const GDALDatasetUniquePtr raster = make_raster({.meters_per_unit = 0.3048});
   raster->GetRasterBand(1)->SetUnitType("ft");

@@ -43,10 +43,18 @@ std::string normalize_angle(std::string_view text) {
 
 std::optional<GeodeticPosition> parse_grid_reference(std::string text) try {
   // Groups of unequal length have lost digits, and the text does not tell which.
-  static const std::regex digit_groups(R"([a-z] *(\d+)(?: +(\d+))?$)");
-  if (std::smatch match; !std::regex_search(text, match, digit_groups) ||
-                         (match[2].matched && match.length(1) != match.length(2))) {
-    throw InputError("a USNG easting and northing must be two groups with equally many digits");
+  const std::string_view digits =
+      trim_whitespace(std::string_view(text).substr(text.find_last_not_of("0123456789 ") + 1));
+  const auto count_digits = [](std::string_view part) {
+    return std::ssize(part) - std::ranges::count(part, ' ');
+  };
+  bool has_equal_halves = digits.find(' ') == std::string_view::npos;
+  for (std::size_t index = 0; index < digits.size(); ++index) {
+    has_equal_halves |=
+        digits[index] == ' ' && 2 * count_digits(digits.substr(0, index)) == count_digits(digits);
+  }
+  if (!has_equal_halves) {
+    throw InputError("a USNG easting and northing must have equally many digits");
   }
   std::erase(text, ' ');
   const GeographicLib::GeoCoords coordinates(text);
