@@ -44,7 +44,7 @@ std::string normalize_angle(std::string_view text) {
 std::optional<GeodeticPosition> parse_grid_reference(std::string text) try {
   // Groups of unequal length have lost digits, and the text does not tell which.
   const std::string_view digits =
-      trim_whitespace(std::string_view(text).substr(text.find_last_not_of("0123456789 ") + 1));
+      trim_whitespace(std::string_view{text}.substr(text.find_last_not_of("0123456789 ") + 1));
   const auto count_digits = [](std::string_view part) {
     return std::ssize(part) - std::ranges::count(part, ' ');
   };
