@@ -53,9 +53,8 @@ struct NodeState {
     const IncidentTimeS age_s = schedule.get_report_time_s(cycle + 1) - notice.time_s;
     const bool is_echoed = echoed_notice == notice &&
                            cycle - notice_echo_cycle <= echo_rounds * schedule.get_shard_count();
-    const bool matters = notice.time_s > 0 && (!table.is_notice_in_track(context.get_own_id()) ||
-                                               age_s <= recent_notice_s ||
-                                               (notice.is_raised && echoed_notice != notice));
+    const bool matters =
+        notice.time_s > 0 && (age_s <= recent_notice_s || !emergency.is_notice_echoed());
     return matters && !is_echoed ? std::optional(notice) : std::nullopt;
   }
 

@@ -15,7 +15,7 @@ constexpr Cycle gossip_repeat_cycles = 4;
 }  // namespace
 
 bool NoticeRepeater::needs_repetition(RadioId subject, IncidentTimeS age_s, Cycle cycle) const {
-  return (!state_.table.is_notice_in_track(subject) || age_s <= recent_notice_s) &&
+  return age_s <= recent_notice_s &&
          (!state_.is_gossiping() ||
           cycle - state_.table.get_notice(subject).frame_cycle >= gossip_repeat_cycles);
 }

@@ -4,11 +4,6 @@
 
 namespace ridgeline::core {
 
-/// A listener sends a raised flag that neither its track nor any frame has stated for this long.
-inline constexpr Cycle orphaned_notice_cycles = 6;
-/// A new notice from another listener counts as this old, since the relays may lack it too.
-inline constexpr Cycle unrelayed_notice_age_cycles = 4;
-
 /// Selects the emergency notices for the frames of the relay phase.
 class NoticeRepeater {
  public:

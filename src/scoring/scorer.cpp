@@ -14,6 +14,7 @@
 #include "scoring/budget_checks.hpp"
 #include "scoring/command_post_tracker.hpp"
 #include "scoring/emergency_tracker.hpp"
+#include "scoring/flag_checker.hpp"
 #include "scoring/flag_reach_tracker.hpp"
 #include "scoring/observer_history.hpp"
 #include "scoring/recorder.hpp"
@@ -143,6 +144,7 @@ struct Scorer::State {
   std::vector<AirtimeWindow> airtime_windows;
   std::vector<std::vector<SentFrame>> pending_frames;
   EmergencyTracker emergencies;
+  FlagChecker flags{world};
   VisibilityTracker visibility;
   FlagReachTracker flag_reach;
   std::optional<CommandPostTracker> command_post;
@@ -174,6 +176,7 @@ void Scorer::record_event(std::int64_t time_us, RadioId radio, RadioEvent event)
   }
   state.emergencies.apply_event(time_us, radio, event, state.total);
   state.flag_reach.apply_event(time_us, radio, event);
+  state.flags.apply_event(time_us, radio, event);
   state.world.apply_event(time_us, radio, event);
 }
 
@@ -241,6 +244,7 @@ void Scorer::check_view(const ObserverView& view) {
     state.command_post->add_view(view);
   }
   state.emergencies.check_view(view, scored_subjects, thread.tally);
+  state.flags.check_view(view, scored_subjects, thread.tally);
   if (state.recorder) {
     state.recorder->buffer_view(view, scored_subjects);
   }
@@ -251,6 +255,7 @@ void Scorer::end_second() {
   for (RadioId observer = 0; observer < state.world.get_radio_count(); ++observer) {
     resolve_neighbor_queries(state.world, observer, state.histories, state.total);
   }
+  state.flags.check_neighbors(state.total);
   state.emergencies.end_second(state.world.get_time_us());
   state.visibility.end_second();
   if (state.command_post) {

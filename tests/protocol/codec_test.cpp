@@ -62,18 +62,20 @@ std::size_t check_round_trip(const Schedule& schedule, Cycle cycle, const Digest
   return size;
 }
 
-RC_GTEST_PROP(CodecTest, OnlyAClearCarriesItsLineage,
-              (bool is_raised, std::uint16_t sequence, std::uint32_t lineage)) {
+RC_GTEST_PROP(CodecTest, NoticeCarriesItsLineage,
+              (bool is_raised, std::uint16_t sequence, std::uint32_t lineage, std::uint16_t root,
+               bool is_provisional)) {
   const Schedule schedule = draw_schedule();
   const Cycle cycle = draw_cycle();
   Uplink uplink;
-  uplink.notice = {draw_integer(1, max_notice_time_s), is_raised, sequence, lineage};
+  uplink.notice = {
+      draw_integer(1, max_notice_time_s), is_raised, sequence, lineage, root, is_provisional};
   std::array<std::uint8_t, max_frame_payload_bytes> buffer{};
   PurposeBytes purpose_bytes{};
   const std::size_t size = encode_uplink(schedule, cycle, uplink, buffer, purpose_bytes);
   const Uplink decoded = decode_uplink(schedule, cycle, std::span(buffer).first(size)).value();
   RC_ASSERT(decoded == uplink);
-  RC_ASSERT(decoded.notice.value().lineage == (is_raised ? 0 : lineage));
+  RC_ASSERT(decoded.notice.value().lineage == lineage);
 }
 
 RC_GTEST_PROP(CodecTest, DigestRoundTripsWheneverItIsReportedToFit, ()) {

@@ -171,8 +171,8 @@ TEST(EmergencyTest, CountsLatencyAndWrongFlags) {
   incident.apply_event(1, RadioEvent::emergency_clear);
   report = incident.get_report();
   EXPECT_EQ(report.emergency_latency.unfinished_count, 1);
-  // One lost flag, and a false one in two views.
-  EXPECT_EQ(get_violation_counts(report), (ViolationCounts{{"emergency", 3}}));
+  // One flag that is missing and was undone, and a false one in two views.
+  EXPECT_EQ(get_violation_counts(report), (ViolationCounts{{"emergency", 4}}));
 }
 
 TEST(EmergencyTest, PairThatBecomesScoredHas120SecondsToShowTheFlag) {
@@ -192,7 +192,8 @@ TEST(EmergencyTest, FlagIsExpectedAfterStorageLossOnlyIfACopySurvives) {
   incident.run_until(300);
   EXPECT_EQ(incident.get_report().violations.get_count(Check::emergency), 0);
   incident.run_editing_pair(421, [](MapEntry& entry) { entry.has_emergency = true; });
-  EXPECT_EQ(incident.get_report().violations.get_count(Check::emergency), 1);
+  // One scored entry lacks the flag, and two maps disagree with their neighbor.
+  EXPECT_EQ(incident.get_report().violations.get_count(Check::emergency), 3);
 }
 
 TEST(DeterminismTest, ReportDoesNotDependOnTheThreadCount) {

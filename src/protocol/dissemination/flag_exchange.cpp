@@ -13,22 +13,15 @@ constexpr LocalTimeUs max_announcement_interval_us = 12 * microseconds_per_secon
 /// Slots deliver most notices, and a flag frame may collide with one, so a radio with slots
 /// announces this many times more rarely.
 constexpr int slotted_interval_factor = 3;
-/// Without slots, a raised flag is repeated after its echo too, for radios that come into range.
-constexpr LocalTimeUs refresh_interval_us = 30 * microseconds_per_second;
 
 constexpr LocalTimeUs echo_window_us = 1'500'000;
 constexpr std::size_t max_echo_count = 8;
-
-constexpr LocalTimeUs min_forward_interval_us = 3 * microseconds_per_second;
-constexpr LocalTimeUs max_forward_interval_us = 48 * microseconds_per_second;
-/// Trickle's redundancy constant.
-constexpr int max_heard_forward_count = 3;
 
 /// Flag frames collide with slotted ones, so all that a radio hears or sends share a leaky bucket
 /// that drains one frame in this many frame lengths. Its level is the *load*, in frames.
 constexpr int drain_frame_count = 30;
 constexpr int max_load = 20;
-/// Above these loads, repeated announcements and forwards are skipped, and echoes too.
+/// Above these loads, repeated announcements are skipped, and echoes too.
 constexpr int max_repeat_load = 6;
 constexpr int max_echo_load = 12;
 /// The own notice is announced at any load after this many skipped announcements.
@@ -36,14 +29,17 @@ constexpr int max_skipped_count = 8;
 
 /// A frame waits for an idle channel this many times, and is then sent regardless.
 constexpr int max_deferral_count = 12;
-/// The mean wait, in frame lengths.
-constexpr int deferral_frame_count = 5;
 
 }  // namespace
 
 FlagExchange::FlagExchange(const Context& context, FrameLink& link, SubjectTable& table,
                            OwnEmergency& own)
-    : context_(context), link_(link), table_(table), own_(own), codec_(context.provisioning) {
+    : context_(context),
+      link_(link),
+      table_(table),
+      own_(own),
+      codec_(context.provisioning),
+      reconciler_(context, link, table, own, codec_) {
   echoes_.reserve(max_echo_count);
 }
 
@@ -55,12 +51,17 @@ void FlagExchange::announce_request(LocalTimeUs now_us) {
   update_next_timeout();
 }
 
-void FlagExchange::update_timers(LocalTimeUs now_us) {
+void FlagExchange::update_timers(LocalTimeUs now_us, bool is_relay) {
+  reconciler_.update_timers(now_us, is_relay);
+  update_announcement(now_us);
+}
+
+void FlagExchange::update_announcement(LocalTimeUs now_us) {
   if (track_own_notice()) {
-    const LocalTimeUs delay_us =
-        link_.has_slots(now_us) ? draw_announcement_delay_us(now_us) : draw_delay_us(min_delay_us);
+    const LocalTimeUs delay_us = link_.has_slots(now_us) ? draw_announcement_delay_us(now_us)
+                                                         : context_.draw_delay_us(min_delay_us);
     announcement_us_ = std::min(announcement_us_, now_us + delay_us);
-  } else if (announcement_us_ == no_timeout && needs_announcement(now_us)) {
+  } else if (announcement_us_ == no_timeout && !own_.is_notice_echoed()) {
     announcement_us_ = now_us + draw_announcement_delay_us(now_us);
   }
   update_next_timeout();
@@ -70,24 +71,14 @@ bool FlagExchange::track_own_notice() {
   if (std::exchange(announced_notice_, own_.get_notice()) == own_.get_notice()) {
     return false;
   }
-  challenge_ =
-      std::max<std::uint32_t>(1, static_cast<std::uint32_t>(context_.platform.get_random()));
+  challenge_ = context_.draw_index(challenge_count);
   announcement_interval_us_ = min_announcement_interval_us;
   return true;
 }
 
-bool FlagExchange::needs_announcement(LocalTimeUs now_us) const {
-  return !own_.is_notice_echoed() || (own_.get_notice().is_raised && !link_.has_slots(now_us));
-}
-
 LocalTimeUs FlagExchange::draw_announcement_delay_us(LocalTimeUs now_us) const {
   const int factor = link_.has_slots(now_us) ? slotted_interval_factor : 1;
-  return draw_delay_us(own_.is_notice_echoed() ? refresh_interval_us
-                                               : factor * announcement_interval_us_);
-}
-
-LocalTimeUs FlagExchange::draw_delay_us(LocalTimeUs interval_us) const {
-  return interval_us + context_.draw_index(static_cast<int>(interval_us / 2));
+  return context_.draw_delay_us(factor * announcement_interval_us_);
 }
 
 LocalTimeUs FlagExchange::get_drain_time_us(int load) const {
@@ -104,25 +95,26 @@ bool FlagExchange::is_load_above(LocalTimeUs now_us, int load) const {
 }
 
 void FlagExchange::update_next_timeout() {
-  next_timeout_us_ = std::min(announcement_us_, forward_us_);
+  next_timeout_us_ = announcement_us_;
   for (const Echo& echo : echoes_) {
     next_timeout_us_ = std::min(next_timeout_us_, echo.due_us);
   }
-  next_timeout_us_ = attempt_ ? attempt_->retry_us : next_timeout_us_;
+  next_timeout_us_ =
+      std::min(attempt_ ? attempt_->retry_us : next_timeout_us_, reconciler_.get_next_timeout());
 }
 
-bool FlagExchange::receive_frame(LocalTimeUs now_us, std::span<const std::uint8_t> payload) {
-  const std::optional<FlagMessage> message = codec_.open_message(payload);
-  if (!message) {
+bool FlagExchange::receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
+  if (const std::optional<FlagMessage> message = codec_.open_message(frame.payload)) {
+    record_load(now_us);
+    if (message->subject == context_.get_own_id()) {
+      receive_own_message(*message);
+    } else {
+      receive_other_message(now_us, *message);
+    }
+  } else if (!reconciler_.receive_frame(now_us, frame)) {
     return false;
   }
-  record_load(now_us);
-  if (message->subject == context_.get_own_id()) {
-    receive_own_message(*message);
-  } else {
-    receive_other_message(now_us, *message);
-  }
-  update_timers(now_us);
+  update_announcement(now_us);
   return true;
 }
 
@@ -145,13 +137,13 @@ void FlagExchange::receive_other_message(LocalTimeUs now_us, const FlagMessage& 
   if (table_.merge_notice(message.subject, message.notice) ||
       (is_outdated && message.kind != FlagMessageKind::announcement)) {
     held.handover_count = max_handover_count;
-    restart_forwarding(now_us, message.subject);
-  } else if (message.kind == FlagMessageKind::forward) {
-    ++heard_forward_count_;
+    if (!link_.has_slots(now_us)) {
+      reconciler_.forward_notice(now_us, message.subject);
+    }
   }
-  if (message.kind == FlagMessageKind::announcement && (message.challenge != 0 || is_outdated)) {
+  if (message.kind == FlagMessageKind::announcement) {
     queue_echo(now_us, message);
-  } else if (message.kind == FlagMessageKind::echo && !is_outdated) {
+  } else if (message.notice == held.notice) {
     const auto is_answered = [&](const auto& echo) {
       return echo.subject == message.subject && echo.challenge == message.challenge;
     };
@@ -173,19 +165,12 @@ void FlagExchange::queue_echo(LocalTimeUs now_us, const FlagMessage& announcemen
   }
 }
 
-void FlagExchange::restart_forwarding(LocalTimeUs now_us, RadioId subject) {
-  next_forward_subject_ = subject;
-  heard_forward_count_ = 0;
-  forward_interval_us_ = min_forward_interval_us;
-  forward_us_ = std::min(forward_us_, now_us + draw_delay_us(forward_interval_us_));
-}
-
 std::optional<FlagMessage> FlagExchange::take_announcement(LocalTimeUs now_us) {
   if (now_us < announcement_us_) {
     return std::nullopt;
   }
   track_own_notice();
-  if (!needs_announcement(now_us)) {
+  if (own_.is_notice_echoed()) {
     announcement_us_ = no_timeout;
     return std::nullopt;
   }
@@ -196,7 +181,7 @@ std::optional<FlagMessage> FlagExchange::take_announcement(LocalTimeUs now_us) {
   }
   skipped_count_ = 0;
   return FlagMessage{FlagMessageKind::announcement, context_.get_own_id(), announced_notice_,
-                     own_.is_notice_echoed() ? 0 : challenge_.value_or(0)};
+                     challenge_.value_or(0)};
 }
 
 std::optional<FlagMessage> FlagExchange::take_echo(LocalTimeUs now_us,
@@ -212,32 +197,10 @@ std::optional<FlagMessage> FlagExchange::take_echo(LocalTimeUs now_us,
   return is_load_above(now_us, max_echo_load) ? std::nullopt : std::optional(message);
 }
 
-std::optional<FlagMessage> FlagExchange::take_forward(LocalTimeUs now_us) {
-  if (now_us < forward_us_) {
-    return std::nullopt;
-  }
-  forward_interval_us_ = std::min(2 * forward_interval_us_, max_forward_interval_us);
-  forward_us_ = now_us + draw_delay_us(forward_interval_us_);
-  if (std::exchange(heard_forward_count_, 0) >= max_heard_forward_count ||
-      is_load_above(now_us, max_repeat_load)) {
-    return std::nullopt;
-  }
-  for (int offset = 0; offset < table_.get_size() && !link_.has_slots(now_us); ++offset) {
-    const auto subject = static_cast<RadioId>((next_forward_subject_ + offset) % table_.get_size());
-    if (const NoticeState& held = table_.get_notice(subject); held.handover_count > 0) {
-      next_forward_subject_ = subject + 1;
-      return FlagMessage{FlagMessageKind::forward, subject, held.notice};
-    }
-  }
-  forward_us_ = no_timeout;
-  return std::nullopt;
-}
-
 void FlagExchange::handle_timeout(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s) {
   if (!attempt_) {
     std::optional<FlagMessage> message = take_announcement(now_us);
     message = message ? message : take_echo(now_us, now_s);
-    message = message ? message : take_forward(now_us);
     if (message) {
       attempt_ = {*message, now_us};
       record_load(now_us);
@@ -246,6 +209,7 @@ void FlagExchange::handle_timeout(LocalTimeUs now_us, std::optional<IncidentTime
   if (attempt_ && now_us >= attempt_->retry_us) {
     run_attempt(now_us, *attempt_);
   }
+  reconciler_.handle_timeout(now_us);
   update_next_timeout();
 }
 
@@ -264,20 +228,18 @@ void FlagExchange::run_attempt(LocalTimeUs now_us, Attempt& attempt) {
   }
   attempt.start_us = frame ? std::optional(frame->start_us) : std::nullopt;
   attempt.deferral_count = std::min(attempt.deferral_count + 1, max_deferral_count);
-  attempt.retry_us = attempt.start_us.value_or(now_us) +
-                     draw_delay_us(deferral_frame_count *
-                                   get_airtime_us(context_.provisioning.radio, flag_frame_bytes));
+  attempt.retry_us = attempt.start_us.value_or(now_us) + link_.draw_deferral_us();
 }
 
 void FlagExchange::handle_transmit_result(LocalTimeUs start_us, bool is_sent) {
-  if (!attempt_ || attempt_->start_us != start_us) {
-    return;
-  }
-  attempt_->start_us.reset();
-  if (is_sent) {
-    finish_attempt(attempt_->message);
-  } else {
-    link_.refund_unslotted(flag_frame_bytes);
+  reconciler_.handle_transmit_result(start_us, is_sent);
+  if (attempt_ && attempt_->start_us == start_us) {
+    attempt_->start_us.reset();
+    if (is_sent) {
+      finish_attempt(attempt_->message);
+    } else {
+      link_.refund_unslotted(flag_frame_bytes);
+    }
   }
   update_next_timeout();
 }

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/dissemination/notice_reconciler.hpp"
 #include "protocol/state/own_emergency.hpp"
 #include "protocol/wire/flag_frame.hpp"
 #include "protocol/wire/frame_link.hpp"
@@ -11,22 +12,20 @@
 namespace ridgeline::core {
 
 /// Delivers emergency flags in flag frames, which need no GNSS time, slot or relay. It announces
-/// the radio's own notice until it is echoed, echoes the neighbors' announcements, and forwards
-/// them while the radio cannot use slots.
+/// the radio's own notice until it is echoed, echoes the neighbors' announcements, and runs the
+/// `NoticeReconciler`.
 class FlagExchange {
  public:
-  /// No call but `announce_request` schedules a frame sooner than this, so a simulator keeps its
-  /// lookahead from one GNSS sample to the next.
-  static constexpr LocalTimeUs min_delay_us = 1'100'000;
+  static constexpr LocalTimeUs min_delay_us = min_flag_delay_us;
 
   FlagExchange(const Context& context, FrameLink& link, SubjectTable& table, OwnEmergency& own);
 
   /// Sends the own notice at once, if it has changed. Call after a request.
   void announce_request(LocalTimeUs now_us);
   /// Follows changes of the own notice and of the clock. Call at least once a second.
-  void update_timers(LocalTimeUs now_us);
-  /// Returns false unless `payload` is an authentic flag frame.
-  bool receive_frame(LocalTimeUs now_us, std::span<const std::uint8_t> payload);
+  void update_timers(LocalTimeUs now_us, bool is_relay);
+  /// Returns false unless `frame` is an authentic flag or table frame.
+  bool receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame);
   /// `now_s` is the time of a verified clock.
   void handle_timeout(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s);
   void handle_transmit_result(LocalTimeUs start_us, bool is_sent);
@@ -52,20 +51,16 @@ class FlagExchange {
   void receive_own_message(const FlagMessage& message);
   void receive_other_message(LocalTimeUs now_us, const FlagMessage& message);
   void queue_echo(LocalTimeUs now_us, const FlagMessage& announcement);
-  void restart_forwarding(LocalTimeUs now_us, RadioId subject);
+  void update_announcement(LocalTimeUs now_us);
 
   std::optional<FlagMessage> take_announcement(LocalTimeUs now_us);
   std::optional<FlagMessage> take_echo(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s);
-  std::optional<FlagMessage> take_forward(LocalTimeUs now_us);
   void run_attempt(LocalTimeUs now_us, Attempt& attempt);
   void finish_attempt(const FlagMessage& message);
 
   /// Returns true, and draws a new challenge, if the own notice has changed since the last call.
   bool track_own_notice();
-  [[nodiscard]] bool needs_announcement(LocalTimeUs now_us) const;
   [[nodiscard]] LocalTimeUs draw_announcement_delay_us(LocalTimeUs now_us) const;
-  /// Returns a uniform random time from `interval_us` to 1.5 times that.
-  [[nodiscard]] LocalTimeUs draw_delay_us(LocalTimeUs interval_us) const;
   [[nodiscard]] LocalTimeUs get_drain_time_us(int load) const;
   void record_load(LocalTimeUs now_us);
   [[nodiscard]] bool is_load_above(LocalTimeUs now_us, int load) const;
@@ -76,6 +71,7 @@ class FlagExchange {
   SubjectTable& table_;
   OwnEmergency& own_;
   FlagFrameCodec codec_;
+  NoticeReconciler reconciler_;
   LocalTimeUs next_timeout_us_ = no_timeout;
   std::optional<Attempt> attempt_;
   /// When the leaky bucket of heard and sent flag frames is empty.
@@ -90,12 +86,6 @@ class FlagExchange {
 
   /// It never grows beyond its initial capacity.
   std::vector<Echo> echoes_;
-
-  /// A Trickle timer (RFC 6206), shared by all notices that are to be forwarded.
-  LocalTimeUs forward_us_ = no_timeout;
-  LocalTimeUs forward_interval_us_ = 0;
-  int heard_forward_count_ = 0;
-  RadioId next_forward_subject_ = 0;
 };
 
 }  // namespace ridgeline::core

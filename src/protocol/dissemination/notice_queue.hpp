@@ -21,20 +21,14 @@ class NoticeQueue {
   void record_sent(const NoticeEntry& entry);
 
  private:
-  /// True if the track states the flag, and a raised one keeps arriving with new reports.
-  [[nodiscard]] bool is_delivered_by_track(RadioId subject) const;
   [[nodiscard]] bool needs_handover(RadioId subject) const;
   /// Starts with this radio's own notice.
   template <typename Visit>
   void visit_handovers(std::size_t max_count, Visit visit) const;
-  /// True if no frame has stated a raised flag for so long that it may have been cleared unheard.
-  [[nodiscard]] bool is_unconfirmed(RadioId subject) const;
 
   const Context& context_;
   SubjectTable& table_;
   OwnEmergency& own_;
-  Cycle cycle_ = 0;
-  RadioId refreshed_subject_ = 0;
 };
 
 }  // namespace ridgeline::core

@@ -59,9 +59,6 @@ RadioId PeerResponder::list_items(std::size_t weight_limit, Digest& digest) cons
     }
     if ((items & anchor_bit) != 0) {
       digest.anchors.append({subject, table_[subject].track});
-      if (!table_.is_notice_in_track(subject)) {
-        digest.notices.append({subject, table_.get_notice(subject).notice});
-      }
     }
     for (unsigned steps = items & table_[subject].logged; steps != 0; steps &= steps - 1) {
       const StepEntry entry = table_.make_step_entry(subject, std::countr_zero(steps), cycle_);

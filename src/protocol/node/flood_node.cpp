@@ -139,7 +139,7 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
   uplink.notice = notices_.find_uplink_notice();
   needs_.update_evidence();
   Body body;
-  if (!uplink_builder_.build_uplink(cycle_, observation, radio_.emergency.is_raised_since_boot(),
+  if (!uplink_builder_.build_uplink(cycle_, observation, radio_.emergency.is_first_raise(),
                                     capacity.value_or(body.buffer.size()), uplink, body)) {
     return;
   }

@@ -81,7 +81,7 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
 }
 
 void RadioNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
-  if (flags_.receive_frame(now_us, frame.payload)) {
+  if (flags_.receive_frame(now_us, frame)) {
     return;
   }
   const bool had_shared_time = radio_.clock.has_shared_time();
@@ -222,7 +222,7 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
   if (const std::optional<IncidentTimeS> now_s = get_verified_time_s(now_us)) {
     radio_.emergency.handle_verified_time(*now_s);
   }
-  flags_.update_timers(now_us);
+  flags_.update_timers(now_us, is_relay());
   update_storage(now_us);
   if (!radio_.clock.has_time()) {
     radio_.budget.update_energy(now_us, std::nullopt);

@@ -94,8 +94,8 @@ bool GnssClock::accept_shift(const Mapping& sample) {
   is_candidate_confirmed_ = is_candidate_confirmed_ && is_next_sample && candidate_count_ > 1;
   candidate_ = sample;
   // Where frames are frequent, a shorter silence shows that no neighbor uses the old time.
-  const bool is_vetoed = has_recent_frame(sample.sampled_us) &&
-                         has_frame_since(sample.sampled_us - 2 * frame_gap_us_);
+  const bool is_vetoed =
+      has_recent_frame(sample.sampled_us) && has_frame_since(sample.sampled_us - 2 * frame_gap_us_);
   return is_contradicted() && check_step_time(sample) && !is_vetoed;
 }
 

@@ -7,23 +7,7 @@
 namespace ridgeline::core {
 namespace {
 
-/// A lineage is `series * generation_count + generation`. The series is random and not 0, and the
-/// generation counts the provisional raises of one boot.
-constexpr std::uint32_t generation_count = 32;
-constexpr std::uint32_t series_count = UINT32_MAX / generation_count;
-
-/// Starts a new series if `lineage` is 0 or has the last generation.
-std::uint32_t advance_lineage(Platform& platform, std::uint32_t lineage) {
-  if (lineage != 0 && (lineage + 1) % generation_count != 0) {
-    return lineage + 1;
-  }
-  return static_cast<std::uint32_t>(1 + platform.get_random() % series_count) * generation_count;
-}
-
-bool is_descendant(std::uint32_t lineage, std::uint32_t ancestor) {
-  return ancestor != 0 && lineage / generation_count == ancestor / generation_count &&
-         lineage >= ancestor;
-}
+constexpr int series_count = UINT32_MAX / generation_count;
 
 }  // namespace
 
@@ -38,12 +22,26 @@ void OwnEmergency::handle_request(bool is_raised, std::optional<IncidentTimeS> n
   }
   get_notice_state().is_provisional = !now_s;
   Notice previous = get_notice();
+  is_first_raise_ = is_raised && previous.time_s == 0;
   if (is_raised && !now_s) {
-    previous.lineage = boot_lineage_ = advance_lineage(context_.platform, boot_lineage_);
+    advance_lineage(previous);
   }
   request_ = {request_.number + 1, is_raised};
   delivery_ = EmergencyDelivery::pending;
   issue_notice(previous, now_s ? *now_s : find_newest_report_time_s());
+}
+
+void OwnEmergency::advance_lineage(Notice& notice) {
+  if (notice.lineage_root == 0) {
+    notice.lineage_root = static_cast<std::uint16_t>(1 + context_.draw_index(UINT16_MAX));
+    notice.lineage = 0;
+  }
+  const std::uint32_t generation = std::min(notice.get_generation() + 1, generation_count - 1);
+  const bool continues_series =
+      boot_lineage_ != 0 && notice.lineage == boot_lineage_ && generation > notice.get_generation();
+  const std::uint32_t series =
+      continues_series ? notice.get_series() : 1 + context_.draw_index(series_count);
+  notice.lineage = boot_lineage_ = series * generation_count + generation;
 }
 
 void OwnEmergency::handle_verified_time(IncidentTimeS now_s) {
@@ -53,22 +51,30 @@ void OwnEmergency::handle_verified_time(IncidentTimeS now_s) {
 }
 
 void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
-  Notice with_own_lineage = notice;
-  with_own_lineage.lineage = get_notice().lineage;
-  if (should_supersede(notice)) {
-    if (notice.is_raised != request_.is_raised) {
+  // Other radios would let a concurrent raise replace the own clear.
+  const Notice joined = join_notices(get_notice(), notice);
+  const Notice& rival = notice.is_raised && joined != get_notice() ? joined : notice;
+  if (should_supersede(rival)) {
+    if (rival.is_raised != request_.is_raised) {
+      is_first_raise_ = false;
       delivery_ = std::min(delivery_, EmergencyDelivery::sent);
     }
-    issue_notice(with_own_lineage, notice.time_s);
+    // A provisional raise keeps its identity. Another request takes a lineage that it lacks.
+    Notice previous = rival;
+    if ((request_.is_raised && get_notice_state().is_provisional) ||
+        (get_notice().lineage_root != 0 && !get_notice().is_concurrent_with(rival))) {
+      previous.lineage = get_notice().lineage;
+      previous.lineage_root = get_notice().lineage_root;
+    }
+    issue_notice(previous, rival.time_s);
     return;
   }
-  // A received raise has no lineage, and leaves open whether a provisional raise is outdated.
-  if (table_.merge_notice(context_.get_own_id(), notice.is_raised ? with_own_lineage : notice)) {
-    get_notice_state().is_provisional &= request_.is_raised && notice.is_raised;
-    request_ = acknowledged_ = {0, notice.is_raised, notice.get_version()};
+  if (table_.merge_notice(context_.get_own_id(), notice)) {
+    get_notice_state().is_provisional &= request_.is_raised && joined.is_raised;
+    request_ = acknowledged_ = {0, joined.is_raised, joined.get_version()};
     delivery_ = EmergencyDelivery::sent;
   }
-  if (!is_fresh || notice.time_s == 0 || get_notice().is_newer_than(notice)) {
+  if (!is_fresh || notice.time_s == 0 || get_notice() != notice) {
     return;
   }
   echoed_notice_ = get_notice();
@@ -78,13 +84,16 @@ void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
 
 bool OwnEmergency::should_supersede(const Notice& notice) const {
   const NoticeState& own = table_.get_notice(context_.get_own_id());
-  if (notice == own.notice ||
+  if (notice == own.notice || (notice == first_raise_notice && own.notice.is_raised) ||
       std::tie(notice.time_s, notice.sequence) < std::tie(own.notice.time_s, own.notice.sequence)) {
     return false;
   }
+  if (has_request()) {
+    return true;
+  }
   // The lineages cannot tell which of two unrelated requests is newer, so a raise wins.
-  return has_request() || (own.is_provisional && own.notice.is_raised && !notice.is_raised &&
-                           !is_descendant(notice.lineage, own.notice.lineage));
+  return own.notice.is_raised ? own.is_provisional && !notice.is_descendant_of(own.notice)
+                              : notice.is_provisional_raise && own.notice.is_descendant_of(notice);
 }
 
 /// Other radios' reports are a lower bound on the time, since their frames were authentic.
@@ -101,6 +110,9 @@ IncidentTimeS OwnEmergency::find_newest_report_time_s() const {
 void OwnEmergency::issue_notice(const Notice& previous, IncidentTimeS min_time_s) {
   Notice notice = previous.make_successor(request_.is_raised, min_time_s);
   notice.lineage = previous.lineage;
+  notice.lineage_root = previous.lineage_root;
+  notice.is_provisional_raise =
+      notice.is_raised && get_notice_state().is_provisional && notice.lineage_root != 0;
   table_.merge_notice(context_.get_own_id(), notice);
   request_.version = notice.get_version();
 }

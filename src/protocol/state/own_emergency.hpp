@@ -14,7 +14,7 @@ namespace ridgeline::core {
 /// A request made since the boot is newer than any notice of this radio that exists, so it
 /// supersedes each one that it meets. A stored notice may be outdated, and keeps its time.
 /// The exception is a stored *provisional* raise, made without a verified clock, whose time may
-/// be too low after a storage loss. It supersedes a clear whose lineage does not include it.
+/// be too low after a storage loss. It supersedes a notice whose lineage does not include it.
 /// See journal/emergency-flags.md and journal/emergency-order.md.
 class OwnEmergency {
  public:
@@ -42,8 +42,8 @@ class OwnEmergency {
   }
   /// True if another radio has stated the current notice.
   [[nodiscard]] bool is_notice_echoed() const { return echoed_notice_ == get_notice(); }
-  /// True if the user has raised the flag since the boot, and has not cleared it.
-  [[nodiscard]] bool is_raised_since_boot() const { return has_request() && request_.is_raised; }
+  /// True if the last request is a raise of this boot, and no earlier request is known.
+  [[nodiscard]] bool is_first_raise() const { return is_first_raise_; }
   /// Sets the flag fields to those of the last request that is synced or echoed.
   void fill_entry(MapEntry& entry) const;
   /// Sets the emergency fields.
@@ -61,6 +61,8 @@ class OwnEmergency {
   [[nodiscard]] bool has_request() const { return request_.number > 0; }
   [[nodiscard]] bool should_supersede(const Notice& notice) const;
   [[nodiscard]] IncidentTimeS find_newest_report_time_s() const;
+  /// Gives `notice` the lineage of a new provisional raise.
+  void advance_lineage(Notice& notice);
   /// Replaces the own notice with one for `request_` that follows `previous`, has its lineage,
   /// and has a time of at least `min_time_s`.
   void issue_notice(const Notice& previous, IncidentTimeS min_time_s);
@@ -72,6 +74,7 @@ class OwnEmergency {
   Request acknowledged_;
   std::optional<Request> syncing_;
   EmergencyDelivery delivery_ = EmergencyDelivery::none;
+  bool is_first_raise_ = false;
   Notice echoed_notice_;
   /// The lineage of the last provisional raise since the boot, or 0. A stored series is never
   /// continued: storage may have missed later generations, whose clears other radios still hold.

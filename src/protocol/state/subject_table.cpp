@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "protocol/platform/hash.hpp"
+
 namespace ridgeline::core {
 namespace {
 
@@ -82,7 +84,7 @@ bool SubjectTable::merge_renewal(RadioId subject, const Renewal& renewal) {
   track.motion = renewal.motion;
   track.is_chain_start = false;
   track.attributes = renewal.attributes;
-  continue_track(subject, track);
+  set_track(subject, track);
   state.is_lacked_by_relay = false;
   apply_logged_steps(subject);
   return true;
@@ -90,17 +92,38 @@ bool SubjectTable::merge_renewal(RadioId subject, const Renewal& renewal) {
 
 bool SubjectTable::merge_notice(RadioId subject, const Notice& notice) {
   NoticeState& state = notices_[subject];
-  if (state.notice.is_newer_than(notice)) {
+  const Notice joined = join_notices(state.notice, notice);
+  if (joined != notice) {
     state.queued_count = std::max<std::uint8_t>(state.queued_count, 1);
   }
-  if (!notice.is_newer_than(state.notice)) {
+  if (joined == state.notice || joined.time_s == 0) {
     return false;
   }
-  state.queued_count = 2;
-  state.notice = notice;
-  has_notices_ = true;
+  state.queued_count = joined.is_raised && state.notice.is_raised
+                           ? std::max<std::uint8_t>(state.queued_count, 1)
+                           : 2;
+  notice_count_ += state.notice.time_s == 0 ? 1 : 0;
+  notices_hash_ ^= hash_notice(subject);
+  flags_hash_ ^= hash_flag(subject);
+  state.notice = joined;
+  notices_hash_ ^= hash_notice(subject);
+  flags_hash_ ^= hash_flag(subject);
   mark_changed(subject);
   return true;
+}
+
+std::uint64_t SubjectTable::hash_flag(RadioId subject) const {
+  return notices_[subject].notice.is_raised ? mix_bits(subject) : 0;
+}
+
+std::uint64_t SubjectTable::hash_notice(RadioId subject) const {
+  const Notice& notice = notices_[subject].notice;
+  const std::uint64_t lineage_bits = std::uint64_t{notice.lineage} << 17U |
+                                     std::uint64_t{notice.lineage_root} << 1U |
+                                     (notice.is_provisional_raise ? 1U : 0U);
+  return notice.time_s == 0
+             ? 0
+             : mix_bits(mix_bits(notice.get_version() * max_radio_count + subject) ^ lineage_bits);
 }
 
 void SubjectTable::apply_logged_steps(RadioId subject) {
@@ -111,34 +134,16 @@ void SubjectTable::apply_logged_steps(RadioId subject) {
       return;
     }
     const Step& step = state.log[static_cast<std::size_t>(std::countr_zero(bit))];
-    continue_track(subject, context_.model.apply_step(state.track, step));
+    set_track(subject, context_.model.apply_step(state.track, step));
   }
 }
 
 void SubjectTable::set_track(RadioId subject, const Track& track) {
   subjects_[subject].track = track;
   mark_changed(subject);
-  if (track.attributes.has_emergency) {
-    adopt_flag(subject);
-  }
-}
-
-void SubjectTable::continue_track(RadioId subject, const Track& track) {
-  const bool had_emergency = subjects_[subject].track.attributes.has_emergency;
-  set_track(subject, track);
-  if (had_emergency) {
-    adopt_flag(subject);
-  }
-}
-
-/// Stands in for a missed notice. The least clock value that wins cannot override a later change.
-void SubjectTable::adopt_flag(RadioId subject) {
-  const Track& track = subjects_[subject].track;
-  Notice& notice = notices_[subject].notice;
-  if (notice.is_raised != track.attributes.has_emergency &&
-      notice.time_s < track.confirmed_time_s && subject != context_.get_own_id()) {
-    notice = notice.make_successor(track.attributes.has_emergency);
-    has_notices_ = true;
+  if (track.attributes.has_emergency && notices_[subject].notice.time_s == 0) {
+    merge_notice(subject, first_raise_notice);
+    notices_[subject].queued_count = 0;
   }
 }
 

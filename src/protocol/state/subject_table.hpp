@@ -109,7 +109,7 @@ class SubjectTable {
   bool merge_anchor(RadioId subject, const Track& track);
   /// Returns true if `renewal` has advanced the held track.
   bool merge_renewal(RadioId subject, const Renewal& renewal);
-  /// Returns true if `notice` is newer than the held one.
+  /// The only way to change a notice; see `join_notices`. Returns true if it has changed.
   bool merge_notice(RadioId subject, const Notice& notice);
 
   /// Tracks from before `time_s` have too late a time; see `BackwardStep`. Drops the logged steps
@@ -147,11 +147,15 @@ class SubjectTable {
 
   NoticeState& get_notice(RadioId subject) { return notices_[subject]; }
   [[nodiscard]] const NoticeState& get_notice(RadioId subject) const { return notices_[subject]; }
-  /// True if the subject's track states the flag of its notice, and so delivers it too.
-  [[nodiscard]] bool is_notice_in_track(RadioId subject) const {
-    return notices_[subject].notice.is_raised == subjects_[subject].track.attributes.has_emergency;
-  }
-  [[nodiscard]] bool has_notices() const { return has_notices_; }
+  [[nodiscard]] bool has_notices() const { return notice_count_ > 0; }
+  [[nodiscard]] int get_notice_count() const { return notice_count_; }
+  /// Returns 0 if the subject has no notice.
+  [[nodiscard]] std::uint64_t hash_notice(RadioId subject) const;
+  /// Returns 0 unless the subject's flag is raised.
+  [[nodiscard]] std::uint64_t hash_flag(RadioId subject) const;
+  /// These return the XOR of the hashes of all subjects.
+  [[nodiscard]] std::uint64_t get_flags_hash() const { return flags_hash_; }
+  [[nodiscard]] std::uint64_t get_notices_hash() const { return notices_hash_; }
 
   /// Lists the subjects whose `is_changed` is set. The consumer clears both.
   std::vector<RadioId>& get_changed() { return changed_; }
@@ -160,9 +164,6 @@ class SubjectTable {
 
  private:
   void set_track(RadioId subject, const Track& track);
-  /// Sets a track that continues the held one, so that a cleared flag in it is a real change.
-  void continue_track(RadioId subject, const Track& track);
-  void adopt_flag(RadioId subject);
   void apply_logged_steps(RadioId subject);
 
   const Context& context_;
@@ -174,7 +175,9 @@ class SubjectTable {
   /// A superset of `list_reply_subjects`, and its membership by subject.
   std::vector<RadioId> reply_subjects_;
   std::vector<bool> is_reply_subject_;
-  bool has_notices_ = false;
+  int notice_count_ = 0;
+  std::uint64_t notices_hash_ = 0;
+  std::uint64_t flags_hash_ = 0;
 };
 
 }  // namespace ridgeline::core

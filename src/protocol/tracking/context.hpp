@@ -29,6 +29,10 @@ struct Context {
     constexpr int resolution = 1 << 20;
     return (static_cast<float>(draw_index(resolution)) + 0.5F) / resolution;
   }
+  /// Returns a uniform random time from `interval_us` to 1.5 times that.
+  [[nodiscard]] LocalTimeUs draw_delay_us(LocalTimeUs interval_us) const {
+    return interval_us + draw_index(static_cast<int>(interval_us / 2));
+  }
   /// Returns true with the given probability.
   [[nodiscard]] bool draw_event(float probability) const { return draw_share() < probability; }
   /// Returns the least number of missing reports in one shard that justifies a frame of its own.

@@ -52,7 +52,7 @@ struct Attributes {
   /// Higher levels own more gossip slots; see `GossipAccess`. In the slotted flood, 1 marks a
   /// relay.
   std::uint8_t sparseness : 2 = 0;
-  /// The subject's emergency flag. A `Notice` is faster, but only this arrives with every entry.
+  /// The subject has issued `first_raise_notice`. This arrives with every entry.
   bool has_emergency : 1 = false;
   /// Widens the bound on the GNSS error beyond the provisioned one; see `get_gnss_excess_cm`.
   std::uint8_t gnss_level : 4 = 0;

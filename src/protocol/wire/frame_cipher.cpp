@@ -11,7 +11,7 @@ namespace ridgeline::core {
 namespace {
 
 constexpr unsigned key_bits = 128;
-constexpr std::uint8_t wire_format_version = 4;
+constexpr std::uint8_t wire_format_version = 5;
 using Nonce = std::array<std::uint8_t, 13>;
 
 /// mbedTLS fails here only for invalid sizes or a lack of memory at start-up.

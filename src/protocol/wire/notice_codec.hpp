@@ -8,31 +8,34 @@
 
 namespace ridgeline::core {
 
-/// Codes a notice in a slotted frame. `code_time` codes a time from 0 to `latest_s`.
+/// `code_time` codes a time from 0 to `latest_s`. A decoder needs a default `notice`.
 template <typename Coder, typename CodeTime>
 void code_notice(Coder& coder, IncidentTimeS latest_s, Notice& notice, CodeTime code_time) {
   IncidentTimeS time_s = std::min(notice.time_s, latest_s);
   IncidentTimeS lead_s = notice.time_s - time_s;
   IncidentTimeS sequence = notice.sequence;
-  const std::uint32_t lineage = notice.is_raised ? 0 : notice.lineage;
-  std::uint32_t lineage_low = lineage & 0xffffU;
-  std::uint32_t lineage_high = lineage >> 16U;
   code_time(time_s);
   coder.code_flag(2, notice.is_raised);
-  bool is_extended = lead_s > 0 || sequence > 0 || lineage != 0;
+  bool has_lineage = notice.lineage != 0 || notice.lineage_root != 0 || notice.is_provisional_raise;
+  bool is_extended = lead_s > 0 || sequence > 0 || has_lineage;
   coder.code_flag(16, is_extended);
   if (is_extended) {
     NumberModel model = NumberModel::centered_on(0);
     code_number(coder, model, lead_s);
     code_number(coder, model, sequence);
-    code_bits(coder, notice.is_raised ? 0 : 16, lineage_low);
-    code_bits(coder, notice.is_raised ? 0 : 16, lineage_high);
+    coder.code_flag(2, has_lineage);
+  }
+  if (has_lineage) {
+    std::uint32_t root = notice.lineage_root;
+    code_bits(coder, 32, notice.lineage);
+    code_bits(coder, 16, root);
+    notice.lineage_root = static_cast<std::uint16_t>(root);
+    coder.code_flag(2, notice.is_provisional_raise);
   }
   const bool is_valid = lead_s == 0 || (time_s == latest_s && lead_s <= max_notice_time_s - time_s);
   notice.time_s = require(coder, is_valid && sequence <= UINT16_MAX) ? time_s + lead_s : 0;
   if constexpr (!Coder::is_encoder) {
     notice.sequence = static_cast<std::uint16_t>(sequence);
-    notice.lineage = lineage_high << 16U | lineage_low;
   }
 }
 

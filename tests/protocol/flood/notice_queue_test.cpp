@@ -21,12 +21,12 @@ class NoticeQueueTest : public FloodComponentTest {
   }
 };
 
-TEST_F(NoticeQueueTest, RelayRepeatsARaiseInEachCycleAndLaterInEachRound) {
+TEST_F(NoticeQueueTest, RelayRepeatsARaiseInEachCycleWhileItIsRecent) {
   notices.merge_notice(raised, false);
-  EXPECT_THAT(count_copies(raised, 10), testing::ElementsAre(2, 1, 1, 1, 0, 0, 1, 0, 0, 1));
+  EXPECT_THAT(count_copies(raised, 10), testing::ElementsAre(2, 1, 1, 1, 0, 0, 0, 0, 0, 0));
 }
 
-TEST_F(NoticeQueueTest, RelayStopsRepeatingAClearThatTheTrackStates) {
+TEST_F(NoticeQueueTest, RelayRepeatsAClearInEachCycleWhileItIsRecent) {
   notices.merge_notice(cleared, false);
   EXPECT_THAT(count_copies(cleared, 8), testing::ElementsAre(2, 1, 1, 1, 0, 0, 0, 0));
 }
@@ -48,32 +48,6 @@ TEST_F(NoticeQueueTest, ListenerCorrectsAnOutdatedRelayOnce) {
   EXPECT_EQ(notices.find_uplink_notice(), cleared);
   notices.record_sent(cleared);
   EXPECT_FALSE(notices.find_uplink_notice());
-}
-
-TEST_F(NoticeQueueTest, ListenerSendsARaiseThatNoRelayHasStatedForThreeRounds) {
-  is_relay = false;
-  notices.merge_notice(raised, true);
-  advance_cycles(request_depth * shard_count);
-  EXPECT_EQ(table.get_notice(raised.subject).queued_count, 0);
-  EXPECT_FALSE(notices.find_uplink_notice());
-  advance_cycles(1);
-  EXPECT_EQ(notices.find_uplink_notice(), raised);
-}
-
-TEST_F(NoticeQueueTest, RaisesThatTracksDeliverTakeTurns) {
-  for (RadioId subject = 1; subject <= 40; ++subject) {
-    Track track = make_anchor(subject);
-    track.attributes.has_emergency = true;
-    table.merge_anchor(subject, track);
-  }
-  for (const int expected_count : {4, 8, 12}) {
-    advance_cycles(1);
-    int queued_count = 0;
-    for (RadioId subject = 0; subject < radio_count; ++subject) {
-      queued_count += table.get_notice(subject).queued_count;
-    }
-    EXPECT_EQ(queued_count, expected_count);
-  }
 }
 
 }  // namespace

@@ -97,6 +97,7 @@ TEST_F(PeerRequesterTest, OverheardAnswerSettlesAnOffer) {
 TEST_F(PeerRequesterTest, HandoverCarriesAllPendingNoticesAtFullPower) {
   for (const RadioId subject : {3, 5}) {
     table.merge_notice(subject, {1500, true});
+    table.get_notice(subject).handover_count = max_handover_count;
   }
   requester.queue_handover();
   EXPECT_EQ(send_frame().power_index, 0);

@@ -15,8 +15,8 @@ class UplinkBuilderTest : public FloodComponentTest {
     uplink.notice = notices.find_uplink_notice();
     observation.time_s = get_time_s(0);
     observation.position = {50'000, 20'000};
-    return builder.build_uplink(cycle, observation, emergency.is_raised_since_boot(),
-                                capacity_bytes, uplink, body);
+    return builder.build_uplink(cycle, observation, emergency.is_first_raise(), capacity_bytes,
+                                uplink, body);
   }
   /// Sends the report of this round, and advances to the next round.
   void send_report(bool is_carried) {

@@ -1,0 +1,211 @@
+#include <gtest/gtest.h>
+
+#include "protocol/emergency_fixture.hpp"
+
+namespace ridgeline::harness {
+namespace {
+
+void select_protocol(TestMesh& mesh, bool is_slotted) {
+  if (is_slotted) {
+    mesh.settings.assign(flood_settings.begin(), flood_settings.end());
+  }
+}
+
+/// The parameter selects the slotted flood.
+class NoticeReconciliationTest : public EmergencyTest, public testing::WithParamInterface<bool> {
+ protected:
+  NoticeReconciliationTest() { select_protocol(mesh, GetParam()); }
+
+  /// Separates `subject` and `neighbor` from the other radios.
+  void start_partition() {
+    mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
+      return (frame.sender >= neighbor) == (receiver >= neighbor);
+    };
+  }
+
+  /// Makes `neighbor` the only link of `subject`.
+  void connect_through_neighbor() {
+    mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
+      return std::max(frame.sender, receiver) != subject ||
+             std::min(frame.sender, receiver) == neighbor;
+    };
+  }
+
+  void request_flag_until_echoed(bool is_raised) {
+    mesh.set_emergency(subject, is_raised);
+    const double deadline_s = mesh.get_time_s() + 30;
+    while (mesh.get_status(subject).emergency_delivery != EmergencyDelivery::echoed) {
+      ASSERT_LT(mesh.get_time_s(), deadline_s);
+      run_for(0.1);
+    }
+  }
+
+  void restart_empty_without_gnss(RadioId radio) {
+    disable_gnss(radio);
+    restart_radio(radio, 0, Bytes{});
+  }
+
+  void restart_all_radios() {
+    for (RadioId radio = 0; radio <= subject; ++radio) {
+      restart_radio(radio, 0);
+    }
+  }
+
+  void expect_flag_on_no_map_for(double duration_s) {
+    mesh.run_until(mesh.get_time_s() + duration_s,
+                   [&] { ASSERT_EQ(count_maps_with_flag(), 0) << "time_s=" << mesh.get_time_s(); });
+  }
+};
+
+TEST_P(NoticeReconciliationTest, ObserverThatWasAwayGetsEachRequestOfADeadRadio) {
+  warm_up_mesh();
+  for (const bool is_raised : {true, false, true}) {
+    mesh.get_radio(observer).is_isolated = true;
+    mesh.set_emergency(subject, is_raised);
+    run_for(40);
+    mesh.crash_radio(subject);
+    run_for(150);
+    mesh.get_radio(observer).is_isolated = false;
+    run_for(60);
+    EXPECT_EQ(count_maps_with_flag(), is_raised ? 5 : 0);
+    mesh.boot_radio(subject);
+    run_for(120);
+  }
+}
+
+TEST_P(NoticeReconciliationTest, RadioWithoutGnssGetsTheFlagOfADeadRadio) {
+  raise_flag_after_warm_up();
+  mesh.crash_radio(subject);
+  run_for(1000);
+  restart_empty_without_gnss(observer);
+  run_for(60);
+  EXPECT_TRUE(get_subject_entry().has_emergency);
+}
+
+TEST_P(NoticeReconciliationTest, NeighborForwardsAFlagAfterItsHoldoverAndARestart) {
+  warm_up_mesh();
+  disable_gnss(subject);
+  disable_gnss(neighbor);
+  for (const bool is_raised : {true, false}) {
+    start_partition();
+    request_flag_until_echoed(is_raised);
+    run_for(150);
+    if (!is_raised) {
+      restart_radio(neighbor, 1);
+    }
+    connect_through_neighbor();
+    run_for(60);
+    EXPECT_EQ(count_maps_with_flag(), is_raised ? 5 : 0);
+  }
+}
+
+TEST_P(NoticeReconciliationTest, ClearWithoutGnssOutlivesTheRadioThatEchoedIt) {
+  warm_up_mesh();
+  restart_empty_without_gnss(subject);
+  set_flag_and_expect_delivery(true, 30);
+  start_partition();
+  request_flag_until_echoed(false);
+  restart_radio(neighbor, 20, Bytes{});
+  mesh.filter_frame = {};
+  run_for(60);
+  expect_flag_on_no_map_for(100);
+}
+
+TEST_P(NoticeReconciliationTest, ProvisionalRaiseOfADeadRadioReplacesAClearThatItDidNotKnow) {
+  raise_flag_after_warm_up();
+  set_flag_and_expect_delivery(false, 45);
+  start_partition();
+  restart_empty_without_gnss(subject);
+  restart_empty_without_gnss(neighbor);
+  request_flag_until_echoed(true);
+  mesh.crash_radio(subject);
+  mesh.filter_frame = {};
+  run_for(60);
+  expect_flag_on_all_maps_for(100);
+}
+
+TEST_P(NoticeReconciliationTest, StoredClearReplacesItsRaiseThatHasOvertakenAnOlderClear) {
+  raise_flag_after_warm_up();
+  set_flag_and_expect_delivery(false, 45);
+  start_partition();
+  restart_empty_without_gnss(subject);
+  restart_empty_without_gnss(neighbor);
+  request_flag_until_echoed(true);
+  subject_radio.is_isolated = true;
+  mesh.set_emergency(subject, false);
+  mesh.filter_frame = {};
+  run_for(60);
+  ASSERT_EQ(count_maps_with_flag(), 5);
+  restart_radio(subject, 1);
+  subject_radio.is_isolated = false;
+  run_for(60);
+  expect_flag_on_no_map_for(100);
+}
+
+TEST_P(NoticeReconciliationTest, RestoredProvisionalRaiseYieldsToAClearMadeAfterAStorageLoss) {
+  warm_up_mesh();
+  subject_radio.is_isolated = true;
+  restart_empty_without_gnss(subject);
+  mesh.set_emergency(subject, true);
+  run_for(5);
+  const Bytes old_storage = subject_radio.platform.get_durable_storage();
+  subject_radio.is_isolated = false;
+  run_for(60);
+  restart_radio(subject, 1, Bytes{});
+  run_for(60);
+  set_flag_and_expect_delivery(false, 45);
+  restart_radio(subject, 1, old_storage);
+  expect_flag_on_no_map_for(100);
+}
+
+TEST_P(NoticeReconciliationTest, StoredReportDoesNotUndoAClearMadeBeforeTheFirstFix) {
+  raise_flag_after_warm_up();
+  subject_radio.is_view_checked = false;
+  // The subject's reports become newer than all that it holds.
+  mesh.filter_frame = [](const AirFrame&, RadioId receiver) { return receiver != subject; };
+  run_for(40);
+  mesh.filter_frame = {};
+  for (RadioId radio = 0; radio <= subject; ++radio) {
+    disable_gnss(radio);
+  }
+  restart_all_radios();
+  set_flag_and_expect_delivery(false, 30);
+  restart_all_radios();
+  expect_flag_on_no_map_for(100);
+  EXPECT_FALSE(mesh.get_status(subject).is_emergency_requested);
+}
+
+INSTANTIATE_TEST_SUITE_P(Protocols, NoticeReconciliationTest, testing::Bool());
+
+/// The parameters select the slotted flood, the number of flags and the seed.
+class CrewWithoutGnssTest : public testing::TestWithParam<std::tuple<bool, int, int>> {};
+
+TEST_P(CrewWithoutGnssTest, FlagsCrossItsOnlyLinkWithin120Seconds) {
+  const auto [is_slotted, flag_count, seed] = GetParam();
+  constexpr RadioId bridge = 16;
+  constexpr RadioId observer = 18;
+  TestMesh mesh(make_provisioning(observer + 1), 50, seed);
+  select_protocol(mesh, is_slotted);
+  mesh.loss = 0.15;
+  mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
+    return std::max(frame.sender, receiver) <= bridge || std::min(frame.sender, receiver) >= bridge;
+  };
+  for (RadioId radio = 0; radio <= bridge; ++radio) {
+    mesh.get_radio(radio).filter_sample = [](const GnssSample&) { return std::nullopt; };
+  }
+  for (int radio = 0; radio < flag_count; ++radio) {
+    mesh.run_until(100 + 0.2 * radio);
+    mesh.set_emergency(radio, true);
+  }
+  mesh.run_until(220);
+  for (int radio = 0; radio < flag_count; ++radio) {
+    EXPECT_TRUE(mesh.get_entry(observer, radio).has_emergency) << "radio=" << radio;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Cases, CrewWithoutGnssTest,
+                         testing::Combine(testing::Bool(), testing::Values(1, 16),
+                                          testing::Range(1, 11)));
+
+}  // namespace
+}  // namespace ridgeline::harness
