@@ -5,5 +5,6 @@
   after a host loss, and false `staleness` violations after a stopped command was terminated.
 - **Cause:** The storage loss was not recorded, emergency requests were not sent to the peers, and the records
   in the medium's pipe were dropped on an interrupt.
-- **Fix:** All three are recorded.
+- **Fix:** The first two are recorded, and the medium keeps a spool that the next start imports. Draining the pipe on
+  an interrupt came first, but did not cover SIGKILL.
 - **Test:** tests/cluster/test_rejoin.py; `RealTimeChannelTest.EmergencyLogEntryReachesThePeers`.

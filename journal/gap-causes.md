@@ -15,7 +15,8 @@ A low live share does not say whether to add a repeater, replace a battery or lo
 A gap starts up to 60 s after its cause and ends after it, so a cause stays in force for the 120 s that
 scored pairs also allow. Congestion is the remainder. The scorer cannot see the protocol's energy
 state, so it blames a running radio's battery only near the limits of the `energy` promise. In the
-last hours of a shift the protocol repays its lead and sheds load earlier; such a gap reads as congestion.
+last hours of a shift the protocol repays its lead and sheds load earlier, which the scorer
+[estimates](bug-shedding-relay-read-as-congestion.md).
 
 ## Cost
 

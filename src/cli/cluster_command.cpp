@@ -15,6 +15,7 @@
 #include "daemon/cot_sender.hpp"
 #include "daemon/key_file.hpp"
 #include "scenario/input_error.hpp"
+#include "scenario/text_file.hpp"
 #include "simulator/scoring_inputs.hpp"
 
 namespace ridgeline {
@@ -72,6 +73,12 @@ bool launch_host(ClusterOptions options, const Scenario& scenario, Deployment de
   }
   deployment.key = read_key_file(host.key_path);
   launch.radio_command = make_command("radio", host);
+  // A radio that restarts must not see later edits of the scenario.
+  const fs::path copy_path = get_record_directory(launch.work_directory) / "scenario.copy";
+  fs::create_directories(copy_path.parent_path());
+  write_text_file(copy_path,
+                  [&](std::ostream& stream) { stream << open_input_file(scenario.path).rdbuf(); });
+  launch.radio_command.insert(launch.radio_command.end(), {"--scenario-copy", copy_path.string()});
   launch.medium_command = make_command("medium", host);
   if (!host.hosts.empty()) {
     launch.medium_command.insert(

@@ -9,6 +9,7 @@
 
 #include "cli/commands.hpp"
 #include "cli/host_options.hpp"
+#include "cluster/evidence_spool.hpp"
 #include "daemon/incident_info.hpp"
 #include "daemon/key_file.hpp"
 #include "scenario/input_error.hpp"
@@ -21,6 +22,7 @@ constexpr std::uint16_t default_radio_port = 7400;
 struct MediumOptions {
   HostOptions host;
   std::optional<std::string> incident_start;
+  std::filesystem::path spool_path;
   bool should_emit_records = false;
 };
 
@@ -40,7 +42,14 @@ void run_medium_command(const MediumOptions& options) {
                       *options.incident_start, scenario.duration_s));
     }
   }
+  std::unique_ptr<EvidenceSpool> spool;
+  if (!options.spool_path.empty()) {
+    spool = std::make_unique<EvidenceSpool>(options.spool_path);
+  }
   const MediumCounters counters = run_medium(scenario, deployment, settings, [&](Record record) {
+    if (spool) {
+      spool->add_record(record);
+    }
     if (options.should_emit_records) {
       write_all(STDOUT_FILENO, encode_record(std::move(record)));
     }
@@ -71,6 +80,7 @@ void add_medium_command(CLI::App& app) {
   command.add_flag("--emit-records", options->should_emit_records,
                    "Write the binary records that `cluster` reads, instead of the final counters");
   // Only `cluster` passes the options without a group, which `--help` omits.
+  command.add_option("--spool", options->spool_path)->group("");
   command.add_option("--protocol", options->host.protocol_name)->group("");
   command.add_option("--checkpoint")
       ->take_all()

@@ -32,6 +32,7 @@ struct RadioOptions {
   std::string http = format_network_address(HttpOptions().address);
   std::vector<std::string> http_host_names;
   std::optional<std::filesystem::path> roster_path;
+  std::filesystem::path scenario_copy_path;
   std::optional<std::string> gpsd;
   std::string gpsd_time = "pps";
   std::string gpsd_device;
@@ -52,8 +53,9 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
     throw InputError(fmt::format("--id {} must be below --radio-count {}", options.radio_id,
                                  options.radio_count));
   }
-  Scenario scenario = load_scenario_without_tracks(
-      options.scenario.path, options.scenario.get_overrides(), options.radio_count);
+  Scenario scenario =
+      load_scenario_without_tracks(options.scenario.path, options.scenario.get_overrides(),
+                                   options.radio_count, options.scenario_copy_path);
   if (options.roster_path) {
     scenario.roster = read_roster(*options.roster_path, options.radio_count, scenario.warnings);
   }
@@ -154,6 +156,8 @@ void add_output_options(CLI::App& command, RadioOptions& options) {
                   "DNS name under which the server may be addressed; may be repeated")
       ->type_name("NAME")
       ->allow_extra_args(false);
+  // Only `cluster` passes this option, which `--help` omits.
+  command.add_option("--scenario-copy", options.scenario_copy_path)->group("");
   command.add_option("--roster", options.roster_path, "Replace the scenario's roster (CSV)")
       ->type_name("FILE");
   CLI::Option* cot =

@@ -14,6 +14,7 @@
 #include <optional>
 #include <stdexcept>
 
+#include "cluster/evidence_spool.hpp"
 #include "cluster/radio_supervisor.hpp"
 #include "cluster/record_replicator.hpp"
 #include "cluster/run_history.hpp"
@@ -99,6 +100,10 @@ class Launcher {
   bool run(const EarlierRun& earlier_run) {
     last_recorded_s_ = earlier_run.last_recorded_s;
     incident_start_unix_s_ = earlier_run.incident_start_unix_s;
+    if (incident_start_unix_s_) {
+      read_evidence_spool(get_spool_path(), *incident_start_unix_s_, sink_);
+      record_file_.sync_to_disk();
+    }
     const FileDescriptor records = start_medium(earlier_run.checkpoints);
     while (!InterruptGuard::has_interrupt && !has_ended_) {
       pollfd request = {records.get(), POLLIN, 0};
@@ -111,12 +116,12 @@ class Launcher {
       }
     }
     stop_radios();
-    store_remaining_evidence(records);
     store_record(ProcessEnd{ProcessRole::medium, 0, true, medium_usage_});
     store_record(ProcessEnd{ProcessRole::launcher, 0, true,
                             measure_process_usage(getpid(), start_time_us_)});
     if (has_ended_) {
       store_record(RunEnd{});
+      fs::remove(get_spool_path());
     }
     record_file_.sync_to_disk();
     return has_ended_;
@@ -127,9 +132,14 @@ class Launcher {
     return settings_.work_directory / "logs" / "medium.log";
   }
 
+  [[nodiscard]] fs::path get_spool_path() const {
+    return get_record_directory(settings_.work_directory) / "medium.spool";
+  }
+
   FileDescriptor start_medium(const RadioCheckpoints& checkpoints) {
     std::vector<std::string> command = settings_.medium_command;
-    command.insert(command.end(), {"--port", "0", "--emit-records"});
+    command.insert(command.end(),
+                   {"--port", "0", "--emit-records", "--spool", get_spool_path().string()});
     if (incident_start_unix_s_) {
       command.insert(command.end(), {"--incident-start", std::to_string(*incident_start_unix_s_)});
     }
@@ -141,19 +151,6 @@ class Launcher {
     fcntl(pipe.write_end.get(), F_SETPIPE_SZ, pipe_capacity_bytes);
     medium_.emplace(std::move(command), get_medium_log_path(), pipe.write_end.get());
     return std::move(pipe.read_end);
-  }
-
-  /// After an interrupt, the pipe can hold reports that the radios have already stored.
-  void store_remaining_evidence(const FileDescriptor& records) {
-    medium_->send_signal(SIGKILL);
-    while (std::optional<Record> record = read_record(records.get())) {
-      const bool is_evidence = std::holds_alternative<ReportLogEntry>(*record) ||
-                               std::holds_alternative<EmergencyLogEntry>(*record) ||
-                               std::holds_alternative<FrameRecord>(*record);
-      if (is_evidence && supervisor_) {
-        store_record(std::move(*record));
-      }
-    }
   }
 
   [[noreturn]] void throw_medium_failure() {

@@ -12,8 +12,8 @@
 namespace ridgeline {
 
 struct LaunchSettings {
-  /// Starts this host's medium. The launcher appends `--port`, `--emit-records` and, after a
-  /// restart, `--incident-start` and `--checkpoint`.
+  /// Starts this host's medium. The launcher appends `--port`, `--emit-records`, `--spool` and,
+  /// after a restart, `--incident-start` and `--checkpoint`.
   std::vector<std::string> medium_command;
   /// Starts a radio. The launcher appends the options that differ between radios and runs.
   std::vector<std::string> radio_command;

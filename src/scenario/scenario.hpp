@@ -150,10 +150,12 @@ Scenario load_scenario(const std::filesystem::path& path,
                        const std::vector<std::string>& overrides = {});
 
 /// Loads a scenario for a real radio, which must not see ground truth: the result has no faults and
-/// `radio_count` tracks, of which only the repeaters' have a row.
+/// `radio_count` tracks, of which only the repeaters' have a row. If `copy_path` is not empty, it
+/// is read instead of `path`, which still locates the other files.
 Scenario load_scenario_without_tracks(const std::filesystem::path& path,
                                       const std::vector<std::string>& overrides,
-                                      std::uint32_t radio_count);
+                                      std::uint32_t radio_count,
+                                      const std::filesystem::path& copy_path = {});
 
 /// Writes `scenario.toml`, `tracks.csv` and, where present, `roster.csv` and `terrain.asc`,
 /// creating `output_directory` if needed. Returns the path of `scenario.toml`, which loads to equal

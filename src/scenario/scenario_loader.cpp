@@ -180,8 +180,10 @@ void read_command_post(TableReader& root, Scenario& scenario) {
 
 Scenario load_scenario_without_tracks(const std::filesystem::path& path,
                                       const std::vector<std::string>& overrides,
-                                      std::uint32_t radio_count) {
-  const toml::table document = parse_toml_file(path.string(), overrides);
+                                      std::uint32_t radio_count,
+                                      const std::filesystem::path& copy_path) {
+  const toml::table document =
+      parse_toml_file((copy_path.empty() ? path : copy_path).string(), overrides);
   TableReader root(document, "");
   Scenario scenario = read_settings(root, path);
   if (auto table = root.find_table("incident"); table && !has_origin(root)) {

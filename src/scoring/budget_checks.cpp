@@ -14,6 +14,13 @@ double get_allowed_use(const Budget& budget, IncidentTimeS time_s) {
          (time_s < budget.shift_s ? Budget::lead_share : 0);
 }
 
+/// Returns the mean power of a radio's own reports, taken as 20 bytes at full power every 15 s.
+double estimate_report_power_mw(const RadioParameters& radio, const Budget& budget) {
+  const double airtime_share = (radio.overhead_bytes + 20) * 8.0 / radio.bitrate_bps / 15;
+  const double radiated_mw = std::pow(10.0, radio.tx_power_dbm[0] / 10);
+  return airtime_share * (budget.transmit_mw + radiated_mw / budget.amplifier_efficiency);
+}
+
 }  // namespace
 
 std::int64_t AirtimeWindow::add_frame(std::int64_t start_ns, std::int64_t duration_ns) {
@@ -44,11 +51,13 @@ void check_airtime(const ScoringSetup& setup, const SentFrame& frame, AirtimeWin
   }
 }
 
-bool is_energy_limited(const Budget& budget, IncidentTimeS time_s, double battery_share) {
+bool is_energy_limited(const RadioParameters& radio, const Budget& budget, IncidentTimeS time_s,
+                       double battery_share) {
   constexpr double tolerance_share = 0.001;
   // The lead expires at `shift_s`. A radio that repays it with half of its spare power starts
   // early.
-  const double spare_power_mw = budget.get_allowed_power_mw() - budget.get_listening_power_mw();
+  const double spare_power_mw = budget.get_allowed_power_mw() - budget.get_listening_power_mw() -
+                                estimate_report_power_mw(radio, budget);
   const double repayable_share =
       (budget.shift_s - time_s) * spare_power_mw / 2 / (budget.battery_wh * 3.6e6);
   const double repaid_share =

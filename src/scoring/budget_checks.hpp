@@ -34,7 +34,8 @@ void check_airtime(const ScoringSetup& setup, const SentFrame& frame, AirtimeWin
 
 /// True if the battery has no energy left for other radios' frames: it is within 0.1% of the limit
 /// of the `energy` promise, or of `Budget::lead_share`.
-bool is_energy_limited(const Budget& budget, IncidentTimeS time_s, double battery_share);
+bool is_energy_limited(const RadioParameters& radio, const Budget& budget, IncidentTimeS time_s,
+                       double battery_share);
 
 /// Checks the `energy` promise for one radio and second.
 void check_energy(const Budget& budget, IncidentTimeS time_s, RadioId radio, double battery_share,

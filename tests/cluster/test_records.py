@@ -51,12 +51,13 @@ def test_score_only_refuses_another_elevation_grid(incident):
     assert exit_status == 2 and "another elevation grid" in output
 
 
-def test_run_is_scored_with_the_scenario_that_it_started_with(incident):
-    incident.write_scenario(duration_s=10)
+def test_run_keeps_the_scenario_that_it_started_with(incident):
+    incident.write_scenario(10, [{"at_s": 5, "kind": "crash", "radios": [1], "duration_s": 1}])
     command = incident.start_command("--report=report.json")
     read_map_address(command)
-    incident.write_scenario(duration_s=5)
-    finish_command(command)
+    incident.scenario_path.write_text("duration_s = ")
+    exit_status, output = finish_command(command)
+    assert exit_status == 0, output
     assert incident.read_report()["duration_s"] == 10
 
 

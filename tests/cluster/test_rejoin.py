@@ -58,9 +58,8 @@ def test_frames_sent_while_the_command_was_stopped_are_recorded(incident):
     command.send_signal(signal.SIGSTOP)
     time.sleep(15)
     assert len(incident.find_processes()) == RADIO_COUNT + 2
-    command.send_signal(signal.SIGTERM)
-    command.send_signal(signal.SIGCONT)
-    finish_command(command)
+    kill_command(command)
+    wait_until(lambda: not incident.find_processes())
     incident.run_command(*arguments, "--score-only", "--report=report.json")
     stop_s = incident.read_report()["duration_s"]
 

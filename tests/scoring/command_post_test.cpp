@@ -119,14 +119,18 @@ TEST(CommandPostTest, BatteryWithoutSpareEnergyExplainsOnlyThoseBehindIt) {
 }
 
 TEST(CommandPostTest, RelayThatMustRepayItsLeadIsEnergyLimited) {
-  const Budget budget;
+  Budget budget;
   const auto is_limited_with_half_lead = [&](double time_s) {
     const double used_share =
         (1 - budget.reserve) * time_s / budget.shift_s + Budget::lead_share / 2;
-    return is_energy_limited(budget, static_cast<IncidentTimeS>(time_s), 1 - used_share);
+    return is_energy_limited(RadioParameters{}, budget, static_cast<IncidentTimeS>(time_s),
+                             1 - used_share);
   };
   EXPECT_FALSE(is_limited_with_half_lead(3600));
   EXPECT_TRUE(is_limited_with_half_lead(budget.shift_s - 600));
+  // Own reports take nearly all of the power that listening leaves.
+  budget.base_mw = budget.get_allowed_power_mw() - budget.receive_mw - 6;
+  EXPECT_TRUE(is_limited_with_half_lead(7200));
 }
 
 TEST(CommandPostTest, CrashedRadioIsNotTheCauseIfAnotherPathExists) {
