@@ -105,7 +105,7 @@ class Launcher {
       record_file_.sync_to_disk();
     }
     const FileDescriptor records = start_medium(earlier_run.checkpoints);
-    while (!InterruptGuard::has_interrupt && !has_ended_) {
+    while (!InterruptGuard::has_interrupt && !has_ended_ && !has_restored_records_) {
       pollfd request = {records.get(), POLLIN, 0};
       if (poll(&request, 1, interrupt_check_period_ms) > 0) {
         std::optional<Record> record = read_record(records.get());
@@ -114,6 +114,9 @@ class Launcher {
         }
         std::visit([this](auto& alternative) { this->handle_record(alternative); }, *record);
       }
+    }
+    if (has_restored_records_) {
+      return false;
     }
     stop_radios();
     store_record(ProcessEnd{ProcessRole::medium, 0, true, medium_usage_});
@@ -126,6 +129,9 @@ class Launcher {
     record_file_.sync_to_disk();
     return has_ended_;
   }
+
+  /// True if `run` returned before the join, because its `EarlierRun` is outdated.
+  [[nodiscard]] bool has_restored_records() const { return has_restored_records_; }
 
  private:
   [[nodiscard]] fs::path get_medium_log_path() const {
@@ -218,6 +224,11 @@ class Launcher {
 
   void handle_record(HostJoin& join) {
     check_join(join);
+    // The peers may have resumed their run only after this host's start.
+    has_restored_records_ = !incident_start_unix_s_ && join.time_us > 0 && replicator_ != nullptr && replicator_->restore_own_files();
+    if (has_restored_records_) {
+      return;
+    }
     incident_start_unix_s_ = join.timebase.incident_start_unix_s;
     spdlog::info("joined the run at scenario time {:.1f} s of {} s", to_seconds(join.time_us),
                  scenario_.duration_s);
@@ -225,6 +236,9 @@ class Launcher {
     store_record(RunSettings{{deployment_.protocol_name.begin(), deployment_.protocol_name.end()},
                              deployment_.data_digest});
     store_record(join);
+    if (last_recorded_s_) {
+      store_record(EarlierRecords{*last_recorded_s_});
+    }
     record_file_.sync_to_disk();
     if (replicator_ != nullptr) {
       replicator_->set_run(join.timebase.incident_start_unix_s, true);
@@ -315,6 +329,7 @@ class Launcher {
   std::optional<std::int64_t> incident_start_unix_s_;
   std::uint16_t printed_port_ = 0;
   bool has_ended_ = false;
+  bool has_restored_records_ = false;
 };
 
 }  // namespace
@@ -342,8 +357,7 @@ bool run_host(const Scenario& scenario, const Deployment& deployment,
   std::optional<RecordReplicator> replicator;
   if (deployment.get_host_count() > 1) {
     replicator.emplace(deployment, record_directory, file_name, record_file);
-    if (!earlier_run.incident_start_unix_s) {
-      replicator->restore_own_files();
+    if (!earlier_run.incident_start_unix_s && replicator->restore_own_files()) {
       earlier_run = find_earlier_run(deployment, settings.work_directory);
     }
     if (earlier_run.incident_start_unix_s) {
@@ -351,9 +365,15 @@ bool run_host(const Scenario& scenario, const Deployment& deployment,
     }
     spdlog::info("waiting for the other hosts");
   }
-  bool has_ended =
-      Launcher(scenario, deployment, settings, record_file, replicator ? &*replicator : nullptr)
-          .run(earlier_run);
+  bool has_ended = false;
+  for (bool should_start = true; should_start;) {
+    Launcher launcher(scenario, deployment, settings, record_file, replicator ? &*replicator : nullptr);
+    has_ended = launcher.run(earlier_run);
+    should_start = launcher.has_restored_records();
+    if (should_start) {
+      earlier_run = find_earlier_run(deployment, settings.work_directory);
+    }
+  }
   interrupt_guard.reset();
   // An interrupt that arrives while the launcher stops the radios counts too.
   has_ended = has_ended && !InterruptGuard::has_interrupt;

@@ -74,6 +74,9 @@ class MediumService final : public MediumIo {
       wait_for_datagram(peer_socket_);
     }
     wait_for_datagram(radio_socket_);
+    if (!settings.checkpoints.empty()) {
+      time_sync_.set_resumable_run(settings.incident_start_unix_s.value_or(0));
+    }
   }
 
   MediumCounters run() {
@@ -254,7 +257,7 @@ class MediumService final : public MediumIo {
 
   void update_timebase(HostTimeUs now_us) {
     if (time_sync_.should_start_run(now_us) ||
-        (!settings_.checkpoints.empty() && time_sync_.should_resume_run(now_us))) {
+        time_sync_.should_resume_run(now_us)) {
       const std::int64_t delay_s = boot_delay_s + (deployment_.hosts.empty() ? 0 : join_delay_s);
       time_sync_.start_run(get_wall_clock_timebase(settings_.incident_start_unix_s.value_or(
           get_unix_time_us() / microseconds_per_second + delay_s)));

@@ -45,7 +45,16 @@ std::vector<std::string> list_missing_records(const RunHistory& history, Inciden
     descriptions.push_back(
         fmt::format("the records end at {} s of {} s", history.last_time_s, duration_s));
   }
+  std::set<IncidentTimeS> recorded_seconds;
   for (std::size_t index = 0; index < history.hosts.size(); ++index) {
+    for (const auto& [time_s, location] : history.hosts[index].seconds) {
+      recorded_seconds.insert(time_s);
+    }
+    for (const IncidentTimeS time_s : history.hosts[index].expected_seconds) {
+      if (!history.hosts[index].seconds.contains(time_s)) {
+        descriptions.push_back(fmt::format("host {} ran until {} s before a restart, but its records end earlier", index, time_s));
+      }
+    }
     const Interval interval = find_longest_unrecorded_interval(history.hosts[index]);
     if (history.hosts[index].seconds.empty()) {
       descriptions.push_back(fmt::format("no second of host {} is recorded", index));
@@ -54,6 +63,9 @@ std::vector<std::string> list_missing_records(const RunHistory& history, Inciden
           fmt::format("host {} ran from {} s to {} s, but its records are missing", index,
                       interval.first_s, interval.last_s));
     }
+  }
+  if (2 * std::ssize(recorded_seconds) < duration_s) {
+    descriptions.push_back(fmt::format("only {} s of {} s are recorded by any host", recorded_seconds.size(), duration_s));
   }
   return descriptions;
 }

@@ -122,7 +122,8 @@ httplib::Client RecordReplicator::create_client(HostIndex peer_index) const {
   return client;
 }
 
-void RecordReplicator::restore_own_files() {
+bool RecordReplicator::restore_own_files() {
+  bool has_files = false;
   for (HostIndex index = 0; index < deployment_.get_host_count(); ++index) {
     httplib::Client client = create_client(index);
     const nlohmann::json listing = request_listing(client);
@@ -130,12 +131,15 @@ void RecordReplicator::restore_own_files() {
       continue;
     }
     for (const auto& [name, size] : listing.at("sizes").items()) {
-      if (parse_record_file_name(name) == deployment_.host_index) {
-        copy_file(client, name, size);
+      if (parse_record_file_name(name) == deployment_.host_index && name != own_file_name_) {
+        has_files = has_files || get_served_size(name) < size;
+        if (!copy_file(client, name, size)) {
+          throw std::runtime_error(fmt::format("cannot fetch {} from host {}; start this command again", name, index));
+        }
       }
     }
-    return;
   }
+  return has_files;
 }
 
 void RecordReplicator::set_run(std::int64_t incident_start_unix_s, bool has_joined) {

@@ -32,7 +32,8 @@ class RecordReplicator {
   ~RecordReplicator();
 
   /// Copies this host's earlier files from a peer that is running, for a host that has lost them.
-  void restore_own_files();
+  /// Returns true if that added any bytes.
+  bool restore_own_files();
   /// Starts the exchange with the peers that state the same `incident_start_unix_s`. No file of
   /// another run is copied. `has_joined` is true once this host's medium has joined the run.
   void set_run(std::int64_t incident_start_unix_s, bool has_joined);

@@ -141,10 +141,16 @@ struct RunSettings {
   auto get_fields() { return std::tie(protocol_name, data_digest); }
 };
 
+/// Follows the `HostJoin` of a restart, so that a truncated earlier file is not taken for an outage.
+struct EarlierRecords {
+  IncidentTimeS last_recorded_s = 0;
+  auto get_fields() { return std::tie(last_recorded_s); }
+};
+
 /// Every host stores the log entries and each `FrameRecord` of every radio, so that the loss of a
 /// host cannot remove the evidence for an entry that another host still shows.
 using Record = std::variant<HostJoin, ClockDisagreement, RunEnd, RadioChanges, FaultSelection,
                             StorageSnapshotRequest, FrameRecord, ReportLogEntry, HostSecond,
-                            ViewBatch, ProcessEnd, EmergencyLogEntry, RunSettings>;
+                            ViewBatch, ProcessEnd, EmergencyLogEntry, RunSettings, EarlierRecords>;
 
 }  // namespace ridgeline

@@ -72,6 +72,11 @@ class FileLoader {
     history_.protocol_name = name;
   }
 
+  void add_record(const EarlierRecords& earlier) {
+    get_session();
+    host_->expected_seconds.insert(earlier.last_recorded_s);
+  }
+
   void add_record(const RunEnd& /*end*/) {
     history_.hosts.at(parse_record_file_name(get_path().filename()).value_or(0)).has_ended = true;
     if (host_ != nullptr) {

@@ -37,6 +37,8 @@ struct HostHistory {
   std::set<IncidentTimeS> witnessed_seconds;
   /// The starts of its radios' frames in ascending order, whichever host has recorded them.
   std::vector<TrueTimeUs> frame_starts_us;
+  /// The values of its `EarlierRecords`.
+  std::set<IncidentTimeS> expected_seconds;
   RadioCheckpoints checkpoints;
   bool has_ended = false;
 };

@@ -35,7 +35,7 @@ Heartbeat TimeSync::make_heartbeat(HostIndex peer_index, HostTimeUs now_us) cons
           .echoed_send_time_us = peer.heartbeat.send_time_us,
           .echoed_receive_time_us = peer.receive_time_us,
           .is_synchronized = timebase_.has_value(),
-          .timebase = timebase_.value_or(Timebase{})};
+          .timebase = timebase_.value_or(Timebase{resumable_start_unix_s_})};
 }
 
 void TimeSync::handle_heartbeat(HostIndex peer_index, const Heartbeat& heartbeat,
@@ -88,7 +88,9 @@ PeerState TimeSync::get_peer_state(HostIndex peer_index, HostTimeUs now_us) cons
 
 bool TimeSync::should_start_run(HostTimeUs now_us) const {
   const bool has_left_run = earliest_join_us_ != -end_of_time_us;
-  return host_index_ == 0 && !timebase_ && !has_left_run &&
+  const auto resumer_count = std::ranges::count_if(peers_, [](const Peer& peer) { return peer.heartbeat.timebase.incident_start_unix_s != 0; });
+  const bool should_defer = resumable_start_unix_s_ == 0 && 2 * resumer_count > std::ssize(peers_);
+  return host_index_ == 0 && !should_defer && !timebase_ && !has_left_run &&
          std::all_of(peers_.begin() + 1, peers_.end(), [now_us](const Peer& peer) {
            return peer.is_reachable(now_us) && peer.samples.empty();
          });
@@ -100,7 +102,7 @@ bool TimeSync::should_resume_run(HostTimeUs now_us) {
       peers_, [&](const Peer& peer) { return is_reachable(peer) && !peer.samples.empty(); });
   const bool has_quorum =
       2 * (1 + std::ranges::count_if(peers_, is_reachable)) > std::ssize(peers_);
-  if (timebase_ || earliest_join_us_ != -end_of_time_us || has_running_peer || !has_quorum) {
+  if (resumable_start_unix_s_ == 0 || timebase_ || earliest_join_us_ != -end_of_time_us || has_running_peer || !has_quorum) {
     quorum_since_us_.reset();
     return false;
   }

@@ -34,6 +34,7 @@ struct Heartbeat {
   HostTimeUs echoed_send_time_us = 0;
   HostTimeUs echoed_receive_time_us = 0;
   bool is_synchronized = false;
+  /// Unless `is_synchronized`, only the start time of a run that the sender can resume, or 0.
   Timebase timebase;
 
   auto get_fields() {
@@ -59,11 +60,12 @@ class TimeSync {
   /// Joins, slews or leaves. Call it every `heartbeat_period_us`.
   void update_timebase(HostTimeUs now_us);
 
-  /// True on host 0 while every host is reachable and none has a timebase.
+  /// True on host 0 while every host is reachable and none has a timebase, unless most of them can resume a run that this host cannot.
   [[nodiscard]] bool should_start_run(HostTimeUs now_us) const;
   /// True once most hosts have been reachable for some seconds, and none has a timebase. A host
   /// that has taken part in a run may then continue it. Hosts with lower indices go first.
   [[nodiscard]] bool should_resume_run(HostTimeUs now_us);
+  void set_resumable_run(std::int64_t incident_start_unix_s) { resumable_start_unix_s_ = incident_start_unix_s; }
   void start_run(const Timebase& timebase) { timebase_ = timebase; }
 
   /// Empty while this host is joining.
@@ -107,6 +109,7 @@ class TimeSync {
   std::optional<Timebase> timebase_;
   std::optional<JoinAttempt> join_attempt_;
   std::optional<HostTimeUs> outvoted_since_us_;
+  std::int64_t resumable_start_unix_s_ = 0;
   std::optional<HostTimeUs> quorum_since_us_;
   TrueTimeUs earliest_join_us_ = -end_of_time_us;
   double slew_allowance_us_ = 0;

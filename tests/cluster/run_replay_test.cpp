@@ -211,6 +211,17 @@ TEST_F(RunReplayTest, HostThatRanWithoutRecordsFailsTheRunButALostOneDoesNot) {
   EXPECT_THAT(score_records().missing_records, ElementsAre());
 }
 
+TEST_F(RunReplayTest, RejoinHidesNeitherATruncatedFileNorARunThatMostlyDidNotHappen) {
+  for (const HostIndex host : {0, 1}) {
+    join_host(host, 0);
+    run_host(host, 0, 9);
+    join_host(host, 140);
+    append_record(host, EarlierRecords{host == 0 ? 9 : 30});
+    run_host(host, 141, 150);
+  }
+  EXPECT_THAT(score_records().missing_records, ElementsAre("host 1 ran until 30 s before a restart, but its records end earlier", "only 20 s of 150 s are recorded by any host"));
+}
+
 TEST_F(RunReplayTest, FlippedBitBeforeTheLastBlockIsRefused) {
   join_host(0, 0);
   run_host(0, 0, 0);

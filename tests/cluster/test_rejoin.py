@@ -42,6 +42,25 @@ def test_most_hosts_resume_the_run_without_the_first_host(incident):
         wait_until(lambda: not incident.find_processes())
 
 
+def test_first_host_without_its_disk_resumes_with_its_checkpoints(incident):
+    ports = find_free_ports(3)
+
+    def start_hosts():
+        commands = [incident.start_host(ports, 0)] + [
+            incident.start_host(ports, index, f"--work-directory=host-{index}") for index in (1, 2)]
+        for command in commands:
+            read_map_address(command)
+        return commands
+
+    commands = start_hosts()
+    wait_until(lambda: incident.get_record_bytes("host-1", 0) > 3000)
+    for command in commands:
+        kill_command(command)
+    wait_until(lambda: not incident.find_processes())
+    start_hosts()
+    assert incident.find_processes("--checkpoint=0 ")
+
+
 def test_medium_waits_for_its_peers_although_the_run_has_ended_by_its_wall_clock(incident):
     hosts = ",".join(f"127.0.0.1:{port}" for port in find_free_ports(2))
     exit_status, output = finish_command(incident.start_command(
