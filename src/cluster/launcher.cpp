@@ -225,7 +225,8 @@ class Launcher {
   void handle_record(HostJoin& join) {
     check_join(join);
     // The peers may have resumed their run only after this host's start.
-    has_restored_records_ = !incident_start_unix_s_ && join.time_us > 0 && replicator_ != nullptr && replicator_->restore_own_files();
+    has_restored_records_ = !incident_start_unix_s_ && join.time_us > 0 && replicator_ != nullptr &&
+                            replicator_->restore_own_files();
     if (has_restored_records_) {
       return;
     }
@@ -367,7 +368,8 @@ bool run_host(const Scenario& scenario, const Deployment& deployment,
   }
   bool has_ended = false;
   for (bool should_start = true; should_start;) {
-    Launcher launcher(scenario, deployment, settings, record_file, replicator ? &*replicator : nullptr);
+    Launcher launcher(scenario, deployment, settings, record_file,
+                      replicator ? &*replicator : nullptr);
     has_ended = launcher.run(earlier_run);
     should_start = launcher.has_restored_records();
     if (should_start) {

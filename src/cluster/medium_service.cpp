@@ -256,8 +256,7 @@ class MediumService final : public MediumIo {
   }
 
   void update_timebase(HostTimeUs now_us) {
-    if (time_sync_.should_start_run(now_us) ||
-        time_sync_.should_resume_run(now_us)) {
+    if (time_sync_.should_start_run(now_us) || time_sync_.should_resume_run(now_us)) {
       const std::int64_t delay_s = boot_delay_s + (deployment_.hosts.empty() ? 0 : join_delay_s);
       time_sync_.start_run(get_wall_clock_timebase(settings_.incident_start_unix_s.value_or(
           get_unix_time_us() / microseconds_per_second + delay_s)));

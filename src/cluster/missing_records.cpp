@@ -52,7 +52,8 @@ std::vector<std::string> list_missing_records(const RunHistory& history, Inciden
     }
     for (const IncidentTimeS time_s : history.hosts[index].expected_seconds) {
       if (!history.hosts[index].seconds.contains(time_s)) {
-        descriptions.push_back(fmt::format("host {} ran until {} s before a restart, but its records end earlier", index, time_s));
+        descriptions.push_back(fmt::format(
+            "host {} ran until {} s before a restart, but its records end earlier", index, time_s));
       }
     }
     const Interval interval = find_longest_unrecorded_interval(history.hosts[index]);
@@ -65,7 +66,8 @@ std::vector<std::string> list_missing_records(const RunHistory& history, Inciden
     }
   }
   if (2 * std::ssize(recorded_seconds) < duration_s) {
-    descriptions.push_back(fmt::format("only {} s of {} s are recorded by any host", recorded_seconds.size(), duration_s));
+    descriptions.push_back(fmt::format("only {} s of {} s are recorded by any host",
+                                       recorded_seconds.size(), duration_s));
   }
   return descriptions;
 }

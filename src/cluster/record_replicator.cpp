@@ -134,7 +134,8 @@ bool RecordReplicator::restore_own_files() {
       if (parse_record_file_name(name) == deployment_.host_index && name != own_file_name_) {
         has_files = has_files || get_served_size(name) < size;
         if (!copy_file(client, name, size)) {
-          throw std::runtime_error(fmt::format("cannot fetch {} from host {}; start this command again", name, index));
+          throw std::runtime_error(
+              fmt::format("cannot fetch {} from host {}; start this command again", name, index));
         }
       }
     }

@@ -141,7 +141,8 @@ struct RunSettings {
   auto get_fields() { return std::tie(protocol_name, data_digest); }
 };
 
-/// Follows the `HostJoin` of a restart, so that a truncated earlier file is not taken for an outage.
+/// Follows the `HostJoin` of a restart, so that a truncated earlier file is not taken for an
+/// outage.
 struct EarlierRecords {
   IncidentTimeS last_recorded_s = 0;
   auto get_fields() { return std::tie(last_recorded_s); }

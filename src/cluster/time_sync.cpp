@@ -88,7 +88,8 @@ PeerState TimeSync::get_peer_state(HostIndex peer_index, HostTimeUs now_us) cons
 
 bool TimeSync::should_start_run(HostTimeUs now_us) const {
   const bool has_left_run = earliest_join_us_ != -end_of_time_us;
-  const auto resumer_count = std::ranges::count_if(peers_, [](const Peer& peer) { return peer.heartbeat.timebase.incident_start_unix_s != 0; });
+  const auto resumer_count = std::ranges::count_if(
+      peers_, [](const Peer& peer) { return peer.heartbeat.timebase.incident_start_unix_s != 0; });
   const bool should_defer = resumable_start_unix_s_ == 0 && 2 * resumer_count > std::ssize(peers_);
   return host_index_ == 0 && !should_defer && !timebase_ && !has_left_run &&
          std::all_of(peers_.begin() + 1, peers_.end(), [now_us](const Peer& peer) {
@@ -102,7 +103,8 @@ bool TimeSync::should_resume_run(HostTimeUs now_us) {
       peers_, [&](const Peer& peer) { return is_reachable(peer) && !peer.samples.empty(); });
   const bool has_quorum =
       2 * (1 + std::ranges::count_if(peers_, is_reachable)) > std::ssize(peers_);
-  if (resumable_start_unix_s_ == 0 || timebase_ || earliest_join_us_ != -end_of_time_us || has_running_peer || !has_quorum) {
+  if (resumable_start_unix_s_ == 0 || timebase_ || earliest_join_us_ != -end_of_time_us ||
+      has_running_peer || !has_quorum) {
     quorum_since_us_.reset();
     return false;
   }

@@ -60,12 +60,15 @@ class TimeSync {
   /// Joins, slews or leaves. Call it every `heartbeat_period_us`.
   void update_timebase(HostTimeUs now_us);
 
-  /// True on host 0 while every host is reachable and none has a timebase, unless most of them can resume a run that this host cannot.
+  /// True on host 0 while every host is reachable and none has a timebase, unless most of them can
+  /// resume a run that this host cannot.
   [[nodiscard]] bool should_start_run(HostTimeUs now_us) const;
   /// True once most hosts have been reachable for some seconds, and none has a timebase. A host
   /// that has taken part in a run may then continue it. Hosts with lower indices go first.
   [[nodiscard]] bool should_resume_run(HostTimeUs now_us);
-  void set_resumable_run(std::int64_t incident_start_unix_s) { resumable_start_unix_s_ = incident_start_unix_s; }
+  void set_resumable_run(std::int64_t incident_start_unix_s) {
+    resumable_start_unix_s_ = incident_start_unix_s;
+  }
   void start_run(const Timebase& timebase) { timebase_ = timebase; }
 
   /// Empty while this host is joining.

@@ -34,6 +34,10 @@ def find_free_ports(port_count):
             try:
                 stream.bind(("127.0.0.1", candidate))
                 datagram.bind(("127.0.0.1", candidate))
+                # Excludes parallel tests until this process exits, also while a host restarts.
+                with socket.socket(socket.AF_UNIX) as reservation:
+                    reservation.bind(f"\0ridgeline-test-port-{candidate}")
+                    reservation.detach()
                 ports.append(candidate)
             except OSError:
                 continue

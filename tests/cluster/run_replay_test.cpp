@@ -219,7 +219,9 @@ TEST_F(RunReplayTest, RejoinHidesNeitherATruncatedFileNorARunThatMostlyDidNotHap
     append_record(host, EarlierRecords{host == 0 ? 9 : 30});
     run_host(host, 141, 150);
   }
-  EXPECT_THAT(score_records().missing_records, ElementsAre("host 1 ran until 30 s before a restart, but its records end earlier", "only 20 s of 150 s are recorded by any host"));
+  EXPECT_THAT(score_records().missing_records,
+              ElementsAre("host 1 ran until 30 s before a restart, but its records end earlier",
+                          "only 20 s of 150 s are recorded by any host"));
 }
 
 TEST_F(RunReplayTest, FlippedBitBeforeTheLastBlockIsRefused) {

@@ -29,7 +29,7 @@ def test_score_only_uses_the_recorded_protocol_and_refuses_corruption(incident):
     assert incident.read_report()["protocol"] == "slotted"
     exit_status, output = incident.run_command(*arguments, "--protocol=ridgeline")
     assert exit_status == 2 and "--protocol slotted" in output
-    (path,) = incident.directory.glob("run/records/*")
+    (path,) = incident.directory.glob("run/records/*.records")
     content = bytearray(path.read_bytes())
     content[len(content) // 2] ^= 1
     path.write_bytes(content)
