@@ -7,9 +7,12 @@ Found by a model, as tester (position 10).
 
 **Cause.** The step was stored only when the lockout ended.
 
-**Fix.** `GnssClock::update_record` includes the step that the receiver states, from its second sample, and drops it
-if the receiver returns to the old time.
+**Fix.** `GnssClock::update_record` includes the step that the receiver states, from its second sample and also in
+the lockout of a boot, and drops it if the receiver returns to the old time.
 
 **Test.** `TimeReuseTest.StopDuringTheLockoutUnderstatesNoAge`.
 
 **Cost.** A radio that stops while its receiver is wrongly behind overstates its stored ages by that error.
+
+**Regression.** A model, as tester, found that two wrong samples before an outage stayed stored as a step. Fewer than
+five now expire after 5 s (`TwoOldSamplesBeforeAnOutageAreNotStoredAsACorrection`).

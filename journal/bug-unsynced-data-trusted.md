@@ -8,8 +8,8 @@ then removed.
 **Cause.** Writes stay readable in the page cache, and the boot took all that it read as durable.
 
 **Fix.** A failed sync restores the synced bytes. A sync that is interrupted leaves the `unsynced` marker set. The
-core then withholds the records with the highest commit number until a sync succeeds. It also writes nothing before
-that, since the other copy may be the only durable one.
+core then withholds the records with the highest commit number until a sync succeeds, or for tracks until it has
+caught up with neighbors. It also writes nothing before that, since the other copy may be the only durable one.
 
 **Test.** `StorageFaultTest.RestartAcknowledgesNoUnsyncedRequest`, `RestartShowsNoUnsyncedTrack`, and
 `StateStoreFaultTest.WritesOfAFailedSyncAreNotReadAfterARestart`.

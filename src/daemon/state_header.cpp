@@ -90,7 +90,8 @@ StateHeader::Version StateHeader::check_page(const std::filesystem::path& path,
   const auto bytes = page.subspan(version_1_parameters_offset);
   std::string block(bytes.begin(), bytes.end());
   block.erase(block.find_last_not_of('\0') + 1);
-  if (!expected_block.starts_with(block) && !block.starts_with(parameter_fields_) &&
+  const bool is_absent = expected_block.starts_with(block) || std::ranges::count(block, '=') < 2;
+  if (!is_absent && !block.starts_with(parameter_fields_) &&
       block.find(expected_block.substr(parameter_fields_.size())) == std::string::npos) {
     check_header(path, read_text(bytes), expected_block);
   }

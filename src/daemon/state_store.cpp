@@ -224,23 +224,25 @@ std::error_code StateStore::replace_file() {
   if (!error && is_file_corrupt_) {
     error = rename_corrupt_file();
   }
+  const std::filesystem::path target_path =
+      error ? path_ : std::filesystem::weakly_canonical(path_, error);
   if (error) {
     return error;
   }
-  const std::string new_path = path_.string() + ".new";
+  const std::string new_path = target_path.string() + ".new";
   FileDescriptor file(open(new_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, file_mode));
   std::size_t offset = 0;
   error = file.is_open() ? write_bytes(file, image_, offset, image_.size()) : get_last_error();
   error = error ? error : check_result(fdatasync(file.get()));
   error = error ? error : set_unsynced_marker(true);
-  error = error ? error : check_result(std::rename(new_path.c_str(), path_.c_str()));
+  error = error ? error : check_result(std::rename(new_path.c_str(), target_path.c_str()));
   if (error) {
     unlink(new_path.c_str());
     return error;
   }
   file_ = std::move(file);
   has_current_file_ = has_unsynced_writes_ = true;
-  unsynced_directories_.push_back(path_.parent_path());
+  unsynced_directories_.push_back(target_path.parent_path());
   return {};
 }
 

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <fstream>
 
@@ -93,6 +94,15 @@ TEST_P(ReleasedStateTest, FirstUseBindsTheOrigin) {
               throws_input_error("the state has origin.latitude_deg=39.5,"));
 }
 
+TEST_P(ReleasedStateTest, UpgradeKeepsASymbolicLinkAndIgnoresDamagedPadding) {
+  const std::filesystem::path target_path = directory.get_path() / "target.bin";
+  std::filesystem::rename(first_path, target_path);
+  std::filesystem::create_symlink(target_path, first_path);
+  std::fstream(first_path, std::ios::in | std::ios::out).seekp(3000).put('#');
+  expect_last_known(restart_radio(0)[2], 10, {240'120, 0}, 190);
+  EXPECT_TRUE(std::filesystem::is_symlink(first_path));
+}
+
 /// Both releases refuse a header whose first line differs from theirs.
 TEST_P(ReleasedStateTest, UpgradeChangesTheVersion) {
   restart_radio(0);
@@ -114,6 +124,15 @@ TEST_P(ParameterBlockTest, DamagedBlockAdoptsNoOtherOrigin) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, ParameterBlockTest, testing::Values(second_release));
+
+using ExpectedFailureUpgradeTest = ReleasedStateTest;
+
+TEST_P(ExpectedFailureUpgradeTest, FirstStartWithAnotherOriginShowsNoStoredPosition) {
+  const EntryStatus status = restart_radio(0, {"origin.latitude_deg=39.51"})[2].status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, EntryStatus::unknown), "status");
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, ExpectedFailureUpgradeTest, testing::Values(first_release));
 
 }  // namespace
 }  // namespace ridgeline

@@ -41,16 +41,19 @@ TEST(ListenBeforeTalk, FramesAroundTheRootsSlotEndBeforeTheNextIsBuilt) {
 class ConditionalFrameTest : public testing::Test {
  protected:
   void SetUp() override {
-    clock.restore_record({.reserved_s = 3});
     clock.update({.unix_time_s = incident_start_unix_s + 4,
-                  .local_time_us = 500'000,
+                  .local_time_us = 4'000'000,
                   .position = {},
                   .velocity = {},
                   .accuracy_cm = 500});
-    verify_and_reserve(clock, 500'000);
-    budget.update_energy(500'000, 4);
+    verify_and_reserve(clock, 4'000'000);
+    budget.update_energy(4'000'000, 4);
     platform.on_transmit = [this](const Transmission& frame) { transmission = frame; };
     now_us = link.get_submit_time_us(slot);
+    // A charge shows only while the budget allows less than the largest frame.
+    while (budget.get_allowed_bytes(now_us, false) == max_frame_payload_bytes) {
+      budget.charge(1, 0);
+    }
     allowed_bytes = budget.get_allowed_bytes(now_us, false);
     body.size = link.get_capacity(now_us, slot, false).value_or(0);
     ASSERT_GT(body.size, 0U);

@@ -1,4 +1,5 @@
 // Restarts on disks that fail, with both protocols.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/mesh_test.hpp"
@@ -59,6 +60,17 @@ TEST_P(StorageFaultTest, RestartShowsNoUnsyncedTrack) {
   disk.is_sync_failing = false;
   mesh.run_until(335);
   EXPECT_GT(get_subject_entry().fix_time_s, durable_fix_s);
+}
+
+TEST_P(StorageFaultTest, InterruptedSyncHidesNoTrackOfARadioWithNeighbors) {
+  warm_up_mesh();
+  disk.is_sync_failing = true;
+  mesh.run_until(150);
+  mesh.crash_radio(subject);
+  mesh.run_until(160);
+  restart_process();
+  mesh.run_until(280);
+  EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
 }
 
 TEST_P(StorageFaultTest, NoEntryVanishesInARestartOnAFullDisk) {
@@ -147,6 +159,24 @@ TEST_P(StorageFaultTest, LossOfOnePageLeavesACopyOfEachRecord) {
     mesh.run_until(mesh.get_time_s() + 120);
     EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered) << "offset=" << offset;
   }
+}
+
+TEST(ExpectedFailureStorageTest, SecondRestartOnAFullDiskShowsNoOlderPosition) {
+  TestMesh mesh(make_provisioning(2));
+  mesh.get_radio(1).track = make_patrol_track({50, 0}, 1000);
+  mesh.run_until(warm_up_s);
+  mesh.get_radio(0).platform.is_sync_failing = true;
+  mesh.crash_radio(0);
+  mesh.boot_radio(0);
+  mesh.run_until(300);
+  const MapEntry entry = mesh.get_entry(0, 1);
+  ASSERT_EQ(entry.status, EntryStatus::live);
+  mesh.crash_radio(1);
+  mesh.crash_radio(0);
+  mesh.boot_radio(0);
+  mesh.run_until(425);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(mesh.get_entry(0, 1).fix_time_s, entry.fix_time_s),
+                          "fix_time_s");
 }
 
 }  // namespace

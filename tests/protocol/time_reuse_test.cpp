@@ -1,4 +1,5 @@
 // Restarts and forwarded reports around a time correction, with both protocols.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -9,6 +10,36 @@
 
 namespace ridgeline::harness {
 namespace {
+
+/// Counts those of radio 0, whose time was `offset_s` ahead until 75 s. A beacon's nonce is random.
+int count_repeated_nonces(const TestMesh& mesh, int offset_s) {
+  std::set<std::int64_t> slot_times_ms;
+  int nonce_count = 0;
+  for (const AirFrame& frame : mesh.get_frames()) {
+    const std::int64_t start_ms = frame.start_us / 1000;
+    // An anchor can have a beacon's size, but beacons end soon after each boot.
+    const bool is_beacon =
+        frame.payload.size() == core::salt_bytes + core::tag_bytes && start_ms % 75'000 < 30'000;
+    if (frame.sender == 0 && !is_beacon &&
+        !slot_times_ms.insert(start_ms + (start_ms < 75'000 ? offset_s * 1000 : 0)).second) {
+      ++nonce_count;
+    }
+  }
+  return nonce_count;
+}
+
+/// Radios 0 and 1 are 60 s ahead until 75 s. Radio 0, which drives, then loses its storage.
+void lose_storage_in_lockout(TestMesh& mesh) {
+  mesh.get_radio(0).track =
+      make_track({{0, {0, 0}, true}, {180, {1800, 0}, true}, {1000, {1800, 0}, true}});
+  add_time_error(mesh, 0, 60, 75);
+  add_time_error(mesh, 1, 60, 75);
+  mesh.run_until(74);
+  mesh.crash_radio(0);
+  mesh.run_until(75);
+  mesh.boot_radio(0, Bytes{});
+  mesh.run_until(300);
+}
 
 /// The parameter selects the slotted flood.
 class TimeReuseTest : public testing::TestWithParam<bool> {
@@ -38,15 +69,7 @@ class TimeReuseTest : public testing::TestWithParam<bool> {
     EXPECT_EQ(entry.status, EntryStatus::live);
     EXPECT_TRUE(mesh.get_radio(0).platform.has_logged_fix(entry));
     EXPECT_LE(mesh.get_error_m(1, 0), entry.radius_cm / 100.0);
-    std::set<std::int64_t> slot_times_ms;
-    for (const AirFrame& frame : mesh.get_frames()) {
-      const std::int64_t start_ms = frame.start_us / 1000;
-      if (frame.sender == 0 && frame.payload.size() != core::salt_bytes + core::tag_bytes) {
-        EXPECT_TRUE(
-            slot_times_ms.insert(start_ms + (start_ms < 75'000 ? leap_error_s * 1000 : 0)).second)
-            << "repeated nonce at start_ms=" << start_ms;
-      }
-    }
+    EXPECT_EQ(count_repeated_nonces(mesh, leap_error_s), 0);
   }
 
   void add_shared_error(int offset_s, int correction_s) {
@@ -78,6 +101,79 @@ TEST_P(TimeReuseTest, RestartOnAFailingDiskRepeatsNoTime) {
     platform.is_sync_failing = report.confirmed_time_s >= 60;
   };
   restart_across_correction(std::nullopt);
+}
+
+TEST_P(TimeReuseTest, RestartWithARecentBackupRepeatsNoTime) {
+  TestMesh earlier(make_provisioning(6));
+  earlier.settings = mesh.settings;
+  add_time_error(earlier, 0, leap_error_s, 75);
+  add_time_error(earlier, 1, leap_error_s, 75);
+  earlier.run_until(50);
+  restart_across_correction(earlier.get_radio(0).platform.get_durable_storage());
+}
+
+TEST_P(TimeReuseTest, GnssOutageDoesNotExtendTheWaitAfterABoot) {
+  mesh.run_until(100);
+  mesh.crash_radio(0);
+  mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
+    return mesh.get_time_s() < 118 ? std::optional(sample) : std::nullopt;
+  };
+  mesh.boot_radio(0, Bytes{});
+  mesh.run_until(220);
+  EXPECT_EQ(mesh.get_entry(0, 1).status, EntryStatus::live);
+}
+
+TEST_P(TimeReuseTest, StopDuringTheLockoutOfABootUnderstatesNoAge) {
+  // The boot follows the correction, or precedes it.
+  for (const int boot_s : {81, 77}) {
+    TestMesh pair(make_provisioning(2));
+    pair.settings = mesh.settings;
+    add_time_error(pair, 0, 60, 80);
+    add_time_error(pair, 1, 60, 80);
+    pair.run_until(75);
+    pair.crash_radio(0);
+    pair.crash_radio(1);
+    pair.run_until(boot_s);
+    pair.boot_radio(0);
+    pair.run_until(100);
+    pair.crash_radio(0);
+    pair.run_until(200);
+    pair.boot_radio(0);
+    pair.run_until(325);
+    EXPECT_GE(pair.get_entry(0, 1).age_ms, 250'000U) << "boot_s=" << boot_s;
+  }
+}
+
+TEST_P(TimeReuseTest, TwoOldSamplesBeforeAnOutageAreNotStoredAsACorrection) {
+  mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
+    const double time_s = mesh.get_time_s();
+    sample.unix_time_s -= time_s >= 100 && time_s < 102 ? 30 : 0;
+    return time_s >= 102 && time_s < 111 ? std::nullopt : std::optional(sample);
+  };
+  mesh.run_until(81);
+  mesh.crash_radio(1);
+  mesh.run_until(110);
+  mesh.crash_radio(0);
+  mesh.boot_radio(0);
+  mesh.run_until(230);
+  EXPECT_EQ(mesh.get_entry(0, 1).age_ms / 1000, 230U - 80);
+}
+
+TEST_P(TimeReuseTest, StoredTrackWithATimeAfterTheBootIsRecovered) {
+  add_shared_error(40, 56);
+  mesh.run_until(55);
+  mesh.crash_radio(1);
+  mesh.crash_radio(0);
+  mesh.boot_radio(0);
+  mesh.run_until(290);
+  ASSERT_EQ(mesh.get_entry(0, 1).status, EntryStatus::recovered);
+  expect_true_age(0, 1, 55);
+}
+
+TEST_P(TimeReuseTest, NoStepAppliesToATrackFromBeforeTheCorrection) {
+  lose_storage_in_lockout(mesh);
+  EXPECT_EQ(mesh.get_entry(1, 0).status, EntryStatus::live);
+  EXPECT_TRUE(mesh.get_radio(0).platform.has_logged_fix(mesh.get_entry(1, 0)));
 }
 
 TEST_P(TimeReuseTest, StaggeredCorrectionsForwardNoEarlierStep) {
@@ -113,6 +209,34 @@ TEST_P(TimeReuseTest, StopDuringTheLockoutUnderstatesNoAge) {
   expect_true_age(0, 1, 78);
 }
 
+TEST_P(TimeReuseTest, RadioThatWasOffLearnsTheCorrectionFromARestartedNeighbor) {
+  add_shared_error(40, 80);
+  mesh.run_until(75);
+  for (const RadioId radio : {0, 1, 4, 5}) {
+    mesh.crash_radio(radio);
+  }
+  mesh.run_until(300);
+  mesh.crash_radio(3);
+  mesh.crash_radio(2);
+  mesh.boot_radio(2);
+  mesh.boot_radio(0);
+  mesh.run_until(420);
+  ASSERT_EQ(mesh.get_entry(0, 1).status, EntryStatus::recovered);
+  expect_true_age(0, 1, 75);
+}
+
+TEST_P(TimeReuseTest, CorrectionBeforeTheFirstFrameOfABootUnderstatesNoAge) {
+  add_shared_error(leap_error_s, 225);
+  mesh.run_until(75);
+  mesh.crash_radio(1);
+  mesh.crash_radio(0);
+  mesh.get_radio(0).is_isolated = true;
+  mesh.run_until(100);
+  mesh.boot_radio(0);
+  mesh.run_until(220);
+  mesh.run_until(260, [&] { expect_true_age(0, 1, 75); });
+}
+
 TEST_P(TimeReuseTest, OneOldSampleAtABootDelaysNoLaterSample) {
   mesh.get_radio(0).filter_sample = [](GnssSample sample) {
     sample.unix_time_s -= sample.unix_time_s == incident_start_unix_s + 51 ? 20 : 0;
@@ -139,6 +263,37 @@ TEST_P(TimeReuseTest, OwnEntryKeepsItsAgeAcrossClockSteps) {
       }
     }
   });
+}
+
+TEST(ExpectedFailureClockTest, StorageLossInALockoutRepeatsNoNonce) {
+  TestMesh mesh(make_provisioning(6));
+  lose_storage_in_lockout(mesh);
+  const int nonce_count = count_repeated_nonces(mesh, 60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(nonce_count, 0), "nonce_count");
+}
+
+TEST(ExpectedFailureClockTest, MapsAreLiveAMinuteAfterALargeCorrection) {
+  TestMesh mesh(make_provisioning(2));
+  add_time_error(mesh, 0, 120, 80);
+  add_time_error(mesh, 1, 120, 80);
+  mesh.run_until(80);
+  ASSERT_EQ(mesh.count_entries_not_live(), 0);
+  mesh.run_until(150);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mesh.count_entries_not_live(), 0), "count_entries_not_live");
+}
+
+TEST(ExpectedFailureClockTest, CorrectionWhileAllRadiosAreOffUnderstatesNoAge) {
+  TestMesh mesh(make_provisioning(2));
+  add_time_error(mesh, 0, 40, 80);
+  add_time_error(mesh, 1, 40, 80);
+  mesh.run_until(75);
+  mesh.crash_radio(0);
+  mesh.crash_radio(1);
+  mesh.run_until(200);
+  mesh.boot_radio(0);
+  mesh.run_until(325);
+  ASSERT_EQ(mesh.get_entry(0, 1).status, EntryStatus::recovered);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(mesh.get_entry(0, 1).age_ms, 250'000U), "age_ms");
 }
 
 }  // namespace

@@ -108,8 +108,10 @@ void PeerAccess::handle_timeout(LocalTimeUs now_us) {
   const bool allows_low_charge =
       is_reply ? responder_.is_answering_query() : requester_.is_query_due();
   const std::optional<std::size_t> capacity =
-      link_.has_slots(now_us) ? link_.get_capacity(now_us, *slot, false, allows_low_charge)
-                              : std::nullopt;
+      link_.has_slots(now_us)
+          ? link_.get_capacity(now_us, *slot, !is_reply && requester_.is_own_anchor_due(),
+                               allows_low_charge)
+          : std::nullopt;
   if (!capacity || link_.is_channel_busy()) {
     defer_frame(now_us, is_reply);
     return;

@@ -52,7 +52,7 @@ std::optional<RadioId> PeerRequester::find_witness() const {
 }
 
 bool PeerRequester::is_frame_due() const {
-  return is_handover_due_ || find_witness() || is_request_due();
+  return is_handover_due_ || is_own_anchor_due_ || find_witness() || is_request_due();
 }
 
 std::uint8_t PeerRequester::select_power(RadioId peer) const {
@@ -116,7 +116,10 @@ void PeerRequester::list_needs(std::size_t weight_limit, PeerHeader& header, Dig
 std::optional<PeerHeader> PeerRequester::build_frame(std::size_t capacity_bytes, Digest& digest,
                                                      Body& body) {
   const std::optional<RadioId> witness = find_witness();
-  const bool is_handover = std::exchange(is_handover_due_, false);
+  const Subject& own = table_[context_.get_own_id()];
+  is_own_anchor_due_ = is_own_anchor_due_ &&
+                       table_.has_sendable_track(own, context_.schedule.get_report_time_s(cycle_));
+  const bool is_handover = std::exchange(is_handover_due_, false) || is_own_anchor_due_;
   PeerHeader header{context_.get_own_id()};
   if (!is_handover) {
     header.peer = witness ? *witness : select_peer();
@@ -129,6 +132,9 @@ std::optional<PeerHeader> PeerRequester::build_frame(std::size_t capacity_bytes,
     digest.clear();
     if (is_handover) {
       const std::size_t max_count = weight_limit / anchor_weight;
+      if (is_own_anchor_due_) {
+        digest.anchors.append({context_.get_own_id(), own.track});
+      }
       notices_.list_handovers(max_count, digest);
       is_handover_due_ = max_count > 1 && digest.notices.size() == max_count;
     } else {
@@ -161,6 +167,7 @@ void PeerRequester::record_query(RadioId sender, SubjectRange range, Digest& dig
 }
 
 void PeerRequester::record_sent(const PeerHeader& header) {
+  is_own_anchor_due_ = is_own_anchor_due_ && header.peer != context_.get_own_id();
   if (header.range) {
     ++failed_query_count_;
     witnesses_.record_query(header.peer);

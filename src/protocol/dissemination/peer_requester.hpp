@@ -34,6 +34,9 @@ class PeerRequester {
   void record_query(RadioId sender, SubjectRange range, Digest& digest);
   /// The next frame is to carry the notices that the relays may lack.
   void queue_handover() { is_handover_due_ = true; }
+  /// Adds the radio's own anchor, which has not fit its uplink, to a handover.
+  void queue_own_anchor() { is_own_anchor_due_ = true; }
+  [[nodiscard]] bool is_own_anchor_due() const { return is_own_anchor_due_; }
   void record_reply(RadioId sender, const PeerHeader& header);
 
  private:
@@ -56,6 +59,7 @@ class PeerRequester {
   NoticeQueue& notices_;
   Cycle cycle_ = 0;
   bool is_handover_due_ = false;
+  bool is_own_anchor_due_ = false;
   /// The number of requests since the last reply.
   int unanswered_count_ = 0;
   /// The numbers of requests and of queries in this cycle that have had no reply.

@@ -103,7 +103,9 @@ void ReportQueue::merge_uplink(RadioId sender, const FloodUplink& uplink) {
   }
   // Where its base is held, an anchor travels on as a step.
   const std::optional<Step> step =
-      uplink.anchor ? context_.model.find_delta(table_[sender].track, *uplink.anchor) : uplink.step;
+      uplink.anchor ? context_.model.find_delta(
+                          table_.has_base(sender) ? table_[sender].track : Track{}, *uplink.anchor)
+                    : uplink.step;
   if (step) {
     merge_step(sender, time_s, *step);
   } else if (uplink.anchor) {

@@ -92,9 +92,8 @@ bool UplinkBuilder::add_optional_fields(Cycle cycle, std::size_t capacity_bytes,
   return true;
 }
 
-bool UplinkBuilder::build_uplink(Cycle cycle, const Observation& observation, bool has_emergency,
-                                 std::size_t capacity_bytes, FloodUplink& uplink,
-                                 Body& body) const {
+ReportInput UplinkBuilder::make_input(const Observation& observation, bool has_emergency,
+                                      bool is_relay) const {
   ReportInput input{observation};
   if (observation.motion != foot_motion) {
     input.load_level =
@@ -102,7 +101,30 @@ bool UplinkBuilder::build_uplink(Cycle cycle, const Observation& observation, bo
                       neighbors_.get_backlog_share() > loaded_backlog_share ? 1 : 0);
   }
   input.attributes.has_emergency = has_emergency;
-  input.attributes.sparseness = uplink.is_relay ? 1 : 0;
+  input.attributes.sparseness = is_relay ? 1 : 0;
+  return input;
+}
+
+bool UplinkBuilder::build_unanchored_uplink(Cycle cycle, const Observation& observation,
+                                            bool has_emergency, std::size_t capacity_bytes,
+                                            FloodUplink& uplink, Body& body) const {
+  const std::optional<Uplink> report =
+      make_report(context_, table_[context_.get_own_id()].track,
+                  make_input(observation, has_emergency, uplink.is_relay));
+  if (!report) {
+    return false;
+  }
+  uplink.anchor = report->anchor;
+  uplink.step = report->step;
+  uplink.notice.reset();
+  add_optional_fields(cycle, capacity_bytes, uplink, body);
+  return true;
+}
+
+bool UplinkBuilder::build_uplink(Cycle cycle, const Observation& observation, bool has_emergency,
+                                 std::size_t capacity_bytes, FloodUplink& uplink,
+                                 Body& body) const {
+  const ReportInput input = make_input(observation, has_emergency, uplink.is_relay);
   for (const bool has_status : {true, false}) {
     // Other frames deliver a notice that does not fit, and the status can wait for a round.
     uplink = has_status ? uplink : FloodUplink{.is_relay = uplink.is_relay};

@@ -19,10 +19,17 @@ class UplinkBuilder {
   /// Returns false if `observation` is too inaccurate, or if no report fits.
   bool build_uplink(Cycle cycle, const Observation& observation, bool has_emergency,
                     std::size_t capacity_bytes, FloodUplink& uplink, Body& body) const;
+  /// Call if `build_uplink` has failed. Sets a report that needs its anchor in another frame: a
+  /// step where one is possible. `body` may exceed `capacity_bytes`. Returns false if `observation`
+  /// is too inaccurate.
+  bool build_unanchored_uplink(Cycle cycle, const Observation& observation, bool has_emergency,
+                               std::size_t capacity_bytes, FloodUplink& uplink, Body& body) const;
 
  private:
   enum class ReportForm : std::uint8_t { shortest, anchor, driftless_anchor };
 
+  [[nodiscard]] ReportInput make_input(const Observation& observation, bool has_emergency,
+                                       bool is_relay) const;
   bool add_report(ReportInput input, ReportForm form, FloodUplink& uplink) const;
   /// Adds as many of the optional fields as fit. Returns false if the report alone is too long.
   bool add_optional_fields(Cycle cycle, std::size_t capacity_bytes, FloodUplink& uplink,

@@ -124,7 +124,7 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
   if (capacity >= salt_bytes && !radio_.clock.is_verified()) {
     radio_.link.send_beacon(action_slot_);
   }
-  const Observation& observation = get_cycle_observation();
+  const Observation& observation = get_cycle_observation(cycle_);
   if (observation.time_s != context_.schedule.get_report_time_s(cycle_)) {
     return;
   }
@@ -139,9 +139,17 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
   uplink.notice = notices_.find_uplink_notice();
   needs_.update_evidence();
   Body body;
-  if (!uplink_builder_.build_uplink(cycle_, observation, radio_.emergency.is_first_raise(),
-                                    capacity.value_or(body.buffer.size()), uplink, body)) {
-    return;
+  const bool has_emergency = radio_.emergency.is_first_raise();
+  const std::size_t capacity_bytes = capacity.value_or(body.buffer.size());
+  const FloodUplink status = uplink;
+  const bool fits_slot = uplink_builder_.build_uplink(cycle_, observation, has_emergency,
+                                                      capacity_bytes, uplink, body);
+  if (!fits_slot) {
+    uplink = status;
+    if (!uplink_builder_.build_unanchored_uplink(cycle_, observation, has_emergency, capacity_bytes,
+                                                 uplink, body)) {
+      return;
+    }
   }
   queue_.merge_uplink(context_.get_own_id(), uplink);
   const Track& track = radio_.table[context_.get_own_id()].track;
@@ -150,7 +158,12 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
   if (!can_send) {
     return;
   }
-  radio_.link.send(action_slot_, body, 0);
+  if (!fits_slot) {
+    requester_.queue_own_anchor();
+  }
+  if (body.size <= capacity_bytes) {
+    radio_.link.send(action_slot_, body, 0);
+  }
   if (uplink.notice) {
     notices_.record_sent(*uplink.notice);
   }

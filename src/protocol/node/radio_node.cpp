@@ -39,6 +39,11 @@ void RadioNode::handle_boot(LocalTimeUs now_us) {
   plan_tick(now_us);
 }
 
+void RadioNode::restart_own_chain() {
+  radio_.view.restart_own_chain();
+  cycle_observations_ = {};
+}
+
 bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample) {
   GnssClock& clock = radio_.clock;
   const bool could_repeat_time = clock.may_repeat_time();
@@ -51,8 +56,7 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample) {
   last_sample_us_ = now_us;
   // No step may build on a report with a wrong time, or with one that an earlier boot has used.
   if (update != GnssClock::Update::accepted || (could_repeat_time && !clock.may_repeat_time())) {
-    radio_.view.restart_own_chain();
-    cycle_observation_ = {};
+    restart_own_chain();
   }
   if (update != GnssClock::Update::accepted) {
     filter_.reset();
@@ -76,12 +80,18 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
   if (!filter_.add_sample(time_s, sample, is_aboard)) {
     context.platform.count_refusal(Refusal::gnss_motion, 1);
   } else if (time_s % context.schedule.get_cycle_s() == 0) {
-    cycle_observation_ = filter_.get_observation();
+    cycle_observations_[time_s / context.schedule.get_cycle_s() % cycle_observations_.size()] =
+        filter_.get_observation();
   }
 }
 
 void RadioNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
   if (flags_.receive_frame(now_us, frame)) {
+    return;
+  }
+  if (const std::optional<BackwardStep> step = corrections_.receive_frame(now_us, frame.payload)) {
+    radio_.clock.adopt_step(*step);
+    radio_.table.set_backward_step_time(radio_.clock.get_backward_step().time_s);
     return;
   }
   const bool had_shared_time = radio_.clock.has_shared_time();
@@ -98,6 +108,9 @@ void RadioNode::handle_timeout(LocalTimeUs now_us) {
     run_tick(now_us);
   }
   run_due_actions(now_us);
+  if (now_us >= corrections_.get_next_timeout()) {
+    corrections_.handle_timeout(now_us);
+  }
   if (now_us >= flags_.get_next_timeout()) {
     flags_.handle_timeout(now_us, get_verified_time_s(now_us));
   }
@@ -176,12 +189,13 @@ std::optional<IncidentTimeS> RadioNode::get_verified_time_s(LocalTimeUs now_us) 
 }
 
 LocalTimeUs RadioNode::get_next_timeout() const {
-  return std::min({tick_us_, get_action_time_us(), flags_.get_next_timeout()});
+  return std::min(
+      {tick_us_, corrections_.get_next_timeout(), get_action_time_us(), flags_.get_next_timeout()});
 }
 
 LocalTimeUs RadioNode::get_earliest_channel_access(LocalTimeUs now_us) const {
-  return std::min({get_earliest_slot_access(now_us), flags_.get_next_timeout(),
-                   now_us + FlagExchange::min_delay_us});
+  return std::min({get_earliest_slot_access(now_us), corrections_.get_next_timeout(),
+                   flags_.get_next_timeout(), now_us + FlagExchange::min_delay_us});
 }
 
 void RadioNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
@@ -223,6 +237,13 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
     radio_.emergency.handle_verified_time(*now_s);
   }
   flags_.update_timers(now_us, is_relay());
+  if (radio_.clock.may_repeat_time()) {
+    radio_.clock.advance_time(now_us);
+    if (!radio_.clock.may_repeat_time()) {
+      restart_own_chain();
+    }
+  }
+  corrections_.update_timer(now_us);
   update_storage(now_us);
   if (!radio_.clock.has_time()) {
     radio_.budget.update_energy(now_us, std::nullopt);

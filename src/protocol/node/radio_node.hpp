@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
+#include "protocol/dissemination/correction_exchange.hpp"
 #include "protocol/dissemination/flag_exchange.hpp"
 #include "protocol/node.hpp"
 #include "protocol/node/radio_state.hpp"
@@ -31,7 +33,10 @@ class RadioNode : public Node {
   RadioNode(const Provisioning& provisioning, const Settings& settings, Platform& platform);
 
   RadioState& get_radio() { return radio_; }
-  [[nodiscard]] const Observation& get_cycle_observation() const { return cycle_observation_; }
+  /// Returns the sample of `cycle`, or one with another time if there is none.
+  [[nodiscard]] const Observation& get_cycle_observation(Cycle cycle) const {
+    return cycle_observations_[static_cast<std::size_t>(cycle) % cycle_observations_.size()];
+  }
   [[nodiscard]] LocalTimeUs get_last_sample_us() const { return last_sample_us_; }
 
  private:
@@ -55,6 +60,7 @@ class RadioNode : public Node {
   void start_commit(LocalTimeUs now_us);
   /// Commits now, or as soon as the sync in progress ends.
   void request_commit(LocalTimeUs now_us);
+  void restart_own_chain();
   void update_storage(LocalTimeUs now_us);
   /// Returns false if the clock refuses the sample's time.
   bool update_clock(LocalTimeUs now_us, const GnssSample& sample);
@@ -64,8 +70,9 @@ class RadioNode : public Node {
   RadioState radio_;
   SampleFilter filter_;
   FlagExchange flags_;
-  /// The sample of the current cycle. Newer samples may arrive before its uplink slot.
-  Observation cycle_observation_;
+  CorrectionExchange corrections_{radio_.context, radio_.clock, radio_.link};
+  /// The samples of the last cycles. With short cycles, later ones precede an uplink slot.
+  std::array<Observation, 4> cycle_observations_;
   /// Once a second the node commits its changes and checks its energy.
   LocalTimeUs tick_us_ = 0;
   LocalTimeUs last_sample_us_ = 0;

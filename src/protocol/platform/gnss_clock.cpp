@@ -11,6 +11,7 @@ constexpr int lasting_shift_sample_count = 5;
 constexpr std::int64_t recent_frame_us = 20 * microseconds_per_second;
 /// Without further samples, a pending leap-second correction stops blocking frames after this.
 constexpr std::int64_t candidate_timeout_us = 5 * microseconds_per_second;
+constexpr std::int64_t max_sample_delay_us = 2 * microseconds_per_second;
 /// Slot time follows received frames once the clock's error bound exceeds its minimum by this.
 constexpr std::int64_t holdover_threshold_us = 1000;
 /// A clock step must end at least this far after every time that the clock has used.
@@ -20,6 +21,11 @@ constexpr std::int64_t stale_age_us = std::int64_t{stale_age_ms} * 1000;
 /// jitter, or the crystal drifts more than provisioned. Frames cannot arbitrate such a difference,
 /// because they are authenticated under either mapping.
 constexpr std::int64_t max_correction_us = 5000;
+
+/// Makes `step` include the reports up to `time_us`, and at least `size_us`.
+void extend_step(BackwardStep& step, IncidentTimeUs time_us, std::int64_t size_us) {
+  step = {std::max(step.time_s, round_up_to_seconds(time_us + 1)), std::max(step.size_us, size_us)};
+}
 
 }  // namespace
 
@@ -41,6 +47,7 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
       (sample.unix_time_s - incident_start_unix_s_) * microseconds_per_second;
   const Mapping mapping{time_us - sample.local_time_us, sample.local_time_us};
   if (!current_ && !check_step_time(mapping)) {
+    record_candidate(mapping);
     return Update::refused;
   }
   Update result = Update::stepped;
@@ -56,7 +63,8 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
     // An earlier time than a verified one, and a later time than all used ones, repeats no nonce.
     is_verified_ = is_leap_correction(mapping) && is_contradicted();
     result = is_verified_ ? Update::corrected : Update::stepped;
-    record_step(mapping);
+    backward_step_ = find_step(mapping);
+    max_unverified_offset_us_ = std::max(max_unverified_offset_us_, mapping.offset_us);
   }
   if (is_verified_) {
     // The sample may become a report, even one that is not transmitted.
@@ -83,16 +91,25 @@ bool GnssClock::check_step_time(const Mapping& sample) {
   return remaining_us == 0;
 }
 
-bool GnssClock::accept_shift(const Mapping& sample) {
-  if (last_verified_ && is_consistent(*last_verified_, sample)) {
-    candidate_count_ = 0;
-    return true;
-  }
+void GnssClock::advance_time(LocalTimeUs now_us) {
+  may_repeat_time_ = may_repeat_time_ && get_time_us(now_us) - max_sample_delay_us <
+                                             reservation_.get_first_unused_us(current_->offset_us);
+}
+
+void GnssClock::record_candidate(const Mapping& sample) {
   const bool is_next_sample =
       is_consistent(candidate_, sample) && sample.sampled_us > candidate_.sampled_us;
   candidate_count_ = is_next_sample ? candidate_count_ + 1 : 1;
   is_candidate_confirmed_ = is_candidate_confirmed_ && is_next_sample && candidate_count_ > 1;
   candidate_ = sample;
+}
+
+bool GnssClock::accept_shift(const Mapping& sample) {
+  if (last_verified_ && is_consistent(*last_verified_, sample)) {
+    candidate_count_ = 0;
+    return true;
+  }
+  record_candidate(sample);
   // Where frames are frequent, a shorter silence shows that no neighbor uses the old time.
   const bool is_vetoed =
       has_recent_frame(sample.sampled_us) && has_frame_since(sample.sampled_us - 2 * frame_gap_us_);
@@ -110,17 +127,28 @@ bool GnssClock::contradicts_storage(const Mapping& sample) const {
          stored_time_us_ > 0;
 }
 
-void GnssClock::record_step(const Mapping& sample) {
-  backward_step_ = verified_backward_step_;
+BackwardStep GnssClock::find_step(const Mapping& sample) const {
+  BackwardStep step = verified_backward_step_;
   if (const std::int64_t shift_us = get_backward_shift_us(sample); shift_us > 0) {
-    backward_step_.size_us += shift_us;
-    backward_step_.time_s = static_cast<IncidentTimeS>((sample.sampled_us + sample.offset_us) /
-                                                       microseconds_per_second);
+    step.size_us += shift_us;
+    step.time_s =
+        round_up_to_seconds(std::max(earliest_step_us_, sample.sampled_us + sample.offset_us));
   } else if (contradicts_storage(sample)) {
     // This boot began before a stored report's time, so an earlier boot's clock was ahead. The time
     // between the boots is unknown, so only the incident's start bounds the error.
-    backward_step_ = {static_cast<IncidentTimeS>(stored_time_us_ / microseconds_per_second) + 1,
-                      std::max(backward_step_.size_us, stored_time_us_)};
+    extend_step(step, stored_time_us_, stored_time_us_);
+  } else if (const std::int64_t error_us = max_unverified_offset_us_ - sample.offset_us;
+             !last_verified_ && stored_time_us_ > 0 && error_us > 0) {
+    // The receiver may have had its error since the earlier boot.
+    extend_step(step, stored_time_us_, step.size_us + std::min(error_us, stored_time_us_));
+  }
+  return step;
+}
+
+void GnssClock::adopt_step(BackwardStep step) {
+  if (stored_time_us_ > 0 && stored_time_us_ < step.time_s * microseconds_per_second) {
+    extend_step(backward_step_, stored_time_us_, step.size_us);
+    extend_step(verified_backward_step_, stored_time_us_, step.size_us);
   }
 }
 
@@ -149,6 +177,7 @@ void GnssClock::record_stored_time(IncidentTimeS time_s) {
 void GnssClock::restore_record(const ClockRecord& record) {
   backward_step_ =
       verified_backward_step_ = {record.step_time_s, record.step_size_s * microseconds_per_second};
+  shared_step_ = record.is_step_shared ? backward_step_ : BackwardStep{};
   reservation_.restore_times(record.reached_s, record.reserved_s);
   record_stored_time(record.reserved_s > 0 ? record.reached_s : record.step_time_s);
 }
@@ -157,15 +186,15 @@ ClockRecord GnssClock::update_record(LocalTimeUs now_us) {
   if (is_verified_ && !is_contradicted() && !is_abandoned(now_us)) {
     reservation_.extend_bound(get_time_us(now_us), current_->offset_us);
   }
-  BackwardStep step = backward_step_;
   // The radio may stop before it can make the step that its receiver states.
-  if (const std::int64_t shift_us = candidate_count_ > 1 ? get_backward_shift_us(candidate_) : 0;
-      shift_us > 0) {
-    step = {std::max(step.time_s, round_up_to_seconds(earliest_step_us_)),
-            verified_backward_step_.size_us + shift_us};
-  }
+  const bool is_step_pending =
+      is_contradicted() ||
+      (candidate_count_ > 1 && now_us - candidate_.sampled_us < candidate_timeout_us);
+  const BackwardStep pending_step = is_step_pending ? find_step(candidate_) : BackwardStep{};
+  const BackwardStep step{std::max(backward_step_.time_s, pending_step.time_s),
+                          std::max(backward_step_.size_us, pending_step.size_us)};
   return {reservation_.get_reached_s(), reservation_.get_reserved_s(), step.time_s,
-          round_up_to_seconds(step.size_us)};
+          round_up_to_seconds(step.size_us), step.size_us > 0 && step == shared_step_};
 }
 
 void GnssClock::verify(LocalTimeUs now_us, std::int64_t lateness_us) {
@@ -173,6 +202,10 @@ void GnssClock::verify(LocalTimeUs now_us, std::int64_t lateness_us) {
       is_verified_ ? std::min(now_us - last_frame_us_, recent_frame_us) : recent_frame_us;
   frame_gap_us_ = std::max(gap_us, frame_gap_us_ - gap_us / 8);
   is_verified_ = true;
+  if (last_verified_ && backward_step_.size_us > verified_backward_step_.size_us) {
+    shared_step_ = {backward_step_.time_s, shared_step_.size_us + backward_step_.size_us -
+                                               verified_backward_step_.size_us};
+  }
   last_verified_ = current_;
   verified_backward_step_ = backward_step_;
   last_frame_us_ = now_us;

@@ -24,6 +24,8 @@ struct ClockRecord {
   /// The `BackwardStep`, including one that the clock has yet to make.
   IncidentTimeS step_time_s = 0;
   IncidentTimeS step_size_s = 0;
+  /// The step equals `GnssClock::get_shared_step`.
+  bool is_step_shared = false;
   friend bool operator==(const ClockRecord&, const ClockRecord&) = default;
 };
 
@@ -75,12 +77,18 @@ class GnssClock {
   /// Returns the time until the receiver's time passes all used times, if it is refused for that.
   [[nodiscard]] IncidentTimeS get_lockout_remaining_s() const { return lockout_remaining_s_; }
   [[nodiscard]] BackwardStep get_backward_step() const { return backward_step_; }
+  /// Returns the steps between times that other radios have shared.
+  [[nodiscard]] BackwardStep get_shared_step() const { return shared_step_; }
+  /// Adds another radio's `step` to the stored tracks' ages, if they are from before it.
+  void adopt_step(BackwardStep step);
   [[nodiscard]] bool has_time() const { return current_.has_value(); }
   [[nodiscard]] bool is_verified() const { return is_verified_ && !may_repeat_time_; }
   /// Like `is_verified`, but also true while `may_repeat_time`.
   [[nodiscard]] bool has_shared_time() const { return is_verified_; }
   /// True if an earlier boot may have used the last sample's time.
   [[nodiscard]] bool may_repeat_time() const { return may_repeat_time_; }
+  /// Ends `may_repeat_time` if that is due although no sample has arrived.
+  void advance_time(LocalTimeUs now_us);
   /// True if a nonce may consist of `time_us`.
   [[nodiscard]] bool is_usable(IncidentTimeUs time_us) const {
     return is_verified() && reservation_.is_usable(time_us) &&
@@ -120,7 +128,9 @@ class GnssClock {
   /// Updates `lockout_remaining_s_`, and returns true if a new mapping may start at `sample`.
   bool check_step_time(const Mapping& sample);
   bool accept_shift(const Mapping& sample);
-  void record_step(const Mapping& sample);
+  void record_candidate(const Mapping& sample);
+  /// Returns the `BackwardStep` that results if the clock steps to `sample`.
+  [[nodiscard]] BackwardStep find_step(const Mapping& sample) const;
   /// Returns by how much `sample` lies before the last verified mapping, or 0.
   [[nodiscard]] std::int64_t get_backward_shift_us(const Mapping& sample) const;
   /// True if, by `sample`, this boot began before a stored time. One of the two is then wrong.
@@ -144,6 +154,9 @@ class GnssClock {
   /// The steps up to `current_`, and those up to `last_verified_`.
   BackwardStep backward_step_;
   BackwardStep verified_backward_step_;
+  BackwardStep shared_step_;
+  /// The largest offset that the clock has had. It counts until the clock is first verified.
+  std::int64_t max_unverified_offset_us_ = 0;
   /// A decaying maximum of `get_excess_us` over the accepted samples.
   std::int64_t jitter_us_ = 0;
   std::optional<LocalTimeUs> last_input_us_;

@@ -9,8 +9,6 @@ namespace {
 /// ahead. A sync has the smaller margin to finish, and a restart waits for at most the larger.
 constexpr std::int64_t min_margin_us = 5 * microseconds_per_second;
 constexpr std::int64_t max_margin_us = 8 * microseconds_per_second;
-/// An older bound may be from a backup.
-constexpr std::int64_t max_bound_age_us = 60 * microseconds_per_second;
 
 }  // namespace
 
@@ -20,10 +18,8 @@ void TimeReservation::restore_times(IncidentTimeS reached_s, IncidentTimeS reser
 }
 
 IncidentTimeUs TimeReservation::get_first_unused_us(IncidentTimeUs boot_time_us) const {
-  const bool is_bound_current = restored_s_ > 0 && !has_failed_at_boot_ &&
-                                boot_time_us - get_restored_us() <= max_bound_age_us;
-  const bool is_first_boot = restored_s_ == 0 && boot_time_us < microseconds_per_second;
-  if (is_bound_current || is_first_boot) {
+  // No boot precedes one without storage at the incident's start.
+  if (restored_s_ == 0 && boot_time_us < microseconds_per_second) {
     return get_restored_us();
   }
   return std::max(get_restored_us(), boot_time_us + max_leap_error_us + 2 * transmit_lead_us_);
@@ -43,7 +39,6 @@ void TimeReservation::extend_bound(IncidentTimeUs time_us, IncidentTimeUs boot_t
 
 void TimeReservation::record_sync_result(bool is_durable) {
   is_storage_failing_ = !is_durable;
-  has_failed_at_boot_ = has_failed_at_boot_ || (!is_durable && durable_s_ == 0);
   durable_s_ = is_durable ? syncing_s_ : durable_s_;
 }
 

@@ -27,8 +27,8 @@ class TimeReservation {
   [[nodiscard]] IncidentTimeUs get_restored_us() const {
     return restored_s_ * microseconds_per_second;
   }
-  /// Returns the first time that no boot before `boot_time_us` has used. Where storage cannot tell,
-  /// it allows for a clock that was `max_leap_error_us` ahead.
+  /// Returns the first time that no boot before `boot_time_us` has used. The stored bound may be
+  /// outdated, so it also allows for a clock that was `max_leap_error_us` ahead.
   [[nodiscard]] IncidentTimeUs get_first_unused_us(IncidentTimeUs boot_time_us) const;
 
   /// Raises the bound if `time_us` is close to it. The new bound counts once it is synced.
@@ -56,8 +56,6 @@ class TimeReservation {
   /// 0 until this boot has synced a bound.
   IncidentTimeS durable_s_ = 0;
   bool is_storage_failing_ = false;
-  /// Storage failed before this boot's first bound was durable, and so may have in the last boot.
-  bool has_failed_at_boot_ = false;
 };
 
 }  // namespace ridgeline::core

@@ -115,7 +115,7 @@ RecordCodec::Bytes RecordCodec::encode_record(RadioId subject, const StoredRecor
       static_cast<std::uint32_t>(notice.time_s) | std::uint64_t{notice.lineage} << 32U,
       notice.sequence | std::uint64_t{notice.lineage_root} << 16U | pack_bit(notice.is_raised, 32) |
           pack_bit(record.is_provisional, 33) | pack_bit(record.is_incomplete, 34) |
-          pack_bit(notice.is_provisional_raise, 35)};
+          pack_bit(notice.is_provisional_raise, 35) | pack_bit(is_own && clock.is_step_shared, 39)};
   words.back() = compute_checksum(checksum_seed_, subject, words);
   Bytes bytes{};
   for (std::size_t index = 0; index < words.size(); ++index) {
@@ -133,9 +133,10 @@ std::optional<StoredRecord> RecordCodec::decode_record(RadioId subject, const By
   StoredRecord record;
   record.commit_number = static_cast<std::uint32_t>(words[0] >> 32U);
   if (subject == context_.get_own_id()) {
-    record.clock = {
-        static_cast<IncidentTimeS>(words[1]), static_cast<IncidentTimeS>(words[1] >> 32U),
-        static_cast<IncidentTimeS>(words[2]), static_cast<IncidentTimeS>(words[2] >> 32U)};
+    record.clock = {static_cast<IncidentTimeS>(words[1]),
+                    static_cast<IncidentTimeS>(words[1] >> 32U),
+                    static_cast<IncidentTimeS>(words[2]),
+                    static_cast<IncidentTimeS>(words[2] >> 32U), unpack_bit(words[4], 39)};
   } else {
     record.track = unpack_track(words);
     record.track.motion = words[0] >> 8U & 0xfU;

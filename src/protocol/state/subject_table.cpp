@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "protocol/platform/hash.hpp"
 
@@ -62,6 +63,7 @@ bool SubjectTable::merge_anchor(RadioId subject, const Track& track) {
       track.fix_time_s < state.track.fix_time_s) {
     return false;
   }
+  precedes_backward_step_[subject] = false;
   set_track(subject, track);
   state.is_lacked_by_relay = false;
   apply_logged_steps(subject);
@@ -74,7 +76,7 @@ bool SubjectTable::merge_renewal(RadioId subject, const Renewal& renewal) {
   if (track.confirmed_time_s >= renewal.confirmed_time_s) {
     return false;
   }
-  if (track.confirmed_time_s < renewal.base_time_s) {
+  if (track.confirmed_time_s < renewal.base_time_s || !has_base(subject)) {
     // This leaves a gap, so the radio will list a need for the fix.
     advance_log(state, renewal.confirmed_time_s, round_s_);
     context_.platform.count_refusal(Refusal::anchor_missing, 1);
@@ -128,7 +130,7 @@ std::uint64_t SubjectTable::hash_notice(RadioId subject) const {
 
 void SubjectTable::apply_logged_steps(RadioId subject) {
   const Subject& state = subjects_[subject];
-  while (state.has_gap() && state.track.confirmed_time_s != no_time) {
+  while (state.has_gap() && has_base(subject)) {
     const ItemMask bit = get_step_bit(state, state.track.confirmed_time_s + round_s_);
     if ((state.logged & bit) == 0) {
       return;
@@ -155,8 +157,12 @@ void SubjectTable::mark_changed(RadioId subject) {
 }
 
 void SubjectTable::set_backward_step_time(IncidentTimeS time_s) {
-  backward_step_time_s_ = time_s;
-  for (Subject& subject : subjects_) {
+  if (std::exchange(backward_step_time_s_, time_s) == time_s) {
+    return;
+  }
+  for (RadioId radio = 0; radio < get_size(); ++radio) {
+    Subject& subject = subjects_[radio];
+    precedes_backward_step_[radio] = subject.track.confirmed_time_s < time_s;
     if (subject.log_time_s != no_time && subject.log_time_s < time_s) {
       subject.log_time_s = no_time;
       subject.logged = subject.late = 0;
@@ -181,7 +187,7 @@ std::optional<NeedEntry> SubjectTable::find_need(RadioId subject, IncidentTimeS 
   }
   NeedEntry need{subject, NeedKind::steps};
   const IncidentTimeS oldest_base_s = time_s - request_depth * round_s_;
-  if (held_s == no_time || held_s < oldest_base_s || (time_s - held_s) % round_s_ != 0) {
+  if (!has_base(subject) || held_s < oldest_base_s || (time_s - held_s) % round_s_ != 0) {
     const bool has_recent_step = state.log_time_s > std::max(no_time, oldest_base_s);
     need.kind = has_recent_step ? NeedKind::anchor : NeedKind::silent;
     return need;

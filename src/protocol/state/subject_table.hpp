@@ -122,6 +122,13 @@ class SubjectTable {
     return held_s >= backward_step_time_s_ && held_s <= time_s;
   }
 
+  /// True if steps apply to the subject's track. If it is from before a backward clock step, the
+  /// subject may since have lost its storage and reported that time again.
+  [[nodiscard]] bool has_base(RadioId subject) const {
+    return subjects_[subject].track.confirmed_time_s != no_time &&
+           !precedes_backward_step_[subject];
+  }
+
   /// Returns the bit of the step at `time_s`, or 0 if that time is outside the subject's log.
   [[nodiscard]] ItemMask get_step_bit(const Subject& subject, IncidentTimeS time_s) const {
     IncidentTimeS slot_time_s = subject.log_time_s;
@@ -175,6 +182,8 @@ class SubjectTable {
   /// A superset of `list_reply_subjects`, and its membership by subject.
   std::vector<RadioId> reply_subjects_;
   std::vector<bool> is_reply_subject_;
+  /// Indexed by subject: its track has been held since before the last backward clock step.
+  std::vector<bool> precedes_backward_step_ = std::vector<bool>(subjects_.size());
   int notice_count_ = 0;
   std::uint64_t notices_hash_ = 0;
   std::uint64_t flags_hash_ = 0;

@@ -19,19 +19,37 @@ constexpr double rounding_mps = 0.02;
 void SampleFilter::reset() {
   accepted_ = checkpoint_ = refused_ = {};
   refused_count_ = 0;
-  aboard_until_s_ = airborne_until_s_ = no_time;
+  aboard_until_s_ = airborne_until_s_ = shift_until_s_ = no_time;
+}
+
+Observation SampleFilter::get_observation() const {
+  Observation observation = accepted_;
+  if (observation.time_s < shift_until_s_) {
+    observation.accuracy_cm = std::max(observation.accuracy_cm, shift_error_cm_);
+  }
+  return observation;
+}
+
+std::uint64_t SampleFilter::get_reach_cm(const Observation& origin, IncidentTimeS time_s) const {
+  const TrackModel& model = context_.model;
+  return model.get_reach_model().get_reach_cm(
+      model.get_motion_state(origin.motion),
+      static_cast<std::uint32_t>(time_s - origin.time_s) * 1000);
 }
 
 bool SampleFilter::is_reachable(const Observation& origin, const Observation& target) const {
-  if (origin.time_s == no_time) {
-    return true;
-  }
-  const TrackModel& model = context_.model;
-  const std::uint64_t reach_cm = model.get_reach_model().get_reach_cm(
-      model.get_motion_state(origin.motion),
-      static_cast<std::uint32_t>(target.time_s - origin.time_s) * 1000);
-  return get_distance_cm(origin.position, target.position) <=
-         reach_cm + origin.accuracy_cm + target.accuracy_cm + rounding_cm;
+  return origin.time_s == no_time || get_distance_cm(origin.position, target.position) <=
+                                         get_reach_cm(origin, target.time_s) + origin.accuracy_cm +
+                                             target.accuracy_cm + rounding_cm;
+}
+
+void SampleFilter::record_shift(const Observation& observation) {
+  const std::uint64_t error_cm = get_reach_cm(accepted_, observation.time_s) +
+                                 get_distance_cm(accepted_.position, observation.position) +
+                                 get_observation().accuracy_cm;
+  shift_error_cm_ = static_cast<std::uint32_t>(
+      std::min<std::uint64_t>(error_cm, context_.model.get_max_accuracy_cm()));
+  shift_until_s_ = observation.time_s + wide_limit_duration_s;
 }
 
 void SampleFilter::check_speed(IncidentTimeS time_s, double least_speed_mps, bool is_aboard) {
@@ -72,6 +90,7 @@ bool SampleFilter::add_sample(IncidentTimeS time_s, const GnssSample& sample, bo
     if (++refused_count_ < lasting_shift_sample_count) {
       return false;
     }
+    record_shift(observation);
     // Samples that also contradict each other come from movement beyond the limits.
     airborne_until_s_ = is_steady ? airborne_until_s_ : time_s + wide_limit_duration_s;
     checkpoint_ = {};

@@ -24,12 +24,15 @@ class SampleFilter {
 
   /// Returns false if the sample is refused.
   bool add_sample(IncidentTimeS time_s, const GnssSample& sample, bool is_aboard);
-  /// Returns the last accepted sample.
-  [[nodiscard]] const Observation& get_observation() const { return accepted_; }
+  /// Returns the last accepted sample. After a lasting shift, either side of it may be the true
+  /// one, so its accuracy covers both.
+  [[nodiscard]] Observation get_observation() const;
   void reset();
 
  private:
+  [[nodiscard]] std::uint64_t get_reach_cm(const Observation& origin, IncidentTimeS time_s) const;
   [[nodiscard]] bool is_reachable(const Observation& origin, const Observation& target) const;
+  void record_shift(const Observation& observation);
   void check_speed(IncidentTimeS time_s, double least_speed_mps, bool is_aboard);
 
   const Context& context_;
@@ -40,6 +43,9 @@ class SampleFilter {
   Observation refused_;
   int refused_count_ = 0;
   bool was_aboard_ = false;
+  /// The bound on the error that lasting shifts may have, until `shift_until_s_`.
+  std::uint32_t shift_error_cm_ = 0;
+  IncidentTimeS shift_until_s_ = no_time;
   /// Until these times the radio distrusts its vehicle signal, and the vehicle speed limit.
   IncidentTimeS aboard_until_s_ = no_time;
   IncidentTimeS airborne_until_s_ = no_time;

@@ -120,6 +120,10 @@ class TrackModel {
   [[nodiscard]] std::uint32_t get_prediction_bound_cm(std::uint8_t slack_level) const;
   /// Returns the lowest GNSS level that covers `accuracy_cm`, if there is one.
   [[nodiscard]] std::optional<std::uint8_t> find_gnss_level(std::uint32_t accuracy_cm) const;
+  /// Returns the accuracy that the highest GNSS level covers.
+  [[nodiscard]] std::uint32_t get_max_accuracy_cm() const {
+    return accuracy_cm_ + get_gnss_excess_cm(gnss_level_count - 1);
+  }
   [[nodiscard]] MotionState get_motion_state(MotionClass motion) const {
     return motion == foot_motion ? reach_.get_foot_state()
                                  : ReachModel::get_aboard_state(get_ceiling_cmps(motion));

@@ -1,0 +1,107 @@
+// Settings and receivers with which a radio must still deliver its reports, with both protocols.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "protocol/harness/test_mesh.hpp"
+
+namespace ridgeline::harness {
+namespace {
+
+/// The parameter selects the slotted flood.
+class OwnReportTest : public testing::TestWithParam<bool> {
+ protected:
+  /// Requires that all entries are live from 120 s on.
+  static void expect_live_entries(TestMesh& mesh) {
+    mesh.settings.push_back({"slotted_flood", GetParam() ? 1.0 : 0.0});
+    mesh.run_until(120);
+    int entry_count = 0;
+    mesh.run_until(400, [&] { entry_count += mesh.count_entries_not_live(); });
+    EXPECT_EQ(entry_count, 0);
+    EXPECT_EQ(mesh.format_violations(), "");
+  }
+
+  /// Makes each anchor as long as possible: a convoy far from the origin, with a wide GNSS bound.
+  /// One missing sample at 210 s breaks radio 0's chain.
+  static void make_long_anchors(TestMesh& mesh, double spacing_m) {
+    for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+      const Vector2 start_m{-95'000 + radio * spacing_m, 95'000};
+      mesh.get_radio(radio).track =
+          make_track({{0, start_m, true}, {400, start_m + Vector2{0, -10'000}, true}});
+      mesh.get_radio(radio).filter_sample = [](GnssSample sample) {
+        sample.accuracy_cm = 30'000;
+        return sample.unix_time_s == incident_start_unix_s + 210 ? std::nullopt
+                                                                 : std::optional(sample);
+      };
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Protocols, OwnReportTest, testing::Bool());
+
+TEST_P(OwnReportTest, AnchorsThatExceedTheUplinkCrossSeveralHops) {
+  TestMesh mesh(make_provisioning(8));
+  make_long_anchors(mesh, 700);
+  expect_live_entries(mesh);
+}
+
+TEST_P(OwnReportTest, AnchorsThatExceedTheUplinkAreSentWithAnyCharge) {
+  TestMesh mesh(make_provisioning(3));
+  make_long_anchors(mesh, 50);
+  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+    mesh.get_radio(radio).platform.battery_share = 0.009;
+  }
+  expect_live_entries(mesh);
+}
+
+TEST_P(OwnReportTest, SampleOfTheNextCycleDoesNotReplaceAnUnsentOne) {
+  Provisioning provisioning = make_provisioning(3);
+  provisioning.gnss.latency_ms = 1000;
+  TestMesh mesh(provisioning);
+  mesh.settings = {{"cycle_s", 1}, {"shard_count", 15}};
+  expect_live_entries(mesh);
+}
+
+TEST_P(OwnReportTest, AgeCoversASampleThatIsCountedForTheNextSecond) {
+  Provisioning provisioning = make_provisioning(3);
+  provisioning.gnss.latency_ms = 1000;
+  TestMesh mesh(provisioning);
+  expect_live_entries(mesh);
+  mesh.crash_radio(0);
+  const double sample_s = mesh.get_radio(0).platform.get_reports().back().confirmed_time_s - 0.9;
+  mesh.run_until(sample_s + 60);
+  EXPECT_GE(mesh.get_entry(1, 0).age_ms, 60'000U);
+  EXPECT_EQ(mesh.get_entry(1, 0).status, EntryStatus::stale);
+}
+
+/// Returns the seconds in which radio 0 is outside its radius, if its receiver is 500 m off from
+/// `begin_s` to `end_s`.
+int count_radius_violations(bool is_slotted, int begin_s, int end_s) {
+  TestMesh mesh(make_provisioning(3));
+  mesh.settings = {{"slotted_flood", is_slotted ? 1.0 : 0.0}};
+  mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
+    sample.position.north_cm +=
+        mesh.get_time_s() >= begin_s && mesh.get_time_s() < end_s ? 50'000 : 0;
+    return sample;
+  };
+  int violation_count = 0;
+  mesh.run_until(500, [&] {
+    const MapEntry entry = mesh.get_entry(1, 0);
+    const bool is_outside = mesh.get_error_m(1, 0) > entry.radius_cm / 100.0;
+    violation_count += entry.status == EntryStatus::live && is_outside ? 1 : 0;
+  });
+  EXPECT_EQ(mesh.count_entries_not_live(), 0);
+  EXPECT_LT(mesh.get_entry(1, 0).radius_cm, 10'000U);
+  return violation_count;
+}
+
+TEST_P(OwnReportTest, RadiusCoversBothSidesOfALastingJump) {
+  EXPECT_EQ(count_radius_violations(GetParam(), 130, 250), 0);
+}
+
+TEST(ExpectedFailureReceiverTest, RadiusCoversAnErrorThatPrecedesTheFirstSample) {
+  const int violation_count = count_radius_violations(false, 0, 80);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
+}
+
+}  // namespace
+}  // namespace ridgeline::harness
