@@ -89,6 +89,13 @@ bool NeighborTable::is_channel_idle() const {
   return std::max(last_busy_share_, cycle_busy_share_) < idle_busy_share;
 }
 
+bool NeighborTable::has_timed_out_relay(Cycle since_cycle) const {
+  return std::ranges::any_of(entries_, [&](const NeighborEntry& entry) {
+    return entry.is_relay && entry.heard_cycle >= since_cycle &&
+           entry.heard_cycle < cycle_ - relay_timeout_cycles;
+  });
+}
+
 LabelSet NeighborTable::get_relay_labels() const {
   LabelSet labels = 0;
   for (const AdjacentRelay& relay : relays_) {

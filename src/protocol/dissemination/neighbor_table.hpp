@@ -66,6 +66,8 @@ class NeighborTable {
   [[nodiscard]] float get_backlog_share() const { return backlog_share_; }
   /// True if relay frames have lately taken so little time that other frames rarely disturb them.
   [[nodiscard]] bool is_channel_idle() const;
+  /// True if a relay that was heard since `since_cycle` has left `get_relays` without resigning.
+  [[nodiscard]] bool has_timed_out_relay(Cycle since_cycle) const;
   [[nodiscard]] Cycle get_heard_cycle() const { return heard_cycle_; }
   /// Returns the last cycle in which a neighbor became a relay, or invited one.
   [[nodiscard]] Cycle get_join_cycle() const { return join_cycle_; }

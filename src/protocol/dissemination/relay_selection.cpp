@@ -206,6 +206,10 @@ void RelaySelection::fill_uplink(FloodUplink& uplink) {
 bool RelaySelection::is_redundant(bool is_crowded) const {
   const int shard_count = context_.schedule.get_shard_count();
   const Cycle since_cycle = cycle_ - 2 * shard_count;
+  // A few lost frames cause a timeout, and this radio may be the only link to that relay.
+  if (neighbors_.has_timed_out_relay(since_cycle)) {
+    return false;
+  }
   // A listener that heard two relays states the loss of one only in its next uplink.
   const int quiet_cycles = neighbors_.count_listeners(2, since_cycle) > 0 ? shard_count : 0;
   return !neighbors_.get_relays().empty() && estimate_coverage_gain(since_cycle) < 1 &&

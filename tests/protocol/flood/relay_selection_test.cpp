@@ -120,6 +120,15 @@ TEST_F(RelaySelectionTest, CutVertexDoesNotResign) {
   }));
 }
 
+TEST_F(RelaySelectionTest, CutVertexDoesNotResignWhenARelayTimesOutBriefly) {
+  EXPECT_FALSE(run_until_resignation([&] {
+    record_relay(4, make_links({0}));
+    if (cycle % 4 == 0) {
+      record_relay(5, make_links({0}));
+    }
+  }));
+}
+
 TEST_F(RelaySelectionTest, PathThroughAResignedRelayIsNoBypass) {
   EXPECT_FALSE(run_until_resignation([&] {
     record_relay(4, make_links({0, 6}));
