@@ -9,6 +9,7 @@
 #include "protocol/neighborhood.hpp"
 #include "protocol/node/radio_state.hpp"
 #include "protocol/relay_election.hpp"
+#include "protocol/roster_presence.hpp"
 #include "protocol/team.hpp"
 
 namespace ridgeline::core {
@@ -25,6 +26,7 @@ struct NodeState {
         emergency(radio.emergency),
         view(radio.view),
         progress(context, table, view),
+        presence(context, table, view),
         neighborhood(context),
         election(context, backbone, table, neighborhood),
         team(context, backbone, table, neighborhood, election),
@@ -65,6 +67,17 @@ struct NodeState {
   /// True if this radio lists needs and answers them in the relay phase.
   [[nodiscard]] bool is_repairer() const { return election.is_relay() || is_gossiping(); }
 
+  /// True if so few radios run that repairs need not be economical.
+  [[nodiscard]] bool has_light_load() const {
+    return context.is_small() || (presence.is_mostly_absent() && !neighborhood.has_backlog());
+  }
+  /// True if so many run that requests and replies must be rationed.
+  [[nodiscard]] bool has_heavy_load() const { return context.is_large() && !has_light_load(); }
+  /// See `Context::get_batch_size`.
+  [[nodiscard]] int get_batch_size() const {
+    return context.is_large() && has_light_load() ? 1 : context.get_batch_size();
+  }
+
   [[nodiscard]] Fitness get_fitness() const {
     return {budget.get_energy().get_slack(),
             table[context.get_own_id()].track.motion != foot_motion, is_catching_up};
@@ -79,6 +92,7 @@ struct NodeState {
   OwnEmergency& emergency;
   MapView& view;
   MapProgress progress;
+  RosterPresence presence;
   Neighborhood neighborhood;
   RelayElection election;
   Team team;
