@@ -16,6 +16,10 @@ constexpr float min_priority = 0.01F;
 /// In a large roster few radios queue a reply at low power, so it has this priority from the cycle
 /// after the request on.
 constexpr float late_priority = 0.2F;
+/// A neighbor's younger track is only behind, which the ordinary repair mends.
+constexpr IncidentTimeS min_corrected_age_s = 90;
+/// With more near neighbors, a crew has enough gossip slots for its corrections.
+constexpr int max_sparse_neighbor_count = 5;
 
 }  // namespace
 
@@ -54,6 +58,25 @@ void Responder::queue_items(RadioId subject, ItemMask items, std::uint8_t power_
     state_.table.queue_reply(subject, queues[index], items);
     QueueState& state = states_[index];
     state = {true, state.has_items ? std::min(state.power_index, power_index) : power_index};
+  }
+}
+
+/// After a mass restart with old storage, hundreds of radios answer each other with equally old
+/// tracks. The few that hold a newer fix would rarely win a slot among them.
+void Responder::record_neighbor_track(RadioId subject, IncidentTimeS held_s, Cycle cycle) {
+  // A query for a match states one second less than its sender holds.
+  if (state_.has_heavy_load() || held_s == no_time ||
+      state_.table[subject].track.fix_time_s <= held_s + 1 ||
+      state_.context.schedule.get_report_time_s(cycle) - held_s < min_corrected_age_s) {
+    return;
+  }
+  corrected_subject_ = subject;
+  queue_items(subject, anchor_bit, 0);
+  if (state_.is_gossiping()) {
+    state_.gossip_queue.record_need(subject, no_time, cycle);
+    if (state_.neighborhood.count_neighbors().near <= max_sparse_neighbor_count) {
+      state_.gossip_queue.record_correction(subject);
+    }
   }
 }
 

@@ -23,6 +23,14 @@ class Responder {
   void start_cycle();
   /// Queues `items` of `subject` for a neighbor that `power_index` reaches.
   void queue_items(RadioId subject, ItemMask items, std::uint8_t power_index);
+  /// A neighbor has sent, or stated in a query, the subject's track of `held_s`. If it would show
+  /// that as a last known position although this radio has a newer fix, this queues a *correction*.
+  void record_neighbor_track(RadioId subject, IncidentTimeS held_s, Cycle cycle);
+  /// True while the last correction is queued.
+  [[nodiscard]] bool has_correction() const {
+    return corrected_subject_ &&
+           (state_.table[*corrected_subject_].get_queued(Queue::far_reply) & anchor_bit) != 0;
+  }
   void subscribe(RadioId subject);
   /// Queues new items from a distant sender, if a neighbor has subscribed to `subject`.
   void record_news(RadioId subject, ItemMask items) {
@@ -60,6 +68,7 @@ class Responder {
   /// Per subject, the remaining cycles of its subscription.
   std::vector<std::uint8_t> subscription_cycles_;
   bool has_subscriptions_ = false;
+  std::optional<RadioId> corrected_subject_;
   std::array<QueueState, queues.size()> states_;
 };
 
