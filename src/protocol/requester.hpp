@@ -47,6 +47,8 @@ class Requester {
     int queries = 0;
     /// The due needs of stale subjects whose steps arrive without a base.
     int stale_gaps = 0;
+    /// Those of them that a first request should have closed by now.
+    int lasting_gaps = 0;
     /// The needs that wait for a later cycle.
     int deferred = 0;
   };
