@@ -17,20 +17,24 @@ constexpr std::int64_t restart_s = 210;
 constexpr std::int64_t view_time_s = 400;
 
 struct Release {
-  std::string commit;
+  std::string name;
   std::int64_t incident_start_unix_s = 0;
+  /// Radio 1's last fix.
+  IncidentTimeS fix_time_s = 200;
+  Position fix_position{119'715, 19'701};
 };
 
-void PrintTo(const Release& release, std::ostream* stream) { *stream << release.commit; }
+void PrintTo(const Release& release, std::ostream* stream) { *stream << release.name; }
 
 const Release first_release{"fe364f0", 1'799'471'108};
 const Release second_release{"81be83c", 1'799'510'691};
+const Release third_release{"version-2", 1'799'515'576, 170, {120'060, 16'716}};
 
 /// Opens copies of the state directories that a released commit wrote.
 class ReleasedStateTest : public testing::TestWithParam<Release> {
  protected:
   void SetUp() override {
-    std::filesystem::copy(fixture_directory / ("state-" + GetParam().commit), directory.get_path(),
+    std::filesystem::copy(fixture_directory / ("state-" + GetParam().name), directory.get_path(),
                           std::filesystem::copy_options::recursive);
   }
 
@@ -73,7 +77,7 @@ void expect_last_known(const MapEntry& entry, IncidentTimeS fix_time_s, Position
 TEST_P(ReleasedStateTest, PositionsAndFlagsSurviveTheUpgradeAndTheNextRestart) {
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
     const std::vector<MapEntry> view = restart_radio(0);
-    expect_last_known(view[1], 200, {119'715, 19'701}, 200);
+    expect_last_known(view[1], GetParam().fix_time_s, GetParam().fix_position, 200);
     expect_last_known(view[2], 10, {240'120, 0}, 190);
     EXPECT_FALSE(view[1].has_emergency);
     EXPECT_TRUE(view[2].has_emergency);
@@ -112,7 +116,7 @@ TEST_P(ReleasedStateTest, UpgradeChangesTheVersion) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedStateTest,
-                         testing::Values(first_release, second_release));
+                         testing::Values(first_release, second_release, third_release));
 
 using ParameterBlockTest = ReleasedStateTest;
 
