@@ -127,6 +127,12 @@ TEST_P(ParameterBlockTest, DamagedBlockAdoptsNoOtherOrigin) {
   expect_last_known(restart_radio(0)[2], 10, {240'120, 0}, 190);
 }
 
+TEST_P(ParameterBlockTest, TornFirstWriteOfTheBlockCountsAsAbsent) {
+  const std::string zeros(1000, '\0');
+  std::fstream(first_path, std::ios::in | std::ios::out).seekp(1030).put('#') << zeros;
+  expect_last_known(restart_radio(0)[2], 10, {240'120, 0}, 190);
+}
+
 INSTANTIATE_TEST_SUITE_P(Releases, ParameterBlockTest, testing::Values(second_release));
 
 using ExpectedFailureUpgradeTest = ReleasedStateTest;
