@@ -111,4 +111,39 @@ std::vector<Fault> draw_faults(RandomGenerator random, std::uint32_t radio_count
   return faults;
 }
 
+void append_flag_faults(RandomGenerator random, std::uint32_t radio_count, double end_s,
+                        std::vector<Fault>& faults) {
+  std::vector<double> boot_times_s = {0};
+  for (const Fault& fault : faults) {
+    if (fault.kind == FaultKind::crash) {
+      boot_times_s.push_back(fault.at_s + fault.duration_s);
+    }
+  }
+  const auto draw_delay_s = [&] { return draw_choice(random, {0.002, 0.5, 3.0, 20.0, 70.0}); };
+  const auto append_fault = [&](FaultKind kind, RadioId radio, double at_s, double duration_s) {
+    Fault fault;
+    fault.kind = kind;
+    fault.at_s = round_to_milliseconds(at_s);
+    fault.duration_s = duration_s;
+    fault.selection = RadioSelection::listed;
+    fault.radios = {radio};
+    if (fault.at_s + duration_s <= end_s) {
+      faults.push_back(fault);
+    }
+  };
+  for (std::uint32_t count = draw_count(random, 1, 6); count > 0; --count) {
+    const auto radio = static_cast<RadioId>(draw_count(random, 0, std::min(3U, radio_count - 1)));
+    const auto last_index = static_cast<std::uint32_t>(boot_times_s.size() - 1);
+    const double raise_s = boot_times_s[draw_count(random, 0, last_index)] + draw_delay_s();
+    const double duration_s = draw_chance(random, 0.3) ? 200 : draw_delay_s();
+    append_fault(FaultKind::emergency, radio, raise_s, duration_s);
+    for (const double request_s : {raise_s, raise_s + duration_s}) {
+      if (draw_chance(random, 0.4)) {
+        const double crash_s = request_s + draw_delay_s();
+        append_fault(FaultKind::crash, radio, crash_s, draw_duration_s(random));
+      }
+    }
+  }
+}
+
 }  // namespace ridgeline

@@ -11,4 +11,9 @@ namespace ridgeline {
 /// Draws overlapping faults of every kind. All end by `end_s`, except some emergency flags.
 std::vector<Fault> draw_faults(RandomGenerator random, std::uint32_t radio_count, double end_s);
 
+/// Appends emergency flags that are raised or cleared just after the start, or near one of the
+/// crashes in `faults`, and restarts of their subjects just after a request.
+void append_flag_faults(RandomGenerator random, std::uint32_t radio_count, double end_s,
+                        std::vector<Fault>& faults);
+
 }  // namespace ridgeline

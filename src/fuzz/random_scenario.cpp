@@ -119,6 +119,9 @@ Scenario draw_scenario(std::uint64_t seed, ScenarioDistribution distribution) {
   scenario.tracks = std::make_shared<Tracks>(draw_tracks(streams.derive(1), scenario, radio_count));
   scenario.roster.resize(radio_count);
   scenario.faults = draw_faults(streams.derive(2), radio_count, fault_phase_s);
+  if (seed >= first_flag_seed) {
+    append_flag_faults(streams.derive(4), radio_count, fault_phase_s, scenario.faults);
+  }
   if (is_wide) {
     draw_wide_conditions(streams.derive(3), scenario);
   }

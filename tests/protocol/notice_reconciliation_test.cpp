@@ -142,6 +142,29 @@ TEST_P(NoticeReconciliationTest, StoredClearReplacesItsRaiseThatHasOvertakenAnOl
   expect_flag_on_no_map_for(100);
 }
 
+TEST_P(NoticeReconciliationTest, RaiseThatWasSentButNeverSyncedDoesNotUndoALaterClear) {
+  warm_up_mesh();
+  disable_gnss(subject);
+  restart_radio(subject, 1);
+  run_for(5);
+  const std::int64_t sync_duration_us = std::exchange(subject_radio.sync_duration_us, 900'000);
+  mesh.set_emergency(subject, true);
+  run_for(0.8);
+  ASSERT_FALSE(mesh.get_status(subject).is_emergency_acknowledged);
+  subject_radio.sync_duration_us = sync_duration_us;
+  subject_radio.is_isolated = true;
+  restart_radio(subject, 60);
+  ASSERT_EQ(count_maps_with_flag(), 5);
+  for (const bool is_raised : {true, false}) {
+    mesh.set_emergency(subject, is_raised);
+    run_for(2);
+  }
+  restart_radio(subject, 1);
+  subject_radio.is_isolated = false;
+  run_for(60);
+  expect_flag_on_no_map_for(100);
+}
+
 TEST_P(NoticeReconciliationTest, RestoredProvisionalRaiseYieldsToAClearMadeAfterAStorageLoss) {
   warm_up_mesh();
   subject_radio.is_isolated = true;

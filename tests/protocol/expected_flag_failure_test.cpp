@@ -1,0 +1,50 @@
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "protocol/emergency_fixture.hpp"
+
+namespace ridgeline::harness {
+namespace {
+
+/// See journal/bug-flags-after-storage-loss.md.
+class ExpectedFailureFlagTest : public EmergencyTest {};
+
+TEST_F(ExpectedFailureFlagTest, SyncedRaiseSurvivesTheLossOfItsOnlyCopy) {
+  warm_up_mesh();
+  subject_radio.is_isolated = true;
+  mesh.set_emergency(subject, true);
+  run_for(2);
+  ASSERT_TRUE(mesh.get_status(subject).is_emergency_acknowledged);
+  restart_radio(subject, 1, Bytes{});
+  subject_radio.is_isolated = false;
+  run_for(120);
+  ASSERT_EQ(mesh.get_status(subject).emergency_delivery, EmergencyDelivery::none);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 5), "count_maps_with_flag");
+}
+
+TEST_F(ExpectedFailureFlagTest, ClearMadeWithoutStorageTimeAndNeighborsSurvivesARestart) {
+  raise_flag_after_warm_up();
+  subject_radio.is_isolated = true;
+  restart_radio(subject, 1, Bytes{});
+  mesh.set_emergency(subject, false);
+  run_for(2);
+  ASSERT_TRUE(mesh.get_status(subject).is_emergency_acknowledged);
+  restart_radio(subject, 1);
+  subject_radio.is_isolated = false;
+  run_for(120);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
+}
+
+TEST_F(ExpectedFailureFlagTest, IsolatedRadioWithOldStorageShowsNoClearedFlag) {
+  raise_flag_after_warm_up();
+  const Bytes old_storage = subject_radio.platform.get_durable_storage();
+  set_flag_and_expect_delivery(false, 45);
+  subject_radio.is_isolated = true;
+  restart_radio(subject, 1, old_storage);
+  run_for(10);
+  const bool has_emergency = mesh.get_entry(subject, subject).has_emergency;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_emergency), "has_emergency");
+}
+
+}  // namespace
+}  // namespace ridgeline::harness
