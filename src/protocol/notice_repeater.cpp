@@ -35,7 +35,7 @@ bool NoticeRepeater::add_notices(Cycle cycle, bool is_main_frame) {
     const auto subject = static_cast<RadioId>((first + offset) % radio_count);
     const NoticeState& state = state_.table.get_notice(subject);
     const IncidentTimeS age_s = now_s - state.notice.time_s;
-    if (state.notice.time_s == 0) {
+    if (state.notice.time_s == 0 || state_.table.is_notice_deferrable(subject)) {
       continue;
     }
     const bool is_urgent = age_s <= urgent_notice_s;

@@ -47,6 +47,9 @@ TEST_P(QuickSearchTest, FindsNoFailure) {
 INSTANTIATE_TEST_SUITE_P(FirstSeed, QuickSearchTest, testing::Range(1, 201, quick_block_seed_count),
                          testing::PrintToStringParamName());
 
+INSTANTIATE_TEST_SUITE_P(FirstFlagSeed, QuickSearchTest, testing::Values(first_flag_seed),
+                         testing::PrintToStringParamName());
+
 class FailureOutputTest : public testing::Test {
  protected:
   FailureOutputTest() {

@@ -165,6 +165,27 @@ TEST_P(NoticeReconciliationTest, RaiseThatWasSentButNeverSyncedDoesNotUndoALater
   expect_flag_on_no_map_for(100);
 }
 
+TEST_P(NoticeReconciliationTest, ClearedProvisionalRaiseFromBeforeAStorageLossDoesNotReturn) {
+  mesh.run_until(1);
+  disable_gnss(subject);
+  restart_radio(subject, 0);
+  // Without an echo, the raise stays provisional.
+  mesh.filter_frame = [](const AirFrame&, RadioId receiver) { return receiver != subject; };
+  set_flag_and_expect_delivery(true, 100);
+  mesh.get_radio(observer).is_isolated = true;
+  mesh.filter_frame = {};
+  request_flag_until_echoed(false);
+  run_for(30);
+  restart_empty_without_gnss(subject);
+  for (const bool is_raised : {true, false}) {
+    request_flag_until_echoed(is_raised);
+  }
+  restart_radio(subject, 30);
+  mesh.get_radio(observer).is_isolated = false;
+  run_for(60);
+  expect_flag_on_no_map_for(100);
+}
+
 TEST_P(NoticeReconciliationTest, RestoredProvisionalRaiseYieldsToAClearMadeAfterAStorageLoss) {
   warm_up_mesh();
   subject_radio.is_isolated = true;

@@ -29,6 +29,7 @@ constexpr int max_unsolicited_count = 6;
 /// changed for the first time, and then once in the second.
 constexpr LocalTimeUs version_settling_us = 20 * microseconds_per_second;
 constexpr LocalTimeUs version_interval_us = 60 * microseconds_per_second;
+constexpr int max_version_repair_count = 16;
 /// Among more notices, any mismatch starts a comparison with the near radios this often.
 constexpr LocalTimeUs near_comparison_interval_us = 8 * microseconds_per_second;
 
@@ -195,12 +196,13 @@ void NoticeReconciler::compare_buckets(const TableMessage& message, Repair& repa
   TableMessage own{.nonce = message.nonce, .is_flags_only = message.is_flags_only};
   own.bucket_hashes.resize(bucket_count);
   fill_hashes(own);
-  for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
+  int remaining_count = own.table_hash.flags == message.table_hash.flags ? max_version_repair_count : table_.get_size();
+  for (int offset = 0; remaining_count > 0 && offset < table_.get_size(); ++offset) {
+    const auto subject = static_cast<RadioId>((message.nonce / 2 + offset) % table_.get_size());
     if (table_.get_notice(subject).notice.time_s > 0 &&
-        (is_small || ((own.bucket_hashes[subject % bucket_count] ^
-                       message.bucket_hashes[subject % bucket_count]) &
-                      get_bucket_mask(message, subject, table_.get_size())) != 0)) {
+        (is_small || ((own.bucket_hashes[subject % bucket_count] ^ message.bucket_hashes[subject % bucket_count]) & get_bucket_mask(message, subject, table_.get_size())) != 0)) {
       repair.is_unsent[subject] = true;
+      --remaining_count;
     }
   }
 }
@@ -249,7 +251,8 @@ void NoticeReconciler::record_mismatch(LocalTimeUs now_us, const TableMessage& m
   if (has_other_flags || !has_flag_mismatch(repair)) {
     repair.mismatch = {message.nonce, message.table_hash};
   }
-  start_repair(now_us, has_other_flags ? max_attempt_count : 1, repair);
+  const int version_attempt_count = is_table_small() || message.bucket_hashes.size() == 0 ? 1 : 0;
+  start_repair(now_us, has_other_flags ? max_attempt_count : version_attempt_count, repair);
   if (has_other_flags && near_.power_index > 0 && !is_table_small() &&
       now_us > near_.quiet_until_us + near_comparison_interval_us) {
     start_repair(now_us, 1, near_);
@@ -289,7 +292,8 @@ bool NoticeReconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& fr
   }
   for (const NoticeEntry& entry : message->notices) {
     overheard.is_unsent[entry.subject] = false;
-    reply.is_unsent[entry.subject] = entry.notice != table_.get_notice(entry.subject).notice;
+    const Notice& held = table_.get_notice(entry.subject).notice;
+    reply.is_unsent[entry.subject] = is_table_small() ? held != entry.notice : held.is_raised != entry.notice.is_raised;
   }
   if (is_mismatch) {
     record_mismatch(now_us, *message, reply);

@@ -13,6 +13,8 @@ inline constexpr IncidentTimeS max_notice_time_s = (1 << 30) - 1;
 /// A lineage is `series * generation_count + generation`. The series is random in each boot. The
 /// generation counts the provisional raises with one `lineage_root`, and saturates.
 inline constexpr std::uint32_t generation_count = 256;
+/// Also marks a lineage that follows a storage loss, and so may follow raises of any other root.
+inline constexpr std::uint32_t last_generation = generation_count - 1;
 
 /// A subject's emergency flag. `time_s` and `sequence` are a hybrid logical clock.
 struct Notice {
@@ -48,9 +50,8 @@ struct Notice {
   /// notice. Their clock values then do not order the two requests.
   [[nodiscard]] bool is_concurrent_with(const Notice& other) const {
     const bool may_be_descendant =
-        lineage_root == other.lineage_root &&
-        (lineage == other.lineage || get_generation() > other.get_generation() ||
-         get_generation() == generation_count - 1);
+        get_generation() == last_generation || (lineage_root == other.lineage_root &&
+        (lineage == other.lineage || get_generation() > other.get_generation()));
     return other.is_provisional_raise && !may_be_descendant;
   }
 

@@ -12,6 +12,7 @@ constexpr int series_count = UINT32_MAX / generation_count;
 }  // namespace
 
 void OwnEmergency::load_notice() {
+  mark_provisional_raise();
   request_ = acknowledged_ = {0, get_notice().is_raised, get_notice().get_version()};
   delivery_ = get_notice().time_s > 0 ? EmergencyDelivery::pending : EmergencyDelivery::none;
 }
@@ -29,14 +30,15 @@ void OwnEmergency::handle_request(bool is_raised, std::optional<IncidentTimeS> n
   request_ = {request_.number + 1, is_raised};
   delivery_ = EmergencyDelivery::pending;
   issue_notice(previous, now_s ? *now_s : find_newest_report_time_s());
+  boot_lineage_version_ = is_raised && !now_s ? request_.version : boot_lineage_version_;
 }
 
 void OwnEmergency::advance_lineage(Notice& notice) {
   if (notice.lineage_root == 0) {
     notice.lineage_root = static_cast<std::uint16_t>(1 + context_.draw_index(UINT16_MAX));
-    notice.lineage = 0;
+    notice.lineage = notice.lineage == last_generation ? last_generation : 0;
   }
-  const std::uint32_t generation = std::min(notice.get_generation() + 1, generation_count - 1);
+  const std::uint32_t generation = std::min(notice.get_generation() + 1, last_generation);
   const bool continues_series =
       boot_lineage_ != 0 && notice.lineage == boot_lineage_ && generation > notice.get_generation();
   const std::uint32_t series =
@@ -66,7 +68,14 @@ void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
       previous.lineage = get_notice().lineage;
       previous.lineage_root = get_notice().lineage_root;
     }
+    previous.lineage |= previous.lineage_root != 0 ? last_generation : 0;
     issue_notice(previous, rival.time_s);
+    return;
+  }
+  if (has_request() && reveals_lost_lineage(notice)) {
+    Notice previous = get_notice();
+    previous.lineage |= last_generation;
+    issue_notice(previous, previous.time_s);
     return;
   }
   if (table_.merge_notice(context_.get_own_id(), notice)) {
@@ -82,9 +91,19 @@ void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
   delivery_ = EmergencyDelivery::echoed;
 }
 
+bool OwnEmergency::reveals_lost_lineage(const Notice& notice) const {
+  const Notice& own = get_notice();
+  const bool has_overtaken_clear = notice.is_provisional_raise && notice.lineage == boot_lineage_ &&
+                                   notice.get_version() > boot_lineage_version_;
+  return own.get_generation() != last_generation && notice.lineage_root != 0 &&
+         (notice.lineage_root != own.lineage_root || has_overtaken_clear);
+}
+
 bool OwnEmergency::should_supersede(const Notice& notice) const {
   const NoticeState& own = table_.get_notice(context_.get_own_id());
-  if (notice == own.notice || (notice == first_raise_notice && own.notice.is_raised) ||
+  const bool is_same_version =
+      notice.get_version() == own.notice.get_version() && notice.lineage == own.notice.lineage;
+  if (is_same_version || (notice == first_raise_notice && own.notice.is_raised) ||
       std::tie(notice.time_s, notice.sequence) < std::tie(own.notice.time_s, own.notice.sequence)) {
     return false;
   }
@@ -92,7 +111,7 @@ bool OwnEmergency::should_supersede(const Notice& notice) const {
     return true;
   }
   // The lineages cannot tell which of two unrelated requests is newer, so a raise wins.
-  return own.notice.is_raised ? own.is_provisional && !notice.is_descendant_of(own.notice)
+  return own.notice.is_raised ? own.is_provisional && (!notice.is_descendant_of(own.notice) || (notice.is_provisional_raise && notice.lineage == own.notice.lineage))
                               : notice.is_provisional_raise && own.notice.is_descendant_of(notice);
 }
 
@@ -112,7 +131,7 @@ void OwnEmergency::issue_notice(const Notice& previous, IncidentTimeS min_time_s
   notice.lineage = previous.lineage;
   notice.lineage_root = previous.lineage_root;
   notice.is_provisional_raise =
-      notice.is_raised && get_notice_state().is_provisional && notice.lineage_root != 0;
+      notice.is_raised && get_notice_state().is_provisional && get_notice().is_provisional_raise && notice.get_series() == get_notice().get_series();
   table_.merge_notice(context_.get_own_id(), notice);
   request_.version = notice.get_version();
 }
@@ -124,6 +143,14 @@ void OwnEmergency::set_durable_notice(const Notice& notice) {
   }
 }
 
+void OwnEmergency::mark_provisional_raise() {
+  Notice notice = get_notice();
+  if (notice.is_raised && get_notice_state().is_provisional && notice.lineage_root != 0) {
+    notice.is_provisional_raise = true;
+    table_.merge_notice(context_.get_own_id(), notice);
+  }
+}
+
 void OwnEmergency::record_transmission() {
   context_.platform.record_emergency_transmission();
   delivery_ = std::max(delivery_, EmergencyDelivery::sent);
@@ -131,6 +158,9 @@ void OwnEmergency::record_transmission() {
 
 void OwnEmergency::record_sync_result(bool is_durable) {
   const std::optional<Request> synced = std::exchange(syncing_, std::nullopt);
+  if (synced && has_request() && synced->number == request_.number) {
+    mark_provisional_raise();
+  }
   if (is_durable && synced && synced->version > acknowledged_.version) {
     acknowledged_ = *synced;
   }

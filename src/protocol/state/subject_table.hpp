@@ -154,6 +154,12 @@ class SubjectTable {
 
   NoticeState& get_notice(RadioId subject) { return notices_[subject]; }
   [[nodiscard]] const NoticeState& get_notice(RadioId subject) const { return notices_[subject]; }
+  /// True for a raise that the subject's track states, and whose lineage makes it too long to flood
+  /// as well.
+  [[nodiscard]] bool is_notice_deferrable(RadioId subject) const {
+    const Notice& notice = notices_[subject].notice;
+    return notice.is_raised && notice.get_generation() == 1 && subjects_[subject].track.attributes.has_emergency;
+  }
   [[nodiscard]] bool has_notices() const { return notice_count_ > 0; }
   [[nodiscard]] int get_notice_count() const { return notice_count_; }
   /// Returns 0 if the subject has no notice.
