@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/emergency_fixture.hpp"
+#include "protocol/state/notice.hpp"
 
 namespace ridgeline::harness {
 namespace {
@@ -33,6 +34,13 @@ TEST_F(ExpectedFailureFlagTest, ClearMadeWithoutStorageTimeAndNeighborsSurvivesA
   subject_radio.is_isolated = false;
   run_for(120);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
+}
+
+TEST(ExpectedFailureLineageTest, RaiseFromOutdatedStorageReplacesAClearOfAHigherGeneration) {
+  const core::Notice clear{1, false, 5, 7 * core::generation_count + 3, 9};
+  const core::Notice later_raise{1, true, 2, 8 * core::generation_count + 2, 9, true};
+  const bool is_raised = core::join_notices(clear, later_raise).is_raised;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_raised), "is_raised");
 }
 
 TEST_F(ExpectedFailureFlagTest, IsolatedRadioWithOldStorageShowsNoClearedFlag) {

@@ -186,6 +186,27 @@ TEST_P(NoticeReconciliationTest, ClearedProvisionalRaiseFromBeforeAStorageLossDo
   expect_flag_on_no_map_for(100);
 }
 
+TEST_P(NoticeReconciliationTest, ProvisionalRaiseSurvivesAnOlderRaiseAndThenItsClear) {
+  raise_flag_after_warm_up();
+  mesh.get_radio(neighbor).is_isolated = true;
+  request_flag_until_echoed(false);
+  run_for(30);
+  start_partition();
+  restart_empty_without_gnss(subject);
+  disable_gnss(neighbor);
+  restart_radio(neighbor, 0);
+  mesh.get_radio(neighbor).is_isolated = false;
+  mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
+    return frame.sender == subject && receiver == neighbor;
+  };
+  mesh.set_emergency(subject, true);
+  run_for(10);
+  mesh.crash_radio(subject);
+  mesh.filter_frame = {};
+  run_for(60);
+  expect_flag_on_all_maps_for(100);
+}
+
 TEST_P(NoticeReconciliationTest, RestoredProvisionalRaiseYieldsToAClearMadeAfterAStorageLoss) {
   warm_up_mesh();
   subject_radio.is_isolated = true;

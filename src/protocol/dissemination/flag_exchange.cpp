@@ -215,7 +215,8 @@ void FlagExchange::handle_timeout(LocalTimeUs now_us, std::optional<IncidentTime
 
 void FlagExchange::run_attempt(LocalTimeUs now_us, Attempt& attempt) {
   const bool is_own = attempt.message.kind == FlagMessageKind::announcement;
-  if (attempt.is_cancelled || (is_own && attempt.message.notice.get_version() != own_.get_notice().get_version())) {
+  if (attempt.is_cancelled ||
+      (is_own && attempt.message.notice.get_version() != own_.get_notice().get_version())) {
     attempt_.reset();
     return;
   }
@@ -245,7 +246,8 @@ void FlagExchange::handle_transmit_result(LocalTimeUs start_us, bool is_sent) {
 }
 
 void FlagExchange::finish_attempt(const FlagMessage& message) {
-  if (message.kind == FlagMessageKind::announcement && message.notice.get_version() == own_.get_notice().get_version()) {
+  if (message.kind == FlagMessageKind::announcement &&
+      message.notice.get_version() == own_.get_notice().get_version()) {
     own_.record_transmission();
   }
   attempt_.reset();

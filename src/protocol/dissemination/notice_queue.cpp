@@ -11,7 +11,9 @@ void NoticeQueue::start_cycle(Cycle cycle, bool is_relay) {
     const bool is_recent =
         state.notice.time_s > 0 &&
         context_.schedule.get_report_time_s(cycle) - state.notice.time_s <= urgent_notice_s;
-    state.queued_count = is_relay && !table_.is_notice_deferrable(subject) ? std::max<int>(state.queued_count, is_recent ? 1 : 0) : 0;
+    state.queued_count = is_relay && !table_.is_notice_deferrable(subject)
+                             ? std::max<int>(state.queued_count, is_recent ? 1 : 0)
+                             : 0;
   }
 }
 

@@ -196,11 +196,14 @@ void NoticeReconciler::compare_buckets(const TableMessage& message, Repair& repa
   TableMessage own{.nonce = message.nonce, .is_flags_only = message.is_flags_only};
   own.bucket_hashes.resize(bucket_count);
   fill_hashes(own);
-  int remaining_count = own.table_hash.flags == message.table_hash.flags ? max_version_repair_count : table_.get_size();
+  int remaining_count = own.table_hash.flags == message.table_hash.flags ? max_version_repair_count
+                                                                         : table_.get_size();
   for (int offset = 0; remaining_count > 0 && offset < table_.get_size(); ++offset) {
     const auto subject = static_cast<RadioId>((message.nonce / 2 + offset) % table_.get_size());
     if (table_.get_notice(subject).notice.time_s > 0 &&
-        (is_small || ((own.bucket_hashes[subject % bucket_count] ^ message.bucket_hashes[subject % bucket_count]) & get_bucket_mask(message, subject, table_.get_size())) != 0)) {
+        (is_small || ((own.bucket_hashes[subject % bucket_count] ^
+                       message.bucket_hashes[subject % bucket_count]) &
+                      get_bucket_mask(message, subject, table_.get_size())) != 0)) {
       repair.is_unsent[subject] = true;
       --remaining_count;
     }
@@ -293,7 +296,8 @@ bool NoticeReconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& fr
   for (const NoticeEntry& entry : message->notices) {
     overheard.is_unsent[entry.subject] = false;
     const Notice& held = table_.get_notice(entry.subject).notice;
-    reply.is_unsent[entry.subject] = is_table_small() ? held != entry.notice : held.is_raised != entry.notice.is_raised;
+    reply.is_unsent[entry.subject] =
+        is_table_small() ? held != entry.notice : held.is_raised != entry.notice.is_raised;
   }
   if (is_mismatch) {
     record_mismatch(now_us, *message, reply);

@@ -50,8 +50,9 @@ struct Notice {
   /// notice. Their clock values then do not order the two requests.
   [[nodiscard]] bool is_concurrent_with(const Notice& other) const {
     const bool may_be_descendant =
-        get_generation() == last_generation || (lineage_root == other.lineage_root &&
-        (lineage == other.lineage || get_generation() > other.get_generation()));
+        get_generation() == last_generation ||
+        (lineage_root == other.lineage_root &&
+         (lineage == other.lineage || get_generation() > other.get_generation()));
     return other.is_provisional_raise && !may_be_descendant;
   }
 
@@ -74,14 +75,14 @@ struct Notice {
 /// notice of that raise and those of all later requests are newer.
 inline constexpr Notice first_raise_notice{1, true};
 
-/// Returns the newer of two notices of one subject. If that is a clear and the other a concurrent
-/// provisional raise, either request can be the later one, so the raise takes the clear's clock
-/// value and wins the tie.
+/// Returns the newer of two notices of one subject. If only the other is a provisional raise, and
+/// they are concurrent, either request can be the later one. That raise then takes the newer clock
+/// value, and wins the tie.
 inline Notice join_notices(const Notice& first, const Notice& second) {
   const bool is_first_newer = first.is_newer_than(second);
   const Notice& newer = is_first_newer ? first : second;
   Notice older = is_first_newer ? second : first;
-  if (newer.is_raised || !newer.is_concurrent_with(older)) {
+  if (newer.is_provisional_raise || !newer.is_concurrent_with(older)) {
     return newer;
   }
   older.time_s = newer.time_s;

@@ -111,8 +111,11 @@ bool OwnEmergency::should_supersede(const Notice& notice) const {
     return true;
   }
   // The lineages cannot tell which of two unrelated requests is newer, so a raise wins.
-  return own.notice.is_raised ? own.is_provisional && (!notice.is_descendant_of(own.notice) || (notice.is_provisional_raise && notice.lineage == own.notice.lineage))
-                              : notice.is_provisional_raise && own.notice.is_descendant_of(notice);
+  return own.notice.is_raised
+             ? own.is_provisional &&
+                   (!notice.is_descendant_of(own.notice) ||
+                    (notice.is_provisional_raise && notice.lineage == own.notice.lineage))
+             : notice.is_provisional_raise && own.notice.is_descendant_of(notice);
 }
 
 /// Other radios' reports are a lower bound on the time, since their frames were authentic.
@@ -130,8 +133,9 @@ void OwnEmergency::issue_notice(const Notice& previous, IncidentTimeS min_time_s
   Notice notice = previous.make_successor(request_.is_raised, min_time_s);
   notice.lineage = previous.lineage;
   notice.lineage_root = previous.lineage_root;
-  notice.is_provisional_raise =
-      notice.is_raised && get_notice_state().is_provisional && get_notice().is_provisional_raise && notice.get_series() == get_notice().get_series();
+  notice.is_provisional_raise = notice.is_raised && get_notice_state().is_provisional &&
+                                get_notice().is_provisional_raise &&
+                                notice.get_series() == get_notice().get_series();
   table_.merge_notice(context_.get_own_id(), notice);
   request_.version = notice.get_version();
 }

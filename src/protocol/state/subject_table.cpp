@@ -143,7 +143,8 @@ void SubjectTable::apply_logged_steps(RadioId subject) {
 void SubjectTable::set_track(RadioId subject, const Track& track) {
   subjects_[subject].track = track;
   mark_changed(subject);
-  if (track.attributes.has_emergency && notices_[subject].notice.time_s == 0 && subject != context_.get_own_id()) {
+  if (track.attributes.has_emergency && notices_[subject].notice.time_s == 0 &&
+      subject != context_.get_own_id()) {
     merge_notice(subject, first_raise_notice);
     notices_[subject].queued_count = 0;
   }

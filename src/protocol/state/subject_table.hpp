@@ -158,7 +158,8 @@ class SubjectTable {
   /// as well.
   [[nodiscard]] bool is_notice_deferrable(RadioId subject) const {
     const Notice& notice = notices_[subject].notice;
-    return notice.is_raised && notice.get_generation() == 1 && subjects_[subject].track.attributes.has_emergency;
+    return notice.is_raised && notice.get_generation() == 1 &&
+           subjects_[subject].track.attributes.has_emergency;
   }
   [[nodiscard]] bool has_notices() const { return notice_count_ > 0; }
   [[nodiscard]] int get_notice_count() const { return notice_count_; }
