@@ -9,3 +9,6 @@
 - **Test:** "a raise that a restart lost is reported, and not as a received clear", "a failed raise leaves a warning,
   and an old clear no notice" and "the dialog closes when a raise that timed out takes effect" in
   tests/browser/map_faults.test.js.
+
+Another model showed that an older clear could still end the warning, if the raise had no GNSS time and so a low
+version. The page no longer compares the version of such a raise (map_own_status.test.js).

@@ -8,6 +8,11 @@
   first view may come from old storage, and counts only after 120 s of contact with other radios. The baselines use
   their fix time as the version.
 - **Test:** `OnlyAReceivedClearCancelsTheAlertsFromBeforeARestart` and
-  `AStoredClearCancelsOnlyAfterTwoMinutesWithANeighbor` in tests/daemon/cot_test.cpp. The first replaces a test that
+  `AClearWithoutItsRaiseCancelsOnlyAfterTwoMinutesWithANeighbor` in tests/daemon/cot_test.cpp. The first replaces a test that
   required the wrong cancellation.
 - **Cost:** If a sender dies between storing a clear and sending it, the alert stays 120 s longer.
+
+Another model broke that rule twice: a received clear can be outdated too, and the first view can come long after the
+boot. Now every clear waits for the 120 s, unless any view since the boot, sent or not, had the raise. If every radio
+has lost the newest raise, an older clear still cancels its alert (`ExpectedFailureCotTest`): the sender sees the same
+views as without that raise.

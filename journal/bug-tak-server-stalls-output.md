@@ -15,3 +15,7 @@
 **Still open.** A sender cannot recall bytes that the server's host has acknowledged: Linux delivers them even after a
 reset (`test_unread_alert_does_not_outlast_a_restart`, an expected failure). Without pongs it cannot count them either,
 since a receive window does not state the buffer's size.
+
+Another model broke the first version twice. TAK Server's optional rate limiter drops a ping within 5 s of the last,
+which stalled the views, so pings are now 5.5 s apart. A second stalled connection was kept; it is now replaced too,
+after a timeout that grows by three periods each time.

@@ -73,8 +73,7 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
                             .origin = scenario.origin,
                             .motion = scenario.motion,
                             .roster = scenario.roster,
-                            .terrain = scenario.terrain.grid,
-                            .mesh_id = derive_mesh_id(configuration.provisioning.key)};
+                            .terrain = scenario.terrain.grid};
   configuration.state_directory = options.state_directory;
   configuration.medium = parse_remote_address(options.medium);
   configuration.http = {parse_network_address(options.http), options.http_host_names};

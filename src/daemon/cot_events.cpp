@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
 #include "daemon/view_formats.hpp"
+#include "link/datagram.hpp"
 #include "protocol/reach.hpp"
 #include "xml/xml.hpp"
 
@@ -27,17 +29,30 @@ constexpr LocalTimeUs flag_delivery_timeout_us = 120 * microseconds_per_second;
 /// TAK Server would repeat the first event with ATAK's usual "911 Alert", and ignore its updates.
 constexpr std::string_view emergency_type = "911";
 
+/// Clients can hold alerts with this uid prefix from before an upgrade of the sender.
+constexpr std::string_view unqualified_uid_prefix = "ridgeline";
+
+/// Distinguishes incidents with the same start. It omits the key, which may change in an incident.
+std::string format_uid_prefix(const IncidentInfo& incident) {
+  const DerivedKey digest =
+      derive_key({}, fmt::format("{:.7f} {:.7f} {}", incident.origin.latitude_deg,
+                                 incident.origin.longitude_deg, incident.roster.size()));
+  return fmt::format("{}.{:02x}", unqualified_uid_prefix,
+                     fmt::join(std::span(digest).first(4), ""));
+}
+
 /// One map entry at the time of the view.
 struct Subject {
   const IncidentInfo& incident;
   std::size_t radio_id;
   const MapEntry& entry;
   std::int64_t now_unix_ms;
+  std::string_view uid_prefix;
   /// The point of an event for an `unknown` entry.
   Position placeholder_position{};
 
   [[nodiscard]] std::string get_uid() const {
-    return fmt::format("ridgeline.{}-{}-{}", incident.mesh_id, incident.start_unix_s, radio_id);
+    return fmt::format("{}-{}-{}", uid_prefix, incident.start_unix_s, radio_id);
   }
 };
 
@@ -126,11 +141,21 @@ std::string encode_alert(const Subject& subject, std::string_view uid_suffix, bo
   return serialize_xml(document, pugi::format_raw);
 }
 
+void cancel_unqualified_uids(Subject subject, std::uint32_t validity_ms,
+                             std::vector<std::string>& events) {
+  subject.uid_prefix = unqualified_uid_prefix;
+  for (const std::string_view uid_suffix : {located_alert_suffix, placeholder_alert_suffix}) {
+    events.push_back(encode_alert(subject, uid_suffix, false, validity_ms));
+  }
+}
+
 }  // namespace
 
 std::string encode_cot_ping(const IncidentInfo& incident, const ViewSnapshot& view) {
   const MapEntry unknown_entry{};
-  const Subject subject{incident, view.observer, unknown_entry, view.host_unix_time_us / 1000};
+  const std::string uid_prefix = format_uid_prefix(incident);
+  const Subject subject{incident, view.observer, unknown_entry, view.host_unix_time_us / 1000,
+                        uid_prefix};
   pugi::xml_document document;
   const pugi::xml_node detail =
       append_event(document, subject, subject.get_uid() + "-ping", "t-x-c-t", stale_age_ms);
@@ -141,25 +166,33 @@ std::string encode_cot_ping(const IncidentInfo& incident, const ViewSnapshot& vi
 CotEncoder::CotEncoder(const IncidentInfo& incident, std::uint32_t validity_ms)
     : incident_(incident), validity_ms_(validity_ms), alert_states_(incident.roster.size()) {}
 
-bool CotEncoder::update_contact_time(const ViewSnapshot& view) {
+void CotEncoder::observe_view(const ViewSnapshot& view) {
+  for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
+    // Even without a position, an earlier process may have sent the located alert.
+    if (view.entries[radio_id].has_emergency) {
+      alert_states_.at(radio_id).located = AlertState::raised;
+    }
+  }
   const int own_live_count = view.entries.at(view.observer).status == EntryStatus::live ? 1 : 0;
   if (std::ranges::count(view.entries, EntryStatus::live, &MapEntry::status) == own_live_count) {
     contact_start_us_.reset();
-    return false;
+  } else if (!contact_start_us_) {
+    contact_start_us_ = view.uptime_us;
   }
-  contact_start_us_ = contact_start_us_.value_or(view.uptime_us);
-  return view.uptime_us - *contact_start_us_ >= flag_delivery_timeout_us;
 }
 
 std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
-  const bool are_stored_flags_current = update_contact_time(view);
+  observe_view(view);
+  const bool are_flags_current =
+      view.uptime_us - contact_start_us_.value_or(view.uptime_us) >= flag_delivery_timeout_us;
+  const std::string uid_prefix = format_uid_prefix(incident_);
   ++view_count_;
   std::vector<std::string> alerts;
   std::vector<std::string> positions;
   std::vector<std::string> precautionary_cancellations;
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     const MapEntry& entry = view.entries[radio_id];
-    Subject subject{incident_, radio_id, entry, view.host_unix_time_us / 1000};
+    Subject subject{incident_, radio_id, entry, view.host_unix_time_us / 1000, uid_prefix};
     if (view.withheld_positions.contains(radio_id)) {
       subject.placeholder_position = view.withheld_positions.at(radio_id);
     }
@@ -174,14 +207,17 @@ std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
         state = AlertState::cancelled_as_precaution;
       }
     };
-    auto& [located_state, placeholder_state, initial_version] = alert_states_.at(radio_id);
-    initial_version = view_count_ == 1 ? entry.flag_version : initial_version;
+    auto& [located_state, placeholder_state, are_unqualified_uids_cancelled] =
+        alert_states_.at(radio_id);
     if (!entry.has_emergency) {
-      // An absent flag is no evidence of a clear, and a stored clear may precede an active raise.
-      if (located_state == AlertState::raised || entry.flag_version > initial_version ||
-          (entry.flag_version != 0 && are_stored_flags_current)) {
+      // An absent flag is no evidence of a clear, and after a boot a clear may precede an active
+      // raise.
+      if (located_state == AlertState::raised || (entry.flag_version != 0 && are_flags_current)) {
         cancel_alert(located_state, located_alert_suffix);
         cancel_alert(placeholder_state, placeholder_alert_suffix);
+        if (!std::exchange(are_unqualified_uids_cancelled, true) || is_repetition_due) {
+          cancel_unqualified_uids(subject, validity_ms_, precautionary_cancellations);
+        }
       }
     } else if (has_position) {
       alerts.push_back(encode_alert(subject, located_alert_suffix, true, validity_ms_));
@@ -189,8 +225,7 @@ std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
       cancel_alert(placeholder_state, placeholder_alert_suffix);
     } else {
       alerts.push_back(encode_alert(subject, placeholder_alert_suffix, true, validity_ms_));
-      // An earlier process may have sent the located alert of the same emergency.
-      located_state = placeholder_state = AlertState::raised;
+      placeholder_state = AlertState::raised;
     }
     if (has_position) {
       positions.push_back(encode_position(subject, validity_ms_));

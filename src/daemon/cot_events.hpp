@@ -20,6 +20,8 @@ class CotEncoder {
   /// An event stays valid for at most `validity_ms`. `incident` must outlive the encoder.
   CotEncoder(const IncidentInfo& incident, std::uint32_t validity_ms);
 
+  /// Records the raises and the neighbors of a view, also one that is not sent.
+  void observe_view(const ViewSnapshot& view);
   /// Returns one XML document per event, emergency alerts and their cancellations first.
   std::vector<std::string> encode_view(const ViewSnapshot& view);
 
@@ -30,12 +32,8 @@ class CotEncoder {
   struct SubjectAlertStates {
     AlertState located = AlertState::unknown;
     AlertState placeholder = AlertState::unknown;
-    /// `flag_version` in the first view, which may come from old storage.
-    std::uint64_t initial_version = 0;
+    bool are_unqualified_uids_cancelled = false;
   };
-
-  /// Returns true once neighbors have had the time to correct the stored flags.
-  bool update_contact_time(const ViewSnapshot& view);
 
   const IncidentInfo& incident_;
   std::uint32_t validity_ms_;

@@ -47,7 +47,8 @@ CotSender::CotSender(const CotDestination& destination, std::chrono::millisecond
       period_(period),
       incident_(incident),
       radio_(radio),
-      encoder_(incident, get_validity_ms(period)) {
+      encoder_(incident, get_validity_ms(period)),
+      written_flags_(incident.roster.size()) {
   asio::post(io_context_, [this] { handle_period(); });
   thread_ = std::thread([this] { io_context_.run(); });
 }
@@ -63,6 +64,7 @@ void CotSender::handle_period() {
   } else if (stream_ && !stream_->is_closed()) {
     send_to_stream();
   } else {
+    encoder_.observe_view(radio_.get_view());
     resolve_destination();
     open_socket();
   }
@@ -99,8 +101,6 @@ void CotSender::open_socket() {
   std::rotate(addresses.begin(), addresses.begin() + first_index, addresses.end());
   if (destination_.is_tcp) {
     const ViewSnapshot view = radio_.get_view();
-    written_flags_ = list_flags(view);
-    has_unconfirmed_flags_ = false;
     busy_period_count_ = 0;
     stream_ =
         std::make_shared<CotStream>(io_context_, std::bind_front(&CotSender::report_result, this));
@@ -153,13 +153,15 @@ void CotSender::send_burst(std::size_t event_index) {
 
 void CotSender::send_to_stream() {
   const ViewSnapshot view = radio_.get_view();
+  encoder_.observe_view(view);
   const bool have_flags_changed = list_flags(view) != written_flags_;
   // Views must accumulate neither in the kernel's send queue nor in the server's receive buffer.
   if (stream_->is_output_acknowledged() && !stream_->is_pong_pending()) {
     busy_period_count_ = 0;
     written_flags_ = list_flags(view);
     has_unconfirmed_flags_ =
-        have_flags_changed || (has_unconfirmed_flags_ && !stream_->has_received_pong());
+        have_flags_changed || (has_unconfirmed_flags_ && !stream_->is_output_read());
+    replacement_count_ = have_flags_changed ? 0 : replacement_count_;
     stream_->write_events(encoder_.encode_view(view), encode_cot_ping(incident_, view));
     return;
   }
@@ -169,7 +171,9 @@ void CotSender::send_to_stream() {
   // A peer that stopped reading still holds events, and may process them after those of a second
   // connection. Only a changed emergency flag outweighs that.
   if (stream_->is_peer_silent(period_ * max_busy_period_count) || have_flags_changed ||
-      has_unconfirmed_flags_) {
+      (has_unconfirmed_flags_ &&
+       busy_period_count_ >= max_busy_period_count * (1 + replacement_count_))) {
+    ++replacement_count_;
     stream_->close_socket(asio::error::timed_out);
     open_socket();
   } else if (stream_->is_output_acknowledged() && busy_period_count_ % max_busy_period_count == 0) {

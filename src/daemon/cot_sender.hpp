@@ -58,10 +58,12 @@ class CotSender {
   std::size_t attempt_count_ = 0;
   std::shared_ptr<CotStream> stream_;
   int busy_period_count_ = 0;
-  /// The emergency flags of the last view on `stream_`, or from the time of its connect.
+  /// The emergency flags of the last view that was written to a stream.
   std::vector<bool> written_flags_;
-  /// True if `stream_` has carried a change of a flag that no pong has confirmed.
+  /// True if a stream has carried a change of a flag that no pong has confirmed.
   bool has_unconfirmed_flags_ = false;
+  /// Stalled streams that were replaced for that change. Each one lengthens the next timeout.
+  int replacement_count_ = 0;
   std::vector<std::string> datagrams_;
   bool has_failed_ = false;
   std::thread thread_;

@@ -12,6 +12,8 @@ namespace {
 
 constexpr std::string_view pong_type = "t-x-c-t-r";
 constexpr std::size_t max_input_byte_count = 16'384;
+/// TAK Server's rate limiter drops a ping within 5 s of the last.
+constexpr std::chrono::milliseconds min_ping_interval{5500};
 
 }  // namespace
 
@@ -37,7 +39,8 @@ void CotStream::connect_socket(const std::vector<asio::ip::tcp::endpoint>& endpo
 
 void CotStream::write_events(std::vector<std::string> events, std::string ping) {
   std::ranges::move(events, std::back_inserter(output_));
-  if (has_received_pong_) {
+  is_output_read_ = false;
+  if (pong_time_ && std::chrono::steady_clock::now() - *pong_time_ >= min_ping_interval) {
     output_.push_back(std::move(ping));
     is_pong_pending_ = true;
   }
@@ -72,8 +75,8 @@ void CotStream::wait_for_pong() {
       socket_, asio::dynamic_buffer(input_, max_input_byte_count), pong_type,
       [this, self = shared_from_this()](const asio::error_code& error, std::size_t byte_count) {
         if (!error) {
-          has_received_pong_ = true;
-          is_pong_pending_ = false;
+          pong_time_ = std::chrono::steady_clock::now();
+          is_output_read_ = std::exchange(is_pong_pending_, false);
           input_.erase(0, byte_count);
         } else if (error == asio::error::not_found) {
           input_.erase(0, input_.size() - pong_type.size());

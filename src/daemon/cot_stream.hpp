@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -20,7 +21,7 @@ class CotStream : public std::enable_shared_from_this<CotStream> {
 
   /// Sends `ping` to the first of `endpoints` that accepts a connection.
   void connect_socket(const std::vector<asio::ip::tcp::endpoint>& endpoints, std::string ping);
-  /// Requires `is_output_acknowledged`. `ping` follows the events if the server answers pings.
+  /// Requires `is_output_acknowledged`. `ping` follows the events if one is due.
   void write_events(std::vector<std::string> events, std::string ping);
   /// Discards the events that have not reached the server's host.
   void close_socket(const asio::error_code& cause);
@@ -28,7 +29,8 @@ class CotStream : public std::enable_shared_from_this<CotStream> {
   [[nodiscard]] bool is_closed() const { return is_closed_; }
   /// True if the server's host has received all output.
   [[nodiscard]] bool is_output_acknowledged();
-  [[nodiscard]] bool has_received_pong() const { return has_received_pong_; }
+  /// True if a pong shows that the server has read all output.
+  [[nodiscard]] bool is_output_read() const { return is_output_read_; }
   /// True if the server answers pings, and has yet to read the last one.
   [[nodiscard]] bool is_pong_pending() const { return is_pong_pending_; }
   [[nodiscard]] bool is_peer_silent(std::chrono::milliseconds timeout);
@@ -41,7 +43,8 @@ class CotStream : public std::enable_shared_from_this<CotStream> {
   ResultHandler handle_result_;
   std::deque<std::string> output_;
   std::string input_;
-  bool has_received_pong_ = false;
+  std::optional<std::chrono::steady_clock::time_point> pong_time_;
+  bool is_output_read_ = false;
   bool is_pong_pending_ = false;
   bool is_closed_ = false;
 };

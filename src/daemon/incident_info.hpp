@@ -24,8 +24,6 @@ struct IncidentInfo {
   Roster roster;
   /// Null without terrain.
   std::shared_ptr<const ElevationGrid> terrain;
-  /// Distinguishes incidents with the same start. It is derived from the key, and is no secret.
-  std::string mesh_id{};
 
   /// Returns the roster name, or `Radio N` if that is empty.
   [[nodiscard]] std::string get_name(std::size_t radio_id) const;

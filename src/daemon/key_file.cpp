@@ -9,7 +9,6 @@
 #include <string>
 
 #include "daemon/file_descriptor.hpp"
-#include "link/datagram.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/key_format.hpp"
 
@@ -60,11 +59,6 @@ IncidentKey read_key_file(const std::filesystem::path& path) {
     digits = std::from_chars(digits, digits + 2, byte, 16).ptr;
   }
   return key;
-}
-
-std::string derive_mesh_id(const IncidentKey& key) {
-  const DerivedKey digest = derive_key(key, "ridgeline mesh id");
-  return fmt::format("{:02x}", fmt::join(std::span(digest).first(4), ""));
 }
 
 }  // namespace ridgeline

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <filesystem>
-#include <string>
 
 #include "protocol/provisioning.hpp"
 
@@ -12,7 +11,5 @@ namespace ridgeline {
 void create_key_file(const std::filesystem::path& path);
 /// Throws `InputError` if `path` is not a key file. No message quotes the file's content.
 IncidentKey read_key_file(const std::filesystem::path& path);
-/// Returns eight hexadecimal digits that identify `key` without revealing it.
-std::string derive_mesh_id(const IncidentKey& key);
 
 }  // namespace ridgeline

@@ -19,7 +19,8 @@ constexpr std::array<std::string_view, visibility_fault_names.size()> visibility
     "its GNSS time is outside the incident, or contradicts its clock or its stored reports",
     "its GNSS positions are too inaccurate, or break the motion limits",
     "its clock is too uncertain for its time slots",
-    "it hears no other radio: it is out of range, or its GNSS time or provisioning differs"};
+    "it hears no other radio: it is out of range, or its GNSS time or provisioning differs",
+    "it has sent no report in 60 s: it has just started, or lacks the samples of its time slots"};
 
 std::string escape_label_value(std::string_view text) {
   std::string result;
@@ -170,7 +171,9 @@ std::string format_metrics(const IncidentInfo& incident, const RadioStatistics& 
   writer.add_scalar("uptime_seconds", "Time since the boot.", statistics.uptime_us / 1e6);
   writer.add_scalar("healthy", "1 while /health returns 200.",
                     find_health_problems(statistics).empty() ? 1 : 0);
-  writer.add_scalar("battery_ratio", "Remaining share of the battery.", statistics.battery_share);
+  writer.add_scalar(
+      "battery_ratio", "Remaining share of the battery.",
+      statistics.last_medium_reply_us ? fmt::to_string(statistics.battery_share) : "NaN");
   add_view_gauges(writer, view);
   add_counters(writer, statistics);
   add_timeout_delays(writer, statistics);

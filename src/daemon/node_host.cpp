@@ -145,6 +145,9 @@ RadioStatistics NodeHost::get_statistics() {
 
 NodeStatus NodeHost::get_own_status(LocalTimeUs now_us) const {
   NodeStatus status = node_->get_status(now_us);
+  if (!statistics_.last_medium_reply_us) {
+    status.battery_runtime_s.reset();
+  }
   if (status.emergency_delivery == EmergencyDelivery::sent && !is_request_transmitted_) {
     status.emergency_delivery = EmergencyDelivery::pending;
   }

@@ -118,11 +118,12 @@ enum class VisibilityFault : std::uint8_t {
   gnss_time_refused,
   gnss_position_refused,
   clock_uncertain,
-  no_neighbors
+  no_neighbors,
+  no_report
 };
-inline constexpr std::array<std::string_view, 6> visibility_fault_names = {
-    "none",        "no_gnss", "gnss_time_refused", "gnss_position_refused", "clock_uncertain",
-    "no_neighbors"};
+inline constexpr std::array<std::string_view, 7> visibility_fault_names = {
+    "none",         "no_gnss",  "gnss_time_refused", "gnss_position_refused", "clock_uncertain",
+    "no_neighbors", "no_report"};
 
 /// What a radio tells its own user about itself.
 struct NodeStatus {

@@ -32,6 +32,7 @@ test("each visibility fault names its cause", async (context) => {
     gnss_time_refused: "GNSS time is implausible",
     gnss_position_refused: "GNSS position is implausible",
     clock_uncertain: "The radio's clock is uncertain",
+    no_report: "No position sent yet",
     no_neighbors: "No radio in range",
   };
   for (const [fault, cause] of Object.entries(expectedCauses)) {
@@ -94,6 +95,15 @@ test("a flag that is cleared while its position is unknown disappears", async (c
   assert.deepEqual(await map.page.locator("#emergencies .row-name").allInnerTexts(), ["Scout"]);
   await map.pollAgain([UNKNOWN, UNKNOWN], "second");
   assert.equal(await map.page.isVisible("#emergency-banner"), false);
+});
+
+test("no version of a clear ends the warning about a lost raise without GNSS time", async (context) => {
+  const map = await openMap(context);
+  map.ownStatus = { visibility_fault: "no_gnss", emergency_delivery: "sent" };
+  await map.pollAgain([{ ...UNKNOWN, emergency: true, emergency_version: 3 }, UNKNOWN]);
+  map.ownStatus = { emergency_delivery: "echoed" };
+  await map.pollAgain([{ ...UNKNOWN, emergency_version: 100 }, UNKNOWN], "second");
+  assert.match(await map.page.innerText("#delivery-notice"), /lost your emergency/);
 });
 
 /** Starts a radio of its own, opens its page and raises its emergency. */

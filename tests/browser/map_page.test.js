@@ -143,18 +143,18 @@ test("the emergency button sends only after a confirmation, and reports a failur
   await page.click("text=Raise emergency");
   await page.click("#dialog-confirm");
   await waitForText(page, "#dialog-error", "The radio did not confirm");
+  status = 202;
+  await page.click("#dialog-confirm");
 
-  await page.click("#dialog-cancel");
   await page.click("text=Raise emergency");
   // The dialog still raises, although the flag appears while it is open.
   await map.pollAgain([createEntry({ emergency: true }), ...ENTRIES.slice(1)]);
-  status = 202;
   await page.click("#dialog-confirm");
   await page.click("text=Clear emergency");
   await page.click("#dialog-confirm");
   await map.fulfillRequest(ENTRIES);
   await page.locator("#emergency-dialog").waitFor({ state: "hidden" });
-  assert.deepEqual(methods, ["PUT", "PUT", "DELETE"]);
+  assert.deepEqual(methods, ["PUT", "PUT", "PUT", "DELETE"]);
 });
 
 test("roster markup stays text in the header, lists, banner, details and map", async (context) => {

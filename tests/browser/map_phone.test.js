@@ -210,3 +210,30 @@ test("four-digit counts fit the panel on a phone and on a desktop", async (conte
     assert.equal(await hasCountOverflow(map.page), false, `width=${viewport.width}`);
   }
 });
+
+test("no control covers the label of an emergency", async (context) => {
+  const entries = createCrewEntries().map(() => ({ status: "unknown", emergency: false }));
+  entries[0] = createEntryAt(-3000, 0);
+  entries[1] = createEntryAt(3000, 0);
+  const map = await openMap(context, entries, LAYOUTS[1].viewport);
+  const corner = await map.page.locator("#map").boundingBox();
+  const control = await map.page.locator(".fit-button").boundingBox();
+  for (let eastM = 1000; eastM <= 3000; eastM += 250) {
+    await map.pollAgain(entries.with(1, createEntryAt(eastM, 600, { emergency: true })));
+    const { labels, labelOrigins } = await map.getScene();
+    const { x } = labelOrigins[labels.findIndex((label) => label.startsWith("Crew 1 #2"))];
+    assert.ok(corner.x + x + 70 < control.x, `east_m=${eastM}`);
+  }
+});
+
+test("long names in the banner keep their ends", async (context) => {
+  const names = ["#11", "#12"].map((suffix) => `Sugar Pine Interagency Hotshot Crew ${suffix}`);
+  const crewRadio = await startRadio(names.map((name) => ({ name, crew: "", role: "" })));
+  context.after(crewRadio.stop);
+  const map = await MapFixture.open(context, browser, crewRadio.url, PHONE);
+  await map.respond(names.map(() => createEntryAt(0, 0, { emergency: true })));
+  const suffixes = await map.page
+    .locator("#emergencies .person")
+    .evaluateAll((rows) => rows.map((row) => getComputedStyle(row, "::after").content));
+  assert.deepEqual(suffixes, ['"ew #11"', '"ew #12"']);
+});

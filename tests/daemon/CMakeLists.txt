@@ -1,6 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 find_package(pugixml REQUIRED)
-ridgeline_add_process_tests(daemon cot http)
+ridgeline_add_process_tests(daemon cot http own_status)
 ridgeline_add_tests(daemon ridgeline_daemon nlohmann_json::nlohmann_json pugixml::pugixml
                     PkgConfig::httplib)
 ridgeline_add_process_tests(daemon command_line emergency fixture gpsd mesh)
@@ -8,3 +8,5 @@ ridgeline_add_process_tests(daemon option_values)
 ridgeline_add_process_tests(daemon storage)
 # state_store_fault_test.cpp makes these calls fail.
 target_link_options(daemon_tests PRIVATE LINKER:--wrap=read LINKER:--wrap=fdatasync)
+# network_fault_test.cpp replaces these.
+target_link_options(daemon_tests PRIVATE LINKER:--wrap=accept LINKER:--wrap=getaddrinfo)

@@ -37,7 +37,6 @@ inline IncidentInfo make_incident() {
   incident.observer = 0;
   incident.protocol_name = "ridgeline";
   incident.start_unix_s = test_start_unix_s;
-  incident.mesh_id = "0a1b2c3d";
   incident.duration_s = 3600;
   incident.origin = {39.5, -121.0};
   incident.roster = {{markup_name, "Crew <7>", "saw & swamp"}, {}, {"Ada", "", ""}, {}};

@@ -48,8 +48,10 @@ def test_no_view_is_sent_before_the_server_has_read_the_last(
     with listener.accept()[0] as connection:
         read_event(connection, ALERT)
         for _ in range(2):
+            pong_time_s = time.monotonic()
             connection.sendall(b" " * 16_350 + PONG)
             read_event(connection, PING)
+            assert time.monotonic() - pong_time_s > 5, "TAK Server would drop this ping"
         time.sleep(5)
         unread = connection.recv(65_536)
         assert ALERT.encode() not in unread
@@ -65,8 +67,8 @@ def test_emergency_replaces_a_stalled_connection(
     radio = start_sender(incident, listener)
     with listener.accept()[0]:
         radio.send_request("/api/emergency", "PUT")
-        with listener.accept()[0] as connection:
-            read_event(connection, ALERT)
+        with listener.accept()[0], listener.accept()[0] as third_connection:
+            read_event(third_connection, ALERT)
 
 
 def test_each_event_has_its_own_segment(incident: Incident, listener: socket.socket) -> None:
@@ -94,14 +96,14 @@ def test_tak_server_does_not_repeat_an_alert(incident: Incident, listener: socke
 def test_incidents_with_one_start_have_distinct_uids(
     incident: Incident, listener: socket.socket
 ) -> None:
-    other_key_path = incident.directory / "other-key"
-    other_key_path.touch(0o600)
-    key_text = (incident.directory / "key").read_text()
-    other_key_path.write_text(key_text.replace(incident.key_digits, incident.key_digits[::-1]))
+    scenario_path = incident.directory / "incident.toml"
+    scenario = scenario_path.read_text()
     uids = set()
-    for key_path in incident.directory / "key", other_key_path:
-        radio = start_sender(incident, listener, key_file=key_path,
-                             state_directory=key_path.with_suffix(".state"))
+    for latitude_deg in 39, 40:
+        scenario_path.write_text(
+            f"{scenario}[origin]\nlatitude_deg = {latitude_deg}\nlongitude_deg = -121\n")
+        radio = start_sender(incident, listener,
+                             state_directory=incident.directory / f"state-{latitude_deg}")
         radio.send_request("/api/emergency", "PUT")
         with listener.accept()[0] as connection:
             uids.add(read_event(connection, ALERT).get("uid"))

@@ -236,6 +236,24 @@ TEST_F(NonceTest, StatusNamesWhyTheRadioIsInvisible) {
   expect_fault(VisibilityFault::no_neighbors, 61);
 }
 
+TEST_F(NonceTest, StatusBlamesNoWorkingReceiverForAMissingReport) {
+  warm_up_mesh();
+  mesh.record_event(subject, RadioEvent::gnss_outage_begin);
+  int missing_report_count = 0;
+  for (const int outage_s : {61, 64, 67, 70}) {
+    subject_radio.filter_sample = [](GnssSample /*sample*/) { return std::nullopt; };
+    mesh.run_until(mesh.get_time_s() + outage_s);
+    subject_radio.filter_sample = nullptr;
+    mesh.run_until(mesh.get_time_s() + 1);
+    for (int elapsed_s = 0; elapsed_s < 60; ++elapsed_s) {
+      mesh.run_until(mesh.get_time_s() + 1);
+      EXPECT_NE(get_subject_fault(), VisibilityFault::no_gnss);
+      missing_report_count += get_subject_fault() == VisibilityFault::no_report ? 1 : 0;
+    }
+  }
+  EXPECT_GT(missing_report_count, 0);
+}
+
 TEST_F(NonceTest, FrozenClockBlocksNoLaterReport) {
   warm_up_mesh();
   subject_radio.filter_sample = [](GnssSample sample) {

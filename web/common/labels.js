@@ -127,11 +127,13 @@ function omitCoveredMarkers(markers) {
  * @param {CanvasRenderingContext2D} context
  * @param {Viewport} viewport
  * @param {ProjectedMarker[]} markers In descending order of priority.
+ * @param {Box[]} controls The areas that the map's controls cover.
  */
-export function drawLabels(context, viewport, markers) {
+export function drawLabels(context, viewport, markers, controls) {
   /** @type {DrawnLabel[]} */
   const drawnLabels = [];
   const grid = new PriorityGrid(viewport);
+  for (const box of controls) grid.raisePriority(box, LABEL_PRIORITY);
   for (const { marker, x, y } of markers) {
     const size = marker.symbols.length > 1 ? 20 : 10;
     grid.raisePriority(

@@ -255,6 +255,18 @@ export class PlaneMap {
       context.drawImage(image, start.x, start.y, end.x - start.x, end.y - start.y);
     }
     this.#drawOverlay?.(context, viewport);
-    this.#frame = { viewport, scene: drawScene(context, viewport, this.#markers) };
+    this.#frame = {
+      viewport,
+      scene: drawScene(context, viewport, this.#markers, this.#getControlBoxes()),
+    };
+  }
+
+  #getControlBoxes() {
+    const container = this.#map.getContainer();
+    const corner = container.getBoundingClientRect();
+    return [...container.querySelectorAll(".leaflet-control")].map((control) => {
+      const { x, y, width, height } = control.getBoundingClientRect();
+      return { x: x - corner.x, y: y - corner.y, width, height };
+    });
   }
 }

@@ -138,9 +138,10 @@ function drawSymbols(context, { marker, x, y }) {
  * @param {CanvasRenderingContext2D} context
  * @param {Viewport} viewport
  * @param {Marker[]} markers In ascending order of priority.
+ * @param {import("./labels.js").Box[]} controls The areas that labels must avoid.
  * @returns {import("./hit_test.js").DrawnScene}
  */
-export function drawScene(context, viewport, markers) {
+export function drawScene(context, viewport, markers, controls) {
   drawGrid(context, viewport);
   const projected = markers.map((marker) => ({
     marker,
@@ -159,5 +160,5 @@ export function drawScene(context, viewport, markers) {
   for (const marker of projected) drawLine(context, viewport, marker);
   for (const marker of visible) drawSymbols(context, marker);
   visible.reverse();
-  return { markers: visible, labels: drawLabels(context, viewport, visible) };
+  return { markers: visible, labels: drawLabels(context, viewport, visible, controls) };
 }

@@ -17,6 +17,20 @@ function describeFailure(isRaised, cause) {
     : "The radio did not confirm. The request cannot take effect later. Try again if the emergency is still shown.";
 }
 
+/** Members of a crew differ only at the end of their names, so a truncated name keeps that. */
+function showNameSuffixes() {
+  for (const name of getElement("emergencies").querySelectorAll(".row-name")) {
+    if (name.scrollWidth > name.clientWidth) {
+      name.parentElement?.setAttribute(
+        "data-suffix",
+        [...(name.textContent ?? "")].slice(-6).join(""),
+      );
+    } else {
+      name.parentElement?.removeAttribute("data-suffix");
+    }
+  }
+}
+
 /** The banner that lists all emergencies, and the buttons and the notice for this radio's own flag. */
 export class EmergencyPanel {
   #list;
@@ -55,6 +69,7 @@ export class EmergencyPanel {
     getElement("emergency-banner").hidden = !hasEmergency;
     setText(getElement("emergency-heading"), hasEmergency ? heading : "");
     document.title = hasEmergency ? `${heading} · Ridgeline` : "Ridgeline";
+    showNameSuffixes();
     if (added.length > 0) {
       getElement("emergency-banner").scrollTop = getElement("emergencies").scrollTop = 0;
     }

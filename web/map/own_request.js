@@ -28,7 +28,7 @@ export class OwnRequest {
   raiseCounter;
   /** @type {import("./api.js").OwnStatus | undefined} */
   #status;
-  /** @type {{bootId: string, version: number} | undefined} A raise that no clear has followed. */
+  /** @type {{bootId: string, version: number, hasTime: boolean} | undefined} Not yet cleared. */
   #raise;
   /** @type {import("./api.js").RaiseCounter | undefined} From before a raise that no view shows. */
   #attempt;
@@ -86,11 +86,13 @@ export class OwnRequest {
     }
     if (this.isRaised) {
       // The entry keeps the previous request's version until the raise is acknowledged.
-      this.#raise = { bootId, version: Math.max(this.#raise?.version ?? 0, version) };
+      const hasTime = ["none", "no_neighbors", "no_report"].includes(status.visibility_fault);
+      this.#raise = { bootId, version: Math.max(this.#raise?.version ?? 0, version), hasTime };
       this.#isEchoExpected = true;
       return;
     }
-    if (this.#raise && (this.#raise.bootId === bootId || version > this.#raise.version)) {
+    // Without GNSS time, a raise can have a lower version than an older clear.
+    if (this.#raise?.bootId === bootId || (this.#raise?.hasTime && version > this.#raise.version)) {
       this.#raise = undefined;
     }
     if (status.emergency_delivery === "echoed" && !this.isRaiseMissing) {

@@ -10,6 +10,7 @@ const VISIBILITY_NOTICES = {
   gnss_time_refused: "GNSS time is implausible: others cannot locate you.",
   gnss_position_refused: "GNSS position is implausible: others cannot locate you.",
   clock_uncertain: "The radio's clock is uncertain: others cannot locate you.",
+  no_report: "No position sent yet: others cannot locate you.",
   no_neighbors: "No radio in range: others cannot locate you.",
 };
 

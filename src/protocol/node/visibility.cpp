@@ -37,7 +37,7 @@ VisibilityFault find_visibility_fault(const RadioState& state, const Observation
       state.table[state.context.get_own_id()].track.confirmed_time_s;
   const bool is_report_live =
       report_time_s != no_time && time_us / 1000 - report_time_s * 1000LL < stale_age_ms;
-  return is_report_live ? VisibilityFault::none : VisibilityFault::no_gnss;
+  return is_report_live ? VisibilityFault::none : VisibilityFault::no_report;
 }
 
 }  // namespace ridgeline::core

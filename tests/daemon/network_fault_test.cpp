@@ -1,0 +1,67 @@
+#include <httplib.h>
+#include <netdb.h>
+
+#include "daemon/cot_sender.hpp"
+#include "daemon/fixtures.hpp"
+#include "daemon/http_server.hpp"
+
+namespace {
+
+std::atomic<bool> should_fail_accept = false;
+constexpr std::string_view dual_stack_name = "dual-stack..invalid";
+
+}  // namespace
+
+// NOLINTBEGIN(bugprone-reserved-identifier, readability-identifier-naming)
+extern "C" {
+
+decltype(accept) __real_accept;
+decltype(getaddrinfo) __real_getaddrinfo;
+
+int __wrap_accept(int descriptor, sockaddr* address, socklen_t* size) {
+  if (should_fail_accept.exchange(false)) {
+    errno = ENFILE;
+    return -1;
+  }
+  return __real_accept(descriptor, address, size);
+}
+
+/// Without a name, the library returns ::1 and 127.0.0.1.
+int __wrap_getaddrinfo(const char* name, const char* service, const addrinfo* hints,
+                       addrinfo** results) {
+  return __real_getaddrinfo(name != nullptr && name == dual_stack_name ? nullptr : name, service,
+                            hints, results);
+}
+}
+// NOLINTEND(bugprone-reserved-identifier, readability-identifier-naming)
+
+namespace ridgeline {
+namespace {
+
+class NetworkFaultTest : public testing::Test {
+ public:
+  IncidentInfo incident = make_incident();
+  FakeRadio radio;
+};
+
+TEST_F(NetworkFaultTest, HttpContinuesAfterAFailedAccept) {
+  const HttpServer server({{"127.0.0.1", 0}, {}}, incident, radio);
+  should_fail_accept = true;
+  EXPECT_TRUE(httplib::Client("127.0.0.1", server.get_address().port).Get("/api/view"));
+  EXPECT_FALSE(should_fail_accept);
+}
+
+TEST_F(NetworkFaultTest, ANameWithAnIpv6AddressReachesAnIpv4Server) {
+  asio::io_context io_context;
+  asio::ip::tcp::acceptor acceptor(io_context, {asio::ip::address_v4::loopback(), 0});
+  acceptor.non_blocking(true);
+  const NetworkAddress address{std::string(dual_stack_name), acceptor.local_endpoint().port()};
+  EXPECT_TRUE(resolve_host(address).is_v4());
+  const CotSender sender({true, address}, std::chrono::seconds(1), incident, radio);
+  asio::ip::tcp::socket stream(io_context);
+  asio::error_code error;
+  EXPECT_TRUE(wait_until([&] { return !acceptor.accept(stream, error); }));
+}
+
+}  // namespace
+}  // namespace ridgeline
