@@ -11,3 +11,5 @@
   `everyone.live_share` is now lower in runs with crashes or pauses.
 - **Test:** tests/browser/report_verdict.test.js;
   `VisibilityTest.FlagThatAMapKeptFromAnEarlierRaiseIsNotADelivery`.
+- **Failed first:** The command post's map alone never named its own person, and a position's age could not identify a second
+  raise without GNSS. A model that tested the fix found both. Those whom the post sees now vote too, and `flag_version` identifies a raise.

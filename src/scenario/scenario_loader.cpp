@@ -197,7 +197,10 @@ Scenario load_scenario_without_tracks(const std::filesystem::path& path,
                                                  radio_count, repeaters.size()));
   }
   scenario.tracks = std::make_shared<Tracks>(radio_count - repeaters.size());
-  read_roster_file(root, scenario);
+  scenario.roster.resize(scenario.get_radio_count());
+  if (copy_path.empty()) {
+    read_roster_file(root, scenario);
+  }
   append_repeaters(scenario, repeaters);
   read_terrain_grid(root, scenario, read_map_grid);
   return scenario;

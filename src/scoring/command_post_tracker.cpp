@@ -37,7 +37,8 @@ void CommandPostTracker::begin_second(std::span<const double> battery_shares,
     }
   }
   has_view_ = false;
-  if (has_diagnosis && world_.time_s >= settling_s) {
+  if (has_diagnosis && world_.time_s >= settling_s &&
+      world_.statuses[command_post_].is_executing()) {
     update_islands();
   }
 }

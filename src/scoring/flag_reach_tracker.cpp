@@ -18,7 +18,8 @@ void FlagReachTracker::apply_event(std::int64_t time_us, RadioId radio, RadioEve
     if (newest != flags_.end()) {
       newest->state = FlagState::superseded;
       for (std::size_t observer = 0; observer < deliveries.size(); ++observer) {
-        deliveries[observer].is_outdated = newest->deliveries[observer].is_outdated;
+        deliveries[observer].shown_version = newest->deliveries[observer].shown_version;
+        deliveries[observer].outdated_version = deliveries[observer].shown_version;
       }
     }
     flags_.push_back({radio, time_us, std::move(deliveries)});
@@ -32,15 +33,15 @@ void FlagReachTracker::add_view(const ObserverView& view) {
   for (Flag& flag : flags_) {
     Delivery& delivery = flag.deliveries[view.observer];
     const MapEntry& entry = view.entries[flag.radio];
-    if (flag.state == FlagState::cleared) {
-      delivery.is_outdated = entry.has_emergency;
-    } else if (flag.state == FlagState::raised && flag.radio != view.observer &&
-               !delivery.delay_s) {
+    delivery.shown_version = entry.has_emergency ? std::optional(entry.flag_version) : std::nullopt;
+    if (flag.state == FlagState::raised && flag.radio != view.observer && !delivery.delay_s) {
       const std::int64_t elapsed_us = std::max<std::int64_t>(0, view.time_us - flag.raised_us);
       const bool is_current =
           entry.status != EntryStatus::unknown && std::int64_t{entry.age_ms} * 1000 <= elapsed_us;
-      delivery.is_outdated = delivery.is_outdated && entry.has_emergency && !is_current;
-      if (entry.has_emergency && !delivery.is_outdated) {
+      if (is_current || delivery.shown_version != delivery.outdated_version) {
+        delivery.outdated_version.reset();
+      }
+      if (entry.has_emergency && !delivery.outdated_version) {
         delivery.delay_s = divide_rounding_up(elapsed_us, microseconds_per_second);
       } else {
         ++delivery.missing_view_count;

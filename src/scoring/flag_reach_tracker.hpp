@@ -27,8 +27,10 @@ class FlagReachTracker {
     std::optional<std::uint32_t> delay_s;
     /// Views before that, while the flag was raised.
     std::int32_t missing_view_count = 0;
-    /// The map has shown the flag ever since a clear, so it may not know of a later raise.
-    bool is_outdated = false;
+    /// The `flag_version` in the newest view, if that showed the flag.
+    std::optional<std::uint64_t> shown_version;
+    /// The version of an earlier raise, while the map has shown nothing else since this one.
+    std::optional<std::uint64_t> outdated_version;
   };
   enum class FlagState : std::uint8_t { raised, cleared, superseded };
   struct Flag {

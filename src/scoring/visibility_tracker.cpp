@@ -25,6 +25,11 @@ void VisibilityTracker::add_view(const ObserverView& view) {
   }
 }
 
+void VisibilityTracker::ViewCounts::add_map(const Map& map) {
+  ++view_count;
+  visit_set_bits(map.missing_people, [&](std::size_t subject) { ++missing_counts[subject]; });
+}
+
 void VisibilityTracker::end_second() {
   if (world_.time_s < settling_s) {
     return;
@@ -33,30 +38,36 @@ void VisibilityTracker::end_second() {
   const auto is_stopped = [&](std::size_t radio) {
     return !maps_[radio].has_view && !world_.statuses[radio].is_executing();
   };
-  std::uint32_t view_count = 0;
+  const std::optional<RadioId> post = world_.setup.command_post;
+  const auto is_missing_at_post = [&](std::size_t radio) {
+    return post && maps_[*post].has_view && radio < people_.size() &&
+           test_bit(maps_[*post].missing_people, radio);
+  };
+  ViewCounts all{0, std::vector<std::uint32_t>(people_.size())};
+  // The maps of those whom the command post lacks have no vote, or a large island would outvote it.
+  ViewCounts voters = all;
   std::uint32_t stopped_count = 0;
-  std::vector<std::uint32_t> missing_counts(people_.size());
   for (RadioId observer = 0; observer < world_.get_radio_count(); ++observer) {
     if (maps_[observer].has_view) {
-      ++view_count;
-      visit_set_bits(maps_[observer].missing_people,
-                     [&](std::size_t subject) { ++missing_counts[subject]; });
+      all.add_map(maps_[observer]);
+      if (!is_missing_at_post(observer)) {
+        voters.add_map(maps_[observer]);
+      }
     } else if (world_.setup.has_map_reader(observer) && is_stopped(observer)) {
       ++stopped_count;
     }
   }
-  const std::optional<RadioId> command_post = world_.setup.command_post;
   for (std::size_t subject = 0; subject < people_.size(); ++subject) {
-    const std::uint32_t other_view_count = view_count - (maps_[subject].has_view ? 1 : 0);
+    const std::uint32_t own_view_count = maps_[subject].has_view ? 1 : 0;
+    const std::uint32_t other_view_count = all.view_count - own_view_count;
     const std::uint32_t other_stopped_count = stopped_count - (is_stopped(subject) ? 1 : 0);
     PersonTally& person = people_[subject];
     person.on_all_maps.add_entries(other_view_count + other_stopped_count,
-                                   other_view_count - missing_counts[subject]);
-    bool is_cut_off = other_view_count == 0 ? is_stopped(subject)
-                                            : 2 * missing_counts[subject] > other_view_count;
-    if (command_post && maps_[*command_post].has_view) {
-      is_cut_off = test_bit(maps_[*command_post].missing_people, subject);
-    }
+                                   other_view_count - all.missing_counts[subject]);
+    const bool is_cut_off =
+        is_missing_at_post(subject) ||
+        2 * voters.missing_counts[subject] + own_view_count > voters.view_count ||
+        (all.view_count == 0 && is_stopped(subject));
     cut_off_durations_s_[subject] = is_cut_off ? cut_off_durations_s_[subject] + 1 : 0;
     // The run ends at the instant of its last views, which add no time to an interval.
     const IncidentTimeS last_view_count = world_.time_s >= world_.setup.duration_s ? 1 : 0;

@@ -28,6 +28,15 @@ class VisibilityTracker {
     RadioSet missing_people;
   };
 
+  /// Sums over some of this second's views.
+  struct ViewCounts {
+    std::uint32_t view_count = 0;
+    /// By person.
+    std::vector<std::uint32_t> missing_counts;
+
+    void add_map(const Map& map);
+  };
+
   const World& world_;
   /// Indexed by observer.
   std::vector<Map> maps_;

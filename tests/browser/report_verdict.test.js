@@ -70,6 +70,28 @@ for (const post of ["", "command_post = 0\n"]) {
   });
 }
 
+test("the person at the command post is cut off if those whom it sees lack them", async (context) => {
+  const page = await openReport(
+    context,
+    900,
+    'command_post = 0\nfault = [{ at_s = 300, kind = "gnss_outage", radios = [0] }]',
+  );
+  assert.match(await page.innerText("#verdict"), /has gaps.*Cut off: Radio 0 /s);
+});
+
+test("a second raise without GNSS counts once a map has its version", async (context) => {
+  const page = await openReport(
+    context,
+    900,
+    `fault = [
+    { at_s = 200, kind = "emergency", radios = [4], duration_s = 100 },
+    { at_s = 250, kind = "gnss_outage", radios = [4] },
+    { at_s = 295, kind = "partition", radios = [1], duration_s = 30 },
+    { at_s = 320, kind = "emergency", radios = [4] }]`,
+  );
+  assert.doesNotMatch(await page.innerText("#verdict"), /does not hold|reached \d of/);
+});
+
 test("stopped radios show nobody, and nobody shows them", async (context) => {
   const page = await openReport(
     context,

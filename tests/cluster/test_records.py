@@ -3,6 +3,7 @@
 import signal
 import time
 
+import pytest
 from conftest import find_free_ports, finish_command, kill_command, read_map_address, wait_until
 
 
@@ -37,16 +38,17 @@ def test_score_only_uses_the_recorded_protocol_and_refuses_corruption(incident):
     assert exit_status == 2 and f"{path.name} is corrupt at offset" in output
 
 
-def test_score_only_refuses_another_elevation_grid(incident):
-    def write_grid(elevation_m):
-        (incident.directory / "grid.asc").write_text(
-            "ncols 2\nnrows 2\nxllcorner -5000\nyllcorner -5000\ncellsize 5000\n"
-            f"0 0\n0 {elevation_m}\n")
+def write_grid(incident, elevation_m):
+    (incident.directory / "grid.asc").write_text(
+        "ncols 2\nnrows 2\nxllcorner -5000\nyllcorner -5000\ncellsize 5000\n"
+        f"0 0\n0 {elevation_m}\n")
 
+
+def test_score_only_refuses_another_elevation_grid(incident):
     arguments = "--work-directory=run", "--duration-s=3", "--set=terrain.grid=grid.asc"
-    write_grid(0)
+    write_grid(incident, 0)
     assert incident.run_command(*arguments)[0] == 0
-    write_grid(300)
+    write_grid(incident, 300)
     exit_status, output = incident.run_command(*arguments, "--score-only")
     assert exit_status == 2 and "another elevation grid" in output
 
@@ -59,6 +61,26 @@ def test_run_keeps_the_scenario_that_it_started_with(incident):
     exit_status, output = finish_command(command)
     assert exit_status == 0, output
     assert incident.read_report()["duration_s"] == 10
+
+
+def check_restart_after_removal(incident, key, file_name):
+    incident.write_scenario(20, [{"at_s": 10, "kind": "crash", "radios": [1], "duration_s": 1}])
+    command = incident.start_command(f"--set={key}={file_name}")
+    read_map_address(command)
+    (incident.directory / file_name).unlink()
+    exit_status, output = finish_command(command)
+    assert exit_status == 0, output
+
+
+def test_restarted_radio_does_not_need_the_roster_file(incident):
+    (incident.directory / "people.csv").write_text("radio,name\n0,Ana\n")
+    check_restart_after_removal(incident, "roster", "people.csv")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each radio reads the grid at boot")
+def test_restarted_radio_does_not_need_the_grid_file(incident):
+    write_grid(incident, 0)
+    check_restart_after_removal(incident, "terrain.grid", "grid.asc")
 
 
 def test_records_of_an_earlier_run_are_not_copied(incident):

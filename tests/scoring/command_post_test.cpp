@@ -151,6 +151,15 @@ TEST(CommandPostTest, StoppedCommandPostIsAGapForEveryone) {
               ElementsAre("1 200+10 crash:0", "2 200+10 crash:0", "3 200+10 crash:0"));
 }
 
+TEST(CommandPostTest, IslandsAreNotMeasuredFromAStoppedCommandPost) {
+  Chain chain;
+  chain.run_until(200);
+  chain.apply_event(0, RadioEvent::crash);
+  chain.apply_event(2, RadioEvent::crash);
+  chain.run_until(210);
+  EXPECT_EQ(chain.get_report().command_post.value().islands.person_count, 0);
+}
+
 TEST(CommandPostTest, CauseAppliesFor120SecondsAfterItsEnd) {
   Chain chain;
   chain.run_until(200);

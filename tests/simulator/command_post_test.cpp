@@ -46,7 +46,8 @@ TEST(CommandPost, GroupsTheRosterAndChangesNoOtherFigure) {
   EXPECT_EQ(divisions.at(1).at("crews").at(0).at("name"), "Crew 2");
   scenario.command_post.reset();
   auto expected = simulate_to_json(scenario);
-  // The command post's map decides who is cut off, so its own radio 0 never is.
+  // The partition isolates radio 0. As the command post it is the reference, so the others are cut
+  // off.
   const auto take_cut_off_radios = [](nlohmann::ordered_json& document) {
     std::vector<int> radios;
     for (const auto& person : std::exchange(document["everyone"]["cut_off_people"], nullptr)) {
