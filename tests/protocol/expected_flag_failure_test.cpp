@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/emergency_fixture.hpp"
-#include "protocol/state/notice.hpp"
+#include "protocol/wire/flag_frame.hpp"
 
 namespace ridgeline::harness {
 namespace {
@@ -52,6 +52,47 @@ TEST_F(ExpectedFailureFlagTest, IsolatedRadioWithOldStorageShowsNoClearedFlag) {
   run_for(10);
   const bool has_emergency = mesh.get_entry(subject, subject).has_emergency;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_emergency), "has_emergency");
+}
+
+TEST(ExpectedFailureLongShiftTest, EachRequestCrossesThreeHopsWithoutGnssWithin30Seconds) {
+  Provisioning provisioning = make_provisioning(4);
+  provisioning.budget.shift_s = 59'760;
+  TestMesh mesh(provisioning, 1700);
+  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+    mesh.get_radio(radio).filter_sample = [](const GnssSample&) { return std::nullopt; };
+  }
+  mesh.run_until(1);
+  int late_count = 0;
+  for (int index = 0; index < 6; ++index) {
+    const bool is_raised = index % 2 == 0;
+    mesh.set_emergency(3, is_raised);
+    mesh.run_until(mesh.get_time_s() + 30);
+    late_count += mesh.get_entry(0, 3).has_emergency == is_raised ? 0 : 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
+TEST(ExpectedFailureMassFlagTest, SoleHolderPassesOn600FlagsWithin120Seconds) {
+  const Provisioning provisioning = make_provisioning(602);
+  TestMesh mesh(provisioning);
+  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+    mesh.get_radio(radio).filter_sample = [](const GnssSample&) { return std::nullopt; };
+  }
+  mesh.run_until(0);
+  core::FlagFrameCodec codec(provisioning);
+  for (RadioId radio = 2; radio < mesh.get_radio_count(); ++radio) {
+    mesh.crash_radio(radio);
+    const core::FlagMessage message{
+        core::FlagMessageKind::echo, radio, {30'000, true, 0, 0x1'2302, 9}};
+    mesh.deliver_frame(0, 0, codec.seal_message(message, radio));
+  }
+  mesh.run_until(120);
+  const auto count_flags = [&](RadioId radio) {
+    return std::ranges::count(mesh.get_view(radio), true, &MapEntry::has_emergency);
+  };
+  ASSERT_EQ(count_flags(0), 600);
+  ASSERT_GT(count_flags(1), 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_flags(1), 600), "count_flags");
 }
 
 }  // namespace
