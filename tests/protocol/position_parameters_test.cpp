@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/harness/test_mesh.hpp"
+#include "protocol/tracking/track.hpp"
 
 namespace ridgeline::harness {
 namespace {
@@ -46,6 +47,29 @@ TEST(PositionParametersTest, EqualValuesAreAccepted) {
                                  [](Provisioning& other) { other.origin.longitude_deg = -0.0; }};
   EXPECT_EQ(get_received_status(negative_zero), EntryStatus::live);
   EXPECT_EQ(get_stored_status(negative_zero), EntryStatus::recovered);
+}
+
+// State files and record checksums are bound to these values.
+TEST(PositionParametersTest, DefaultsKeepTheMeaningOfStoredTracks) {
+  struct Row {
+    std::uint32_t radio_count;
+    double bitrate_bps;
+    int cycle_s;
+    int shard_count;
+  };
+  for (const Row row : {Row{3, 1200, 43, 2}, Row{400, 20'000, 5, 3}, Row{1000, 20'000, 4, 7},
+                        Row{1500, 20'000, 4, 7}, Row{2000, 20'000, 4, 7}}) {
+    SCOPED_TRACE(testing::Message() << "radio_count=" << row.radio_count);
+    Provisioning provisioning = make_provisioning(row.radio_count);
+    provisioning.radio.bitrate_bps = row.bitrate_bps;
+    const core::Settings settings = core::resolve_settings(provisioning, {});
+    const auto parameters = core::list_track_parameters(settings);
+    EXPECT_EQ(parameters[0].value, row.cycle_s);
+    EXPECT_EQ(parameters[1].value, row.shard_count);
+    const core::Track track{.fix_time_s = 0, .confirmed_time_s = 0, .drift = {4, 0}};
+    EXPECT_EQ(core::TrackModel(provisioning, settings).get_fix(track).velocity.east_cmps,
+              core::get_cell_center(track.drift).east_cm / (row.cycle_s * row.shard_count));
+  }
 }
 
 using PositionParameterTest = testing::TestWithParam<Difference>;

@@ -19,9 +19,9 @@ std::array<SettingValue, 7> list_position_parameters(const Provisioning& provisi
 }
 
 std::array<SettingValue, 4> list_track_parameters(const Settings& settings) {
-  // A track's drift is a distance per round.
-  return {{{"protocol.cycle_s", settings.cycle_s},
-           {"protocol.shard_count", settings.shard_count},
+  // The factors of the drift period are named by the keys that set them.
+  return {{{"protocol.cycle_s", settings.drift_cycle_s},
+           {"protocol.shard_count", settings.drift_shard_count},
            {"protocol.error_bound_m", settings.error_bound_m},
            {"protocol.velocity_delay", settings.velocity_delay}}};
 }

@@ -73,6 +73,10 @@ struct Settings {
   double aggregation = 1;
   double relay_selection = 1;
   RosterConstants roster;
+  /// A drift is a distance per `drift_cycle_s * drift_shard_count` seconds. Stored tracks are bound
+  /// to these, so their defaults must never change. Overrides of the round set them too.
+  double drift_cycle_s = 0;
+  double drift_shard_count = 0;
 };
 
 /// True if the roster's reports nearly fill the channel: from 616 radios at 20 kbps, and never for

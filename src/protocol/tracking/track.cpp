@@ -30,6 +30,8 @@ TrackModel::TrackModel(const Provisioning& provisioning, const Settings& setting
     : reach_(provisioning.motion),
       round_s_(static_cast<std::int32_t>(settings.cycle_s) *
                static_cast<std::int32_t>(settings.shard_count)),
+      drift_period_s_(static_cast<std::int32_t>(settings.drift_cycle_s) *
+                      static_cast<std::int32_t>(settings.drift_shard_count)),
       accuracy_cm_(round_up_to_centimeters(provisioning.gnss.accuracy_m)),
       error_bound_cm_(round_up_to_centimeters(settings.error_bound_m)),
       foot_speed_cmps_(round_up_to_centimeters(provisioning.motion.foot_speed_mps)),
@@ -49,7 +51,7 @@ Fix TrackModel::get_fix(const Track& track) const {
   if (track.drift != Cell{}) {
     const auto get_speed_cmps = [&](std::int32_t distance_cm) {
       return static_cast<std::int16_t>(
-          std::clamp<std::int32_t>(distance_cm / round_s_, -32000, 32000));
+          std::clamp<std::int32_t>(distance_cm / drift_period_s_, -32000, 32000));
     };
     const Position drift = get_cell_center(track.drift);
     fix.velocity = {get_speed_cmps(drift.east_cm), get_speed_cmps(drift.north_cm)};
@@ -80,14 +82,15 @@ Cell TrackModel::derive_drift(const Track& base, const Track& track) const {
       elapsed_s <= 0 || has_stopped) {
     return {};
   }
-  const std::int64_t ceiling_cm = std::int64_t{get_ceiling_cmps(track.motion)} * round_s_;
-  const std::int64_t mean_cm = length_cm * round_s_ / elapsed_s;
+  const std::int64_t ceiling_cm = std::int64_t{get_ceiling_cmps(track.motion)} * drift_period_s_;
+  const std::int64_t mean_cm = length_cm * drift_period_s_ / elapsed_s;
   if (mean_cm > ceiling_cm && !is_driving(track.motion)) {
     return {};
   }
   const std::int64_t distance_cm =
-      has_known_speed(track.motion) ? ceiling_cm - std::int64_t{speed_step_cmps_} * round_s_ * 2 / 3
-                                    : std::min(mean_cm, ceiling_cm);
+      has_known_speed(track.motion)
+          ? ceiling_cm - std::int64_t{speed_step_cmps_} * drift_period_s_ * 2 / 3
+          : std::min(mean_cm, ceiling_cm);
   return scale_cell(movement, distance_cm * velocity_percent_ / 100, length_cm);
 }
 

@@ -65,7 +65,7 @@ struct Track {
   IncidentTimeS fix_time_s = no_time;
   IncidentTimeS confirmed_time_s = no_time;
   Cell cell{};
-  /// The predicted movement per round after the fix.
+  /// The predicted movement per drift period after the fix; see `Settings::drift_cycle_s`.
   Cell drift{};
   MotionClass motion = foot_motion;
   /// The last report was this anchor, so no step leads to it.
@@ -141,6 +141,7 @@ class TrackModel {
 
   ReachModel reach_;
   std::int32_t round_s_;
+  std::int32_t drift_period_s_;
   std::uint32_t accuracy_cm_;
   std::uint32_t error_bound_cm_;
   std::uint32_t foot_speed_cmps_;
