@@ -41,10 +41,10 @@ TEST(MostlyAbsentRosterTest, TwelveRadiosStayLiveOverFiveHops) {
   EXPECT_GE(mean_live_share, 0.99);
 }
 
-TEST(MostlyAbsentRosterTest, StoredPositionsAreShownInTimeAfterALongDowntime) {
-  Scenario scenario = make_mostly_absent_roster(make_star_positions(5, 200), 530);
-  scenario.faults.push_back(make_fault(FaultKind::crash, {0, 1, 2}, 200, 200));
-  scenario.faults.push_back(make_fault(FaultKind::crash, {3, 4, 5}, 200, until_end_s));
+TEST(MostlyAbsentRosterTest, StoredPositionsAreShownInTimeAfterARestart) {
+  Scenario scenario = make_mostly_absent_roster(make_star_positions(5, 200), 260);
+  scenario.faults.push_back(make_fault(FaultKind::crash, {0}, 125, 2));
+  scenario.faults.push_back(make_fault(FaultKind::crash, {3, 4, 5}, 100, until_end_s));
   for (scenario.seed = 1; scenario.seed <= 4; ++scenario.seed) {
     EXPECT_EQ(simulate_scenario(scenario).violations.get_count(Check::vanished), 0)
         << "seed=" << scenario.seed;

@@ -29,6 +29,19 @@ TEST(LargeRosterTest, ThousandRadiosKeepEveryPromiseThroughStartAndDeparture) {
   EXPECT_GE(report.minutes.back().live_share, 0.99);
 }
 
+TEST(LargeRosterTest, RestartedRadiosShowTheirStoredPositionsOfDeadRadiosInTime) {
+  const std::filesystem::path path =
+      std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY) / "restart-kept.toml";
+  const std::vector<std::string> overrides = {"generator.radio_count=1000", "duration_s=300",
+                                              "fault.0.at_s=120",           "fault.1.at_s=170",
+                                              "fault.1.random=10",          "fault.1.duration_s=5"};
+  SimulationOptions options;
+  options.thread_count = 2;
+  const Report report =
+      run_simulation(load_scenario(path, overrides), Protocol(default_protocol_name), options);
+  EXPECT_EQ(report.violations.get_count(Check::vanished), 0) << format_summary(report);
+}
+
 // The run ends just after the `rebuild` deadlines of the start, at 300 s, and of the restarts.
 void expect_no_violation_through_hundred_restarts(int seed) {
   const std::filesystem::path path =
