@@ -8,3 +8,5 @@
 - **Test:** `GridFile.RefusesATrackFarFromAnyDataAndMarksFilledCells`.
 - **Follow-up:** Another model found that a mosaic without a no-data value still gave 0 m. The reader now assigns one in
   memory (`AGapHasNoDataAndTheFileStaysUnchanged`).
+- **Open:** A third model found that a gap in a nested mosaic is still 0 m, because GDAL opens the inner one itself
+  (`ExpectedFailureMosaicTest`). So is one between 8-bit tiles, where marking it refused a valid 255 m.

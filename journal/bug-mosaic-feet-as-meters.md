@@ -8,3 +8,4 @@
 - **Cost:** Every tile is opened once.
 - **Follow-up:** Another model found that the first fix converted scaled tiles twice, and checked one tile per archive.
   See `ScaledTilesAreNotConvertedAgain` and `ChecksEachTileOfAnArchiveAndReadsATableOfAGeoPackage`.
+- **Follow-up:** A third model found that any scale then dropped the unit. Only a factor of 0.3048 does now.

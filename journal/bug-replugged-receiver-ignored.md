@@ -10,3 +10,4 @@
   unless it was within 10 m. Such a device cannot be told from a replacement; `--gpsd-device` rules it out.
 - **Test:** `test_receiver_with_a_new_path_is_used_after_a_reconnect`, `test_remote_receiver_never_supplies_a_sample`
   and `GpsdDevicesTest.OnlyADeviceAtTheReceiversPositionReplacesIt`.
+- **Cost:** A replacement that is added while the old receiver has no fix cannot be compared, and needs a restart of the radio.

@@ -71,7 +71,7 @@ bool GpsdDevices::add_message(std::string_view line) {
   const std::string kind = get_string(message, "class");
   const std::string path = get_string(message, "device");
   // A gpsd that reads another one forwards its reports, and derives duplicates from its sentences.
-  if (path.starts_with("gpsd://") && path.find('#') == std::string::npos) {
+  if (path.substr(path.rfind('#') + 1).starts_with("gpsd://")) {
     return false;
   }
   if (kind == "TPV") {

@@ -40,6 +40,11 @@ MosaicSource parse_source(const std::string& text, const std::filesystem::path& 
   return {directory / text, directory / text};
 }
 
+/// True for 0.3048 times a power of ten. Another `ratio` only unpacks the cells, in their own unit.
+bool is_foot_conversion(double ratio) {
+  return std::abs(std::remainder(std::log10(ratio / 0.3048), 1)) < 0.001;
+}
+
 /// Returns the datasets that `name` refers to if it is a VRT, without opening any of them.
 std::vector<MosaicSource> list_mosaic_sources(const std::string& name) {
   constexpr std::array<const char*, 2> driver_names = {"VRT", nullptr};
@@ -68,9 +73,9 @@ std::vector<MosaicSource> list_mosaic_sources(const std::string& name) {
             CPLTestBool(CPLGetXMLValue(node, (key + ".relativeToVRT").c_str(), "0"));
         sources.push_back(
             parse_source(text, is_relative ? directory : std::filesystem::current_path()));
-        sources.back().is_converted = CPLAtof(CPLGetXMLValue(node, "ScaleRatio", "1")) != 1 ||
-                                      CPLGetXMLNode(node, "LUT") != nullptr ||
-                                      CPLGetXMLNode(node, "Exponent") != nullptr;
+        sources.back().is_converted =
+            is_foot_conversion(CPLAtof(CPLGetXMLValue(node, "ScaleRatio", "1"))) ||
+            CPLGetXMLNode(node, "LUT") != nullptr || CPLGetXMLNode(node, "Exponent") != nullptr;
       }
     }
   }
@@ -112,17 +117,18 @@ GDALDatasetUniquePtr open_dataset(const std::string& name) {
   return dataset;
 }
 
-/// Returns `mosaic` with a no-data value, without which GDAL reads its gaps as zeros.
+/// Returns `mosaic` with a no-data value, without which GDAL reads its gaps as zeros. A byte has no
+/// unused value.
 GDALDatasetUniquePtr mark_gaps(GDALDatasetUniquePtr mosaic) {
-  if (mosaic->GetRasterCount() != 1 || mosaic->GetRasterBand(1)->GetMaskFlags() != GMF_ALL_VALID) {
+  if (mosaic->GetRasterCount() != 1 || mosaic->GetRasterBand(1)->GetMaskFlags() != GMF_ALL_VALID ||
+      mosaic->GetRasterBand(1)->GetRasterDataType() == GDT_Byte) {
     return mosaic;
   }
   // A band keeps the first mask that it returned.
   mosaic = open_dataset(mosaic->GetDescription());
   const GDALDataType type = mosaic->GetRasterBand(1)->GetRasterDataType();
   const double value = GDALDataTypeIsSigned(type) != 0 ? -32768 : 65535;
-  mosaic->GetRasterBand(1)->SetNoDataValue(
-      GDALAdjustValueToDataType(type, value, nullptr, nullptr));
+  mosaic->GetRasterBand(1)->SetNoDataValue(value);
   return mosaic;
 }
 

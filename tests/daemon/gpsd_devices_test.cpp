@@ -135,6 +135,7 @@ TEST(GpsdDevicesTest, AChainedGpsdIsNoSecondReceiver) {
   GpsdDevices devices("");
   for (int index = 0; index < 10; ++index) {
     devices.add_message(R"({"class":"TPV","device":"gpsd://host:2947"})");
+    devices.add_message(R"({"class":"TPV","device":"gpsd://host:2947#gpsd://other:2947"})");
     devices.add_message(R"({"class":"TPV","device":"gpsd://host:2947#/dev/a"})");
   }
   EXPECT_EQ(devices.find_error(), "");

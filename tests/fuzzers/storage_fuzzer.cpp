@@ -40,10 +40,11 @@ void modify_storage(const Provisioning& provisioning, MemoryPlatform& platform,
                     FuzzedDataProvider& input) {
   const core::Context context(provisioning, core::resolve_settings(provisioning, {}), platform);
   core::TrackStore store(context);
+  store.scan_records();
   while (input.remaining_bytes() > 0) {
     if (input.ConsumeBool()) {
       const auto subject = input.ConsumeIntegralInRange<RadioId>(0, fuzz_radio_count - 1);
-      store.write(subject, consume_record(input));
+      store.write_record(subject, consume_record(input));
     } else {
       const auto offset =
           input.ConsumeIntegralInRange<std::size_t>(0, get_recording().storage.size());

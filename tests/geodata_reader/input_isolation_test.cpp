@@ -1,4 +1,5 @@
 #include <gdal_utils.h>
+#include <gtest/gtest-spi.h>
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
@@ -70,6 +71,17 @@ class Mosaic : public GridFile {
     GDALClose(GDALBuildVRT((directory.get_path() / name).c_str(), paths.size(), nullptr,
                            paths.List(), nullptr, nullptr));
   }
+
+  /// Radio 0 is in the gap.
+  void join_tiles_around_gap() {
+    for (const double longitude_deg : {-121.2, -120.8}) {
+      origin.longitude_deg = longitude_deg;
+      save_raster(*make_raster({.side = 251}), "GTiff", fmt::format("{}.tif", -longitude_deg));
+    }
+    origin.longitude_deg = -121;
+    join_tiles({"121.2.tif", "120.8.tif"});
+    place_radios({}, {6000, 0});
+  }
 };
 
 TEST_F(Mosaic, ReadsTilesWithSidecarFilesFromAnotherDirectory) {
@@ -97,14 +109,8 @@ TEST_F(Mosaic, TilesAndTheirSidecarFilesCountAsInputs) {
 }
 
 TEST_F(Mosaic, AGapHasNoDataAndTheFileStaysUnchanged) {
-  for (const double longitude_deg : {-121.2, -120.8}) {
-    origin.longitude_deg = longitude_deg;
-    save_raster(*make_raster({.side = 251}), "GTiff", fmt::format("{}.tif", -longitude_deg));
-  }
-  origin.longitude_deg = -121;
-  join_tiles({"121.2.tif", "120.8.tif"});
+  join_tiles_around_gap();
   const auto size = file_size(directory.get_path() / grid_name);
-  place_radios({}, {6000, 0});
   EXPECT_THAT([&] { load_grid(); }, throws_input_error("where the grid has no data"));
   EXPECT_EQ(file_size(directory.get_path() / grid_name), size);
 }
@@ -119,6 +125,18 @@ TEST_F(Mosaic, ScaledTilesAreNotConvertedAgain) {
                        format_mosaic("", "<ComplexSource>" + format_file_name("feet.tif") +
                                              "<ScaleRatio>0.3048</ScaleRatio></ComplexSource>"));
   EXPECT_NEAR(load_grid().elevations_m.at(0), 152, 1);
+  directory.write_file(grid_name,
+                       format_mosaic("", "<ComplexSource>" + format_file_name("feet.tif") +
+                                             "<ScaleRatio>0.51</ScaleRatio></ComplexSource>"));
+  EXPECT_NEAR(load_grid().elevations_m.at(0), 255 * 0.3048, 0.1);
+}
+
+using ExpectedFailureMosaicTest = Mosaic;
+
+TEST_F(ExpectedFailureMosaicTest, AGapOfANestedMosaicHasNoData) {
+  join_tiles_around_gap();
+  join_tiles({"mosaic.vrt"}, "outer.vrt");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(load_grid(), InputError), "throws nothing");
 }
 
 TEST_F(Mosaic, ChecksEachTileOfAnArchiveAndReadsATableOfAGeoPackage) {
