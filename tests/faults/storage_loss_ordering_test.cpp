@@ -1,4 +1,5 @@
 // Three or four radios in which each path to showing a last known position is taken on its own.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <string>
@@ -134,6 +135,55 @@ TEST_P(StorageLossOrderingTest, TrackThatIsSupersededDuringItsSyncIsNotShown) {
 
 INSTANTIATE_TEST_SUITE_P(Protocols, StorageLossOrderingTest,
                          testing::Values("ridgeline", "slotted"));
+
+/// Expects at least one violation of `check` over seeds 1 to `seed_count`.
+void expect_known_violation(Scenario scenario, std::string_view protocol_name, Check check,
+                            std::uint64_t seed_count = 20) {
+  SimulationOptions options;
+  options.thread_count = 1;
+  std::uint64_t violation_count = 0;
+  for (scenario.seed = 1; scenario.seed <= seed_count && violation_count == 0; ++scenario.seed) {
+    violation_count +=
+        run_simulation(scenario, Protocol(protocol_name), options).violations.get_count(check);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
+}
+
+TEST(ExpectedFailureOrderingTest, HolderIsQueriedDespiteLossBurstsOfAMinute) {
+  Scenario scenario = make_scenario(3, 510, {make_crash({observer}, 380, 1, CrashStorage::old)});
+  scenario.channel.loss = 0.3;
+  scenario.channel.loss_burst_s = 60;
+  expect_known_violation(scenario, "ridgeline", Check::ordering, 200);
+  expect_known_violation(scenario, "slotted", Check::ordering, 200);
+}
+
+TEST(ExpectedFailureOrderingTest, HolderReceivesThePositionAfterItsLastLink) {
+  const Scenario scenario = make_scenario(
+      4, 510,
+      {make_crash({observer, holder}, 380, 1, CrashStorage::old),
+       make_partition(fourth_radio, 370, 106), make_partition(observer, 475, until_end_s)});
+  expect_known_violation(scenario, "ridgeline", Check::ordering);
+  expect_known_violation(scenario, "slotted", Check::ordering);
+}
+
+TEST(ExpectedFailureOrderingTest, HolderThatArrivesDuringAGnssOutageIsQueried) {
+  expect_known_violation(
+      make_scenario(4, 780,
+                    {make_partition(fourth_radio, 90, 470),
+                     make_crash({observer}, 200, 1, CrashStorage::empty),
+                     make_partition(holder, 195, 175), make_partition(holder, 535, until_end_s),
+                     make_fault(FaultKind::gnss_outage, {observer}, 240, 190)}),
+      "ridgeline", Check::ordering, 100);
+}
+
+TEST(ExpectedFailureOrderingTest, SlottedFloodQueriesAWitnessThatReturns) {
+  expect_known_violation(
+      make_scenario(4, 780,
+                    {make_partition(fourth_radio, 90, 470),
+                     make_crash({observer}, 200, 1, CrashStorage::empty),
+                     make_partition(holder, 255, 125), make_partition(holder, 535, until_end_s)}),
+      "slotted", Check::ordering, 100);
+}
 
 }  // namespace
 }  // namespace ridgeline

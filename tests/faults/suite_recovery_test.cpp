@@ -1,4 +1,5 @@
 // The cold start and the recovery from a blackout under the conditions of scenarios/suite.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
@@ -29,6 +30,13 @@ TEST_P(ColdStartTest, EveryMapIsCompleteWithinTwoMinutes) {
 
 INSTANTIATE_TEST_SUITE_P(Files, ColdStartTest,
                          testing::Values("ridges-c.toml", "bitrate-10k.toml"));
+
+TEST(ExpectedFailureRebuildTest, EveryMapIsCompleteWithinTwoMinutesOnAnOverloadedChannel) {
+  const Report report =
+      simulate_suite_case("ridges-c.toml", {"duration_s=130", "radio.bitrate_bps=5000"});
+  const std::uint64_t rebuild_count = report.violations.get_count(Check::rebuild);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
+}
 
 TEST(BlackoutTest, RadiosDoNotVolunteerWhileNoFrameArrives) {
   const Report report = simulate_suite_case("blackout.toml", {"duration_s=480"});
