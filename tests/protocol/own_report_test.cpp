@@ -103,5 +103,22 @@ TEST(ExpectedFailureReceiverTest, RadiusCoversAnErrorThatPrecedesTheFirstSample)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
 }
 
+TEST(ExpectedFailureReceiverTest, RadiusCoversAJumpAfterARestart) {
+  TestMesh mesh(make_provisioning(3));
+  mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
+    sample.position.north_cm += mesh.get_time_s() >= 130 ? 50'000 : 0;
+    return sample;
+  };
+  mesh.run_until(160);
+  ASSERT_GT(mesh.get_error_m(1, 0), 400);
+  ASSERT_LE(mesh.get_error_m(1, 0), mesh.get_entry(1, 0).radius_cm / 100.0);
+  mesh.crash_radio(0);
+  mesh.boot_radio(0);
+  mesh.run_until(240);
+  ASSERT_EQ(mesh.get_entry(1, 0).status, EntryStatus::live);
+  const double radius_m = mesh.get_entry(1, 0).radius_cm / 100.0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(mesh.get_error_m(1, 0), radius_m), "radius_m");
+}
+
 }  // namespace
 }  // namespace ridgeline::harness

@@ -296,5 +296,79 @@ TEST(ExpectedFailureClockTest, CorrectionWhileAllRadiosAreOffUnderstatesNoAge) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(mesh.get_entry(0, 1).age_ms, 250'000U), "age_ms");
 }
 
+/// Returns the status of the silent radio 2 on radio 1, which loses its storage. Only radio 0 has
+/// the track, and its first two samples after a restart are `offset_s` ahead.
+EntryStatus get_forwarded_status(int offset_s) {
+  TestMesh mesh(make_provisioning(3));
+  mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
+    sample.unix_time_s += mesh.get_time_s() >= 79 && mesh.get_time_s() < 81 ? offset_s : 0;
+    return sample;
+  };
+  mesh.run_until(75);
+  mesh.crash_radio(2);
+  mesh.run_until(78.5);
+  mesh.crash_radio(0);
+  mesh.boot_radio(0);
+  mesh.run_until(140);
+  mesh.crash_radio(1);
+  mesh.boot_radio(1, Bytes{});
+  mesh.run_until(400);
+  EXPECT_EQ(mesh.get_entry(1, 0).status, EntryStatus::live);
+  EXPECT_EQ(mesh.get_entry(0, 2).status, EntryStatus::recovered);
+  return mesh.get_entry(1, 2).status;
+}
+
+TEST(ExpectedFailureClockTest, StoredTrackIsForwardedAfterATimeErrorAtABoot) {
+  ASSERT_EQ(get_forwarded_status(0), EntryStatus::recovered);
+  const EntryStatus forwarded_status = get_forwarded_status(18);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(forwarded_status, EntryStatus::unknown), "forwarded_status");
+}
+
+/// Radios 0 and 1 stop at 105 s with a time that is 18 s ahead. Radios 2 and 3 correct the same
+/// error at `correction_s`. Returns the age of radio 1 on the restarted radio 0 at 255 s.
+std::uint32_t get_age_after_missed_correction_ms(int correction_s) {
+  TestMesh mesh(make_provisioning(4));
+  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+    add_time_error(mesh, radio, 18, radio < 2 ? 106 : correction_s);
+  }
+  mesh.run_until(105);
+  mesh.crash_radio(0);
+  mesh.crash_radio(1);
+  mesh.run_until(130);
+  mesh.boot_radio(0);
+  mesh.run_until(255);
+  EXPECT_EQ(mesh.get_entry(0, 2).status, EntryStatus::live);
+  EXPECT_EQ(mesh.get_entry(0, 1).status, EntryStatus::recovered);
+  return mesh.get_entry(0, 1).age_ms;
+}
+
+TEST(ExpectedFailureClockTest, StopAfterTheCorrectionOfANeighborUnderstatesNoAge) {
+  ASSERT_GE(get_age_after_missed_correction_ms(106), 150'000U);
+  const std::uint32_t age_ms = get_age_after_missed_correction_ms(75);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(age_ms, 150'000U), "age_ms");
+}
+
+TEST(ExpectedFailureClockTest, SlottedMapsOfFiveHopsAreLiveAMinuteAfterALeapCorrection) {
+  int late_run_count = 0;
+  // Only some runs are late. `correction_s` is also the seed, and covers a round's phases twice.
+  for (int correction_s = 300; correction_s < 330; ++correction_s) {
+    TestMesh mesh(make_provisioning(16), 700, correction_s);
+    mesh.settings.assign(flood_settings.begin(), flood_settings.end());
+    mesh.loss = 0.15;
+    for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+      add_time_error(mesh, radio, 18, correction_s);
+    }
+    mesh.run_until(correction_s);
+    ASSERT_EQ(mesh.count_entries_not_live(), 0) << "correction_s=" << correction_s;
+    // Frame loss alone causes short gaps, so a run is late only if no second in 45..60 s is live.
+    bool is_late = true;
+    mesh.run_until(correction_s + 44);
+    mesh.run_until(correction_s + 60,
+                   [&] { is_late = is_late && mesh.count_entries_not_live() > 0; });
+    late_run_count += is_late ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_run_count, 0), "late_run_count");
+}
+
 }  // namespace
 }  // namespace ridgeline::harness
