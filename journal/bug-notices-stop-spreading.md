@@ -32,7 +32,7 @@ their flags before the first fix (480 s, a transmit lead of 5 ms). Single number
 The first guess, that postponing by heard frames bounds the load, was wrong: long frames from afar are mostly destroyed, and so postpone nothing.
 Sending `first_raise_notice` in place of long notices did not help.
 
-A model, as tester, found that summaries used all the allowed energy in a 16.6-hour shift, so a raise waited 3 minutes. That is open; see `ExpectedFailureLongShiftTest`.
+A model, as tester, found that summaries used all the allowed energy in a 16.6-hour shift, so a raise waited 3 minutes. Repairs now have a burst of their own; see `LongShiftTest`.
 
 ## Cost, and what is open
 

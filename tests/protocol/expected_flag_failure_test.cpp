@@ -54,24 +54,6 @@ TEST_F(ExpectedFailureFlagTest, IsolatedRadioWithOldStorageShowsNoClearedFlag) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_emergency), "has_emergency");
 }
 
-TEST(ExpectedFailureLongShiftTest, EachRequestCrossesThreeHopsWithoutGnssWithin30Seconds) {
-  Provisioning provisioning = make_provisioning(4);
-  provisioning.budget.shift_s = 59'760;
-  TestMesh mesh(provisioning, 1700);
-  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
-    mesh.get_radio(radio).filter_sample = [](const GnssSample&) { return std::nullopt; };
-  }
-  mesh.run_until(1);
-  int late_count = 0;
-  for (int index = 0; index < 6; ++index) {
-    const bool is_raised = index % 2 == 0;
-    mesh.set_emergency(3, is_raised);
-    mesh.run_until(mesh.get_time_s() + 30);
-    late_count += mesh.get_entry(0, 3).has_emergency == is_raised ? 0 : 1;
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
-}
-
 TEST(ExpectedFailureMassFlagTest, SoleHolderPassesOn600FlagsWithin120Seconds) {
   const Provisioning provisioning = make_provisioning(602);
   TestMesh mesh(provisioning);

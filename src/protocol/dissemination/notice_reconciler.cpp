@@ -56,6 +56,20 @@ constexpr int max_deferral_count = 40;
 constexpr double spare_power_share = 0.25;
 constexpr LocalTimeUs max_energy_debt_us = 300 * microseconds_per_second;
 
+/// Repairs may use this burst at full power however little power is spare.
+constexpr double min_repair_burst_us = 500'000;
+
+double get_allowed_power_mw(const Context& context) {
+  return std::max(1e-3,
+                  spare_power_share * get_spare_power_mw(context.provisioning, context.settings));
+}
+
+LocalTimeUs get_max_repair_debt_us(const Context& context) {
+  const double energy_nj = min_repair_burst_us * get_transmit_power_mw(context.provisioning, 0);
+  return std::max(max_energy_debt_us,
+                  static_cast<LocalTimeUs>(energy_nj / get_allowed_power_mw(context)));
+}
+
 std::uint16_t salt_hash(std::uint64_t hash, std::uint64_t nonce) {
   return static_cast<std::uint16_t>(mix_bits(hash ^ nonce));
 }
@@ -357,7 +371,9 @@ void NoticeReconciler::handle_timeout(LocalTimeUs now_us) {
     schedule_repair(now_us, far_);
     return;
   }
-  const LocalTimeUs wait_us = std::max(energy_repaid_us_ - max_energy_debt_us - now_us,
+  const LocalTimeUs max_debt_us =
+      repair != nullptr ? get_max_repair_debt_us(context_) : max_energy_debt_us;
+  const LocalTimeUs wait_us = std::max(energy_repaid_us_ - max_debt_us - now_us,
                                        link_.draw_unslotted_wait_us(now_us, repair == nullptr));
   if (wait_us > 0) {
     (repair != nullptr ? repair->due_us : summary_us_) = now_us + wait_us;
@@ -403,12 +419,11 @@ void NoticeReconciler::handle_transmit_result(LocalTimeUs start_us, bool is_sent
 void NoticeReconciler::record_sent(const SentFrame& frame) {
   const Provisioning& provisioning = context_.provisioning;
   const LocalTimeUs airtime_us = get_airtime_us(provisioning.radio, frame.payload_bytes);
-  const double allowed_mw = spare_power_share * get_spare_power_mw(provisioning, context_.settings);
   const std::uint8_t power_index = frame.repair != nullptr ? frame.repair->power_index : 0;
   const double energy_nj =
       static_cast<double>(airtime_us) * get_transmit_power_mw(provisioning, power_index);
   energy_repaid_us_ = std::max(energy_repaid_us_, frame.start_us) +
-                      static_cast<LocalTimeUs>(energy_nj / std::max(allowed_mw, 1e-3));
+                      static_cast<LocalTimeUs>(energy_nj / get_allowed_power_mw(context_));
   deferral_count_ = 0;
   if (power_index == 0) {
     schedule_summary(frame.start_us);
