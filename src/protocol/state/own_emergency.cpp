@@ -141,7 +141,8 @@ void OwnEmergency::issue_notice(const Notice& previous, IncidentTimeS min_time_s
 }
 
 void OwnEmergency::set_durable_notice(const Notice& notice) {
-  if (notice != get_notice()) {
+  // `is_provisional_raise` may differ, because it is set only after the sync of its request.
+  if (notice.is_raised != request_.is_raised || notice.get_version() != request_.version) {
     // No request has this number.
     acknowledged_ = {UINT32_MAX, notice.is_raised, notice.get_version()};
   }
