@@ -105,6 +105,17 @@ for (const { viewport, minMapHeight } of LAYOUTS) {
   });
 }
 
+test(
+  "seven emergencies, a card and a row fit together at 375 x 553",
+  { todo: "the emergencies, the map and the card have priority over the list" },
+  async (context) => {
+    const entries = createCrewEntries(Array.from({ length: 7 }, (_, index) => 30 * index));
+    const { page } = await openMap(context, entries);
+    await page.tap('#emergencies [data-radio="180"]');
+    await assertRowCount(page, 1);
+  },
+);
+
 test("one tap zooms out", async (context) => {
   const map = await openMap(context, createCrewEntries());
   await map.page.tap('#people [data-radio="1"]');

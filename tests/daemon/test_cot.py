@@ -4,12 +4,13 @@ import contextlib
 import select
 import socket
 import struct
+import subprocess
 import time
 from collections.abc import Iterator
 from xml.etree import ElementTree
 
 import pytest
-from conftest import Incident, Radio, wait_until
+from conftest import PROGRAM, Incident, Radio, wait_until
 
 ALERT, PING = "b-a-o-tbl", "t-x-c-t"
 PONG = b"<event version='2.0' uid='takPong' type='t-x-c-t-r'/>"
@@ -93,6 +94,15 @@ def test_tak_server_does_not_repeat_an_alert(incident: Incident, listener: socke
     assert alert.find("detail/emergency").attrib["type"] not in repeated_types
 
 
+def read_alert_uid_and_kill(radio: Radio, listener: socket.socket) -> str:
+    """Raise the emergency of `radio`, kill its process, and return the uid of its alert."""
+    radio.send_request("/api/emergency", "PUT")
+    with listener.accept()[0] as connection:
+        uid = read_event(connection, ALERT).attrib["uid"]
+        radio.kill_process()
+    return uid
+
+
 def test_incidents_with_one_start_have_distinct_uids(
     incident: Incident, listener: socket.socket
 ) -> None:
@@ -104,10 +114,7 @@ def test_incidents_with_one_start_have_distinct_uids(
             f"{scenario}[origin]\nlatitude_deg = {latitude_deg}\nlongitude_deg = -121\n")
         radio = start_sender(incident, listener,
                              state_directory=incident.directory / f"state-{latitude_deg}")
-        radio.send_request("/api/emergency", "PUT")
-        with listener.accept()[0] as connection:
-            uids.add(read_event(connection, ALERT).get("uid"))
-            radio.kill_process()
+        uids.add(read_alert_uid_and_kill(radio, listener))
     assert len(uids) == 2
 
 
@@ -184,3 +191,23 @@ def test_restart_adds_no_second_alert(incident: Incident, listener: socket.socke
     with listener.accept()[0] as connection:
         if "unlocated" in read_event(connection, ALERT).get("uid"):
             raise SurplusEventError
+
+
+class DuplicateUidError(Exception):
+    """Events of two incidents have the same uid."""
+
+
+@pytest.mark.xfail(strict=True, raises=DuplicateUidError,
+                   reason="a uid omits the key, which may change during an incident")
+def test_incidents_that_differ_only_in_key_have_distinct_uids(
+    incident: Incident, listener: socket.socket
+) -> None:
+    uids = set()
+    for index in range(2):
+        key_path = incident.directory / f"key-{index}"
+        subprocess.run([PROGRAM, "keygen", key_path], check=True)
+        radio = start_sender(incident, listener, key_file=key_path,
+                             state_directory=incident.directory / f"state-key-{index}")
+        uids.add(read_alert_uid_and_kill(radio, listener))
+    if len(uids) != 2:
+        raise DuplicateUidError(f"uids={uids}, expected 2 distinct values")
