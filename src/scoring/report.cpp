@@ -7,7 +7,6 @@
 #include <string_view>
 
 #include "scoring/budget_checks.hpp"
-#include "scoring/connectivity.hpp"
 
 namespace ridgeline {
 namespace {
@@ -184,15 +183,13 @@ void fill_traffic(Report& report, const ScoringSetup& setup, const Tally& tally,
 }
 
 Visibility build_visibility(const Tally& tally) {
-  constexpr double max_cut_off_share = 0.1;
   Visibility visibility;
   LiveCount total;
   for (std::size_t radio = 0; radio < tally.people.size(); ++radio) {
     const PersonTally& person = tally.people[radio];
     const LiveCount& count = person.on_all_maps;
     total.add_entries(count.scored_count, count.live_count);
-    if (person.longest_cut_off_s > settling_s ||
-        person.cut_off_second_count > max_cut_off_share * person.second_count) {
+    if (person.is_cut_off) {
       visibility.cut_off_people.push_back(
           {static_cast<RadioId>(radio), get_live_share(count), person.longest_cut_off_s});
     }

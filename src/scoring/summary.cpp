@@ -52,9 +52,9 @@ std::string format_visibility(const Report& report) {
         report.get_name(flag.radio), flag.raised_s, flag.worst_delay_s, flag.late_map_count);
   }
   for (std::size_t index = 0; index < std::min(people.size(), max_listed_person_count); ++index) {
-    text += fmt::format("  CUT OFF: {}, live {}, for up to {} s\n",
-                        report.get_name(people[index].radio),
-                        format_share(people[index].live_share), people[index].longest_cut_off_s);
+    const auto& [radio, share, longest_s] = people[index];
+    text += fmt::format("  CUT OFF: {}, live {}{}\n", report.get_name(radio), format_share(share),
+                        longest_s > 0 ? fmt::format(", for up to {} s", longest_s) : "");
   }
   if (people.size() > max_listed_person_count) {
     text +=

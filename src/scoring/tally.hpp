@@ -74,6 +74,8 @@ struct PersonTally {
   IncidentTimeS second_count = 0;
   IncidentTimeS cut_off_second_count = 0;
   IncidentTimeS longest_cut_off_s = 0;
+  /// The verdict on the whole run.
+  bool is_cut_off = false;
 };
 
 struct RadioTally {

@@ -23,11 +23,13 @@ void VisibilityTracker::add_view(const ObserverView& view) {
       set_bit(map.missing_people, subject);
     }
   }
+  map.total.missing_counts.resize(person_count);
+  map.total.add_view(map.missing_people);
 }
 
-void VisibilityTracker::ViewCounts::add_map(const Map& map) {
+void VisibilityTracker::ViewCounts::add_view(const RadioSet& missing_people) {
   ++view_count;
-  visit_set_bits(map.missing_people, [&](std::size_t subject) { ++missing_counts[subject]; });
+  visit_set_bits(missing_people, [&](std::size_t subject) { ++missing_counts[subject]; });
 }
 
 void VisibilityTracker::end_second() {
@@ -49,9 +51,9 @@ void VisibilityTracker::end_second() {
   std::uint32_t stopped_count = 0;
   for (RadioId observer = 0; observer < world_.get_radio_count(); ++observer) {
     if (maps_[observer].has_view) {
-      all.add_map(maps_[observer]);
+      all.add_view(maps_[observer].missing_people);
       if (!is_missing_at_post(observer)) {
-        voters.add_map(maps_[observer]);
+        voters.add_view(maps_[observer].missing_people);
       }
     } else if (world_.setup.has_map_reader(observer) && is_stopped(observer)) {
       ++stopped_count;
@@ -79,6 +81,35 @@ void VisibilityTracker::end_second() {
   for (Map& map : maps_) {
     map.has_view = false;
   }
+}
+
+std::vector<PersonTally> VisibilityTracker::get_tally() const {
+  constexpr double max_gap_share = 0.1;
+  std::vector<PersonTally> people = people_;
+  for (PersonTally& person : people) {
+    person.is_cut_off = person.longest_cut_off_s > settling_s ||
+                        person.cut_off_second_count > max_gap_share * person.second_count;
+  }
+  // The maps of those people lack everyone else, so they do not count against the others.
+  std::vector<LiveCount> on_other_maps(people.size());
+  for (std::size_t observer = 0; observer < maps_.size(); ++observer) {
+    if (observer < people.size() && people[observer].is_cut_off) {
+      continue;
+    }
+    const ViewCounts& total = maps_[observer].total;
+    for (std::size_t subject = 0; subject < total.missing_counts.size(); ++subject) {
+      if (subject != observer) {
+        on_other_maps[subject].add_entries(total.view_count,
+                                           total.view_count - total.missing_counts[subject]);
+      }
+    }
+  }
+  for (std::size_t subject = 0; subject < people.size(); ++subject) {
+    const auto [entry_count, live_count] = on_other_maps[subject];
+    people[subject].is_cut_off |= static_cast<double>(entry_count - live_count) >
+                                  max_gap_share * static_cast<double>(entry_count);
+  }
+  return people;
 }
 
 }  // namespace ridgeline

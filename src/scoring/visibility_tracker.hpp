@@ -19,22 +19,24 @@ class VisibilityTracker {
   void add_view(const ObserverView& view);
   void end_second();
   /// Indexed by radio, without repeaters.
-  [[nodiscard]] const std::vector<PersonTally>& get_tally() const { return people_; }
+  [[nodiscard]] std::vector<PersonTally> get_tally() const;
 
  private:
-  struct Map {
-    bool has_view = false;
-    /// The other people that this second's view does not show as live.
-    RadioSet missing_people;
-  };
-
-  /// Sums over some of this second's views.
+  /// Sums over some views.
   struct ViewCounts {
     std::uint32_t view_count = 0;
     /// By person.
     std::vector<std::uint32_t> missing_counts;
 
-    void add_map(const Map& map);
+    void add_view(const RadioSet& missing_people);
+  };
+
+  struct Map {
+    bool has_view = false;
+    /// The other people that this second's view does not show as live.
+    RadioSet missing_people;
+    /// All views of this map so far.
+    ViewCounts total;
   };
 
   const World& world_;

@@ -4,7 +4,11 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { pathToFileURL } from "node:url";
 import { decodeFrame } from "../../web/report/replay_frame.js";
-import { describeIsolatedPeople, selectVerdict } from "../../web/report/verdict.js";
+import {
+  describeEveryone,
+  describeIsolatedPeople,
+  selectVerdict,
+} from "../../web/report/verdict.js";
 import {
   PHONE,
   createPage,
@@ -219,6 +223,12 @@ test("the verdict names the least connected people first", () => {
     );
   assert.deepEqual(describe([0.25, 0.5, 0]), ["Least connected: Scout (0%), Lookout (50%)."]);
   assert.deepEqual(describe([0.5, 0.5, 0.5]), []);
+});
+
+test("a person whom a minority of the maps lacks is named with the live share", () => {
+  const people = [{ name: "Scout", live_share: 0.6, longest_cut_off_s: 0 }];
+  const everyone = { ...report.everyone, cut_off_people: people };
+  assert.match(describeEveryone({ everyone }).at(-1), /^Cut off: Scout \(live 60(\.0+)?% /);
 });
 
 test("the verdict passes only a measured, connected run that meets every target", () => {

@@ -27,6 +27,35 @@ TEST(VisibilityTest, NamesACutOffPairAndOnlyTheFlagThatMissedSomeMaps) {
                                      "29.*CUT OFF: Radio 0, live 3.44%.*Promises"));
 }
 
+/// Returns the report of a run in which the first `missing_map_count` of 20 other maps lack
+/// radio 20.
+Report score_partly_missing_person(RadioId missing_map_count) {
+  ScriptedIncident incident(21);
+  incident.run_until(200, [&](RadioId observer, RadioId subject, MapEntry& entry) {
+    entry = subject == 20 && observer < missing_map_count ? MapEntry{} : entry;
+  });
+  return incident.get_report();
+}
+
+TEST(VisibilityTest, NamesAPersonWhoIsMissingFromMoreThanATenthOfTheMaps) {
+  EXPECT_THAT(score_partly_missing_person(2).everyone.cut_off_people, testing::IsEmpty());
+  EXPECT_THAT(score_partly_missing_person(3).everyone.cut_off_people,
+              testing::ElementsAre(testing::Field(&CutOffPerson::radio, 20)));
+  EXPECT_THAT(format_summary(score_partly_missing_person(8)),
+              testing::HasSubstr("CUT OFF: Radio 20, live 60.00%\n"));
+}
+
+TEST(VisibilityTest, MapsOfAnIslandDoNotCountAgainstTheOtherPeople) {
+  ScriptedIncident incident(10);
+  incident.has_link = [](RadioId first, RadioId second) { return (first < 3) == (second < 3); };
+  incident.run_until(200, [&](RadioId observer, RadioId subject, MapEntry& entry) {
+    entry = incident.has_link(observer, subject) ? entry : MapEntry{};
+  });
+  EXPECT_THAT(incident.get_report().everyone.cut_off_people,
+              testing::AllOf(testing::SizeIs(3),
+                             testing::Each(testing::Field(&CutOffPerson::radio, testing::Lt(3)))));
+}
+
 TEST(VisibilityTest, FlagThatAMapKeptFromAnEarlierRaiseIsNotADelivery) {
   ScriptedIncident incident(3);
   const auto edit_entry = [&](RadioId observer, RadioId subject, MapEntry& entry) {

@@ -46,17 +46,14 @@ TEST(CommandPost, GroupsTheRosterAndChangesNoOtherFigure) {
   EXPECT_EQ(divisions.at(1).at("crews").at(0).at("name"), "Crew 2");
   scenario.command_post.reset();
   auto expected = simulate_to_json(scenario);
-  // The partition isolates radio 0. As the command post it is the reference, so the others are cut
-  // off.
-  const auto take_cut_off_radios = [](nlohmann::ordered_json& document) {
-    std::vector<int> radios;
-    for (const auto& person : std::exchange(document["everyone"]["cut_off_people"], nullptr)) {
-      radios.push_back(person.at("radio"));
-    }
-    return radios;
-  };
-  EXPECT_THAT(take_cut_off_radios(report), testing::UnorderedElementsAre(1, 2, 3));
-  EXPECT_THAT(take_cut_off_radios(expected), testing::UnorderedElementsAre(0, 1, 2, 3));
+  // The partition isolates radio 0. As the command post it is the reference, so only the others are
+  // cut off.
+  auto& expected_people = expected["everyone"]["cut_off_people"];
+  const auto post = std::find_if(expected_people.begin(), expected_people.end(),
+                                 [](const auto& person) { return person.at("radio") == 0; });
+  ASSERT_NE(post, expected_people.end());
+  expected_people.erase(post);
+  EXPECT_EQ(expected_people.size(), 3U);
   EXPECT_EQ(report.dump(), expected.dump());
 }
 

@@ -32,11 +32,15 @@ function getConnectedShare(report, scoredShare = report.scored_share) {
 }
 
 /** @param {Report} report */
-function describeEveryone({ everyone }) {
+export function describeEveryone({ everyone }) {
   const { live_share: liveShare, cut_off_people: people, undelivered_flags: flags } = everyone;
   const names = people
     .slice(0, MAX_LISTED_CUT_OFF_COUNT)
-    .map((person) => `${person.name} (up to ${formatExactDuration(person.longest_cut_off_s)})`);
+    .map(({ name, live_share: share, longest_cut_off_s: longestS }) =>
+      longestS > 0
+        ? `${name} (up to ${formatExactDuration(longestS)})`
+        : `${name} (live ${formatShare(share)} of the time)`,
+    );
   if (people.length > names.length) names.push(`and ${people.length - names.length} more`);
   return [
     liveShare !== null &&
