@@ -8,5 +8,8 @@
 - **Test:** `GridFile.RefusesATrackFarFromAnyDataAndMarksFilledCells`.
 - **Follow-up:** Another model found that a mosaic without a no-data value still gave 0 m. The reader now assigns one in
   memory (`AGapHasNoDataAndTheFileStaysUnchanged`).
-- **Open:** A third model found that a gap in a nested mosaic is still 0 m, because GDAL opens the inner one itself
-  (`ExpectedFailureMosaicTest`). So is one between 8-bit tiles, where marking it refused a valid 255 m.
+- **Follow-up:** A third model found that a gap was still 0 m in a nested mosaic, because GDAL opens the inner one itself, and
+  between 8-bit tiles, which have no unused value. The same held for `gdalwarp -of VRT`, and an inner gap overwrote other tiles.
+  The reader now opens a copy of each VRT in memory, with floating-point cells and NaN for gaps
+  (`AGapOfANestedMosaicHasNoData` and the three tests after it).
+- **Cost:** A mosaic's external overviews (`.vrt.ovr`) are not used, and scaled integer cells are no longer rounded.

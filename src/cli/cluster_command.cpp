@@ -15,7 +15,6 @@
 #include "daemon/cot_sender.hpp"
 #include "daemon/key_file.hpp"
 #include "scenario/input_error.hpp"
-#include "scenario/text_file.hpp"
 #include "simulator/scoring_inputs.hpp"
 
 namespace ridgeline {
@@ -73,15 +72,11 @@ bool launch_host(ClusterOptions options, const Scenario& scenario, Deployment de
   }
   deployment.key = read_key_file(host.key_path);
   launch.radio_command = make_command("radio", host);
-  // A radio that restarts must not see later edits of the scenario, or of the incident files from
-  // which the default origin is derived.
-  const fs::path copy_path = get_record_directory(launch.work_directory) / "scenario.copy";
-  fs::create_directories(copy_path.parent_path());
-  write_text_file(copy_path,
-                  [&](std::ostream& stream) { stream << open_input_file(scenario.path).rdbuf(); });
+  // A radio that restarts must not see later edits of the scenario, of its grid, or of the incident
+  // files from which the default origin is derived.
   launch.radio_command.insert(
       launch.radio_command.end(),
-      {"--scenario-copy", copy_path.string(),
+      {"--scenario-copy", get_scenario_copy_path(launch.work_directory).string(),
        fmt::format("--set=origin.latitude_deg={}", scenario.origin.latitude_deg),
        fmt::format("--set=origin.longitude_deg={}", scenario.origin.longitude_deg)});
   launch.medium_command = make_command("medium", host);

@@ -7,19 +7,18 @@ namespace ridgeline {
 std::vector<std::string> ScenarioOptions::get_overrides() const {
   std::vector<std::string> overrides = assignments;
   if (seed) {
-    overrides.push_back("seed=" + *seed);
+    overrides.push_back(fmt::format("seed={}", *seed));
   }
   if (duration_s) {
-    overrides.push_back("duration_s=" + *duration_s);
+    overrides.push_back(fmt::format("duration_s={}", *duration_s));
   }
   return overrides;
 }
 
 void add_scenario_options(CLI::App& command, ScenarioOptions& options) {
   command.add_option("SCENARIO", options.path, "Scenario file (TOML)")->required();
-  command.add_option("--seed", options.seed, "Replace the scenario's seed")->type_name("N");
-  command.add_option("--duration-s", options.duration_s, "Replace the scenario's duration_s")
-      ->type_name("N");
+  command.add_option("--seed", options.seed, "Replace the scenario's seed");
+  command.add_option("--duration-s", options.duration_s, "Replace the scenario's duration_s");
   command
       .add_option("--set", options.assignments,
                   "Replace a scenario key, as in channel.loss=0.3; may be repeated")

@@ -14,8 +14,8 @@ namespace ridgeline {
 /// The arguments `SCENARIO`, `--seed`, `--duration-s` and `--set`.
 struct ScenarioOptions {
   std::filesystem::path path;
-  std::optional<std::string> seed;
-  std::optional<std::string> duration_s;
+  std::optional<std::uint64_t> seed;
+  std::optional<std::uint64_t> duration_s;
   std::vector<std::string> assignments;
 
   /// Returns the `overrides` argument of `load_scenario`.

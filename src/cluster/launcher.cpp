@@ -20,6 +20,7 @@
 #include "cluster/run_history.hpp"
 #include "cluster/view_poller.hpp"
 #include "scenario/input_error.hpp"
+#include "scenario/scenario_copy.hpp"
 #include "scenario/text_file.hpp"
 
 namespace ridgeline {
@@ -32,6 +33,8 @@ constexpr int pipe_capacity_bytes = 1 << 20;
 constexpr int interrupt_check_period_ms = 100;
 /// The medium's exit status for an `InputError`.
 constexpr int bad_input_status = 2;
+/// Older records lack `RunSettings`, against which a rejoin is checked.
+constexpr int min_rejoin_record_version = 5;
 
 FileDescriptor lock_directory(const fs::path& directory) {
   FileDescriptor lock = open_file(directory, O_RDONLY | O_DIRECTORY);
@@ -73,7 +76,7 @@ EarlierRun find_earlier_run(const Deployment& deployment, const fs::path& work_d
         work_directory.string()));
   }
   if (const int version = find_oldest_record_version(get_record_directory(work_directory));
-      version != record_version) {
+      version < min_rejoin_record_version) {
     throw InputError(fmt::format(
         "{} holds a run of an earlier release (record version {}), which cannot be continued: name "
         "another --work-directory, or add --score-only to score it",
@@ -339,6 +342,10 @@ fs::path get_record_directory(const fs::path& work_directory) { return work_dire
 
 fs::path get_roster_path(const fs::path& work_directory) { return work_directory / "roster.csv"; }
 
+fs::path get_scenario_copy_path(const fs::path& work_directory) {
+  return get_record_directory(work_directory) / "scenario.copy";
+}
+
 std::vector<fs::path> list_run_directories(const fs::path& work_directory) {
   return {get_record_directory(work_directory), work_directory / "state",
           work_directory / "snapshots"};
@@ -353,6 +360,7 @@ bool run_host(const Scenario& scenario, const Deployment& deployment,
   fs::create_directories(settings.work_directory / "logs");
   const FileDescriptor lock = lock_directory(settings.work_directory);
   EarlierRun earlier_run = find_earlier_run(deployment, settings.work_directory);
+  write_scenario_copy(scenario, get_scenario_copy_path(settings.work_directory));
   const std::string file_name = make_record_file_name(deployment.host_index);
   DurableFile record_file(record_directory / file_name);
   std::optional<RecordReplicator> replicator;

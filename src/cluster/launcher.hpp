@@ -28,6 +28,7 @@ struct LaunchSettings {
 
 std::filesystem::path get_record_directory(const std::filesystem::path& work_directory);
 std::filesystem::path get_roster_path(const std::filesystem::path& work_directory);
+std::filesystem::path get_scenario_copy_path(const std::filesystem::path& work_directory);
 /// Returns the subdirectories in which a run creates, replaces or deletes files.
 std::vector<std::filesystem::path> list_run_directories(
     const std::filesystem::path& work_directory);

@@ -16,8 +16,9 @@
 namespace ridgeline {
 namespace {
 
-/// Version 4 lacks `RunSettings`. Version 3 also has other scenario defaults. Version 2 also lacks
-/// one counter, and each host recorded only its own radios' frames.
+/// Version 5 lacks flag versions. Version 4 also lacks `RunSettings`. Version 3 also has other
+/// scenario defaults. Version 2 also lacks one counter, and each host recorded only its own radios'
+/// frames.
 constexpr std::uint8_t min_record_version = 2;
 /// Above the size of any `ViewBatch`. A larger length is the result of a torn write.
 constexpr std::uint32_t max_block_bytes = 1U << 30U;
@@ -75,7 +76,8 @@ bool starts_with_intact_block(std::span<const std::uint8_t> bytes) {
          compute_checksum(body.first(size)) == checksum;
 }
 
-/// Inserts the counter of `TransportDrop::unconfirmed_peer_frame` into a version 2 `HostSecond`.
+/// Inserts the counter of `TransportDrop::unconfirmed_peer_frame` into a version 2 `HostSecond`,
+/// and appends `has_flag_versions` to a `ViewBatch` before version 6.
 void upgrade_body(std::vector<std::uint8_t>& body) {
   constexpr std::size_t host_second_index = 8;
   static_assert(std::is_same_v<std::variant_alternative_t<host_second_index, Record>, HostSecond>);
@@ -83,6 +85,11 @@ void upgrade_body(std::vector<std::uint8_t>& body) {
   constexpr std::ptrdiff_t trailing_bytes = 4 * sizeof(LatencyHistogram::counts);
   if (std::ssize(body) > trailing_bytes && body[0] == 2 && body[1] == host_second_index) {
     body.insert(body.end() - trailing_bytes, sizeof(std::uint64_t), 0);
+  }
+  constexpr std::size_t view_batch_index = 9;
+  static_assert(std::is_same_v<std::variant_alternative_t<view_batch_index, Record>, ViewBatch>);
+  if (body.size() > 1 && body[0] < 6 && body[1] == view_batch_index) {
+    body.push_back(0);
   }
 }
 

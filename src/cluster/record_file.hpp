@@ -16,7 +16,7 @@ namespace ridgeline {
 
 /// The version that is written. It also identifies the scenario defaults of a run; see
 /// recorded_scenario.hpp.
-inline constexpr std::uint8_t record_version = 5;
+inline constexpr std::uint8_t record_version = 6;
 
 using RecordSink = std::function<void(Record)>;
 

@@ -116,7 +116,9 @@ struct ViewBatch {
   IncidentTimeS time_s = 0;
   std::uint32_t view_count = 0;
   std::vector<std::uint8_t> compressed_views;
-  auto get_fields() { return std::tie(time_s, view_count, compressed_views); }
+  /// False before record version 6.
+  bool has_flag_versions = true;
+  auto get_fields() { return std::tie(time_s, view_count, compressed_views, has_flag_versions); }
 };
 
 enum class ProcessRole : std::uint8_t { radio, medium, launcher };

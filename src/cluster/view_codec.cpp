@@ -23,9 +23,12 @@ auto get_shared_fields(Entry& entry) {
                   entry.motion.is_aboard, entry.status, entry.has_emergency);
 }
 
-/// The shared fields, the age and the radius.
-constexpr std::size_t entry_word_count =
-    std::tuple_size_v<decltype(get_shared_fields(std::declval<MapEntry&>()))> + 2;
+/// An entry has the shared fields, the age, the radius and two words of flag version.
+constexpr std::size_t count_view_words(std::size_t radio_count, bool has_flag_versions) {
+  constexpr std::size_t shared_word_count =
+      std::tuple_size_v<decltype(get_shared_fields(std::declval<MapEntry&>()))>;
+  return header_word_count + radio_count * (shared_word_count + (has_flag_versions ? 4 : 2));
+}
 
 /// Returns what has been added to the age of an entry since the start of the view's second.
 Word get_age_offset_ms(const ServedView& view, const MapEntry& entry) {
@@ -33,12 +36,12 @@ Word get_age_offset_ms(const ServedView& view, const MapEntry& entry) {
   return entry.status == EntryStatus::unknown ? 0 : offset_us / 1000;
 }
 
-/// Layout: each view's header; by subject and view, the shared fields and the age; by view and
-/// subject, the radius minus that in the preceding view.
+/// Layout: each view's header; by subject and view, the shared fields, the flag version and the
+/// age; by view and subject, the radius minus that in the preceding view.
 std::vector<Word> convert_to_words(std::span<const ServedView> views) {
   const std::size_t radio_count = views.empty() ? 0 : views.front().entries.size();
   std::vector<Word> words;
-  words.reserve(views.size() * (header_word_count + radio_count * entry_word_count));
+  words.reserve(views.size() * count_view_words(radio_count, true));
   for (const ServedView& view : views) {
     words.insert(words.end(),
                  {view.observer, static_cast<Word>(view.time_us % microseconds_per_second),
@@ -49,6 +52,8 @@ std::vector<Word> convert_to_words(std::span<const ServedView> views) {
       const MapEntry& entry = view.entries[subject];
       std::apply([&](auto... fields) { (words.push_back(static_cast<Word>(fields)), ...); },
                  get_shared_fields(entry));
+      words.insert(words.end(), {static_cast<Word>(entry.flag_version),
+                                 static_cast<Word>(entry.flag_version >> 32U)});
       words.push_back(entry.age_ms - get_age_offset_ms(view, entry));
     }
   }
@@ -79,6 +84,10 @@ std::vector<ServedView> convert_to_views(const std::vector<Word>& words, const V
     for (ServedView& view : views) {
       MapEntry& entry = view.entries[subject];
       std::apply([&](auto&... fields) { (read_field(fields), ...); }, get_shared_fields(entry));
+      if (batch.has_flag_versions) {
+        entry.flag_version = *word++;
+        entry.flag_version |= std::uint64_t{*word++} << 32U;
+      }
       entry.age_ms = *word++ + get_age_offset_ms(view, entry);
     }
   }
@@ -107,7 +116,8 @@ ViewBatch compress_views(IncidentTimeS time_s, std::span<const ServedView> views
 }
 
 std::vector<ServedView> decompress_views(const ViewBatch& batch, std::size_t radio_count) {
-  std::vector<Word> words(batch.view_count * (header_word_count + radio_count * entry_word_count));
+  std::vector<Word> words(batch.view_count *
+                          count_view_words(radio_count, batch.has_flag_versions));
   uLongf size = words.size() * sizeof(Word);
   if (uncompress(reinterpret_cast<Bytef*>(words.data()), &size, batch.compressed_views.data(),
                  batch.compressed_views.size()) != Z_OK ||

@@ -25,7 +25,7 @@ std::optional<ServedView> request_view(const RadioSecond& radio, HostTimeUs orig
   httplib::Client client("127.0.0.1", radio.http_port);
   client.set_connection_timeout(std::chrono::seconds(1));
   client.set_read_timeout(std::chrono::seconds(1));
-  const httplib::Result response = client.Get("/api/view.bin");
+  const httplib::Result response = client.Get("/api/view.bin?version=2");
   std::optional<ViewSnapshot> view = response ? decode_view_snapshot(response->body) : std::nullopt;
   if (!view || view->observer != radio.radio_id || view->entries.size() != radio_count) {
     return std::nullopt;

@@ -203,7 +203,9 @@ void HttpServer::handle_request(const httplib::Request& request, httplib::Respon
 void HttpServer::serve_resource(const httplib::Request& request, httplib::Response& response) {
   const std::string& path = request.path;
   if (path == "/api/view.bin") {
-    set_body(response, encode_view_snapshot(radio_.get_view()), "application/octet-stream");
+    const std::uint8_t version = request.get_param_value("version") == "2" ? 2 : 1;
+    set_body(response, encode_view_snapshot(radio_.get_view(), version),
+             "application/octet-stream");
   } else if (path == "/api/view") {
     set_body(response, format_view_json(incident_, radio_.get_view()), json_type);
   } else if (path == "/api/view.geojson") {

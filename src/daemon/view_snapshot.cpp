@@ -8,8 +8,10 @@
 namespace ridgeline {
 namespace {
 
-/// "RLV" and the format version.
-constexpr std::uint32_t format_magic = 0x01'56'4C'52;
+/// Returns "RLV" and the format version.
+constexpr std::uint32_t get_format_magic(std::uint32_t version) {
+  return version << 24U | 0x56'4C'52U;
+}
 
 /// Calls `visit` with each header field in wire order.
 template <typename View, typename Visitor>
@@ -19,22 +21,25 @@ void visit_header_fields(View& view, const Visitor& visit) {
 }
 
 template <typename Entry, typename Visitor>
-void visit_entry_fields(Entry& entry, const Visitor& visit) {
+void visit_entry_fields(Entry& entry, std::uint8_t version, const Visitor& visit) {
   visit(entry.fix_time_s, entry.fix_position.east_cm, entry.fix_position.north_cm,
         entry.estimate.east_cm, entry.estimate.north_cm, entry.estimate_time_s, entry.radius_cm,
         entry.age_ms, entry.motion.speed_ceiling_cmps, entry.motion.foot_limit_s,
         entry.motion.is_aboard, entry.status, entry.has_emergency);
+  if (version >= 2) {
+    visit(entry.flag_version);
+  }
 }
 
 }  // namespace
 
-std::string encode_view_snapshot(const ViewSnapshot& view) {
+std::string encode_view_snapshot(const ViewSnapshot& view, std::uint8_t version) {
   FieldWriter writer;
   const auto write_fields = [&](auto... fields) { (writer.write(fields), ...); };
-  write_fields(format_magic, static_cast<std::uint16_t>(view.entries.size()));
+  write_fields(get_format_magic(version), static_cast<std::uint16_t>(view.entries.size()));
   visit_header_fields(view, write_fields);
   for (const MapEntry& entry : view.entries) {
-    visit_entry_fields(entry, write_fields);
+    visit_entry_fields(entry, version, write_fields);
   }
   const std::vector<std::uint8_t> bytes = writer.take_bytes();
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
@@ -46,14 +51,14 @@ std::optional<ViewSnapshot> decode_view_snapshot(std::string_view bytes) {
   std::uint32_t magic = 0;
   std::uint16_t entry_count = 0;
   read_fields(magic, entry_count);
-  if (magic != format_magic || entry_count > max_radio_count) {
+  if (magic != get_format_magic(newest_view_version) || entry_count > max_radio_count) {
     return std::nullopt;
   }
   ViewSnapshot view;
   visit_header_fields(view, read_fields);
   view.entries.resize(entry_count);
   for (MapEntry& entry : view.entries) {
-    visit_entry_fields(entry, read_fields);
+    visit_entry_fields(entry, newest_view_version, read_fields);
     if (entry.status > EntryStatus::recovered) {
       return std::nullopt;
     }

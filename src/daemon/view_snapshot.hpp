@@ -37,10 +37,14 @@ struct ViewSnapshot {
   std::map<std::size_t, Position> withheld_positions{};
 };
 
-/// Returns the body of `/api/view.bin`: a magic number with the format version, the entry count,
-/// the header fields and the entries, each field little-endian and in declaration order.
-std::string encode_view_snapshot(const ViewSnapshot& view);
-/// Returns `nullopt` unless `bytes` is one complete snapshot of this format version.
+/// The entries of version 1 lack `flag_version`.
+inline constexpr std::uint8_t newest_view_version = 2;
+
+/// Returns the body of `/api/view.bin`: "RLV" and the byte `version`, the entry count, the header
+/// fields and the entries, each field little-endian and in declaration order.
+std::string encode_view_snapshot(const ViewSnapshot& view,
+                                 std::uint8_t version = newest_view_version);
+/// Returns `nullopt` unless `bytes` is one complete snapshot of `newest_view_version`.
 std::optional<ViewSnapshot> decode_view_snapshot(std::string_view bytes);
 
 }  // namespace ridgeline

@@ -3,6 +3,7 @@
 #include <cpl_conv.h>
 #include <cpl_vsi.h>
 #include <fmt/format.h>
+#include <gdal_priv.h>
 
 #include <algorithm>
 #include <array>
@@ -10,7 +11,9 @@
 #include <iomanip>
 #include <limits>
 #include <map>
+#include <utility>
 
+#include "geodata_reader/gdal_error.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/text_file.hpp"
 
@@ -120,6 +123,41 @@ std::string normalize_grid(std::string_view text) {
   return normalized + '\n';
 }
 
+/// `path` may be a member of an archive.
+std::string read_grid_text(const std::filesystem::path& path) {
+  GByte* bytes = nullptr;
+  vsi_l_offset size = 0;
+  if (VSIIngestFile(nullptr, path.c_str(), &bytes, &size, max_file_size_mib << 20U) == 0) {
+    throw_gdal_error(
+        fmt::format("cannot read an ESRI ASCII grid of up to {} MiB", max_file_size_mib));
+  }
+  std::string text(bytes, bytes + size);
+  VSIFree(bytes);
+  remove_byte_order_mark(text);
+  return text;
+}
+
+GDALDriver& get_ascii_driver() { return *GetGDALDriverManager()->GetDriverByName("AAIGrid"); }
+
+decltype(GDALDriver::pfnOpen) open_unvalidated = nullptr;
+
+GDALDataset* open_validated(GDALOpenInfo* tile) try {
+  if (get_ascii_driver().pfnIdentify(tile) == 0) {
+    return nullptr;
+  }
+  GDALOpenInfo copy(stage_ascii_grid(tile->pszFilename).c_str(), tile->nOpenFlags);
+  GDALDataset* dataset = open_unvalidated(&copy);
+  // An open file keeps its content.
+  VSIRmdirRecursive("/vsimem/ascii");
+  if (dataset != nullptr) {
+    dataset->SetDescription(tile->pszFilename);
+  }
+  return dataset;
+} catch (const InputError& error) {
+  CPLError(CE_Failure, CPLE_AppDefined, "%s: %s", tile->pszFilename, error.what());
+  return nullptr;
+}
+
 }  // namespace
 
 bool is_ascii_grid(const std::filesystem::path& path) {
@@ -131,23 +169,27 @@ bool is_ascii_grid(const std::filesystem::path& path) {
 }
 
 std::string stage_ascii_grid(const std::filesystem::path& path) {
-  const std::string text = normalize_grid(read_text_file(path, max_file_size_mib));
-  std::string name = "/vsimem/grid.asc";
+  const std::string text = normalize_grid(read_grid_text(path));
+  std::string name = "/vsimem/ascii/grid.asc";
   VSILFILE* file = VSIFOpenL(name.c_str(), "wb");
   VSIFWriteL(text.data(), text.size(), 1, file);
   VSIFCloseL(file);
   for (const auto& [sidecar_path, copy_name] :
-       {std::pair{std::filesystem::path(path).replace_extension(".prj"), "/vsimem/grid.prj"},
-        {std::filesystem::path(path).replace_extension(".PRJ"), "/vsimem/grid.prj"},
-        {path.string() + ".aux.xml", "/vsimem/grid.asc.aux.xml"}}) {
-    if (std::filesystem::exists(sidecar_path) &&
-        CPLCopyFile(copy_name, sidecar_path.c_str()) != 0) {
+       {std::pair{std::filesystem::path(path).replace_extension(".prj"), "/vsimem/ascii/grid.prj"},
+        {std::filesystem::path(path).replace_extension(".PRJ"), "/vsimem/ascii/grid.prj"},
+        {path.string() + ".aux.xml", "/vsimem/ascii/grid.asc.aux.xml"}}) {
+    if (VSIStatBufL status; VSIStatL(sidecar_path.c_str(), &status) == 0 &&
+                            CPLCopyFile(copy_name, sidecar_path.c_str()) != 0) {
       throw InputError(fmt::format("cannot read {}", sidecar_path.string()));
     }
   }
   // The driver would otherwise choose integers or floats by a heuristic.
   CPLSetConfigOption("AAIGRID_DATATYPE", "Float64");
   return name;
+}
+
+void validate_ascii_tiles() {
+  open_unvalidated = std::exchange(get_ascii_driver().pfnOpen, open_validated);
 }
 
 }  // namespace ridgeline

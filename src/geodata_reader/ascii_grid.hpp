@@ -14,4 +14,8 @@ bool is_ascii_grid(const std::filesystem::path& path);
 /// first cell, and the format's default `NODATA_value`.
 std::string stage_ascii_grid(const std::filesystem::path& path);
 
+/// Makes GDAL's driver stage each ESRI ASCII grid that it opens from now on, and fail for an
+/// invalid one. A mosaic opens only the tiles whose cells are read.
+void validate_ascii_tiles();
+
 }  // namespace ridgeline

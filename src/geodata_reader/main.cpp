@@ -4,6 +4,7 @@
 
 #include <cstdlib>
 #include <exception>
+#include <iostream>
 
 #include "geodata_reader/file_filter.hpp"
 #include "geodata_reader/network_filter.hpp"
@@ -23,7 +24,7 @@ int run_command(std::string_view command, const std::vector<std::string>& argume
     const SourceRaster source(*request);
     const GridResponse response = place_grid(source, *request);
     fmt::print("{}", format_opened_paths());
-    return write_grid_response(response, stdout) ? EXIT_SUCCESS : EXIT_FAILURE;
+    return write_grid_response(response, std::cout) ? EXIT_SUCCESS : EXIT_FAILURE;
   }
   if (const auto request = parse_feature_request(arguments);
       request && command == features_command) {

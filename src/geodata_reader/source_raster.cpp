@@ -22,9 +22,21 @@ constexpr double max_seabed_slope = 3;
 constexpr double max_elevation_m = 9000;
 constexpr std::string_view unit_remedy = R"(set terrain.elevation_unit to "m", "ft" or "us-ft")";
 
-/// Returns the lines of the `.prj` file beside `dataset`, or none.
+/// Returns the lines of the `.prj` file beside `dataset` or of an ArcInfo grid's `prj.adf`, or
+/// none.
 CPLStringList read_projection_file(GDALDataset& dataset) {
-  return CPLStringList(CSLLoad(CPLResetExtension(dataset.GetDescription(), "prj")));
+  // A mosaic would open all its tiles to list their files.
+  const CPLStringList names(EQUAL(dataset.GetDriverName(), "VRT") ? nullptr
+                                                                  : dataset.GetFileList());
+  for (int index = 0; index < names.size(); ++index) {
+    if (EQUAL(CPLGetExtension(names[index]), "prj") ||
+        EQUAL(CPLGetFilename(names[index]), "prj.adf")) {
+      return CPLStringList(CSLLoad(names[index]));
+    }
+  }
+  const CPLStringList lines(CSLLoad(CPLResetExtension(dataset.GetDescription(), "prj")));
+  return lines.empty() ? CPLStringList(CSLLoad(CPLResetExtension(dataset.GetDescription(), "PRJ")))
+                       : lines;
 }
 
 std::optional<OGRSpatialReference> find_crs(GDALDataset& dataset, const std::string& name) {

@@ -1,7 +1,5 @@
 #include "import/gpx_elements.hpp"
 
-#include <set>
-
 namespace ridgeline {
 namespace {
 
@@ -19,7 +17,7 @@ struct ElementCollector : pugi::xml_tree_walker {
       paths.push_back({node});
     } else if (name == "trkseg") {
       ++get_current_path(paths).segment_count;
-    } else if (is_point(name) && !incomplete_points.contains(node)) {
+    } else if (is_point(name)) {
       get_current_path(paths).points.push_back(node);
     } else if (name == "wpt") {
       ++elements.waypoint_count;
@@ -27,7 +25,6 @@ struct ElementCollector : pugi::xml_tree_walker {
     return true;
   }
 
-  std::set<pugi::xml_node> incomplete_points;
   GpxElements elements;
 };
 
@@ -38,13 +35,8 @@ std::string_view get_local_name(pugi::xml_node element) {
   return name.substr(name.find(':') + 1);
 }
 
-GpxElements find_gpx_elements(pugi::xml_document& document, pugi::xml_node unclosed_element) {
+GpxElements find_gpx_elements(pugi::xml_document& document) {
   ElementCollector collector;
-  for (pugi::xml_node element = unclosed_element; !element.empty(); element = element.parent()) {
-    if (is_point(get_local_name(element))) {
-      collector.incomplete_points.insert(element);
-    }
-  }
   document.traverse(collector);
   return std::move(collector.elements);
 }

@@ -23,9 +23,8 @@ struct GpxElements {
 /// Returns an element's name without its namespace prefix.
 std::string_view get_local_name(pugi::xml_node element);
 
-/// Assigns each complete point to the last track or route that started before it. The nesting is
+/// Assigns each point to the last track or route that started before it. The nesting is
 /// ignored, because a logger that resumes after a power loss writes into unclosed elements.
-/// `unclosed_element` is the innermost one of a truncated `document`, or null.
-GpxElements find_gpx_elements(pugi::xml_document& document, pugi::xml_node unclosed_element);
+GpxElements find_gpx_elements(pugi::xml_document& document);
 
 }  // namespace ridgeline

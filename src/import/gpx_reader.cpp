@@ -7,6 +7,7 @@
 #include <pugixml.hpp>
 
 #include "import/gpx_elements.hpp"
+#include "import/interrupted_gpx.hpp"
 #include "import/timestamp.hpp"
 #include "import/xml_file.hpp"
 #include "scenario/input_error.hpp"
@@ -35,8 +36,7 @@ class GpxReader {
 
   std::vector<Recording> read_recordings() {
     pugi::xml_document document;
-    const pugi::xml_parse_result result =
-        document.load_buffer(text_.data(), text_.size(), pugi::parse_default, pugi::encoding_utf8);
+    const bool is_well_formed = parse_text(document);
     if (get_local_name(document.document_element()) != "gpx") {
       const bool is_nmea = text_.starts_with("$G") || text_.find("\n$G") != std::string::npos;
       throw_error(
@@ -46,8 +46,8 @@ class GpxReader {
                  is_nmea ? "; convert an NMEA log with `gpsbabel -i nmea -f LOG -o gpx -F FILE.gpx`"
                          : ""));
     }
-    const GpxElements elements = find_gpx_elements(
-        document, result ? pugi::xml_node() : recover_truncated_document(document, result));
+    const CompletedGpx completion = is_well_formed ? CompletedGpx{} : complete_document(document);
+    const GpxElements elements = find_gpx_elements(document);
     const pugi::xml_node root = document.document_element();
     std::vector<Recording> recordings;
     read_paths(elements.tracks, recordings);
@@ -57,13 +57,14 @@ class GpxReader {
     }
     if (!has_points(recordings)) {
       throw_error(root.offset_debug(),
-                  result ? "the file has no track points and no route points"
-                         : "the file is truncated before its first complete point");
+                  is_well_formed ? "the file has no track points and no route points"
+                                 : "the file is truncated before its first complete point");
     }
-    if (!result) {
+    recordings.back().add_change("interrupted writes skipped", completion.resume_count);
+    if (completion.is_truncated) {
       recordings.back().changes.push_back(
           fmt::format("the file is truncated at line {}; its complete points are kept",
-                      get_line_number(text_, text_.size() - 1)));
+                      get_line_number(completion.text, completion.text.size() - 1)));
     }
     recordings.front().add_change("waypoints ignored", elements.waypoint_count);
     recordings.front().add_change(has_tracks ? "routes ignored" : "routes read as tracks",
@@ -77,14 +78,21 @@ class GpxReader {
                                  get_line_number(text_, static_cast<std::size_t>(offset)), cause));
   }
 
-  /// Returns the innermost unclosed element. Throws `error` unless the file is merely truncated.
-  pugi::xml_node recover_truncated_document(pugi::xml_document& document,
-                                            const pugi::xml_parse_result& error) const {
-    const pugi::xml_node element = parse_truncated_xml(text_, document);
-    if (element.empty()) {
-      throw_error(error.offset, fmt::format("invalid XML: {}", error.description()));
+  pugi::xml_parse_result parse_text(pugi::xml_document& document) const {
+    return document.load_buffer(text_.data(), text_.size(), pugi::parse_default,
+                                pugi::encoding_utf8);
+  }
+
+  /// Swaps the result's text with `text_`, and parses that. Throws for a syntax error that no
+  /// interrupted write explains.
+  CompletedGpx complete_document(pugi::xml_document& document) {
+    CompletedGpx completion = complete_interrupted_gpx(text_);
+    text_.swap(completion.text);
+    const pugi::xml_parse_result result = parse_text(document);
+    if (!result && result.status != pugi::status_no_document_element) {
+      throw_error(result.offset, fmt::format("invalid XML: {}", result.description()));
     }
-    return element;
+    return completion;
   }
 
   void read_paths(const std::vector<GpxPath>& paths, std::vector<Recording>& recordings) const {

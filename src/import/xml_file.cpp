@@ -33,16 +33,4 @@ std::string read_xml_text(const std::filesystem::path& path) {
   return text;
 }
 
-pugi::xml_node parse_truncated_xml(std::string_view text, pugi::xml_document& document) {
-  // pugixml keeps the tree up to its first error, so the tree has the sentinel only if the error
-  // is the end of the text.
-  const std::string sentinel_name = "ridgeline-end-of-file";
-  const std::string marked_text =
-      std::string(text.substr(0, text.rfind('>') + 1)) + '<' + sentinel_name + "/>";
-  document.load_buffer(marked_text.data(), marked_text.size(), pugi::parse_default,
-                       pugi::encoding_utf8);
-  return document.find_node([&](pugi::xml_node node) { return node.name() == sentinel_name; })
-      .parent();
-}
-
 }  // namespace ridgeline

@@ -65,15 +65,18 @@ std::optional<GridRequest> parse_grid_request(std::span<const std::string> argum
       .max_cell_count = static_cast<std::size_t>(numbers[6])};
 }
 
-bool write_grid_response(const GridResponse& response, std::FILE* file) {
+bool write_grid_response(const GridResponse& response, std::ostream& stream) {
   const ElevationGrid& grid = response.grid;
   const ResponseHeader header{grid.column_count, grid.row_count, response.coverage.size(),
                               grid.cell_size_m, grid.southwest_m};
-  const auto write_values = [file](auto values) {
-    return values.empty() || std::fwrite(values.data(), values.size_bytes(), 1, file) == 1;
+  const auto write_values = [&stream](auto values) {
+    return stream
+        .write(reinterpret_cast<const char*>(values.data()),
+               static_cast<std::streamsize>(values.size_bytes()))
+        .good();
   };
   return write_values(std::span(&header, 1)) && write_values(std::span(grid.elevations_m)) &&
-         write_values(std::span(response.coverage)) && std::fflush(file) == 0;
+         write_values(std::span(response.coverage)) && stream.flush().good();
 }
 
 std::optional<GridResponse> parse_grid_response(std::string_view bytes) {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <cstdio>
 #include <filesystem>
 #include <optional>
+#include <ostream>
 #include <span>
 #include <string>
 #include <string_view>
@@ -46,7 +46,7 @@ std::vector<std::string> format_grid_request(const GridRequest& request);
 std::optional<GridRequest> parse_grid_request(std::span<const std::string> arguments);
 
 /// Returns false on a write error.
-bool write_grid_response(const GridResponse& response, std::FILE* file);
+bool write_grid_response(const GridResponse& response, std::ostream& stream);
 /// Returns nothing unless `bytes` is the complete output of `write_grid_response`.
 std::optional<GridResponse> parse_grid_response(std::string_view bytes);
 

@@ -150,9 +150,8 @@ Scenario load_scenario(const std::filesystem::path& path,
                        const std::vector<std::string>& overrides = {});
 
 /// Loads a scenario for a real radio, which must not see ground truth: the result has no faults and
-/// `radio_count` tracks, of which only the repeaters' have a row. If `copy_path` is not empty, it
-/// is read instead of `path`, which still locates the other files.
-/// The roster is then left to the caller.
+/// `radio_count` tracks, of which only the repeaters' have a row. If `copy_path` is not empty, the
+/// output of `write_scenario_copy` is read instead of `path`, and the roster is left to the caller.
 Scenario load_scenario_without_tracks(const std::filesystem::path& path,
                                       const std::vector<std::string>& overrides,
                                       std::uint32_t radio_count,

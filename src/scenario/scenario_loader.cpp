@@ -15,6 +15,7 @@
 #include "scenario/number_keys.hpp"
 #include "scenario/repeater_table.hpp"
 #include "scenario/scenario.hpp"
+#include "scenario/scenario_copy.hpp"
 #include "scenario/table_reader.hpp"
 #include "scenario/terrain_table.hpp"
 
@@ -202,7 +203,11 @@ Scenario load_scenario_without_tracks(const std::filesystem::path& path,
     read_roster_file(root, scenario);
   }
   append_repeaters(scenario, repeaters);
-  read_terrain_grid(root, scenario, read_map_grid);
+  if (copy_path.empty()) {
+    read_terrain_grid(root, scenario, read_map_grid);
+  } else if (root.find_table("terrain")) {
+    scenario.terrain.grid = std::make_shared<ElevationGrid>(read_grid_copy(copy_path));
+  }
   return scenario;
 }
 

@@ -85,4 +85,19 @@ bool ElevationGrid::fill_missing_cells() {
   return has_valid_cell;
 }
 
+ElevationGrid make_map_grid(const ElevationGrid& grid) {
+  ElevationGrid result;
+  result.column_count = std::min(grid.column_count, max_map_grid_side);
+  result.row_count = std::min(grid.row_count, max_map_grid_side);
+  const auto [low_m, high_m] = grid.get_bounds();
+  result.cell_size_m = {(high_m.east - low_m.east) / static_cast<double>(result.column_count),
+                        (high_m.north - low_m.north) / static_cast<double>(result.row_count)};
+  result.southwest_m = low_m + result.cell_size_m / 2;
+  result.elevations_m.resize(result.column_count * result.row_count);
+  for (std::size_t cell = 0; cell < result.elevations_m.size(); ++cell) {
+    result.elevations_m[cell] = static_cast<float>(grid.get_elevation_m(result.get_center_m(cell)));
+  }
+  return result;
+}
+
 }  // namespace ridgeline

@@ -41,6 +41,8 @@ struct ElevationGrid {
   bool fill_missing_cells();
 };
 
+/// Resamples `grid` to at most `max_map_grid_side` cells on a side.
+ElevationGrid make_map_grid(const ElevationGrid& grid);
 /// Writes an ESRI ASCII grid in the incident's coordinates.
 void write_elevation_grid(const ElevationGrid& grid, std::ostream& stream);
 

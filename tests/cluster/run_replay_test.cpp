@@ -1,7 +1,6 @@
 #include "cluster/run_replay.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -249,14 +248,12 @@ TEST_F(RunReplayTest, RefusesRecordsOfAnotherScenarioOrRun) {
 }
 
 // Without the version, the scorer cannot identify a second raise of a radio that has no GNSS.
-TEST(ExpectedFailureClusterTest, RecordedViewKeepsTheFlagVersion) {
+TEST(ViewCodec, KeepsTheFlagVersion) {
   ServedView view{0, 5'000'000, false, std::vector<MapEntry>(1)};
-  view.entries[0].has_emergency = true;
-  view.entries[0].flag_version = 7;
+  view.entries[0].flag_version = 0x1234'5678'9ABC;
   const MapEntry entry =
       decompress_views(compress_views(5, std::vector{view}), 1).at(0).entries.at(0);
-  ASSERT_TRUE(entry.has_emergency);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(entry.flag_version, 7), "flag_version");
+  EXPECT_EQ(entry.flag_version, 0x1234'5678'9ABC);
 }
 
 TEST(ViewCodec, RoundTripsEveryField) {

@@ -3,7 +3,6 @@
 import signal
 import time
 
-import pytest
 from conftest import find_free_ports, finish_command, kill_command, read_map_address, wait_until
 
 
@@ -63,6 +62,16 @@ def test_run_keeps_the_scenario_that_it_started_with(incident):
     assert incident.read_report()["duration_s"] == 10
 
 
+def test_refused_command_leaves_the_scenario_of_the_run(incident):
+    command = incident.start_command("--work-directory=run")
+    read_map_address(command)
+    expected_text = incident.scenario_path.read_text()
+    incident.write_scenario(duration_s=7)
+    exit_status, output = incident.run_command("--work-directory=run")
+    assert exit_status == 2 and "in use by another cluster command" in output
+    assert (incident.directory / "run/records/scenario.copy").read_text() == expected_text
+
+
 def check_restart_after_removal(incident, key, file_name):
     incident.write_scenario(20, [{"at_s": 10, "kind": "crash", "radios": [1], "duration_s": 1}])
     command = incident.start_command(f"--set={key}={file_name}")
@@ -77,7 +86,6 @@ def test_restarted_radio_does_not_need_the_roster_file(incident):
     check_restart_after_removal(incident, "roster", "people.csv")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each radio reads the grid at boot")
 def test_restarted_radio_does_not_need_the_grid_file(incident):
     write_grid(incident, 0)
     check_restart_after_removal(incident, "terrain.grid", "grid.asc")
@@ -113,3 +121,15 @@ def test_copying_continues_after_a_failure(incident):
     for command in commands:
         exit_status, output = finish_command(command)
         assert exit_status == 0, output
+
+
+def test_second_raise_without_gnss_counts_as_delivered(incident):
+    incident.write_scenario(40, [
+        {"at_s": 0, "kind": "gnss_outage", "radios": [1]},
+        {"at_s": 3, "kind": "emergency", "radios": [1], "duration_s": 11},
+        {"at_s": 13, "kind": "partition", "radios": [1], "duration_s": 4},
+        {"at_s": 15, "kind": "emergency", "radios": [1]},
+    ])
+    exit_status, output = incident.run_command("--report=report.json", "--transmit-lead-ms=20")
+    assert exit_status == 0, output
+    assert incident.read_report()["everyone"]["undelivered_flags"] == []

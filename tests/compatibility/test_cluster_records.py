@@ -27,6 +27,8 @@ def select_known_keys(value, expected):
     ("fe364f0", 3, []),
     ("81be83c", 4, []),
     ("version-5", 5, []),
+    ("013f003", 5, []),
+    ("version-6", 6, []),
     ("fe364f0-long-shift", 3, ["--set=budget.shift_s=86400", "--set=duration_s=60"]),
 ])
 def test_records_of_a_released_commit_score_as_they_did(tmp_path, name, record_version, options):

@@ -72,6 +72,14 @@ TEST_F(HttpServerTest, ServesEachResourceWithItsType) {
   }
 }
 
+TEST_F(HttpServerTest, ServesFlagVersionsInTheBinaryViewOnlyOnRequest) {
+  const std::string first = send_request("GET", "/api/view.bin").body;
+  const std::string second = send_request("GET", "/api/view.bin?version=2").body;
+  EXPECT_THAT(first, StartsWith("RLV\1"));
+  EXPECT_TRUE(decode_view_snapshot(second));
+  EXPECT_EQ(second.size() - first.size(), 8 * radio.view.entries.size());
+}
+
 TEST_F(HttpServerTest, SendsTheWholeViewUncompressed) {
   const httplib::Response response = send_request(
       "GET", "/api/view", {{"Accept-Encoding", "br, gzip"}, {"Range", "bytes=99999-"}});

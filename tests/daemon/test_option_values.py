@@ -16,6 +16,8 @@ def test_zero_padded_numbers_are_decimal(incident):
     "overrides, expected_text",
     [
         (["--id", ""], "--id: the value is empty"),
+        (["--seed", "0x10"], "--seed: 0x10 is not a decimal integer"),
+        (["--duration-s", "0o17"], "--duration-s: 0o17 is not a decimal integer"),
         (["--id", "0x1"], "--id: 0x1 is not a decimal integer"),
         (["--id", "0", "--transmit-lead-ms", "0x10"], "0x10 is not a number"),
         (["--id", "0", "--roster", ""], "--roster: the value is empty"),

@@ -17,6 +17,7 @@ TEST(ViewSnapshotTest, RoundTripsEveryField) {
   ViewSnapshot view = make_view();
   view.observer = 2;
   view.entries[2].has_emergency = true;
+  view.entries[2].flag_version = 0x1234'5678'9ABC;
   const std::optional<ViewSnapshot> decoded = decode_view_snapshot(encode_view_snapshot(view));
   ASSERT_TRUE(decoded);
   EXPECT_EQ(format_view_json(make_incident(), *decoded), format_view_json(make_incident(), view));
@@ -31,7 +32,8 @@ TEST(ViewSnapshotTest, RefusesAWrongLengthVersionOrStatus) {
     EXPECT_FALSE(decode_view_snapshot(bytes.substr(0, size))) << "size=" << size;
   }
   EXPECT_FALSE(decode_view_snapshot(bytes + '\0'));
-  for (const std::size_t index : {std::size_t{3}, bytes.size() - 2}) {
+  for (const std::size_t index :
+       {std::size_t{3}, bytes.size() - 2 - sizeof(MapEntry::flag_version)}) {
     std::string changed_bytes = bytes;
     ++changed_bytes[index];
     EXPECT_FALSE(decode_view_snapshot(changed_bytes)) << "index=" << index;

@@ -1,5 +1,4 @@
 #include <gdal_utils.h>
-#include <gtest/gtest-spi.h>
 
 #include <asio/io_context.hpp>
 #include <asio/ip/tcp.hpp>
@@ -131,12 +130,61 @@ TEST_F(Mosaic, ScaledTilesAreNotConvertedAgain) {
   EXPECT_NEAR(load_grid().elevations_m.at(0), 255 * 0.3048, 0.1);
 }
 
-using ExpectedFailureMosaicTest = Mosaic;
-
-TEST_F(ExpectedFailureMosaicTest, AGapOfANestedMosaicHasNoData) {
+TEST_F(Mosaic, AGapOfANestedMosaicHasNoData) {
   join_tiles_around_gap();
   join_tiles({"mosaic.vrt"}, "outer.vrt");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THROW(load_grid(), InputError), "throws nothing");
+  EXPECT_THAT([&] { load_grid(); }, throws_input_error("where the grid has no data"));
+}
+
+TEST_F(Mosaic, AGapOfANestedMosaicDoesNotCoverAnotherTile) {
+  join_tiles_around_gap();
+  save_raster(*make_raster({}), "GTiff", "center.tif");
+  join_tiles({"center.tif", "mosaic.vrt"}, "outer.vrt");
+  EXPECT_NEAR(load_grid().get_elevation_m({}), get_true_elevation_m({}), 10);
+}
+
+TEST_F(Mosaic, AGapOfAWarpedMosaicHasNoData) {
+  join_tiles_around_gap();
+  const GDALDatasetUniquePtr mosaic(GDALDataset::Open((directory.get_path() / grid_name).c_str()));
+  GDALDatasetH handle = mosaic.get();
+  GDALWarpAppOptions* options =
+      GDALWarpAppOptionsNew(CPLStringList(CSLTokenizeString("-t_srs EPSG:4326")).List(), nullptr);
+  grid_name = "warped.vrt";
+  GDALClose(
+      GDALWarp((directory.get_path() / grid_name).c_str(), nullptr, 1, &handle, options, nullptr));
+  GDALWarpAppOptionsFree(options);
+  EXPECT_THAT([&] { load_grid(); }, throws_input_error("where the grid has no data"));
+  place_radios({-6000, 0}, {6000, 0});
+  EXPECT_GT(std::ranges::min(load_grid().elevations_m), 500);
+}
+
+TEST_F(Mosaic, AGapBetweenByteTilesHasNoDataAndEveryByteIsValid) {
+  place_radios({-6000, 6000}, {-2000, 6000});
+  directory.write_file("tile.asc",
+                       "ncols 2\nnrows 1\nxllcorner 0\nyllcorner 0\ncellsize 1\n0 255\n");
+  grid_name = "grid.vrt";
+  directory.write_file(grid_name, format_tile_mosaic("tile.asc"));
+  const ElevationGrid grid = load_grid();
+  EXPECT_EQ(grid.get_elevation_m({-6000, 6000}), 0);
+  EXPECT_EQ(grid.get_elevation_m({-2000, 6000}), 255);
+  place_radios({-6000, 6000}, {6000, -6000});
+  EXPECT_THAT([&] { load_grid(); }, throws_input_error("where the grid has no data"));
+}
+
+TEST_F(Mosaic, ValidatesAsciiTiles) {
+  place_radios({-6000, 6000}, {-2000, 6000});
+  grid_name = "grid.vrt";
+  directory.write_file(grid_name, format_tile_mosaic("tile.asc"));
+  for (const auto& [cells, message] :
+       {std::pair{"10 n/a", "tile.asc: line 6: expected a number"},
+        {"10 20 30", "tile.asc: expected ncols * nrows = 2 cells, found 3"},
+        {"1,050 1,060", "thousands separator"},
+        {"-9999 -9999", "every cell is without data"}}) {
+    directory.write_file(
+        "tile.asc",
+        fmt::format("ncols 2\nnrows 1\nxllcorner 0\nyllcorner 0\ncellsize 1\n{}\n", cells));
+    EXPECT_THAT([&] { load_grid(); }, throws_input_error(message));
+  }
 }
 
 TEST_F(Mosaic, ChecksEachTileOfAnArchiveAndReadsATableOfAGeoPackage) {
@@ -158,6 +206,22 @@ TEST_F(Mosaic, ChecksEachTileOfAnArchiveAndReadsATableOfAGeoPackage) {
   }
   join_tiles(names);
   EXPECT_THAT([&] { load_grid(); }, throws_input_error("state different units"));
+}
+
+TEST_F(Mosaic, ReadsTheUnitFromAnUppercaseProjectionFile) {
+  const GDALDatasetUniquePtr raster = make_raster({.meters_per_unit = 0.3048});
+  for (const auto& [driver_name, stem, extension] :
+       {std::tuple<const char*, std::string, std::string>{"EHdr", "A", ".BIL"},
+        {"AAIGrid", "B", ".ASC"}}) {
+    save_raster(*raster, driver_name, stem + extension);
+    std::filesystem::remove(directory.get_path() / (stem + ".prj"));
+    directory.write_file(
+        stem + ".PRJ",
+        "Projection UTM\nZone 10\nDatum WGS84\nZunits FEET\nUnits METERS\nParameters\n");
+    expect_true_elevations(load_grid());
+    join_tiles({grid_name});
+    expect_true_elevations(load_grid());
+  }
 }
 
 TEST_F(Mosaic, HasTheUnitOfItsTiles) {

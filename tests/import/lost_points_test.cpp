@@ -27,6 +27,34 @@ TEST(ImportFile, KeepsARecordingThatResumesAfterAPowerLoss) {
   }
 }
 
+TEST(ImportFile, KeepsARecordingThatResumesAfterACutAtAnyOffsetOfAPoint) {
+  const std::string first_part = "<gpx><trk><trkseg>" + format_walk(0, 10);
+  const std::string point = format_point(10, 10);
+  const std::string track = format_track(format_walk(20, 100));
+  for (const std::string& second_part :
+       {format_walk(20, 100), format_walk(20, 100) + "</trkseg></trk></gpx>",
+        "\n<trkseg>" + format_walk(20, 100) + "</trkseg></trk></gpx>", track + "</gpx>",
+        std::string(9, '\0') + "<?xml version='1.0'?>" + format_file(track),
+        "</trkseg></trk>" + track + "</gpx>"}) {
+    for (std::size_t size = 1; size <= point.rfind('>'); ++size) {
+      const std::string text = (first_part + point.substr(0, size)).append(second_part);
+      const std::string summary = import_texts({text}).summary;
+      EXPECT_THAT(summary, HasSubstr("90 points over 99 s")) << text.substr(first_part.size(), 150);
+      EXPECT_THAT(summary, HasSubstr("interrupted writes skipped: 1"));
+    }
+  }
+}
+
+TEST(ImportFile, ReportsAnotherSyntaxErrorAfterAnInterruptionWithItsLine) {
+  const std::string start =
+      "<gpx><trk><trkseg>" + format_walk(0, 2) + "<trkpt\nlat='1" + format_walk(5, 6);
+  for (const std::string error :
+       {"<trkpt lat='1' lon='2'><ele>1</e></trkpt>", "<desc>a < b</desc>"}) {
+    EXPECT_THAT([&] { import_texts({start + error + format_walk(7, 9)}); },
+                throws_input_error("file0.gpx:5: invalid XML"));
+  }
+}
+
 TEST(ImportFile, NamesEachTrackThatGetsNoRadio) {
   const std::string text = format_file(
       "<trk><name>Birch</name><trkseg><trkpt lat='0' lon='0'/></trkseg></trk>"
