@@ -8,3 +8,6 @@
   addresses. Other options prefer an IPv4 address.
 - **Test:** `test_radio_runs_although_the_server_name_does_not_resolve` in tests/daemon/test_cot.py.
 - **Cost:** A misspelled name now gives a warning in the log instead of status 2.
+
+A model's review then found that the exit joined Asio's lookup thread, so a silent name server delayed SIGTERM. The lookup now
+runs on a detached thread (`ANameLookupDoesNotDelayTheExit` in tests/daemon/network_fault_test.cpp).

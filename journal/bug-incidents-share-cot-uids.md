@@ -8,5 +8,10 @@
 - **Cost:** Markers from before the upgrade must be removed in the clients.
 
 Another model showed that this orphans an active alert at an upgrade or a change of the key, and that TAK Server then
-repeats it without end. The bits now come from the origin and the radio count, and a clear also cancels the uids of the
-earlier format.
+repeats it without end. A clear therefore also cancels the uids of earlier releases.
+
+Bits from the origin and the radio count alone still collided for two meshes with one scenario. They now include the key again,
+and the sender stores its prefix, so a change of the key keeps the uids if `cot-alerts.json` is kept. Without that file, a new
+key and another incident are the same input. The sender then assumes another incident: an orphaned alert is visible, and a
+wrong cancellation is not. Tests: `test_incidents_that_differ_only_in_key_have_distinct_uids` and
+`test_alert_outlasts_a_change_of_the_key`.

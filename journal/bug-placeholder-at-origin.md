@@ -6,5 +6,8 @@
 - **Fix:** The placeholder is at the stored position, still with its own uid and an unknown `ce`.
 - **Test:** `test_placeholder_after_a_restart_is_at_the_stored_position` in tests/daemon/test_cot.py.
 
-The second alert remains. The sender cannot know whether a client has the first, so omitting the placeholder could hide
-an emergency. Using the first alert's uid would move it back after a restart with old storage.
+The second alert remained. The sender now stores the point of each alert, and after a restart repeats the alert there under
+its own uid (`test_restart_adds_no_second_alert`).
+
+**Still open** (`ExpectedFailureCotTest`) if that file is lost or restored. The sender then cannot know whether a client has the
+first alert, so omitting the placeholder could hide an emergency. Using the first alert's uid would move it back.

@@ -13,6 +13,13 @@
 - **Cost:** If a sender dies between storing a clear and sending it, the alert stays 120 s longer.
 
 Another model broke that rule twice: a received clear can be outdated too, and the first view can come long after the
-boot. Now every clear waits for the 120 s, unless any view since the boot, sent or not, had the raise. If every radio
-has lost the newest raise, an older clear still cancels its alert (`ExpectedFailureCotTest`): the sender sees the same
-views as without that raise.
+boot. Now every clear waits for the 120 s, unless any view since the boot, sent or not, had the raise.
+
+An older clear still cancelled an alert whose raise every radio had lost. `CotHistoryStore` now records the version of each
+raise that was sent, and only a later clear cancels it. The file holds its own inode number and birth time, so the sender
+recognizes a restored copy, and does not repeat that copy's cancellations. `CotRestartTest` covers both. The cost is one
+synced write per period while an alert moves.
+
+**Still open** (`ExpectedFailureCotTest`), with no fix possible: the file is lost too, or the backup is from before the older
+clear. "Raise, clear" and "raise, clear, lost raise" then give the sender the same files and views. The first needs the
+cancellation (K11 b), and the second must not get it.

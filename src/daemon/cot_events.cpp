@@ -29,17 +29,7 @@ constexpr LocalTimeUs flag_delivery_timeout_us = 120 * microseconds_per_second;
 /// TAK Server would repeat the first event with ATAK's usual "911 Alert", and ignore its updates.
 constexpr std::string_view emergency_type = "911";
 
-/// Clients can hold alerts with this uid prefix from before an upgrade of the sender.
 constexpr std::string_view unqualified_uid_prefix = "ridgeline";
-
-/// Distinguishes incidents with the same start. It omits the key, which may change in an incident.
-std::string format_uid_prefix(const IncidentInfo& incident) {
-  const DerivedKey digest =
-      derive_key({}, fmt::format("{:.7f} {:.7f} {}", incident.origin.latitude_deg,
-                                 incident.origin.longitude_deg, incident.roster.size()));
-  return fmt::format("{}.{:02x}", unqualified_uid_prefix,
-                     fmt::join(std::span(digest).first(4), ""));
-}
 
 /// One map entry at the time of the view.
 struct Subject {
@@ -141,21 +131,52 @@ std::string encode_alert(const Subject& subject, std::string_view uid_suffix, bo
   return serialize_xml(document, pugi::format_raw);
 }
 
-void cancel_unqualified_uids(Subject subject, std::uint32_t validity_ms,
-                             std::vector<std::string>& events) {
-  subject.uid_prefix = unqualified_uid_prefix;
-  for (const std::string_view uid_suffix : {located_alert_suffix, placeholder_alert_suffix}) {
-    events.push_back(encode_alert(subject, uid_suffix, false, validity_ms));
+/// Clients can hold alerts with the uids of earlier releases from before an upgrade of the sender.
+void cancel_legacy_uids(Subject subject, std::uint32_t validity_ms,
+                        std::vector<std::string>& events) {
+  const std::string keyless_prefix = format_uid_prefix(subject.incident, {});
+  for (const std::string_view prefix :
+       std::array<std::string_view, 2>{unqualified_uid_prefix, keyless_prefix}) {
+    subject.uid_prefix = prefix;
+    for (const std::string_view uid_suffix : {located_alert_suffix, placeholder_alert_suffix}) {
+      events.push_back(encode_alert(subject, uid_suffix, false, validity_ms));
+    }
   }
+}
+
+/// Returns the origin if the radio holds no position of `radio_id`.
+Position get_withheld_position(const ViewSnapshot& view, std::size_t radio_id) {
+  const auto position = view.withheld_positions.find(radio_id);
+  return position != view.withheld_positions.end() ? position->second : Position{};
+}
+
+std::string format_origin_and_count(const IncidentInfo& incident) {
+  return fmt::format("{:.7f} {:.7f} {}", incident.origin.latitude_deg,
+                     incident.origin.longitude_deg, incident.roster.size());
 }
 
 }  // namespace
 
-std::string encode_cot_ping(const IncidentInfo& incident, const ViewSnapshot& view) {
+std::string format_incident_id(const IncidentInfo& incident) {
+  return fmt::format("{} {}", incident.start_unix_s, format_origin_and_count(incident));
+}
+
+std::string format_uid_prefix(const IncidentInfo& incident, const IncidentKey& key) {
+  const DerivedKey digest = derive_key(key, format_origin_and_count(incident));
+  return fmt::format("{}.{:02x}", unqualified_uid_prefix,
+                     fmt::join(std::span(digest).first(4), ""));
+}
+
+CotEncoder::CotEncoder(const IncidentInfo& incident, std::uint32_t validity_ms, CotHistory history)
+    : incident_(incident),
+      validity_ms_(validity_ms),
+      history_(std::move(history)),
+      alert_states_(incident.roster.size()) {}
+
+std::string CotEncoder::encode_ping(const ViewSnapshot& view) const {
   const MapEntry unknown_entry{};
-  const std::string uid_prefix = format_uid_prefix(incident);
-  const Subject subject{incident, view.observer, unknown_entry, view.host_unix_time_us / 1000,
-                        uid_prefix};
+  const Subject subject{incident_, view.observer, unknown_entry, view.host_unix_time_us / 1000,
+                        history_.uid_prefix};
   pugi::xml_document document;
   const pugi::xml_node detail =
       append_event(document, subject, subject.get_uid() + "-ping", "t-x-c-t", stale_age_ms);
@@ -163,14 +184,43 @@ std::string encode_cot_ping(const IncidentInfo& incident, const ViewSnapshot& vi
   return serialize_xml(document, pugi::format_raw);
 }
 
-CotEncoder::CotEncoder(const IncidentInfo& incident, std::uint32_t validity_ms)
-    : incident_(incident), validity_ms_(validity_ms), alert_states_(incident.roster.size()) {}
+CotAlertRecord* CotEncoder::find_record(std::size_t radio_id, CotAlertRecord::State state) {
+  const auto record = history_.alerts.find(radio_id);
+  return record != history_.alerts.end() && record->second.state == state ? &record->second
+                                                                          : nullptr;
+}
+
+bool CotEncoder::has_unrecorded_clear(std::size_t radio_id, const MapEntry& entry) {
+  const CotAlertRecord* record = find_record(radio_id, CotAlertRecord::State::superseded);
+  return entry.flag_version > (record != nullptr ? record->flag_version : 0);
+}
+
+std::optional<Position> CotEncoder::merge_with_history(std::size_t radio_id, MapEntry& entry) {
+  CotAlertRecord* raise = find_record(radio_id, CotAlertRecord::State::raised);
+  if (raise == nullptr) {
+    return std::nullopt;
+  }
+  entry.has_emergency = entry.has_emergency || entry.flag_version < raise->flag_version;
+  if (!entry.has_emergency) {
+    *raise = {CotAlertRecord::State::cancelled, entry.flag_version};
+  } else if (entry.status != EntryStatus::unknown) {
+    raise->position = entry.estimate;
+  }
+  return raise->position;
+}
 
 void CotEncoder::observe_view(const ViewSnapshot& view) {
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
+    const MapEntry& entry = view.entries[radio_id];
+    CotAlertRecord* raise = find_record(radio_id, CotAlertRecord::State::raised);
     // Even without a position, an earlier process may have sent the located alert.
-    if (view.entries[radio_id].has_emergency) {
+    if (entry.has_emergency || raise != nullptr) {
       alert_states_.at(radio_id).located = AlertState::raised;
+    }
+    if (entry.has_emergency && raise == nullptr) {
+      history_.alerts[radio_id] = {CotAlertRecord::State::raised, entry.flag_version};
+    } else if (entry.has_emergency) {
+      raise->flag_version = std::max(raise->flag_version, entry.flag_version);
     }
   }
   const int own_live_count = view.entries.at(view.observer).status == EntryStatus::live ? 1 : 0;
@@ -185,17 +235,15 @@ std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
   observe_view(view);
   const bool are_flags_current =
       view.uptime_us - contact_start_us_.value_or(view.uptime_us) >= flag_delivery_timeout_us;
-  const std::string uid_prefix = format_uid_prefix(incident_);
   ++view_count_;
   std::vector<std::string> alerts;
   std::vector<std::string> positions;
   std::vector<std::string> precautionary_cancellations;
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
-    const MapEntry& entry = view.entries[radio_id];
-    Subject subject{incident_, radio_id, entry, view.host_unix_time_us / 1000, uid_prefix};
-    if (view.withheld_positions.contains(radio_id)) {
-      subject.placeholder_position = view.withheld_positions.at(radio_id);
-    }
+    MapEntry entry = view.entries[radio_id];
+    const std::optional<Position> alert_position = merge_with_history(radio_id, entry);
+    Subject subject{incident_, radio_id, entry, view.host_unix_time_us / 1000, history_.uid_prefix};
+    subject.placeholder_position = alert_position.value_or(get_withheld_position(view, radio_id));
     const bool has_position = entry.status != EntryStatus::unknown;
     const bool is_repetition_due = (view_count_ + radio_id) % cancellation_cycle_view_count == 0;
     const auto cancel_alert = [&](AlertState& state, std::string_view uid_suffix) {
@@ -207,21 +255,21 @@ std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
         state = AlertState::cancelled_as_precaution;
       }
     };
-    auto& [located_state, placeholder_state, are_unqualified_uids_cancelled] =
+    auto& [located_state, placeholder_state, are_legacy_uids_cancelled] =
         alert_states_.at(radio_id);
     if (!entry.has_emergency) {
       // An absent flag is no evidence of a clear, and after a boot a clear may precede an active
       // raise.
-      if (located_state == AlertState::raised || (entry.flag_version != 0 && are_flags_current)) {
+      if (located_state == AlertState::raised ||
+          (are_flags_current && has_unrecorded_clear(radio_id, entry))) {
         cancel_alert(located_state, located_alert_suffix);
         cancel_alert(placeholder_state, placeholder_alert_suffix);
-        if (!std::exchange(are_unqualified_uids_cancelled, true) || is_repetition_due) {
-          cancel_unqualified_uids(subject, validity_ms_, precautionary_cancellations);
+        if (!std::exchange(are_legacy_uids_cancelled, true) || is_repetition_due) {
+          cancel_legacy_uids(subject, validity_ms_, precautionary_cancellations);
         }
       }
-    } else if (has_position) {
+    } else if (alert_position) {
       alerts.push_back(encode_alert(subject, located_alert_suffix, true, validity_ms_));
-      located_state = AlertState::raised;
       cancel_alert(placeholder_state, placeholder_alert_suffix);
     } else {
       alerts.push_back(encode_alert(subject, placeholder_alert_suffix, true, validity_ms_));

@@ -5,25 +5,31 @@
 #include <string>
 #include <vector>
 
+#include "daemon/cot_history.hpp"
 #include "daemon/incident_info.hpp"
 #include "daemon/view_snapshot.hpp"
 
 namespace ridgeline {
 
-/// Returns the first event of a TCP connection. It holds no roster text, so it fits in the 1 KiB
-/// that FreeTAKServer reads to identify a client.
-std::string encode_cot_ping(const IncidentInfo& incident, const ViewSnapshot& view);
+/// Returns a text that identifies `incident` without its key.
+std::string format_incident_id(const IncidentInfo& incident);
+/// Returns the start of the uids of `incident`, which distinguishes it from others with its start.
+std::string format_uid_prefix(const IncidentInfo& incident, const IncidentKey& key);
 
 /// Converts successive views to Cursor on Target events, as specified in docs/tak.md.
 class CotEncoder {
  public:
   /// An event stays valid for at most `validity_ms`. `incident` must outlive the encoder.
-  CotEncoder(const IncidentInfo& incident, std::uint32_t validity_ms);
+  CotEncoder(const IncidentInfo& incident, std::uint32_t validity_ms, CotHistory history);
 
   /// Records the raises and the neighbors of a view, also one that is not sent.
   void observe_view(const ViewSnapshot& view);
   /// Returns one XML document per event, emergency alerts and their cancellations first.
   std::vector<std::string> encode_view(const ViewSnapshot& view);
+  /// Returns the first event of a TCP connection. It holds no roster text, so it fits in the 1 KiB
+  /// that FreeTAKServer reads to identify a client.
+  [[nodiscard]] std::string encode_ping(const ViewSnapshot& view) const;
+  [[nodiscard]] const CotHistory& get_history() const { return history_; }
 
  private:
   /// What this process knows about one alert uid in the clients. `raised` is final: the alert's
@@ -32,11 +38,20 @@ class CotEncoder {
   struct SubjectAlertStates {
     AlertState located = AlertState::unknown;
     AlertState placeholder = AlertState::unknown;
-    bool are_unqualified_uids_cancelled = false;
+    bool are_legacy_uids_cancelled = false;
   };
+
+  /// Returns the record of `radio_id` if it has `state`, and otherwise null.
+  CotAlertRecord* find_record(std::size_t radio_id, CotAlertRecord::State state);
+  /// Records an observed `entry` as sent, and raises its flag if the radio has lost the recorded
+  /// raise. Returns the point of its located alert, if it has one.
+  std::optional<Position> merge_with_history(std::size_t radio_id, MapEntry& entry);
+  /// True if `entry` holds a clear that may follow an alert which `history_` lacks.
+  bool has_unrecorded_clear(std::size_t radio_id, const MapEntry& entry);
 
   const IncidentInfo& incident_;
   std::uint32_t validity_ms_;
+  CotHistory history_;
   /// Indexed by radio.
   std::vector<SubjectAlertStates> alert_states_;
   std::size_t view_count_ = 0;

@@ -7,6 +7,7 @@
 #include <asio/post.hpp>
 #include <utility>
 
+#include "daemon/detached_task.hpp"
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {
@@ -17,6 +18,8 @@ constexpr std::size_t burst_datagram_count = 16;
 constexpr std::chrono::milliseconds max_burst_interval{10};
 /// A connection that is busy for this many periods is reported or reset.
 constexpr int max_busy_period_count = 3;
+constexpr std::chrono::milliseconds lookup_poll_interval{20};
+constexpr std::chrono::seconds last_view_timeout{1};
 
 /// An event outlasts the loss of its successor.
 std::uint32_t get_validity_ms(std::chrono::milliseconds period) {
@@ -41,13 +44,15 @@ CotDestination parse_cot_url(std::string_view url) {
   return {url.starts_with(tcp_prefix), parse_remote_address(url.substr(tcp_prefix.size()))};
 }
 
-CotSender::CotSender(const CotDestination& destination, std::chrono::milliseconds period,
-                     const IncidentInfo& incident, RadioService& radio)
-    : destination_(destination),
-      period_(period),
-      incident_(incident),
+CotSender::CotSender(const CotOptions& options, const IncidentInfo& incident,
+                     const IncidentKey& key, const std::filesystem::path& state_directory,
+                     RadioService& radio)
+    : destination_(options.destination),
+      period_(options.period),
       radio_(radio),
-      encoder_(incident, get_validity_ms(period)),
+      history_store_(state_directory, format_incident_id(incident)),
+      encoder_(incident, get_validity_ms(period_),
+               history_store_.load().value_or(CotHistory{format_uid_prefix(incident, key)})),
       written_flags_(incident.roster.size()) {
   asio::post(io_context_, [this] { handle_period(); });
   thread_ = std::thread([this] { io_context_.run(); });
@@ -56,6 +61,13 @@ CotSender::CotSender(const CotDestination& destination, std::chrono::millisecond
 CotSender::~CotSender() {
   io_context_.stop();
   thread_.join();
+  if (list_flags(radio_.get_view()) != written_flags_) {
+    // The cancelled timer starts the next period at once.
+    period_timer_.cancel();
+    io_context_.restart();
+    io_context_.run_for(last_view_timeout);
+  }
+  history_store_.flush(encoder_.get_history());
 }
 
 void CotSender::handle_period() {
@@ -68,28 +80,43 @@ void CotSender::handle_period() {
     resolve_destination();
     open_socket();
   }
+  history_store_.save(encoder_.get_history());
   period_timer_.expires_after(period_);
   period_timer_.async_wait([this](const asio::error_code& /*error*/) { handle_period(); });
 }
 
+// Asio's own background lookup would be joined at the exit, for as long as the name server takes.
 void CotSender::resolve_destination() {
-  if (std::exchange(is_resolving_, true)) {
+  if (lookup_.valid()) {
     return;
   }
-  resolver_.async_resolve(
-      destination_.address.host, std::to_string(destination_.address.port),
-      asio::ip::resolver_base::numeric_service,
-      [this](const asio::error_code& error, const asio::ip::tcp::resolver::results_type& results) {
-        is_resolving_ = false;
-        if (error) {
-          report_result(error);
-          return;
-        }
-        addresses_.assign(results.begin(), results.end());
-        if (attempt_count_ == 0) {
-          open_socket();
-        }
-      });
+  lookup_ = start_detached_task([address = destination_.address] {
+    asio::io_context io_context;
+    return asio::ip::tcp::resolver(io_context)
+        .resolve(address.host, std::to_string(address.port),
+                 asio::ip::resolver_base::numeric_service);
+  });
+  wait_for_addresses();
+}
+
+void CotSender::wait_for_addresses() {
+  lookup_timer_.expires_after(lookup_poll_interval);
+  lookup_timer_.async_wait([this](const asio::error_code& /*error*/) {
+    if (!wait_for_result(lookup_)) {
+      wait_for_addresses();
+      return;
+    }
+    try {
+      const asio::ip::tcp::resolver::results_type results = lookup_.get();
+      addresses_.assign(results.begin(), results.end());
+    } catch (const asio::system_error& error) {
+      report_result(error.code());
+    }
+    if (attempt_count_ == 0) {
+      open_socket();
+      history_store_.save(encoder_.get_history());
+    }
+  });
 }
 
 void CotSender::open_socket() {
@@ -104,7 +131,7 @@ void CotSender::open_socket() {
     busy_period_count_ = 0;
     stream_ =
         std::make_shared<CotStream>(io_context_, std::bind_front(&CotSender::report_result, this));
-    stream_->connect_socket(addresses, encode_cot_ping(incident_, view));
+    stream_->connect_socket(addresses, encoder_.encode_ping(view));
     return;
   }
   // Only a connected socket reports that nothing receives at this address.
@@ -119,7 +146,9 @@ void CotSender::open_socket() {
 
 void CotSender::send_datagrams() {
   pacing_timer_.cancel();
-  datagrams_ = encoder_.encode_view(radio_.get_view());
+  const ViewSnapshot view = radio_.get_view();
+  written_flags_ = list_flags(view);
+  datagrams_ = encoder_.encode_view(view);
   send_burst(0);
 }
 
@@ -162,7 +191,7 @@ void CotSender::send_to_stream() {
     has_unconfirmed_flags_ =
         have_flags_changed || (has_unconfirmed_flags_ && !stream_->is_output_read());
     replacement_count_ = have_flags_changed ? 0 : replacement_count_;
-    stream_->write_events(encoder_.encode_view(view), encode_cot_ping(incident_, view));
+    stream_->write_events(encoder_.encode_view(view), encoder_.encode_ping(view));
     return;
   }
   if (++busy_period_count_ < max_busy_period_count) {
@@ -178,7 +207,7 @@ void CotSender::send_to_stream() {
     open_socket();
   } else if (stream_->is_output_acknowledged() && busy_period_count_ % max_busy_period_count == 0) {
     // The server may have dropped the ping or its pong.
-    stream_->write_events({}, encode_cot_ping(incident_, view));
+    stream_->write_events({}, encoder_.encode_ping(view));
   }
   if (!std::exchange(has_failed_, true)) {
     spdlog::warn("Cursor on Target to {} is blocked: the server reads too slowly; skipping views",

@@ -21,6 +21,11 @@ struct CotDestination {
   NetworkAddress address;
 };
 
+struct CotOptions {
+  CotDestination destination;
+  std::chrono::milliseconds period;
+};
+
 /// Parses `udp://HOST:PORT` or `tcp://HOST:PORT`. Throws `InputError`.
 CotDestination parse_cot_url(std::string_view url);
 
@@ -28,14 +33,16 @@ CotDestination parse_cot_url(std::string_view url);
 class CotSender {
  public:
   /// `incident` and `radio` must outlive the sender.
-  CotSender(const CotDestination& destination, std::chrono::milliseconds period,
-            const IncidentInfo& incident, RadioService& radio);
+  CotSender(const CotOptions& options, const IncidentInfo& incident, const IncidentKey& key,
+            const std::filesystem::path& state_directory, RadioService& radio);
+  /// Takes 1 s to send one more view if an emergency flag has changed since the last.
   ~CotSender();
 
  private:
   void handle_period();
   /// Updates `addresses_` in the background. A failure keeps the previous ones.
   void resolve_destination();
+  void wait_for_addresses();
   void open_socket();
   void send_datagrams();
   void send_burst(std::size_t event_index);
@@ -44,21 +51,22 @@ class CotSender {
 
   const CotDestination destination_;
   const std::chrono::milliseconds period_;
-  const IncidentInfo& incident_;
   RadioService& radio_;
+  CotHistoryStore history_store_;
   CotEncoder encoder_;
   asio::io_context io_context_{1};
   asio::steady_timer period_timer_{io_context_};
   asio::steady_timer pacing_timer_{io_context_};
   asio::ip::udp::socket datagram_socket_{io_context_};
-  asio::ip::tcp::resolver resolver_{io_context_};
-  bool is_resolving_ = false;
+  asio::steady_timer lookup_timer_{io_context_};
+  /// Valid while a name lookup is in progress.
+  std::future<asio::ip::tcp::resolver::results_type> lookup_;
   std::vector<asio::ip::tcp::endpoint> addresses_;
   /// Each attempt starts with the next of `addresses_`.
   std::size_t attempt_count_ = 0;
   std::shared_ptr<CotStream> stream_;
   int busy_period_count_ = 0;
-  /// The emergency flags of the last view that was written to a stream.
+  /// The emergency flags of the last view that was written to a socket.
   std::vector<bool> written_flags_;
   /// True if a stream has carried a change of a flag that no pong has confirmed.
   bool has_unconfirmed_flags_ = false;

@@ -7,10 +7,11 @@
 #include <algorithm>
 #include <chrono>
 #include <cmath>
-#include <future>
 #include <memory>
 #include <utility>
 #include <vector>
+
+#include "daemon/detached_task.hpp"
 
 namespace ridgeline {
 namespace {
@@ -61,11 +62,8 @@ std::shared_ptr<gps_data_t> open_session(const NetworkAddress& address) {
 /// runs on a thread that nobody joins.
 std::shared_ptr<gps_data_t> wait_for_session(const NetworkAddress& address,
                                              const std::stop_token& stop_token) {
-  std::packaged_task task(open_session);
-  auto session = task.get_future();
-  std::thread(std::move(task), address).detach();
-  while (session.wait_for(std::chrono::microseconds(poll_timeout_us)) !=
-         std::future_status::ready) {
+  auto session = start_detached_task([address] { return open_session(address); });
+  while (!wait_for_result(session, std::chrono::microseconds(poll_timeout_us))) {
     if (stop_token.stop_requested()) {
       return nullptr;
     }

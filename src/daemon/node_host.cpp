@@ -23,7 +23,10 @@ constexpr std::int64_t min_carrier_timeout_us = 1000;
 constexpr std::int64_t medium_silence_warning_s = 5;
 /// An HTTP thread waits no longer for the node's thread, which may have stopped.
 constexpr std::int64_t max_request_wait_us = 5 * microseconds_per_second;
+/// A shutdown waits this long to store and transmit the last emergency request.
 constexpr std::int64_t max_shutdown_delay_us = 2 * microseconds_per_second;
+/// It waits this long for the request's echo, which leaves time to repeat a lost announcement.
+constexpr std::int64_t max_echo_wait_us = 20 * microseconds_per_second;
 constexpr std::chrono::milliseconds shutdown_poll_interval{10};
 
 std::uint64_t read_entropy() {
@@ -205,21 +208,33 @@ void NodeHost::handle_emergency_request(LocalTimeUs now_us, bool is_raised) {
 }
 
 void NodeHost::begin_shutdown() {
+  const LocalTimeUs now_us = get_local_time_us();
   {
     const std::scoped_lock lock(request_mutex_);
-    is_stopping_ = true;
+    if (std::exchange(is_stopping_, true)) {
+      echo_deadline_us_ = now_us;
+      return;
+    }
   }
   request_decided_.notify_all();
-  schedule_shutdown(get_local_time_us() + max_shutdown_delay_us);
+  echo_deadline_us_ = now_us + max_echo_wait_us;
+  schedule_shutdown(now_us + max_shutdown_delay_us);
 }
 
 void NodeHost::schedule_shutdown(LocalTimeUs deadline_us) {
   const std::scoped_lock lock(mutex_);
   const LocalTimeUs now_us = get_local_time_us();
   const NodeStatus status = get_own_status(now_us);
-  const bool is_request_complete = status.is_emergency_acknowledged && !statistics_.sync_start_us &&
-                                   status.emergency_delivery != EmergencyDelivery::pending;
-  if (!has_emergency_request_ || is_request_complete || now_us >= deadline_us) {
+  const bool is_pending = status.emergency_delivery == EmergencyDelivery::pending;
+  const bool needs_echo = is_pending || status.emergency_delivery == EmergencyDelivery::sent;
+  const bool is_request_complete =
+      status.is_emergency_acknowledged && !statistics_.sync_start_us && !is_pending;
+  if ((!has_emergency_request_ || is_request_complete || now_us >= deadline_us) &&
+      (!needs_echo || now_us >= echo_deadline_us_)) {
+    if (needs_echo) {
+      spdlog::warn("no other radio has echoed the {} of the emergency flag",
+                   status.is_emergency_requested ? "raise" : "clear");
+    }
     io_context_.stop();
     return;
   }

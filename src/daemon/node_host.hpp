@@ -43,7 +43,8 @@ class NodeHost final : public RadioService, private Platform {
   /// Starts announcing the radio and its `http_port` to the medium. Call before `io_context` runs.
   void start(std::uint16_t http_port);
   /// Refuses further emergency requests, and stops `io_context` once the last one is stored and
-  /// transmitted, or after 2 s. Call on the thread of `io_context`.
+  /// echoed, or after 20 s. A second call ends the wait for the echo. Call on the thread of
+  /// `io_context`.
   void begin_shutdown();
   /// Returns false if a sync is still in progress after `timeout`. The destructor waits for it.
   bool wait_for_sync(std::chrono::milliseconds timeout);
@@ -117,6 +118,8 @@ class NodeHost final : public RadioService, private Platform {
   /// True once the medium has confirmed a frame with the last emergency request.
   bool is_request_transmitted_ = false;
   bool has_emergency_request_ = false;
+  /// When a shutdown stops waiting for the echo of that request.
+  LocalTimeUs echo_deadline_us_ = 0;
   std::uint64_t raise_count_ = 0;
   /// Periodic status messages, one a second, since the medium's last reply.
   std::int64_t unanswered_status_count_ = 0;

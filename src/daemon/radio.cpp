@@ -82,17 +82,20 @@ void run_radio(const RadioConfiguration& configuration) {
   const std::optional<GpsdClient> gpsd = start_gpsd_client(configuration, provisioning, host);
   std::optional<CotSender> cot_sender;
   if (configuration.cot) {
-    cot_sender.emplace(configuration.cot->destination, configuration.cot->period,
-                       configuration.incident, host);
+    cot_sender.emplace(*configuration.cot, configuration.incident, provisioning.key,
+                       configuration.state_directory, host);
   }
   host.start(server.get_address().port);
   signals.async_wait([&](const asio::error_code& /*error*/, int signal_number) {
     spdlog::info("stopping on {}", signal_number == SIGINT ? "SIGINT" : "SIGTERM");
     host.begin_shutdown();
+    signals.async_wait(
+        [&](const asio::error_code& /*error*/, int /*signal_number*/) { host.begin_shutdown(); });
   });
   standard_output.write_line(
       fmt::format("listening on http://{}\n", format_network_address(server.get_address())));
   io_context.run();
+  cot_sender.reset();
   if (!host.wait_for_sync(max_sync_wait)) {
     std::_Exit(EXIT_SUCCESS);
   }

@@ -22,11 +22,6 @@ struct GpsdOptions {
   double accuracy_m = default_receiver_accuracy_m;
 };
 
-struct CotOptions {
-  CotDestination destination;
-  std::chrono::milliseconds period;
-};
-
 struct RadioConfiguration {
   Provisioning provisioning;
   Protocol protocol{default_protocol_name};

@@ -53,6 +53,8 @@ class FakeMedium(threading.Thread):
         self.addresses = {}
         self.pending_frames = []
         self.is_stopping = False
+        # The IDs of the radios whose frames are transmitted, but reach nobody.
+        self.unheard_senders = set()
 
     def send_message(self, message_type, radio_id, fields, address=None):
         body = struct.pack("<BBH", 1, message_type, radio_id) + fields
@@ -92,6 +94,8 @@ class FakeMedium(threading.Thread):
                 self.receive_message()
             while self.pending_frames and self.pending_frames[0][0] <= get_host_time_us():
                 _, sender, delivery = self.pending_frames.pop(0)
+                if sender in self.unheard_senders:
+                    continue
                 for radio_id in self.addresses.keys() - {sender}:
                     self.send_message(FRAME_DELIVERY, radio_id, delivery)
             sample_time_us = self.start_time_us + second * 1_000_000

@@ -18,6 +18,8 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+const std::string uid_prefix = "ridgeline.0123abcd";
+
 std::string select_value(const std::string& event, const char* xpath) {
   pugi::xml_document document;
   EXPECT_TRUE(document.load_string(event.c_str())) << event;
@@ -28,7 +30,7 @@ class CotEncoderTest : public testing::Test {
  public:
   IncidentInfo incident = make_incident();
   ViewSnapshot view = make_view();
-  CotEncoder encoder{incident, 11'000};
+  CotEncoder encoder{incident, 11'000, {uid_prefix}};
 };
 
 /// Applies views to a model of a TAK client, which holds one alert per uid until its cancellation.
@@ -46,19 +48,19 @@ class CotAlertTest : public CotEncoderTest {
     }
   }
 
-  CotEncoder restarted_encoder{incident, 11'000};
+  CotEncoder restarted_encoder{incident, 11'000, {uid_prefix}};
   /// The client's alerts, by uid.
   std::map<std::string, std::string> alert_latitudes;
   const std::pair<const std::string, std::string> located_alert{
-      "ridgeline.01a39bf7-1818223200-2-9-1-1", "39.5090070"};
+      "ridgeline.0123abcd-1818223200-2-9-1-1", "39.5090070"};
   const std::pair<const std::string, std::string> placeholder_alert{
-      "ridgeline.01a39bf7-1818223200-2-unlocated-9-1-1", "39.5000000"};
+      "ridgeline.0123abcd-1818223200-2-unlocated-9-1-1", "39.5000000"};
 };
 
 TEST_F(CotEncoderTest, CircularErrorOfALiveEntryHoldsUntilItsStaleTime) {
   const std::vector<std::string> events = encoder.encode_view(view);
   ASSERT_EQ(events.size(), 3U);
-  EXPECT_EQ(select_value(events[0], "event/@uid"), "ridgeline.01a39bf7-1818223200-0");
+  EXPECT_EQ(select_value(events[0], "event/@uid"), "ridgeline.0123abcd-1818223200-0");
   EXPECT_EQ(select_value(events[0], "event/@start"), "2027-08-14T06:16:40.000Z");
   EXPECT_EQ(select_value(events[0], "event/@time"), "2027-08-14T06:16:40.000Z");
   EXPECT_EQ(select_value(events[0], "event/@stale"), "2027-08-14T06:16:47.333Z");
@@ -106,7 +108,7 @@ TEST_F(CotEncoderTest, AnAlertOutlivesTheEntryAndIsCancelledInEveryLaterView) {
   const std::string alert = encoder.encode_view(view)[0];
   EXPECT_EQ(select_value(alert, "event/@type"), "b-a-o-tbl");
   EXPECT_EQ(select_value(alert, "event/@stale"), "2027-08-14T06:16:47.333Z");
-  EXPECT_EQ(select_value(alert, "event/detail/link/@uid"), "ridgeline.01a39bf7-1818223200-2");
+  EXPECT_EQ(select_value(alert, "event/detail/link/@uid"), "ridgeline.0123abcd-1818223200-2");
   view.entries[2].has_emergency = false;
   for (int count = 0; count < 200; ++count) {
     const std::string cancellation = encoder.encode_view(view)[0];
@@ -126,7 +128,8 @@ TEST_F(CotEncoderTest, RepeatsPrecautionaryCancellationsOnceInSixtyViews) {
   std::vector<std::string> uids;
   for (int count = 0; count < 60; ++count) {
     for (const std::string& event : encoder.encode_view(view)) {
-      if (select_value(event, "event[starts-with(@uid, 'ridgeline.')]/@type") == "b-a-o-can") {
+      if (select_value(event, "event[starts-with(@uid, 'ridgeline.0123abcd')]/@type") ==
+          "b-a-o-can") {
         uids.push_back(select_value(event, "substring-after(event/@uid, '1818223200-')"));
       }
     }
@@ -179,7 +182,7 @@ TEST_F(CotAlertTest, OnlyAReceivedClearCancelsTheAlertsFromBeforeARestart) {
   for (const EntryStatus status :
        {EntryStatus::unknown, EntryStatus::live, EntryStatus::stale, EntryStatus::recovered}) {
     alert_latitudes = {located_alert, placeholder_alert};
-    CotEncoder sender(incident, 11'000);
+    CotEncoder sender(incident, 11'000, {uid_prefix});
     view.entries[2].status = status;
     view.entries[2].flag_version = 0;
     send_view(sender);
@@ -208,7 +211,9 @@ TEST_F(CotAlertTest, AClearWithoutItsRaiseCancelsOnlyAfterTwoMinutesWithANeighbo
 }
 
 TEST_F(CotAlertTest, TheClearOfAnUnsentRaiseCancelsAtOnceAlsoTheUidOfAnEarlierRelease) {
-  alert_latitudes = {located_alert, {"ridgeline-1818223200-2-9-1-1", ""}};
+  alert_latitudes = {located_alert,
+                     {"ridgeline-1818223200-2-9-1-1", ""},
+                     {"ridgeline.01a39bf7-1818223200-2-9-1-1", ""}};
   view.entries[2].has_emergency = true;
   restarted_encoder.observe_view(view);
   view.entries[2].has_emergency = false;
@@ -216,19 +221,134 @@ TEST_F(CotAlertTest, TheClearOfAnUnsentRaiseCancelsAtOnceAlsoTheUidOfAnEarlierRe
   EXPECT_THAT(alert_latitudes, IsEmpty());
 }
 
-using ExpectedFailureCotTest = CotAlertTest;
+/// Restarts a sender whose state directory may be kept, restored or lost.
+class CotRestartTest : public CotAlertTest {
+ public:
+  CotRestartTest() { view.entries[3].status = EntryStatus::live; }
 
-TEST_F(ExpectedFailureCotTest, AnOldClearCancelsNoAlertWhoseRaiseEveryRadioHasLost) {
-  view.entries[3].status = EntryStatus::live;
-  view.entries[2].has_emergency = true;
-  view.entries[2].flag_version = 3;
-  send_view(encoder);
-  view.entries[2].has_emergency = false;
-  view.entries[2].flag_version = 2;
-  send_view(restarted_encoder);
-  ASSERT_EQ(alert_latitudes.size(), 1U);
-  view.uptime_us += 120 * microseconds_per_second;
-  send_view(restarted_encoder);
+  /// Sets the flag of radio 2. An odd `version` is a raise.
+  void set_flag(std::uint64_t version) {
+    view.entries[2].has_emergency = version % 2 == 1;
+    view.entries[2].flag_version = version;
+  }
+  /// Boots a sender, and sends two views that are 120 s apart.
+  void run_sender() {
+    CotHistoryStore store(directory.get_path(), "incident");
+    CotEncoder sender(incident, 11'000, store.load().value_or(CotHistory{uid_prefix}));
+    send_view(sender);
+    view.uptime_us += 120 * microseconds_per_second;
+    send_view(sender);
+    ASSERT_TRUE(wait_until([&] {
+      store.flush(sender.get_history());
+      return store.load() == sender.get_history();
+    }));
+  }
+  void save_backup() const { std::filesystem::copy_file(path, backup_path); }
+  void restore_backup() const { std::filesystem::rename(backup_path, path); }
+
+  TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / CotHistoryStore::file_name;
+  const std::filesystem::path backup_path = directory.get_path() / "backup";
+};
+
+TEST_F(CotRestartTest, OnlyALaterClearCancelsAnAlertWhoseRaiseEveryRadioHasLost) {
+  set_flag(3);
+  run_sender();
+  for (const std::uint64_t version : {0U, 1U, 2U}) {
+    set_flag(version);
+    run_sender();
+    EXPECT_THAT(alert_latitudes, ElementsAre(located_alert)) << "version=" << version;
+  }
+  alert_latitudes.clear();
+  run_sender();
+  EXPECT_THAT(alert_latitudes, ElementsAre(located_alert)) << "a new client gets it too";
+  view.entries[3].status = EntryStatus::stale;
+  set_flag(4);
+  run_sender();
+  EXPECT_THAT(alert_latitudes, IsEmpty());
+}
+
+TEST_F(CotRestartTest, ACancellationIsRepeatedAfterARestart) {
+  for (const std::uint64_t version : {1U, 2U}) {
+    set_flag(version);
+    run_sender();
+  }
+  alert_latitudes = {located_alert};
+  run_sender();
+  EXPECT_THAT(alert_latitudes, IsEmpty());
+}
+
+TEST_F(CotRestartTest, ARestoredCancellationIsNotRepeated) {
+  for (const std::uint64_t version : {1U, 2U}) {
+    set_flag(version);
+    run_sender();
+  }
+  save_backup();
+  set_flag(3);
+  run_sender();
+  restore_backup();
+  set_flag(2);
+  run_sender();
+  run_sender();
+  EXPECT_THAT(alert_latitudes, ElementsAre(located_alert));
+  set_flag(4);
+  run_sender();
+  EXPECT_THAT(alert_latitudes, IsEmpty());
+}
+
+TEST_F(CotRestartTest, AnAlertKeepsItsUidAndPointUntilThePositionReturns) {
+  set_flag(1);
+  run_sender();
+  alert_latitudes.clear();
+  view.entries[2].status = EntryStatus::unknown;
+  view.withheld_positions[2] = {0, 50'000};
+  run_sender();
+  EXPECT_THAT(alert_latitudes, ElementsAre(located_alert));
+}
+
+TEST_F(CotRestartTest, ARestoredFileDoesNotMoveAnAlertBack) {
+  set_flag(1);
+  view.entries[2].estimate = {};
+  run_sender();
+  save_backup();
+  view.entries[2].estimate = make_view().entries[2].estimate;
+  run_sender();
+  restore_backup();
+  view.entries[2].status = EntryStatus::unknown;
+  run_sender();
+  EXPECT_THAT(alert_latitudes, testing::Contains(located_alert));
+}
+
+TEST_F(CotRestartTest, OnlyAFileOfALaterVersionPreventsTheStart) {
+  set_flag(1);
+  run_sender();
+  EXPECT_FALSE(CotHistoryStore(directory.get_path(), "another incident").load());
+  const CotHistoryStore store(directory.get_path(), "incident");
+  for (const char* text : {"", "[]", R"({"version": 1, "incident": "incident"})"}) {
+    directory.write_file(CotHistoryStore::file_name, text);
+    EXPECT_FALSE(store.load()) << text;
+  }
+  directory.write_file(CotHistoryStore::file_name, R"({"version": 2})");
+  EXPECT_THROW(std::ignore = store.load(), InputError);
+}
+
+using ExpectedFailureCotTest = CotRestartTest;
+
+TEST_F(ExpectedFailureCotTest, AnOldClearCancelsNoAlertOfWhichEveryRecordIsLost) {
+  set_flag(3);
+  run_sender();
+  std::filesystem::remove(path);
+  set_flag(2);
+  run_sender();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alert_latitudes.size(), 1U), "alert_latitudes");
+}
+
+TEST_F(ExpectedFailureCotTest, ASenderThatHasLostItsHistoryAddsNoSecondAlert) {
+  set_flag(1);
+  run_sender();
+  std::filesystem::remove(path);
+  view.entries[2].status = EntryStatus::unknown;
+  run_sender();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alert_latitudes.size(), 1U), "alert_latitudes");
 }
 
@@ -241,8 +361,14 @@ TEST_F(CotEncoderTest, AnAlertWithoutAPositionClaimsNone) {
 
 class CotSenderTest : public testing::Test {
  public:
+  CotSender start_sender(bool is_tcp, std::uint16_t port, std::chrono::milliseconds period,
+                         RadioService& service) const {
+    return {{{is_tcp, {"127.0.0.1", port}}, period}, incident, {1}, directory.get_path(), service};
+  }
+
   IncidentInfo incident = make_incident();
   FakeRadio radio;
+  TemporaryDirectory directory;
   asio::io_context io_context;
   asio::ip::address loopback = asio::ip::address_v4::loopback();
 };
@@ -251,22 +377,22 @@ TEST_F(CotSenderTest, SendsOneDatagramPerEventAcrossBursts) {
   incident.roster.resize(40);
   radio.view.entries.assign(40, radio.view.entries[0]);
   asio::ip::udp::socket socket(io_context, {loopback, 0});
-  const CotSender sender({false, {"127.0.0.1", socket.local_endpoint().port()}},
-                         std::chrono::seconds(30), incident, radio);
+  const CotSender sender =
+      start_sender(false, socket.local_endpoint().port(), std::chrono::seconds(30), radio);
   for (int radio_id = 0; radio_id < 40; ++radio_id) {
     ASSERT_TRUE(wait_until([&] { return socket.available() > 0; }));
     std::string event(1500, '\0');
     event.resize(socket.receive(asio::buffer(event)));
-    EXPECT_EQ(select_value(event, "substring-after(event/@uid, '-')"),
-              "1818223200-" + std::to_string(radio_id));
+    EXPECT_EQ(select_value(event, "event/@uid"),
+              "ridgeline.29ae69ef-1818223200-" + std::to_string(radio_id));
   }
 }
 
 TEST_F(CotSenderTest, ReconnectsAndStartsEachConnectionWithAWholeEvent) {
   asio::ip::tcp::acceptor acceptor(io_context, {loopback, 0});
   acceptor.non_blocking(true);
-  const CotSender sender({true, {"127.0.0.1", acceptor.local_endpoint().port()}},
-                         std::chrono::milliseconds(200), incident, radio);
+  const CotSender sender =
+      start_sender(true, acceptor.local_endpoint().port(), std::chrono::milliseconds(200), radio);
   for (int connection_index = 0; connection_index < 2; ++connection_index) {
     asio::ip::tcp::socket stream(io_context);
     ASSERT_TRUE(wait_until([&] {
@@ -275,7 +401,7 @@ TEST_F(CotSenderTest, ReconnectsAndStartsEachConnectionWithAWholeEvent) {
     }));
     std::string text;
     text.resize(asio::read_until(stream, asio::dynamic_buffer(text), "</event>"));
-    EXPECT_EQ(select_value(text, "event/@uid"), "ridgeline.01a39bf7-1818223200-0-ping");
+    EXPECT_EQ(select_value(text, "event/@uid"), "ridgeline.0766aa01-1818223200-0-ping");
     EXPECT_LT(text.size(), 1024U);
   }
 }
@@ -295,8 +421,8 @@ TEST_F(CotSenderTest, AStalledReaderKeepsItsConnectionAndGetsNoBacklog) {
   asio::ip::tcp::acceptor acceptor(io_context, {loopback, 0});
   acceptor.set_option(asio::socket_base::receive_buffer_size(32'768));
   constexpr std::chrono::milliseconds period(200);
-  const CotSender sender({true, {"127.0.0.1", acceptor.local_endpoint().port()}}, period, incident,
-                         counting_radio);
+  const CotSender sender =
+      start_sender(true, acceptor.local_endpoint().port(), period, counting_radio);
   asio::ip::tcp::socket stream = acceptor.accept();
   // The ping and the first view, which exceeds the receive buffer.
   ASSERT_TRUE(wait_until([&] { return counting_radio.view_count >= 2; }));
@@ -320,8 +446,8 @@ TEST_F(CotSenderTest, AStalledReaderKeepsItsConnectionAndGetsNoBacklog) {
 
 TEST_F(CotSenderTest, AnUnreachablePeerIsResetAndItsQueuedEventsAreDiscarded) {
   asio::ip::tcp::acceptor acceptor(io_context, {loopback, 0});
-  const CotSender sender({true, {"127.0.0.1", acceptor.local_endpoint().port()}},
-                         std::chrono::milliseconds(100), incident, radio);
+  const CotSender sender =
+      start_sender(true, acceptor.local_endpoint().port(), std::chrono::milliseconds(100), radio);
   asio::ip::tcp::socket stream = acceptor.accept();
   // Simulates a network outage: this socket drops every segment before TCP acknowledges it.
   sock_filter drop_instruction{BPF_RET | BPF_K, 0, 0, 0};

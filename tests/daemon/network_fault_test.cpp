@@ -9,6 +9,8 @@ namespace {
 
 std::atomic<bool> should_fail_accept = false;
 constexpr std::string_view dual_stack_name = "dual-stack..invalid";
+constexpr std::string_view slow_name = "slow..invalid";
+std::atomic<bool> is_lookup_blocked = false;
 
 }  // namespace
 
@@ -29,6 +31,12 @@ int __wrap_accept(int descriptor, sockaddr* address, socklen_t* size) {
 /// Without a name, the library returns ::1 and 127.0.0.1.
 int __wrap_getaddrinfo(const char* name, const char* service, const addrinfo* hints,
                        addrinfo** results) {
+  if (name != nullptr && name == slow_name) {
+    is_lookup_blocked = true;
+    std::ignore = ridgeline::wait_until([] { return !is_lookup_blocked; });
+    is_lookup_blocked = false;
+    return EAI_AGAIN;
+  }
   return __real_getaddrinfo(name != nullptr && name == dual_stack_name ? nullptr : name, service,
                             hints, results);
 }
@@ -42,6 +50,7 @@ class NetworkFaultTest : public testing::Test {
  public:
   IncidentInfo incident = make_incident();
   FakeRadio radio;
+  TemporaryDirectory directory;
 };
 
 TEST_F(NetworkFaultTest, HttpContinuesAfterAFailedAccept) {
@@ -57,10 +66,20 @@ TEST_F(NetworkFaultTest, ANameWithAnIpv6AddressReachesAnIpv4Server) {
   acceptor.non_blocking(true);
   const NetworkAddress address{std::string(dual_stack_name), acceptor.local_endpoint().port()};
   EXPECT_TRUE(resolve_host(address).is_v4());
-  const CotSender sender({true, address}, std::chrono::seconds(1), incident, radio);
+  const CotSender sender({{true, address}, std::chrono::seconds(1)}, incident, {},
+                         directory.get_path(), radio);
   asio::ip::tcp::socket stream(io_context);
   asio::error_code error;
   EXPECT_TRUE(wait_until([&] { return !acceptor.accept(stream, error); }));
+}
+
+TEST_F(NetworkFaultTest, ANameLookupDoesNotDelayTheExit) {
+  {
+    const CotSender sender({{true, {std::string(slow_name), 8087}}, std::chrono::seconds(30)},
+                           incident, {}, directory.get_path(), radio);
+    ASSERT_TRUE(wait_until([] { return is_lookup_blocked.load(); }));
+  }
+  EXPECT_TRUE(is_lookup_blocked.exchange(false));
 }
 
 }  // namespace

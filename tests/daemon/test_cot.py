@@ -7,6 +7,7 @@ import struct
 import subprocess
 import time
 from collections.abc import Iterator
+from pathlib import Path
 from xml.etree import ElementTree
 
 import pytest
@@ -148,6 +149,75 @@ def test_placeholder_after_a_restart_is_at_the_stored_position(
     assert "radio 2, withheld until" in observer.send_request("/api/view.gpx")[1]
 
 
+def send_located_alert(
+    incident: Incident, listener: socket.socket, **overrides: object
+) -> ElementTree.Element:
+    """Return an alert of radio 2 with a position, after its sender and radio 2 have been killed."""
+    sender = start_sender(incident, listener, **overrides)
+    subject = incident.start_radio(2, **overrides)
+    with listener.accept()[0] as connection:
+        sender.wait_for_live_entry(2)
+        subject.send_request("/api/emergency", "PUT")
+        alert = read_event(connection, ALERT)
+        history_path = incident.get_state_path(0).with_name("cot-alerts.json")
+        wait_until(lambda: history_path.exists() and "east_cm" in history_path.read_text(), 30)
+        subject.kill_process()
+        sender.kill_process()
+    return alert
+
+
+@pytest.mark.parametrize("protocol", ["ridgeline", "slotted"])
+def test_restart_adds_no_second_alert(
+    incident: Incident, listener: socket.socket, protocol: str
+) -> None:
+    expected = send_located_alert(incident, listener, protocol=protocol)
+    start_sender(incident, listener, protocol=protocol)
+    with listener.accept()[0] as connection:
+        for _ in range(3):
+            alert = read_event(connection, ALERT)
+            assert alert.get("uid") == expected.get("uid")
+            assert alert.find("point").get("lon") == expected.find("point").get("lon")
+
+
+def create_key(incident: Incident, name: str) -> Path:
+    subprocess.run([PROGRAM, "keygen", incident.directory / name], check=True)
+    return incident.directory / name
+
+
+def test_alert_outlasts_a_change_of_the_key(incident: Incident, listener: socket.socket) -> None:
+    expected = send_located_alert(incident, listener)
+    incident.get_state_path(0).unlink()
+    start_sender(incident, listener, key_file=create_key(incident, "new-key"))
+    with listener.accept()[0] as connection:
+        assert read_event(connection, ALERT).get("uid") == expected.get("uid")
+
+
+def test_incidents_that_differ_only_in_key_have_distinct_uids(
+    incident: Incident, listener: socket.socket
+) -> None:
+    uids = set()
+    for index in range(2):
+        radio = start_sender(incident, listener, key_file=create_key(incident, f"key-{index}"),
+                             state_directory=incident.directory / f"state-key-{index}")
+        uids.add(read_alert_uid_and_kill(radio, listener))
+    assert len(uids) == 2
+
+
+def test_shutdown_sends_a_raise_from_the_last_period(incident: Incident) -> None:
+    incident.start_radio(1)
+    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("127.0.0.1", 0))
+        receiver.settimeout(10)
+        radio = incident.start_radio(
+            0, cot="udp://{}:{}".format(*receiver.getsockname()), cot_period_s=30)
+        wait_until(incident.get_state_path(0).with_name("cot-alerts.json").exists, 30)
+        time.sleep(1)
+        radio.send_request("/api/emergency", "PUT")
+        radio.process.terminate()
+        assert radio.process.wait(60) == 0
+        assert ElementTree.fromstring(receiver.recv(65_536)).get("type") == ALERT
+
+
 class SurplusEventError(Exception):
     pass
 
@@ -181,33 +251,3 @@ def test_slow_server_without_pongs_gets_no_backlog(
             time.sleep(1)
             if connection.recv(65_536, socket.MSG_PEEK).count(ALERT.encode()) > 3:
                 raise SurplusEventError
-
-
-@pytest.mark.xfail(strict=True, raises=SurplusEventError,
-                   reason="a restarted sender cannot know whether a client has the first alert")
-def test_restart_adds_no_second_alert(incident: Incident, listener: socket.socket) -> None:
-    store_emergency(incident)
-    start_sender(incident, listener)
-    with listener.accept()[0] as connection:
-        if "unlocated" in read_event(connection, ALERT).get("uid"):
-            raise SurplusEventError
-
-
-class DuplicateUidError(Exception):
-    """Events of two incidents have the same uid."""
-
-
-@pytest.mark.xfail(strict=True, raises=DuplicateUidError,
-                   reason="a uid omits the key, which may change during an incident")
-def test_incidents_that_differ_only_in_key_have_distinct_uids(
-    incident: Incident, listener: socket.socket
-) -> None:
-    uids = set()
-    for index in range(2):
-        key_path = incident.directory / f"key-{index}"
-        subprocess.run([PROGRAM, "keygen", key_path], check=True)
-        radio = start_sender(incident, listener, key_file=key_path,
-                             state_directory=incident.directory / f"state-key-{index}")
-        uids.add(read_alert_uid_and_kill(radio, listener))
-    if len(uids) != 2:
-        raise DuplicateUidError(f"uids={uids}, expected 2 distinct values")

@@ -2,9 +2,10 @@
 
 import resource
 import socket
+import time
 
 import pytest
-from conftest import wait_until
+from conftest import Incident, wait_until
 
 
 @pytest.fixture
@@ -69,3 +70,30 @@ def test_clear_is_refused_after_its_deadline_or_a_restart(incident):
     assert get_emergency_state(radio)[:2] == (True, True)
     assert send_clear(radio.get_json("/api/view"), 600_000) == 202
     wait_until(lambda: get_emergency_state(radio) == (False, False, "sent"))
+
+
+@pytest.mark.parametrize("protocol", ["ridgeline", "slotted"])
+def test_shutdown_repeats_a_raise_until_its_echo(
+    incident: Incident, silent_gpsd_address: str, protocol: str
+) -> None:
+    observer = incident.start_radio(0, protocol=protocol)
+    subject = incident.start_radio(1, protocol=protocol, gpsd=silent_gpsd_address)
+    incident.medium.unheard_senders.add(1)
+    subject.send_request("/api/emergency", "PUT")
+    wait_until(lambda: get_emergency_state(subject) == (True, True, "sent"))
+    subject.process.terminate()
+    time.sleep(2.5)
+    incident.medium.unheard_senders.clear()
+    assert subject.process.wait(60) == 0
+    wait_until(lambda: observer.get_entry(1)["emergency"], 10)
+    assert "has echoed" not in subject.kill_process()
+
+
+def test_second_signal_ends_the_wait_for_an_echo(incident: Incident) -> None:
+    radio = incident.start_radio(0)
+    radio.send_request("/api/emergency", "PUT")
+    radio.process.terminate()
+    wait_until(lambda: radio.send_request("/api/emergency", "PUT")[0] == 503)
+    radio.process.terminate()
+    assert radio.process.wait(15) == 0
+    assert "no other radio has echoed the raise" in radio.kill_process()

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <chrono>
+#include <future>
+#include <thread>
+#include <utility>
+
+namespace ridgeline {
+
+/// Calls `function` on a thread that nobody joins, so a call that blocks cannot delay the exit.
+/// `function` must own all data that it uses, and must not log.
+template <typename Function>
+auto start_detached_task(Function function) {
+  std::packaged_task task(std::move(function));
+  auto result = task.get_future();
+  std::thread(std::move(task)).detach();
+  return result;
+}
+
+template <typename Result>
+bool wait_for_result(const std::future<Result>& result, std::chrono::microseconds timeout = {}) {
+  return result.wait_for(timeout) == std::future_status::ready;
+}
+
+}  // namespace ridgeline
