@@ -7,13 +7,7 @@ Found by a model, as tester (flags F11; K10).
 **Cause.** An outdated stored track was dropped in favor of a newer one that was never shown without a sync. Last
 known positions from neighbors were not shown either.
 
-**Fix.** After the catch-up, a subject whose stored track is outdated counts as having none, and such subjects are
-shown while syncs fail or hang.
+**Fix.** Subjects without a stored track are shown while syncs fail or hang. The others keep their stored track; see
+[bug-position-moved-back-on-failing-disk.md](bug-position-moved-back-on-failing-disk.md).
 
 **Test.** `StorageFaultTest.NoEntryVanishes*` and `RadioThatHasStoredNothingShowsItsNeighborsLastKnownPosition`.
-
-**Rejected.** Showing the stored track: a radio cannot tell intact storage from a recent backup, so that could move
-a position back while a neighbor holds the newer one.
-
-**Cost.** After a further restart without any neighbor, the stored position is shown again, as after any storage
-loss.

@@ -1,4 +1,4 @@
-// Mbed TLS with only AES-CCM, and with the AES tables in flash.
+// Mbed TLS with only AES-CCM and AES-CTR, and with the AES tables in flash.
 #pragma once
 
 #define MBEDTLS_AES_C
@@ -6,5 +6,6 @@
 #define MBEDTLS_AES_ROM_TABLES
 #define MBEDTLS_CCM_C
 #define MBEDTLS_CIPHER_C
+#define MBEDTLS_CIPHER_MODE_CTR
 
 #include <mbedtls/check_config.h>

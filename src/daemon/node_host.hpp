@@ -67,6 +67,7 @@ class NodeHost final : public RadioService, private Platform {
   void write_storage(std::size_t offset, std::span<const std::uint8_t> bytes) override;
   void start_sync() override;
   bool may_have_unsynced_writes() override { return store_.has_loaded_unsynced_writes(); }
+  bool has_original_storage() override { return store_.has_loaded_original_file(); }
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
   void record_emergency_transmission() override { has_event_sent_request_ = true; }

@@ -54,6 +54,16 @@ bool is_file_at_path(const FileDescriptor& file, const std::filesystem::path& pa
          file_status.st_dev == path_status.st_dev && file_status.st_ino == path_status.st_ino;
 }
 
+/// True if the modification time of `marker_path` is the status change time of `path`.
+bool has_matching_marker(const std::filesystem::path& path,
+                         const std::filesystem::path& marker_path) {
+  struct stat status {};
+  struct stat marker_status {};
+  return stat(path.c_str(), &status) == 0 && stat(marker_path.c_str(), &marker_status) == 0 &&
+         status.st_ctim.tv_sec == marker_status.st_mtim.tv_sec &&
+         status.st_ctim.tv_nsec == marker_status.st_mtim.tv_nsec;
+}
+
 /// Copies `image` from `offset` to `end_offset` into the file, and advances `offset`.
 std::error_code write_bytes(const FileDescriptor& file, std::span<const std::uint8_t> image,
                             std::size_t& offset, std::size_t end_offset) {
@@ -114,6 +124,8 @@ StateStore::StateStore(const std::filesystem::path& directory, const Provisionin
   has_loaded_unsynced_writes_ = std::filesystem::file_size(directory / marker_name, error) != 0 &&
                                 error != std::errc::no_such_file_or_directory;
   has_unsynced_writes_ = has_loaded_unsynced_writes_;
+  has_loaded_original_file_ =
+      has_current_file_ && has_matching_marker(path_, directory / marker_name);
   // Linux marks pages clean after a failed writeback, so only writing them again syncs them.
   for (std::size_t page = 1; has_unsynced_writes_ && page < get_page_count(image_.size()); ++page) {
     dirty_pages_.set(page);
@@ -212,6 +224,17 @@ std::error_code StateStore::set_unsynced_marker(bool is_set) const {
                           : get_last_error();
 }
 
+void StateStore::update_marker_time() const {
+  struct stat status {};
+  const bool has_status = fstat(file_.get(), &status) == 0;
+  // Time 0 matches no file. Writing the marker could otherwise give it the file's time by chance.
+  const timespec time =
+      has_status && (has_loaded_original_file_ || has_synced_) ? status.st_ctim : timespec{};
+  const std::array times = {time, time};
+  // After an error the times differ, which only delays what the next process shows.
+  utimensat(AT_FDCWD, (path_.parent_path() / marker_name).c_str(), times.data(), 0);
+}
+
 std::error_code StateStore::replace_file() {
   std::error_code error;
   if (!is_file_at_path(directory_, path_.parent_path())) {
@@ -260,6 +283,7 @@ std::error_code StateStore::update_file(std::vector<ByteRange>& written_ranges) 
       written_ranges.push_back({first_offset, offset - first_offset});
     }
   }
+  update_marker_time();
   return error ? error : check_result(fdatasync(file_.get()));
 }
 
@@ -306,6 +330,7 @@ std::error_code StateStore::sync() {
     has_unsynced_writes_ = undo_writes(written_ranges) || has_unsynced_writes_;
   } else {
     has_unsynced_writes_ = false;
+    has_synced_ = true;
     synced_image_ = image_;
     dirty_pages_.reset();
   }
@@ -313,6 +338,7 @@ std::error_code StateStore::sync() {
     // A marker that stays set only delays what the next process shows.
     std::ignore = set_unsynced_marker(false);
   }
+  update_marker_time();
   return error;
 }
 

@@ -21,7 +21,8 @@ namespace ridgeline {
 /// `state.bin` holds one header page and then the storage. The header has a format version and a
 /// checksum, and names the incident, the radio and the parameters that give the stored positions
 /// their meaning. The protocol checksums its own records. The file `unsynced` is empty unless
-/// `state.bin` may read differently than it did at the last successful sync.
+/// `state.bin` may read differently than it did at the last successful sync. Its modification time
+/// is the status change time of `state.bin`, which no copy of that file has.
 class StateStore {
  public:
   static constexpr std::size_t page_bytes = 4096;
@@ -41,6 +42,8 @@ class StateStore {
   [[nodiscard]] std::error_code sync();
   /// True if the last process stopped during a sync, whose writes may be readable but not durable.
   [[nodiscard]] bool has_loaded_unsynced_writes() const { return has_loaded_unsynced_writes_; }
+  /// True if the file was as the last process left it, and so is no restored backup.
+  [[nodiscard]] bool has_loaded_original_file() const { return has_loaded_original_file_; }
 
  private:
   struct ByteRange {
@@ -53,6 +56,8 @@ class StateStore {
   [[nodiscard]] std::error_code rename_corrupt_file();
   void write_image(std::size_t file_offset, std::span<const std::uint8_t> bytes);
   [[nodiscard]] std::error_code set_unsynced_marker(bool is_set) const;
+  /// Records the file's status change time for `has_loaded_original_file`.
+  void update_marker_time() const;
   /// Atomically replaces the file with `image_`.
   [[nodiscard]] std::error_code replace_file();
   /// Syncs the dirty pages, and appends the ranges that it has changed to `written_ranges`.
@@ -70,6 +75,8 @@ class StateStore {
   /// The file was read, and has the current version.
   bool has_current_file_ = false;
   bool has_loaded_unsynced_writes_ = false;
+  bool has_loaded_original_file_ = false;
+  bool has_synced_ = false;
   /// The file may read differently than at the last successful sync.
   bool has_unsynced_writes_ = false;
   std::vector<std::uint8_t> synced_image_;

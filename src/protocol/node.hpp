@@ -90,6 +90,8 @@ class Platform {
   /// True if, at the boot, storage may return writes that no successful sync followed. That takes a
   /// write cache that outlives the node, such as an operating system's.
   virtual bool may_have_unsynced_writes() { return false; }
+  /// True if, at the boot, the host knows that storage is as the last boot left it, and no backup.
+  virtual bool has_original_storage() { return false; }
 
   /// Appends to the radio's own log, before the report is transmitted: its sample at
   /// `confirmed_time_s` is `fix`, or is within the error bound of the prediction from `fix`.

@@ -3,6 +3,7 @@
 
 #include <cstdio>
 #include <fstream>
+#include <thread>
 
 #include "daemon/state_store_fixture.hpp"
 
@@ -120,6 +121,35 @@ TEST_F(StateStoreFaultTest, InterruptedSyncIsReportedUntilOneSucceeds) {
   faults = {};
   EXPECT_FALSE(open_store().sync());
   EXPECT_FALSE(open_store().has_loaded_unsynced_writes());
+}
+
+TEST_F(StateStoreFaultTest, FileStaysOriginalAcrossFailedAndInterruptedSyncs) {
+  store_durably(0, {9});
+  faults.sync = EIO;
+  {
+    StateStore store = open_store();
+    EXPECT_TRUE(store.has_loaded_original_file());
+    store.write(0, Bytes{4});
+    EXPECT_TRUE(store.sync());
+  }
+  faults.stops_in_sync = true;
+  EXPECT_THROW(store_durably(0, {4}), ProcessStop);
+  EXPECT_TRUE(open_store().has_loaded_original_file());
+}
+
+TEST_F(StateStoreFaultTest, BackupIsNotOriginalUntilASyncSucceeds) {
+  store_durably(0, {9});
+  const std::filesystem::path backup_path = parent_directory.get_path() / "backup.bin";
+  std::filesystem::copy_file(path, backup_path);
+  // File times have the resolution of the kernel's timer, at most 10 ms.
+  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  std::filesystem::copy_file(backup_path, path, std::filesystem::copy_options::overwrite_existing);
+  faults.sync = EIO;
+  EXPECT_TRUE(open_store().sync());
+  EXPECT_FALSE(open_store().has_loaded_original_file());
+  faults = {};
+  EXPECT_FALSE(open_store().sync());
+  EXPECT_TRUE(open_store().has_loaded_original_file());
 }
 
 TEST_F(StateStoreFaultTest, StartsWithACorruptHeaderOnAReadOnlyDisk) {

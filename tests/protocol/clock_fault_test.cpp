@@ -34,7 +34,7 @@ int record_encryption(void* context, std::size_t size, const std::uint8_t* nonce
                       std::uint8_t* ciphertext, std::uint8_t* tag, std::size_t tag_size) {
   EXPECT_GE(tag_size, 4U);
   get_plaintexts_by_nonce().emplace(std::string(nonce, nonce + nonce_size),
-                                    Bytes(plaintext, plaintext + size));
+                                    Bytes(associated_data, associated_data + associated_size));
   return encrypt_with_mbedtls(context, size, nonce, nonce_size, associated_data, associated_size,
                               plaintext, ciphertext, tag, tag_size);
 }

@@ -24,6 +24,20 @@ class StorageFaultTest : public ParameterizedMeshTest<bool> {
     disk.has_write_cache = false;
   }
 
+  /// Requires that the subject is shown at `end_s`, and never with a fix before `last_fix_s`. The
+  /// scorer would also require live entries; see `ExpectedFailureStorageTest`.
+  void expect_no_older_position(double end_s) {
+    observer_radio.is_view_checked = false;
+    mesh.run_until(end_s, [&] {
+      if (const MapEntry entry = get_subject_entry(); entry.status != EntryStatus::unknown) {
+        ASSERT_GE(entry.fix_time_s, std::exchange(last_fix_s, entry.fix_time_s));
+        ASSERT_TRUE(subject_radio.platform.has_logged_fix(entry));
+      }
+    });
+    EXPECT_NE(get_subject_entry().status, EntryStatus::unknown);
+  }
+
+  IncidentTimeS last_fix_s = 0;
   TestRadio& observer_radio = mesh.get_radio(observer);
   MemoryPlatform& disk = observer_radio.platform;
 };
@@ -62,14 +76,18 @@ TEST_P(StorageFaultTest, RestartShowsNoUnsyncedTrack) {
   EXPECT_GT(get_subject_entry().fix_time_s, durable_fix_s);
 }
 
-TEST_P(StorageFaultTest, InterruptedSyncHidesNoTrackOfARadioWithNeighbors) {
+TEST_P(StorageFaultTest, InterruptedSyncHidesATrackOnlyUntilOneSucceeds) {
   warm_up_mesh();
   disk.is_sync_failing = true;
   mesh.run_until(150);
   mesh.crash_radio(subject);
   mesh.run_until(160);
+  last_fix_s = get_subject_entry().fix_time_s;
   restart_process();
+  observer_radio.is_view_checked = false;
   mesh.run_until(280);
+  disk.is_sync_failing = false;
+  expect_no_older_position(283);
   EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
 }
 
@@ -77,17 +95,17 @@ TEST_P(StorageFaultTest, NoEntryVanishesInARestartOnAFullDisk) {
   warm_up_mesh();
   disk.is_sync_failing = true;
   mesh.run_until(135);
+  last_fix_s = get_subject_entry().fix_time_s;
   restart_radio(observer, 0);
-  mesh.run_until(255);
-  EXPECT_NE(get_subject_entry().status, EntryStatus::unknown);
+  expect_no_older_position(255);
 }
 
 TEST_P(StorageFaultTest, NoEntryVanishesInARestartOnADiskThatHangs) {
   warm_up_mesh();
   observer_radio.sync_duration_us = 1000 * microseconds_per_second;
+  last_fix_s = get_subject_entry().fix_time_s;
   restart_radio(observer, 0);
-  mesh.run_until(240);
-  EXPECT_NE(get_subject_entry().status, EntryStatus::unknown);
+  expect_no_older_position(240);
 }
 
 TEST_P(StorageFaultTest, RadioThatHasStoredNothingShowsItsNeighborsLastKnownPosition) {
@@ -161,22 +179,49 @@ TEST_P(StorageFaultTest, LossOfOnePageLeavesACopyOfEachRecord) {
   }
 }
 
-TEST(ExpectedFailureStorageTest, SecondRestartOnAFullDiskShowsNoOlderPosition) {
+TEST_P(StorageFaultTest, SecondRestartAfterAFullDiskShowsNoOlderPosition) {
+  warm_up_mesh();
+  for (const bool is_still_failing : {true, false}) {
+    observer_radio.is_isolated = false;
+    disk.is_sync_failing = true;
+    restart_radio(observer, 0);
+    expect_no_older_position(mesh.get_time_s() + 180);
+    observer_radio.is_isolated = true;
+    restart_radio(observer, 0);
+    disk.is_sync_failing = is_still_failing;
+    expect_no_older_position(mesh.get_time_s() + 125);
+  }
+}
+
+enum class StorageState : std::uint8_t { original, backup, unsynced };
+
+/// Returns the status of a moving neighbor, 150 s after a restart on a full disk.
+EntryStatus get_status_on_full_disk(StorageState state) {
   TestMesh mesh(make_provisioning(2));
   mesh.get_radio(1).track = make_patrol_track({50, 0}, 1000);
+  MemoryPlatform& disk = mesh.get_radio(0).platform;
   mesh.run_until(warm_up_s);
-  mesh.get_radio(0).platform.is_sync_failing = true;
+  disk.is_sync_failing = true;
+  mesh.run_until(150);
+  disk.has_write_cache = state == StorageState::unsynced;
   mesh.crash_radio(0);
-  mesh.boot_radio(0);
+  mesh.boot_radio(
+      0, state == StorageState::backup ? std::optional(disk.get_durable_storage()) : std::nullopt);
   mesh.run_until(300);
-  const MapEntry entry = mesh.get_entry(0, 1);
-  ASSERT_EQ(entry.status, EntryStatus::live);
-  mesh.crash_radio(1);
-  mesh.crash_radio(0);
-  mesh.boot_radio(0);
-  mesh.run_until(425);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(mesh.get_entry(0, 1).fix_time_s, entry.fix_time_s),
-                          "fix_time_s");
+  EXPECT_EQ(mesh.get_entry(1, 0).status, EntryStatus::live);
+  return mesh.get_entry(0, 1).status;
+}
+
+TEST(ExpectedFailureStorageTest, MapIsLiveAfterARestartOnAFullDisk) {
+  const EntryStatus status = get_status_on_full_disk(StorageState::original);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, EntryStatus::live), "status");
+}
+
+TEST(ExpectedFailureStorageTest, BackupOrInterruptedSyncOnAFullDiskHidesNoPosition) {
+  for (const StorageState state : {StorageState::backup, StorageState::unsynced}) {
+    const EntryStatus status = get_status_on_full_disk(state);
+    EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, EntryStatus::unknown), "status");
+  }
 }
 
 }  // namespace

@@ -265,13 +265,6 @@ TEST_P(TimeReuseTest, OwnEntryKeepsItsAgeAcrossClockSteps) {
   });
 }
 
-TEST(ExpectedFailureClockTest, StorageLossInALockoutRepeatsNoNonce) {
-  TestMesh mesh(make_provisioning(6));
-  lose_storage_in_lockout(mesh);
-  const int nonce_count = count_repeated_nonces(mesh, 60);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(nonce_count, 0), "nonce_count");
-}
-
 TEST(ExpectedFailureClockTest, MapsAreLiveAMinuteAfterALargeCorrection) {
   TestMesh mesh(make_provisioning(2));
   add_time_error(mesh, 0, 120, 80);

@@ -1,7 +1,6 @@
 #include "protocol/wire/frame_cipher.hpp"
 
-#include <mbedtls/aes.h>
-
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 
@@ -11,7 +10,8 @@ namespace ridgeline::core {
 namespace {
 
 constexpr unsigned key_bits = 128;
-constexpr std::uint8_t wire_format_version = 5;
+constexpr std::uint8_t wire_format_version = 6;
+constexpr std::uint8_t keystream_key_domain = 0x82;
 using Nonce = std::array<std::uint8_t, 13>;
 
 /// mbedTLS fails here only for invalid sizes or a lack of memory at start-up.
@@ -46,18 +46,40 @@ IncidentKey derive_key(const IncidentKey& key, std::uint8_t domain, std::uint64_
 
 FrameCipher::FrameCipher(const IncidentKey& key, std::uint64_t configuration_hash) {
   const IncidentKey frame_key = derive_key(key, wire_format_version, configuration_hash);
-  mbedtls_ccm_init(&context_);
-  require_success(mbedtls_ccm_setkey(&context_, MBEDTLS_CIPHER_ID_AES, frame_key.data(), key_bits));
+  mbedtls_ccm_init(&tag_context_);
+  require_success(
+      mbedtls_ccm_setkey(&tag_context_, MBEDTLS_CIPHER_ID_AES, frame_key.data(), key_bits));
+  const IncidentKey keystream_key =
+      derive_key(derive_key(key, keystream_key_domain, configuration_hash), wire_format_version, 0);
+  mbedtls_aes_init(&keystream_context_);
+  require_success(mbedtls_aes_setkey_enc(&keystream_context_, keystream_key.data(), key_bits));
 }
 
-FrameCipher::~FrameCipher() { mbedtls_ccm_free(&context_); }
+FrameCipher::~FrameCipher() {
+  mbedtls_ccm_free(&tag_context_);
+  mbedtls_aes_free(&keystream_context_);
+}
+
+void FrameCipher::apply_keystream(FrameContext context, std::span<const std::uint8_t> tag,
+                                  std::span<const std::uint8_t> input,
+                                  std::span<std::uint8_t> output) {
+  context.salt ^= load_little_endian(tag);
+  std::array<std::uint8_t, 16> counter{};
+  std::ranges::copy(make_nonce(context), counter.begin());
+  std::array<std::uint8_t, 16> keystream{};
+  std::size_t offset = 0;
+  require_success(mbedtls_aes_crypt_ctr(&keystream_context_, input.size(), &offset, counter.data(),
+                                        keystream.data(), input.data(), output.data()));
+}
 
 void FrameCipher::seal(const FrameContext& context, std::span<const std::uint8_t> plaintext,
                        std::span<std::uint8_t> sealed) {
   const Nonce nonce = make_nonce(context);
-  require_success(mbedtls_ccm_encrypt_and_tag(&context_, plaintext.size(), nonce.data(),
-                                              nonce.size(), nullptr, 0, plaintext.data(),
-                                              sealed.data(), &sealed[plaintext.size()], tag_bytes));
+  const auto tag = sealed.subspan(plaintext.size(), tag_bytes);
+  require_success(mbedtls_ccm_encrypt_and_tag(&tag_context_, 0, nonce.data(), nonce.size(),
+                                              plaintext.data(), plaintext.size(), nullptr, nullptr,
+                                              tag.data(), tag.size()));
+  apply_keystream(context, tag, plaintext, sealed);
 }
 
 bool FrameCipher::open(const FrameContext& context, std::span<const std::uint8_t> sealed,
@@ -67,8 +89,10 @@ bool FrameCipher::open(const FrameContext& context, std::span<const std::uint8_t
   }
   const Nonce nonce = make_nonce(context);
   const std::size_t size = sealed.size() - tag_bytes;
-  return mbedtls_ccm_auth_decrypt(&context_, size, nonce.data(), nonce.size(), nullptr, 0,
-                                  sealed.data(), plaintext.data(), &sealed[size], tag_bytes) == 0;
+  const auto tag = sealed.last(tag_bytes);
+  apply_keystream(context, tag, sealed.first(size), plaintext);
+  return mbedtls_ccm_auth_decrypt(&tag_context_, 0, nonce.data(), nonce.size(), plaintext.data(),
+                                  size, nullptr, nullptr, tag.data(), tag.size()) == 0;
 }
 
 }  // namespace ridgeline::core

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <mbedtls/aes.h>
 #include <mbedtls/ccm.h>
 
 #include <cstddef>
@@ -22,7 +23,9 @@ struct FrameContext {
   std::uint64_t salt = 0;
 };
 
-/// AES-128-CCM with a 32-bit tag. The key is derived from the incident key and the configuration,
+/// Authenticated encryption with a synthetic IV: a 32-bit AES-CCM tag of the nonce and the
+/// plaintext also selects the AES-CTR keystream, so a repeated nonce reveals only whether two
+/// plaintexts are equal. The keys are derived from the incident key and the configuration,
 /// so radios that would interpret a frame differently refuse each other's frames.
 class FrameCipher {
  public:
@@ -34,12 +37,17 @@ class FrameCipher {
   /// Writes the ciphertext and the tag to the first `plaintext.size() + tag_bytes` of `sealed`.
   void seal(const FrameContext& context, std::span<const std::uint8_t> plaintext,
             std::span<std::uint8_t> sealed);
-  /// Writes `sealed.size() - tag_bytes` to `plaintext`. Returns false if the tag is wrong.
+  /// Writes `sealed.size() - tag_bytes` to `plaintext`. They are invalid if it returns false.
   [[nodiscard]] bool open(const FrameContext& context, std::span<const std::uint8_t> sealed,
                           std::span<std::uint8_t> plaintext);
 
  private:
-  mbedtls_ccm_context context_{};
+  /// Writes `input` XOR the keystream of `context` and `tag` to `output`.
+  void apply_keystream(FrameContext context, std::span<const std::uint8_t> tag,
+                       std::span<const std::uint8_t> input, std::span<std::uint8_t> output);
+
+  mbedtls_ccm_context tag_context_{};
+  mbedtls_aes_context keystream_context_{};
 };
 
 /// Returns a one-way function of `key` and `label`.

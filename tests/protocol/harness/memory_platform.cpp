@@ -69,6 +69,7 @@ bool MemoryPlatform::complete_sync() {
   }
   pending_writes_.clear();
   is_sync_pending_ = false;
+  has_original_storage_ = has_original_storage_ || !is_sync_failing;
   return !is_sync_failing;
 }
 
@@ -79,7 +80,8 @@ void MemoryPlatform::lose_power(bool is_torn) {
     write_image(image, write.offset, std::span(write.bytes).first(surviving_size));
   }
   if (!has_write_cache) {
-    replace_storage(std::move(image));
+    storage_ = durable_storage_ = std::move(image);
+    pending_writes_.clear();
   }
   is_listening_ = false;
   is_sync_pending_ = false;
@@ -88,6 +90,7 @@ void MemoryPlatform::lose_power(bool is_torn) {
 void MemoryPlatform::replace_storage(Bytes image) {
   durable_storage_ = std::move(image);
   storage_ = durable_storage_;
+  has_original_storage_ = false;
   pending_writes_.clear();
 }
 

@@ -32,6 +32,7 @@ class MemoryPlatform : public Platform {
   void write_storage(std::size_t offset, std::span<const std::uint8_t> bytes) override;
   void start_sync() override;
   bool may_have_unsynced_writes() override { return has_write_cache; }
+  bool has_original_storage() override { return has_original_storage_; }
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
   core::ViewCache* get_view_cache() override { return view_cache; }
@@ -80,6 +81,7 @@ class MemoryPlatform : public Platform {
   std::array<std::uint64_t, refusal_names.size()> refusal_counts_{};
   bool is_listening_ = false;
   bool is_sync_pending_ = false;
+  bool has_original_storage_ = false;
 };
 
 }  // namespace ridgeline::harness

@@ -1,0 +1,55 @@
+#include "protocol/wire/frame_cipher.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+#include <vector>
+
+namespace ridgeline::core {
+namespace {
+
+using Bytes = std::vector<std::uint8_t>;
+
+class FrameCipherTest : public testing::Test {
+ protected:
+  static constexpr std::size_t body_bytes = 20;
+
+  Bytes seal_body(const Bytes& body) {
+    Bytes sealed(body.size() + tag_bytes);
+    cipher.seal(context, body, sealed);
+    return sealed;
+  }
+
+  FrameCipher cipher{IncidentKey{1, 2, 3}, 7};
+  const FrameContext context{17, 90'000'000};
+};
+
+TEST_F(FrameCipherTest, RepeatedNonceRepeatsNoKeystream) {
+  std::set<Bytes> keystreams;
+  for (std::size_t bit = 0; bit < 8 * body_bytes; ++bit) {
+    Bytes body(body_bytes);
+    body[bit / 8] = static_cast<std::uint8_t>(1U << (bit % 8));
+    Bytes keystream = seal_body(body);
+    keystream[bit / 8] ^= body[bit / 8];
+    keystream.resize(8);
+    keystreams.insert(keystream);
+  }
+  EXPECT_EQ(keystreams.size(), 8 * body_bytes);
+}
+
+TEST_F(FrameCipherTest, OpensOnlyAnUnchangedFrameInItsContext) {
+  const Bytes body(body_bytes, 5);
+  const Bytes sealed = seal_body(body);
+  Bytes plaintext(body_bytes);
+  ASSERT_TRUE(cipher.open(context, sealed, plaintext));
+  EXPECT_EQ(plaintext, body);
+  EXPECT_FALSE(cipher.open({context.sender, context.slot_start_us, 1}, sealed, plaintext));
+  for (std::size_t bit = 0; bit < 8 * sealed.size(); ++bit) {
+    Bytes changed = sealed;
+    changed[bit / 8] ^= 1U << (bit % 8);
+    EXPECT_FALSE(cipher.open(context, changed, plaintext)) << "bit=" << bit;
+  }
+}
+
+}  // namespace
+}  // namespace ridgeline::core
