@@ -33,6 +33,8 @@ class Figure:
 
 FIGURES = [
     Figure("violations", "0", lambda real, _: real == 0),
+    Figure("vanished_entries", "0", lambda real, _: real == 0),
+    Figure("emergency.wrong_flag_count", "0", lambda real, _: real == 0),
     Figure("bytes_per_radio_minute", "within 5%",
            lambda real, simulated: abs(real - simulated) <= 0.05 * simulated),
     Figure("accuracy.live_share", "within 0.005",

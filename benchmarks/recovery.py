@@ -53,7 +53,9 @@ def format_durations(summaries: list[Report]) -> str:
 
 
 def count_violations(reports: list[Report]) -> int:
-    return sum(sum(report["violations"].values()) for report in reports)
+    return sum(
+        sum(report["violations"].values()) + report["vanished_entries"]
+        + report["emergency"]["wrong_flag_count"] for report in reports)
 
 
 def format_row(name: str, reports: list[Report]) -> str:

@@ -33,8 +33,8 @@ elevations depend on the tracks.
 - A rotated grid's bounding box has corners without terrain, which the filling of voids would have
   invented. The reader warps the outline too, and tracks are checked against that.
 
-## Left open
+## Grids that state nothing
 
-An ASCII grid without a `.prj` states nothing, so it stays in local meters, with a warning if its
+An ASCII grid without a `.prj` stays in local meters, and is refused if its
 coordinates look projected. Guessing the UTM zone from `[origin]` was rejected: zone, datum and
 projection are all ambiguous.

@@ -54,5 +54,5 @@ are live, and every run violates `rebuild`. More sites are not the remedy for th
 The default terrain model needs 0 to 2 repeaters where the pessimistic one needs 15, so the choice of the
 model matters more than the search. Neither was compared with field measurements.
 
-One simulated hour of 400 radios on ridges takes about 110 s of CPU time, hence the default limit of
-1,800 s for each confirmation. It misses what happens later, such as the suite's mass departure.
+One simulated hour of 400 radios on ridges takes about 110 s of CPU time, hence `--max-simulated-s`.
+Its first default of 1,800 s [missed what happens later](bug-plan-confirmed-half-an-hour.md).

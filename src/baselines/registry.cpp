@@ -26,7 +26,8 @@ ProtocolSpec make_core_spec(std::string_view name, std::span<const SettingValue>
           .preset_settings = preset_settings,
           .predictor = predict_position,
           .find_configuration_error = find_configuration_error,
-          .create_node = create_node};
+          .create_node = create_node,
+          .is_baseline = name == "full-fix"};
 }
 
 template <baselines::Kind kind>

@@ -29,6 +29,8 @@ struct ProtocolSpec {
                                                std::span<const SettingValue>) = nullptr;
   std::unique_ptr<Node> (*create_node)(const Provisioning&, std::span<const SettingValue>,
                                        Platform&) = nullptr;
+  /// True for a protocol that serves only as a comparison, and is expected to break promises.
+  bool is_baseline = true;
 };
 
 /// Returns all protocols, the default first.

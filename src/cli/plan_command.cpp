@@ -152,9 +152,8 @@ void add_confirmation_options(CLI::App& command, ConfirmationSettings& settings)
       ->capture_default_str();
   command
       .add_option("--max-simulated-s", settings.max_duration_s,
-                  "Limit on each simulation's duration")
-      ->check(CLI::Range(min_simulated_duration_s, max_duration_s))
-      ->capture_default_str();
+                  "Limit on each simulation's duration (default: none)")
+      ->check(CLI::Range(min_simulated_duration_s, max_duration_s));
   command.add_option("--protocol", settings.protocol_name, "Protocol that the radios run")
       ->check(CLI::IsMember(get_protocol_names()))
       ->capture_default_str();

@@ -42,7 +42,7 @@ int run_sweep(const Sweep& sweep, const std::function<void(const SweepResult&)>&
   sweep.run_simulations([&](const SweepResult& result) {
     show_status("");
     handle_result(result);
-    if (result.report.protocol_name == default_protocol_name &&
+    if (!get_protocol_spec(result.report.protocol_name).is_baseline &&
         result.report.violations.get_failure_count() != 0) {
       exit_status = exit_promise_violated;
     }

@@ -5,6 +5,7 @@
 #include <array>
 #include <string_view>
 
+#include "scenario/input_error.hpp"
 #include "scenario/table_reader.hpp"
 
 namespace ridgeline {
@@ -46,6 +47,15 @@ Scenario load_recorded_scenario(const std::filesystem::path& path,
       assignments.push_back(fmt::format("{}={}", key, value));
     }
   }
+  try {
+    return load_scenario(path, assignments);
+  } catch (const MissingCrsError&) {
+    // Before version 6, such a grid was read as local meters.
+    if (format_version >= 6) {
+      throw;
+    }
+  }
+  assignments.emplace_back("terrain.crs=local");
   return load_scenario(path, assignments);
 }
 

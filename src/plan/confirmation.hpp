@@ -19,7 +19,7 @@ struct ConfirmationSettings {
   /// Adds a run in which `Plan::critical_repeater` stops after a third of the time.
   bool tests_loss = false;
   /// A longer scenario is simulated only up to this time.
-  IncidentTimeS max_duration_s = 1800;
+  IncidentTimeS max_duration_s = ridgeline::max_duration_s;
 };
 
 /// The results of one simulation. All shares leave out the first `settling_s`.

@@ -39,11 +39,15 @@ std::string format_divisions(const Plan& plan) {
   return text;
 }
 
-std::string describe_verdict(std::span<const ConfirmationRun> runs) {
+std::string describe_verdict(const Plan& plan, std::span<const ConfirmationRun> runs) {
   if (std::ranges::all_of(runs, &ConfirmationRun::is_confirmed)) {
-    return "Confirmed: in every run, no promise was violated, and everyone and each division was "
-           "live at least " +
-           format_share(min_confirmed_live_share) + " of the time.\n";
+    const IncidentTimeS duration_s = runs.front().duration_s;
+    return fmt::format(
+        "Confirmed{}: in every run, no promise was violated, and everyone and each division was "
+        "live at least {} of the time.\n",
+        duration_s < plan.scenario.duration_s ? fmt::format(" for the first {} s only", duration_s)
+                                              : "",
+        format_share(min_confirmed_live_share));
   }
   std::set<std::string_view> causes;
   for (const ConfirmationRun& run : runs) {
@@ -124,7 +128,7 @@ std::string format_confirmation_summary(const Plan& plan, std::span<const Confir
     text += fmt::format("Missed accuracy limits, which do not change the verdict: {}\n",
                         fmt::join(missed_keys, ", "));
   }
-  return text + "\n" + describe_verdict(runs);
+  return text + "\n" + describe_verdict(plan, runs);
 }
 
 }  // namespace ridgeline

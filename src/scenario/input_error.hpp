@@ -10,4 +10,11 @@ class InputError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+/// An elevation grid has the coordinates of a projection, but neither it nor the scenario names
+/// one.
+class MissingCrsError : public InputError {
+ public:
+  using InputError::InputError;
+};
+
 }  // namespace ridgeline

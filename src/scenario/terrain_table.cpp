@@ -19,21 +19,26 @@ constexpr double max_void_distance_m = 250;
 /// Local coordinates beyond this are probably projected ones.
 constexpr double max_plausible_local_coordinate_m = 200'000;
 
+std::optional<Vector2> read_origin_m(TableReader& table) {
+  if (table.find_node("origin_x_m") == nullptr && table.find_node("origin_y_m") == nullptr) {
+    return std::nullopt;
+  }
+  constexpr ValueRange projected_range_m{-1e8, 1e8};
+  Vector2 origin_m;
+  table.read_number("origin_x_m", origin_m.east, projected_range_m);
+  table.read_number("origin_y_m", origin_m.north, projected_range_m);
+  return origin_m;
+}
+
 GridResponse read_grid(TableReader& table, const std::filesystem::path& path, Scenario& scenario,
                        Bounds bounds, std::size_t max_cell_count) {
   GridRequest request{.path = path,
                       .crs = table.find_string("crs").value_or(""),
                       .elevation_unit = table.find_string("elevation_unit").value_or(""),
                       .origin = scenario.origin,
-                      .origin_m = std::nullopt,
+                      .origin_m = read_origin_m(table),
                       .bounds = bounds,
                       .max_cell_count = max_cell_count};
-  if (table.find_node("origin_x_m") != nullptr || table.find_node("origin_y_m") != nullptr) {
-    constexpr ValueRange projected_range_m{-1e8, 1e8};
-    Vector2& origin_m = request.origin_m.emplace();
-    table.read_number("origin_x_m", origin_m.east, projected_range_m);
-    table.read_number("origin_y_m", origin_m.north, projected_range_m);
-  }
   GridResponse response;
   try {
     response = run_grid_reader(request, scenario.input_paths);
@@ -48,15 +53,23 @@ GridResponse read_grid(TableReader& table, const std::filesystem::path& path, Sc
   if (!response.grid.fill_missing_cells()) {
     table.throw_key_error("grid", fmt::format("{}: every cell is without data", path.string()));
   }
-  const Vector2 file_corner_m = response.grid.southwest_m + request.origin_m.value_or(Vector2{});
-  if (response.coverage.empty() && request.crs.empty() &&
-      get_length(file_corner_m) > max_plausible_local_coordinate_m) {
-    scenario.warnings.push_back(fmt::format(
-        "{} states no coordinate system and is read as local meters, which misplaces a projected "
-        "grid; set terrain.crs to its EPSG code, or to \"local\"",
-        path.string()));
-  }
   return response;
+}
+
+/// Returns an error message if the grid was read as local meters but has the coordinates of a
+/// projection, and otherwise an empty string.
+std::string find_crs_error(TableReader& table, const std::filesystem::path& path,
+                           const GridResponse& response) {
+  const Vector2 file_corner_m =
+      response.grid.southwest_m + read_origin_m(table).value_or(Vector2{});
+  if (!response.coverage.empty() || !table.find_string("crs").value_or("").empty() ||
+      get_length(file_corner_m) <= max_plausible_local_coordinate_m) {
+    return {};
+  }
+  return fmt::format(
+      "{}: {} states no coordinate system, but starts at ({:.0f}, {:.0f}) like a projected grid, "
+      "which local meters would misplace; set terrain.crs to its EPSG code, or to \"local\"",
+      table.get_location("grid"), path.string(), file_corner_m.east, file_corner_m.north);
 }
 
 template <typename Visitor>
@@ -125,6 +138,9 @@ ElevationGrid read_link_grid(TableReader& table, const std::filesystem::path& pa
   const Bounds track_bounds = get_track_bounds(*scenario.tracks);
   GridResponse response =
       read_grid(table, path, scenario, track_bounds.expand(track_margin_m), max_grid_cell_count);
+  if (const std::string error = find_crs_error(table, path, response); !error.empty()) {
+    throw MissingCrsError(error);
+  }
   const Bounds grid_bounds = response.grid.get_bounds();
   visit_track_rows(*scenario.tracks, [&](std::size_t radio_id, const auto& row) {
     if (!is_covered(response, grid_bounds, row.position_m)) {
@@ -151,7 +167,12 @@ ElevationGrid read_map_grid(TableReader& table, const std::filesystem::path& pat
                               {max_coordinate_m, max_coordinate_m}};
   constexpr std::size_t max_cell_count = max_map_grid_side * max_map_grid_side;
   try {
-    return read_grid(table, path, scenario, incident_plane, max_cell_count).grid;
+    GridResponse response = read_grid(table, path, scenario, incident_plane, max_cell_count);
+    // Misplaced shading must not keep a radio from starting.
+    if (std::string error = find_crs_error(table, path, response); !error.empty()) {
+      scenario.warnings.push_back(std::move(error));
+    }
+    return std::move(response.grid);
   } catch (const InputError& error) {
     // Distant cells, which `read_link_grid` never reads, must not keep a radio from starting.
     GridResponse response =

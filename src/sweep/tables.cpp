@@ -42,7 +42,7 @@ std::vector<Figure> list_figures(const Report& report) {
       {"aboard_error_p95_m", accuracy.aboard_error_p95_m, 1},
       {"aboard_radius_p95_m", accuracy.aboard_radius_p95_m, 1},
       {"accuracy_limits_missed", static_cast<double>(missed_count), 0}};
-  for (std::size_t index = 0; index < promise_count; ++index) {
+  for (std::size_t index = 0; index < check_names.size(); ++index) {
     figures.push_back({fmt::format("{}_violations", check_names.at(index)),
                        static_cast<double>(report.violations.counts.at(index)), 0});
   }

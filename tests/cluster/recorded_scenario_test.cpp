@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "scenario/input_error.hpp"
 #include "support/temporary_directory.hpp"
 
 namespace ridgeline {
@@ -42,6 +43,14 @@ TEST_F(RecordedScenarioTest, Version3HasThePessimisticTerrainModel) {
   const std::string table = "[terrain]\ngrid = 'grid.asc'\n";
   EXPECT_EQ(load_tables(table, 3).terrain.model, TerrainModel::pessimistic);
   EXPECT_NE(load_tables(table, 4).terrain.model, TerrainModel::pessimistic);
+}
+
+TEST_F(RecordedScenarioTest, Version5ReadsAProjectedGridWithoutACoordinateSystemAsLocal) {
+  directory_.write_file("grid.asc",
+                        "ncols 1\nnrows 1\nxllcenter 6e5\nyllcenter 4e6\ncellsize 50\n7\n");
+  const std::string table = "[terrain]\ngrid = 'grid.asc'\norigin_x_m = 6e5\norigin_y_m = 4e6\n";
+  EXPECT_EQ(load_tables(table, 5).terrain.grid->get_elevation_m({}), 7);
+  EXPECT_THROW(load_tables(table, 6), MissingCrsError);
 }
 
 TEST_F(RecordedScenarioTest, Version4HasTheIncidentTracksOfItsRelease) {

@@ -53,6 +53,9 @@ TEST_F(GridFile, UtmPeakIsAtItsTruePositionOnceTheCoordinateSystemIsKnown) {
   const Scenario local = load_scenario_without_tracks(path, {}, 1);
   EXPECT_NEAR(local.terrain.grid->get_elevation_m({4998.6, 111.1}), 1300, 0.01);
   EXPECT_THAT(local.warnings, testing::ElementsAre(testing::HasSubstr("set terrain.crs")));
+  place_radios({5000, 110}, {5000, 100});
+  EXPECT_THAT([&] { load_scenario(path); }, throws_input_error("states no coordinate system"));
+  EXPECT_THAT(load_scenario(path, {"terrain.crs=local"}).warnings, testing::IsEmpty());
   const Scenario utm = load_scenario_without_tracks(path, {"terrain.crs=EPSG:32610"}, 1);
   const ElevationGrid& grid = *utm.terrain.grid;
   EXPECT_EQ(std::ranges::max_element(grid.elevations_m) - grid.elevations_m.begin(), 4);

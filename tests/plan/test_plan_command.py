@@ -80,3 +80,12 @@ def test_one_person_who_is_cut_off_prevents_the_confirmation(run_plan, tmp_path)
     result = run_plan("--max-repeaters=0", "--seed-count=1")
     assert "Target met" in result.stdout
     assert result.returncode == 1 and "A person was cut off" in result.stdout
+
+
+def test_confirmation_covers_the_whole_scenario(run_plan, tmp_path):
+    with open(tmp_path / "fire.toml", "a") as file:
+        file.write('[[fault]]\nat_s = 1900\nkind = "partition"\nradios = [2]\n')
+    result = run_plan("--duration-s=2400", "--seed-count=1")
+    assert result.returncode == 1 and "NOT CONFIRMED" in result.stdout
+    result = run_plan("--duration-s=2400", "--seed-count=1", "--max-simulated-s=600", "--force")
+    assert result.returncode == 0 and "Confirmed for the first 600 s only" in result.stdout

@@ -97,10 +97,12 @@ def test_compare_prints_one_column_per_protocol_and_writes_reports(run_command, 
             *(f"{report['bytes_per_radio_minute']:.1f}" for report in reports.values())] in rows
 
 
-@pytest.mark.parametrize("protocol, expected_status", [("flood", 0), ("ridgeline", 1)])
-def test_only_violations_of_default_protocol_set_exit_status(
+@pytest.mark.parametrize(
+    "protocol, expected_status", [("flood", 0), ("ridgeline", 1), ("slotted", 1)])
+def test_violations_set_the_exit_status_unless_the_protocol_is_a_baseline(
         run_command, protocol, expected_status):
     # The base load alone empties this battery, whatever the protocol does.
     result = run_command("sweep", "--protocols", protocol, "--vary", "budget.initial_charge=0.0005")
     assert int(read_rows(result.stdout)[0]["energy_violations"]) > 0
+    assert {"vanished_violations", "emergency_violations"} <= read_rows(result.stdout)[0].keys()
     assert result.returncode == expected_status
