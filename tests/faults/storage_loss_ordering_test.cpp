@@ -53,11 +53,11 @@ Scenario make_scenario(std::size_t radio_count, IncidentTimeS duration_s, std::v
 /// The parameter is the protocol's name.
 class StorageLossOrderingTest : public testing::TestWithParam<std::string> {
  protected:
-  /// Sets the counts to their totals over seeds 1 to 20.
-  void simulate_seeds(Scenario scenario) {
+  /// Sets the counts to their totals over seeds 1 to `seed_count`.
+  void simulate_seeds(Scenario scenario, std::uint64_t seed_count = 20) {
     SimulationOptions options;
     options.thread_count = 1;
-    for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
+    for (scenario.seed = 1; scenario.seed <= seed_count; ++scenario.seed) {
       const Report report = run_simulation(scenario, Protocol(GetParam()), options);
       ordering_count += report.violations.get_count(Check::ordering);
       vanished_count += report.violations.get_count(Check::vanished);
@@ -122,6 +122,37 @@ TEST_P(StorageLossOrderingTest, HolderThatArrivesAfterTheCatchUpIsQueried) {
        make_partition(holder, 195, 185), make_partition(holder, 445, until_end_s)}));
 }
 
+TEST_P(StorageLossOrderingTest, HolderThatArrivesDuringAGnssOutageIsQueried) {
+  simulate_seeds(
+      make_scenario(4, 780,
+                    {make_partition(fourth_radio, 90, 470),
+                     make_crash({observer}, 200, 1, CrashStorage::empty),
+                     make_partition(holder, 195, 175), make_partition(holder, 535, until_end_s),
+                     make_fault(FaultKind::gnss_outage, {observer}, 240, 190)}),
+      100);
+  EXPECT_EQ(ordering_count, 0);
+}
+
+TEST_P(StorageLossOrderingTest, HolderThatLeavesAndReturnsIsQueried) {
+  simulate_seeds(
+      make_scenario(4, 780,
+                    {make_partition(fourth_radio, 90, 470),
+                     make_crash({observer}, 200, 1, CrashStorage::empty),
+                     make_partition(holder, 255, 125), make_partition(holder, 535, until_end_s)}),
+      100);
+  EXPECT_EQ(ordering_count, 0);
+}
+
+// The holder meets the observer for 65 s, when both have less than 1% of charge.
+TEST_P(StorageLossOrderingTest, ObserverWithANearlyEmptyBatteryQueriesALateHolder) {
+  Scenario scenario = make_scenario(
+      4, 780,
+      {make_partition(fourth_radio, 90, 470), make_crash({observer}, 200, 1, CrashStorage::empty),
+       make_partition(holder, 195, 215), make_partition(holder, 475, until_end_s)});
+  scenario.budget.initial_charge = early_low_charge;
+  expect_newest_position_in_time(scenario);
+}
+
 // The holder's track arrives while the fourth radio's is being synced.
 TEST_P(StorageLossOrderingTest, TrackThatIsSupersededDuringItsSyncIsNotShown) {
   Scenario scenario = make_scenario(
@@ -164,25 +195,6 @@ TEST(ExpectedFailureOrderingTest, HolderReceivesThePositionAfterItsLastLink) {
        make_partition(fourth_radio, 370, 106), make_partition(observer, 475, until_end_s)});
   expect_known_violation(scenario, "ridgeline", Check::ordering);
   expect_known_violation(scenario, "slotted", Check::ordering);
-}
-
-TEST(ExpectedFailureOrderingTest, HolderThatArrivesDuringAGnssOutageIsQueried) {
-  expect_known_violation(
-      make_scenario(4, 780,
-                    {make_partition(fourth_radio, 90, 470),
-                     make_crash({observer}, 200, 1, CrashStorage::empty),
-                     make_partition(holder, 195, 175), make_partition(holder, 535, until_end_s),
-                     make_fault(FaultKind::gnss_outage, {observer}, 240, 190)}),
-      "ridgeline", Check::ordering, 100);
-}
-
-TEST(ExpectedFailureOrderingTest, SlottedFloodQueriesAWitnessThatReturns) {
-  expect_known_violation(
-      make_scenario(4, 780,
-                    {make_partition(fourth_radio, 90, 470),
-                     make_crash({observer}, 200, 1, CrashStorage::empty),
-                     make_partition(holder, 255, 125), make_partition(holder, 535, until_end_s)}),
-      "slotted", Check::ordering, 100);
 }
 
 }  // namespace

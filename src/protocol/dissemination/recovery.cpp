@@ -68,6 +68,7 @@ void Recovery::update_view(LocalTimeUs now_us) {
   }
   if (end == table_.get_size()) {
     is_complete_ = true;
+    witnesses_.mark_released();
     view_.mark_complete();
   }
 }

@@ -13,6 +13,8 @@ constexpr int max_essential_query_count = 40;
 constexpr float essential_margin_db = 3;
 constexpr int max_offer_query_count = 2;
 constexpr int recent_rounds = 2;
+/// A neighbor that has not been heard for longer may have been out of range of all its queries.
+constexpr int absence_rounds = 3;
 constexpr int witness_timeout_rounds = 4;
 
 }  // namespace
@@ -44,7 +46,8 @@ void WitnessTable::start_cycle(Cycle cycle, bool is_release_near) {
         (!offerer_ || neighbors_[radio].margin_db > neighbors_[*offerer_].margin_db)) {
       offerer_ = radio;
     }
-    if ((is_heard(radio, witness_timeout_rounds) || entries_[radio].is_complete) &&
+    if ((is_heard(radio, witness_timeout_rounds) ||
+         (entries_[radio].is_complete && !is_released_)) &&
         !witnesses.append(radio)) {
       RadioId& worst = *std::ranges::min_element(witnesses, {}, get_rank);
       worst = std::ranges::max(worst, radio, {}, get_rank);
@@ -52,6 +55,13 @@ void WitnessTable::start_cycle(Cycle cycle, bool is_release_near) {
   }
   for (const RadioId radio : witnesses) {
     entries_[radio].is_required |= !is_release_near || !has_answer_;
+  }
+}
+
+void WitnessTable::record_uplink(RadioId sender, Cycle cycle) {
+  if (neighbors_[sender].uplink_cycle < cycle - absence_rounds * shard_count_) {
+    entries_[sender].query_count = 0;
+    entries_[sender].cursor %= entries_.size();
   }
 }
 
@@ -77,7 +87,7 @@ void WitnessTable::repeat_queries() {
 void WitnessTable::restart_queries() {
   std::ranges::fill(entries_, Entry{});
   witnesses_.reset();
-  has_answer_ = false;
+  has_answer_ = is_released_ = false;
 }
 
 void WitnessTable::record_query(RadioId witness) {

@@ -16,6 +16,10 @@ class WitnessTable {
   /// Selects the witnesses. Until the first call there are none, and nothing is confirmed. With
   /// `is_release_near`, a new witness delays positions only if no other has answered.
   void start_cycle(Cycle cycle, bool is_release_near);
+  /// Call for each uplink, before `NeighborTable` has it. A neighbor that returns is asked again.
+  void record_uplink(RadioId sender, Cycle cycle);
+  /// The answers so far have served. Radios that have left then make room for new witnesses.
+  void mark_released() { is_released_ = true; }
   /// Asks the witnesses again. Their complete answers stay valid.
   void repeat_queries();
   /// Discards all answers.
@@ -58,6 +62,7 @@ class WitnessTable {
   std::optional<WitnessList> witnesses_;
   /// Some entry is complete.
   bool has_answer_ = false;
+  bool is_released_ = false;
   /// The strongest neighbor with an offer. It is asked too, but delays no position.
   std::optional<RadioId> offerer_;
 };

@@ -214,6 +214,7 @@ bool FloodNode::receive_uplink(const OpenedFrame& frame, float margin_db) {
   if (!uplink) {
     return false;
   }
+  witnesses_.record_uplink(frame.sender, cycle_);
   neighbors_.record_uplink(frame.sender, margin_db, *uplink);
   if (uplink->has_last_known_news && !recovery_.is_complete()) {
     witnesses_.record_offer(frame.sender);
