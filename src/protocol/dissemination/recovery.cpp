@@ -8,7 +8,7 @@ namespace {
 /// A map must be whole 120 s after the boot. Until shortly before, newer tracks can still arrive.
 constexpr int release_s = 116;
 /// Before its first query, a radio hears its neighbors and the subjects that still report.
-constexpr int listening_s = 35;
+constexpr int listening_s = 20;
 /// Much earlier answers would be outdated at the release, so the queries are repeated.
 constexpr int repeat_s = 65;
 constexpr int min_query_s = 20;

@@ -8,6 +8,8 @@ namespace {
 
 /// At 30% loss, the most of a connected link, this many exchanges fail in 0.5% of the cases.
 constexpr int max_query_count = 8;
+/// On such a link, a missed uplink is as improbable as this many failed exchanges.
+constexpr int missed_uplink_weight = 2;
 /// Until one witness has answered, a good link must fail for longer than a brief outage.
 constexpr int max_essential_query_count = 40;
 constexpr float essential_margin_db = 3;
@@ -25,11 +27,16 @@ WitnessTable::WitnessTable(const Schedule& schedule, const NeighborTable& neighb
       entries_(schedule.get_radio_count()) {}
 
 bool WitnessTable::is_responsive(RadioId radio) const {
-  const bool is_essential = !has_answer_ && neighbors_[radio].margin_db >= essential_margin_db;
-  return entries_[radio].query_count < (is_essential ? max_essential_query_count : max_query_count);
+  const int missed_uplink_count = (cycle_ - 1 - neighbors_[radio].heard_cycle) / shard_count_;
+  const bool is_essential = !has_answer_ && neighbors_[radio].margin_db >= essential_margin_db &&
+                            missed_uplink_count < absence_rounds;
+  const int query_count = entries_[radio].query_count;
+  return is_essential ? query_count < max_essential_query_count
+                      : query_count + missed_uplink_weight * missed_uplink_count < max_query_count;
 }
 
 void WitnessTable::start_cycle(Cycle cycle, bool is_release_near) {
+  cycle_ = cycle;
   const auto is_heard = [&](RadioId radio, int round_count) {
     return neighbors_[radio].heard_cycle >= cycle - round_count * shard_count_;
   };
@@ -61,6 +68,7 @@ void WitnessTable::start_cycle(Cycle cycle, bool is_release_near) {
 void WitnessTable::record_uplink(RadioId sender, Cycle cycle) {
   if (neighbors_[sender].uplink_cycle < cycle - absence_rounds * shard_count_) {
     entries_[sender].query_count = 0;
+    entries_[sender].is_required = false;
     entries_[sender].cursor %= entries_.size();
   }
 }

@@ -58,6 +58,7 @@ class WitnessTable {
 
   const NeighborTable& neighbors_;
   int shard_count_;
+  Cycle cycle_ = 0;
   std::vector<Entry> entries_;
   std::optional<WitnessList> witnesses_;
   /// Some entry is complete.
