@@ -59,6 +59,8 @@ class FrameReceiver {
   void receive_items(Cycle cycle, const Routing& routing);
   void receive_renewal(const RenewalEntry& entry, const Routing& routing);
   void receive_uplink_renewal(const RenewalEntry& entry, const Routing& routing);
+  /// Another radio has sent this radio's report of `time_s`.
+  void record_echo(IncidentTimeS time_s, bool is_anchor, const Routing& routing);
   void receive_step(RadioId subject, IncidentTimeS time_s, const Step& step,
                     const Routing& routing);
   void receive_anchor(RadioId subject, const Track& track, const Routing& routing);
