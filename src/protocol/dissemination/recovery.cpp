@@ -8,7 +8,9 @@ namespace {
 /// A map must be whole 120 s after the boot. Until shortly before, newer tracks can still arrive.
 constexpr int release_s = 116;
 /// Before its first query, a radio hears its neighbors and the subjects that still report.
-constexpr int listening_s = 20;
+constexpr int listening_s = 35;
+/// A small roster has room for earlier queries, which reach a neighbor that is about to leave.
+constexpr int small_listening_s = 20;
 /// Much earlier answers would be outdated at the release, so the queries are repeated.
 constexpr int repeat_s = 65;
 constexpr int min_query_s = 20;
@@ -19,7 +21,7 @@ void Recovery::restart_timers(LocalTimeUs now_us) {
   if (is_complete_) {
     return;
   }
-  query_us_ = now_us + listening_s * microseconds_per_second;
+  query_us_ = now_us + (context_.is_small() ? small_listening_s : listening_s) * microseconds_per_second;
   is_repeat_due_ = query_us_ < (repeat_s - min_query_s / 2) * microseconds_per_second;
   release_us_ = std::max(release_s * microseconds_per_second,
                          query_us_ + min_query_s * microseconds_per_second);

@@ -8,8 +8,8 @@ namespace ridgeline::core {
 /// Decides when a restarted radio queries its witnesses, and shows last known positions.
 class Recovery {
  public:
-  Recovery(const SubjectTable& table, MapView& view, WitnessTable& witnesses)
-      : table_(table), view_(view), witnesses_(witnesses) {}
+  Recovery(const Context& context, const SubjectTable& table, MapView& view, WitnessTable& witnesses)
+      : context_(context), table_(table), view_(view), witnesses_(witnesses) {}
 
   /// The clock has been set or has stepped, or a pause has ended.
   void restart_timers(LocalTimeUs now_us);
@@ -22,6 +22,7 @@ class Recovery {
   /// True if the subject's track is from before the boot, and is not shown.
   [[nodiscard]] bool is_withheld(RadioId subject) const;
 
+  const Context& context_;
   const SubjectTable& table_;
   MapView& view_;
   WitnessTable& witnesses_;
