@@ -351,14 +351,15 @@ TEST(ExpectedFailureClockTest, SlottedMapsOfFiveHopsAreLiveAMinuteAfterALeapCorr
     for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
       add_time_error(mesh, radio, 18, correction_s);
     }
-    mesh.run_until(correction_s);
-    ASSERT_EQ(mesh.count_entries_not_live(), 0) << "correction_s=" << correction_s;
-    // Frame loss alone causes short gaps, so a run is late only if no second in 45..60 s is live.
-    bool is_late = true;
-    mesh.run_until(correction_s + 44);
-    mesh.run_until(correction_s + 60,
-                   [&] { is_late = is_late && mesh.count_entries_not_live() > 0; });
-    late_run_count += is_late ? 1 : 0;
+    // Frame loss alone causes short gaps, so maps count as live if they are in one of 16 seconds.
+    const auto run_until_live_check = [&](int end_s) {
+      bool is_live = false;
+      mesh.run_until(end_s - 16);
+      mesh.run_until(end_s, [&] { is_live = is_live || mesh.count_entries_not_live() == 0; });
+      return is_live;
+    };
+    ASSERT_TRUE(run_until_live_check(correction_s)) << "correction_s=" << correction_s;
+    late_run_count += run_until_live_check(correction_s + 60) ? 0 : 1;
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_run_count, 0), "late_run_count");
 }

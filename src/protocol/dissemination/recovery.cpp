@@ -21,7 +21,8 @@ void Recovery::restart_timers(LocalTimeUs now_us) {
   if (is_complete_) {
     return;
   }
-  query_us_ = now_us + (context_.is_small() ? small_listening_s : listening_s) * microseconds_per_second;
+  query_us_ =
+      now_us + (context_.is_small() ? small_listening_s : listening_s) * microseconds_per_second;
   is_repeat_due_ = query_us_ < (repeat_s - min_query_s / 2) * microseconds_per_second;
   release_us_ = std::max(release_s * microseconds_per_second,
                          query_us_ + min_query_s * microseconds_per_second);

@@ -8,7 +8,8 @@ namespace ridgeline::core {
 /// Decides when a restarted radio queries its witnesses, and shows last known positions.
 class Recovery {
  public:
-  Recovery(const Context& context, const SubjectTable& table, MapView& view, WitnessTable& witnesses)
+  Recovery(const Context& context, const SubjectTable& table, MapView& view,
+           WitnessTable& witnesses)
       : context_(context), table_(table), view_(view), witnesses_(witnesses) {}
 
   /// The clock has been set or has stepped, or a pause has ended.
