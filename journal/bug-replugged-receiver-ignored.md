@@ -10,4 +10,6 @@
   unless it was within 10 m. Such a device cannot be told from a replacement; `--gpsd-device` rules it out.
 - **Test:** `test_receiver_with_a_new_path_is_used_after_a_reconnect`, `test_remote_receiver_never_supplies_a_sample`
   and `GpsdDevicesTest.OnlyADeviceAtTheReceiversPositionReplacesIt`.
-- **Cost:** A replacement that is added while the old receiver has no fix cannot be compared, and needs a restart of the radio.
+- **Follow-up:** That also excluded a replacement if either receiver had no fix while both were connected. A device that was added
+  later now qualifies when the old one is removed, like one that is added after the removal
+  (`OnlyAnAddedDeviceReplacesARemovedReceiverWithoutAFix`).

@@ -8,6 +8,7 @@
 #include <chrono>
 #include <cmath>
 #include <memory>
+#include <numbers>
 #include <utility>
 #include <vector>
 
@@ -47,6 +48,39 @@ bool has_gnss_fix(const gps_fix_t& fix) {
   return fix.mode >= MODE_3D && fix.status != STATUS_DR && fix.status != STATUS_TIME &&
          fix.status != STATUS_SIM && fix.time.tv_sec > 0 &&
          fix.time.tv_sec <= std::numeric_limits<std::uint32_t>::max();
+}
+
+/// gpsd merges packets, so either its latitude and longitude or its geocentric coordinates can be
+/// from an earlier epoch. Sets the position, velocity and errors of `report`, and returns the
+/// status of that position.
+UbxSolutions::Status select_position(const gps_fix_t& fix, const UbxSolutions& solutions,
+                                     GpsdReport& report) {
+  using Status = UbxSolutions::Status;
+  report.position = {fix.latitude, fix.longitude};
+  report.speed_mps = fix.speed;
+  report.track_deg = fix.track;
+  report.error_m = std::fmax(fix.eph, std::hypot(fix.epx, fix.epy));
+  const Status status = solutions.find_status(report.position);
+  const GeodeticPosition geocentric =
+      convert_geocentric_position(fix.ecef.x, fix.ecef.y, fix.ecef.z);
+  const Status geocentric_status = solutions.find_status(geocentric);
+  if (status != Status::current && geocentric_status == Status::current) {
+    const auto& ecef = fix.ecef;
+    report.position = geocentric;
+    const Vector2 velocity_mps = LocalProjection(geocentric)
+                                     .to_local(convert_geocentric_position(
+                                         ecef.x + ecef.vx, ecef.y + ecef.vy, ecef.z + ecef.vz));
+    report.speed_mps = std::hypot(velocity_mps.east, velocity_mps.north);
+    report.track_deg = std::atan2(velocity_mps.east, velocity_mps.north) * 180 / std::numbers::pi;
+    report.error_m = std::fmax(report.error_m, ecef.pAcc);
+    return Status::current;
+  }
+  if (status == Status::unknown && geocentric_status == Status::unknown) {
+    // Either may be the current one. The distance is NaN without geocentric coordinates.
+    report.position_spread_m = std::fmax(get_geodesic_distance_m(report.position, geocentric), 0);
+  }
+  return status == Status::unknown && geocentric_status == Status::invalid ? Status::invalid
+                                                                           : status;
 }
 
 /// Returns null if gpsd refuses the connection. Blocks for minutes if gpsd does not accept it.
@@ -122,8 +156,12 @@ void GpsdClient::read_reports(gps_data_t& session, const std::stop_token& stop_t
     }
     const std::string_view text(message.data());
     const std::string_view line = text.substr(0, text.find('\n'));
-    invalid_fixes_.add_sentence(line);
-    if (!line.starts_with('{') || !devices_.add_message(line)) {
+    if (!line.starts_with('{')) {
+      invalid_fixes_.add_sentence(line);
+      ubx_solutions_.add_packet(line);
+      continue;
+    }
+    if (!devices_.add_message(line)) {
       continue;
     }
     if ((session.set & PPS_SET) != 0) {
@@ -140,11 +178,18 @@ void GpsdClient::read_reports(gps_data_t& session, const std::stop_token& stop_t
 void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_arrival_us) {
   const gps_fix_t& fix = session.fix;
   if (!has_gnss_fix(fix)) {
+    cold_start_.record_missing_fix();
     report_error("the receiver has no GNSS fix in three dimensions" + devices_.format_remedy(),
                  false);
     return;
   }
-  if (invalid_fixes_.contains({fix.latitude, fix.longitude})) {
+  GpsdReport report{.unix_time_us = convert_to_microseconds(fix.time),
+                    .earliest_arrival_us = earliest_arrival_us,
+                    .latest_arrival_us = get_host_time_us(),
+                    .wall_clock_offset_us = measure_wall_clock_offset_us()};
+  const UbxSolutions::Status status = select_position(fix, ubx_solutions_, report);
+  if (status == UbxSolutions::Status::invalid || invalid_fixes_.contains(report.position)) {
+    cold_start_.record_missing_fix();
     report_error("the receiver has no GNSS fix: it marks its position as invalid or estimated",
                  false);
     return;
@@ -158,14 +203,13 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
   if (report_unix_s == last_report_unix_s_) {
     return;
   }
-  const GpsdReport report{.unix_time_us = convert_to_microseconds(fix.time),
-                          .position = {fix.latitude, fix.longitude},
-                          .speed_mps = fix.speed,
-                          .track_deg = fix.track,
-                          .error_m = std::fmax(fix.eph, std::hypot(fix.epx, fix.epy)),
-                          .earliest_arrival_us = earliest_arrival_us,
-                          .latest_arrival_us = get_host_time_us(),
-                          .wall_clock_offset_us = measure_wall_clock_offset_us()};
+  if (status == UbxSolutions::Status::outdated) {
+    // A later report of this second usually has the new position.
+    handlers_.handle_error("gpsd repeats the position of an earlier second", false);
+    return;
+  }
+  cold_start_.record_fix(report.latest_arrival_us);
+  report.min_accuracy_m = cold_start_.get_accuracy_m(report.latest_arrival_us);
   const auto result = convert_gpsd_report(settings_, report, last_pulse_);
   if (const auto* sample = std::get_if<GnssDelivery>(&result)) {
     last_report_unix_s_ = report_unix_s;

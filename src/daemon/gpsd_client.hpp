@@ -6,11 +6,13 @@
 #include <string>
 #include <thread>
 
+#include "daemon/cold_start_bound.hpp"
 #include "daemon/gpsd_conversion.hpp"
 #include "daemon/gpsd_devices.hpp"
 #include "daemon/invalid_fixes.hpp"
 #include "daemon/network_address.hpp"
 #include "daemon/pulse_filter.hpp"
+#include "daemon/ubx_solutions.hpp"
 
 struct gps_data_t;
 
@@ -41,6 +43,8 @@ class GpsdClient {
   const Handlers handlers_;
   GpsdDevices devices_;
   InvalidFixes invalid_fixes_;
+  UbxSolutions ubx_solutions_;
+  ColdStartBound cold_start_;
   PulseFilter pulse_filter_;
   std::optional<GnssDelivery> pending_sample_;
   std::optional<GpsdPulse> last_pulse_;

@@ -129,9 +129,10 @@ std::variant<GnssDelivery, std::string> convert_gpsd_report(const GpsdConversion
       (settings.rounds_time_up && fraction_us > max_epoch_jitter_us ? microseconds_per_second : 0) -
       fraction_us;
   const double accuracy_m =
-      std::fmax(std::max(settings.gnss.accuracy_m, settings.receiver_accuracy_m),
-                error_estimate_factor * report.error_m) +
-      speed_limit_mps * static_cast<double>(std::abs(shift_us)) / 1e6;
+      std::fmax(
+          std::max({settings.gnss.accuracy_m, settings.receiver_accuracy_m, report.min_accuracy_m}),
+          error_estimate_factor * report.error_m) +
+      report.position_spread_m + speed_limit_mps * static_cast<double>(std::abs(shift_us)) / 1e6;
   return GnssDelivery{
       .unix_time_s = (report.unix_time_us + shift_us) / microseconds_per_second,
       .sample_time_us = time->host_time_us + shift_us,

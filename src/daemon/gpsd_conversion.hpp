@@ -27,7 +27,7 @@ GnssLimits widen_gnss_limits(GnssLimits limits, GnssTimeSource source);
 /// A position report from gpsd, with host timestamps. A missing value is NaN.
 struct GpsdReport {
   std::int64_t unix_time_us = 0;
-  GeodeticPosition position;
+  GeodeticPosition position{};
   double speed_mps = 0;
   double track_deg = 0;
   /// gpsd's estimate of the horizontal error.
@@ -37,6 +37,10 @@ struct GpsdReport {
   HostTimeUs latest_arrival_us = 0;
   /// The wall clock minus the host clock.
   std::int64_t wall_clock_offset_us = 0;
+  /// The least error bound of this report.
+  double min_accuracy_m = 0;
+  /// The distance to another position of the report, which may be the right one.
+  double position_spread_m = 0;
 };
 
 /// A pulse per second.

@@ -83,18 +83,36 @@ bool GpsdDevices::add_message(std::string_view line) {
   } else if (kind == "VERSION") {
     omits_empty_satellite_list_ = strverscmp(get_string(message, "release").c_str(), "3.23.2") < 0;
   } else if (kind == "DEVICES" && message.contains("devices")) {
-    has_all_receivers_ = std::count_if(message["devices"].begin(), message["devices"].end(),
-                                       may_have_positions) == 1;
-  } else if (kind == "DEVICE" && message.contains("activated") && message["activated"] == 0 &&
-             find_only_receiver(false) == get_string(message, "path")) {
-    // A USB receiver that is plugged in again may get another path.
-    devices_.clear();
-    first_path_.reset();
+    add_device_list(message["devices"]);
+  } else if (kind == "DEVICE" && message.contains("activated") && message["activated"] == 0) {
+    remove_device(get_string(message, "path"));
   }
   const std::string receiver_path = find_receiver_path().value_or(path);
   // A device without positions, such as /dev/pps0, supplies the pulses of a receiver that has none.
   return receiver_path == path ||
          (devices_[path].report_count == 0 && !devices_[receiver_path].has_pulse);
+}
+
+void GpsdDevices::add_device_list(const nlohmann::json& devices) {
+  has_all_receivers_ = std::count_if(devices.begin(), devices.end(), may_have_positions) == 1;
+  if (!initial_paths_) {
+    initial_paths_.emplace();
+    for (const nlohmann::json& device : devices) {
+      initial_paths_->insert(get_string(device, "path"));
+    }
+  }
+}
+
+void GpsdDevices::remove_device(const std::string& path) {
+  if (find_only_receiver(false) != path) {
+    return;
+  }
+  // A USB receiver that is plugged in again may get another path.
+  devices_.clear();
+  first_path_.reset();
+  for (const std::string& replacement_path : std::exchange(uncompared_paths_, {})) {
+    remote_paths_.erase(replacement_path);
+  }
 }
 
 void GpsdDevices::add_report(const std::string& path, const nlohmann::json& report) {
@@ -124,12 +142,16 @@ void GpsdDevices::compare_with_receiver(const std::string& receiver_path) {
     if (!std::exchange(device.has_new_report, false) || path == receiver_path) {
       continue;
     }
-    if (position && device.position &&
-        get_geodesic_distance_m(*device.position, *position) <= max_receiver_separation_m) {
-      remote_paths_.erase(path);
-    } else {
-      remote_paths_.insert(path);
+    if (position && device.position) {
+      uncompared_paths_.erase(path);
+      if (get_geodesic_distance_m(*device.position, *position) <= max_receiver_separation_m) {
+        remote_paths_.erase(path);
+        continue;
+      }
+    } else if (initial_paths_ && !initial_paths_->contains(path) && !remote_paths_.contains(path)) {
+      uncompared_paths_.insert(path);
     }
+    remote_paths_.insert(path);
   }
 }
 

@@ -44,6 +44,8 @@ class GpsdDevices {
     bool has_new_report = false;
   };
 
+  void add_device_list(const nlohmann::json& devices);
+  void remove_device(const std::string& path);
   void add_report(const std::string& path, const nlohmann::json& report);
   void compare_with_receiver(const std::string& receiver_path);
   void add_sky_view(Device& device, const nlohmann::json& sky) const;
@@ -58,6 +60,11 @@ class GpsdDevices {
   /// Devices that last reported beside the receiver without being at its position. They are
   /// neither that receiver under a new path nor its replacement.
   std::set<std::string> remote_paths_;
+  /// Those of them that were added later, and could not be compared for lack of a fix. They count
+  /// as replacements once the receiver is removed.
+  std::set<std::string> uncompared_paths_;
+  /// The devices that the first connection listed.
+  std::optional<std::set<std::string>> initial_paths_;
   /// True if gpsd has no receiver but those in `devices_`, or the next one to report.
   bool has_all_receivers_ = false;
   /// Before 3.24, gpsd omits the satellites from a sky view only if there are none.

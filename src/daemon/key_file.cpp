@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <charconv>
 #include <fstream>
@@ -52,6 +53,13 @@ IncidentKey read_key_file(const std::filesystem::path& path) {
     throw InputError(fmt::format(
         "{}: not a key file: expected `{}` and 32 hexadecimal digits, as `ridgeline keygen` writes",
         path.string(), key_prefix));
+  }
+  // Refusing the file would keep a radio off the air, and would not make the key secret again.
+  if (const auto status = std::filesystem::status(path);
+      is_regular_file(status) && (status.permissions() & std::filesystem::perms::others_read) !=
+                                     std::filesystem::perms::none) {
+    spdlog::warn("{}: all users can read the key file; restrict it with `chmod 600`",
+                 path.string());
   }
   IncidentKey key{};
   const char* digits = text.data() + match.position(1);

@@ -1,6 +1,7 @@
 #include "daemon/state_header.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <sstream>
@@ -94,6 +95,12 @@ StateHeader::Version StateHeader::check_page(const std::filesystem::path& path,
   if (!is_absent && !block.starts_with(parameter_fields_) &&
       block.find(expected_block.substr(parameter_fields_.size())) == std::string::npos) {
     check_header(path, read_text(bytes), expected_block);
+  }
+  if (is_absent && !parameter_fields_.empty()) {
+    spdlog::warn(
+        "{}: the state does not list its origin; its positions are correct only if the scenario's "
+        "is unchanged",
+        path.string());
   }
   return Version::outdated;
 }

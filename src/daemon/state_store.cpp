@@ -54,14 +54,38 @@ bool is_file_at_path(const FileDescriptor& file, const std::filesystem::path& pa
          file_status.st_dev == path_status.st_dev && file_status.st_ino == path_status.st_ino;
 }
 
+bool is_same_time(timespec first, timespec second) {
+  return first.tv_sec == second.tv_sec && first.tv_nsec == second.tv_nsec;
+}
+
+/// Returns zeros after an error.
+struct stat get_file_status(const FileDescriptor& file) {
+  struct stat status {};
+  fstat(file.get(), &status);
+  return status;
+}
+
+/// Unlike `std::filesystem::weakly_canonical`, this also follows a link to a missing file.
+std::filesystem::path resolve_links(std::filesystem::path path) {
+  constexpr int max_link_count = 40;
+  std::error_code error;
+  for (int link_count = 0; link_count < max_link_count; ++link_count) {
+    const std::filesystem::path target = std::filesystem::read_symlink(path, error);
+    if (error) {
+      break;
+    }
+    path = path.parent_path() / target;
+  }
+  return path;
+}
+
 /// True if the modification time of `marker_path` is the status change time of `path`.
 bool has_matching_marker(const std::filesystem::path& path,
                          const std::filesystem::path& marker_path) {
   struct stat status {};
   struct stat marker_status {};
   return stat(path.c_str(), &status) == 0 && stat(marker_path.c_str(), &marker_status) == 0 &&
-         status.st_ctim.tv_sec == marker_status.st_mtim.tv_sec &&
-         status.st_ctim.tv_nsec == marker_status.st_mtim.tv_nsec;
+         is_same_time(status.st_ctim, marker_status.st_mtim);
 }
 
 /// Copies `image` from `offset` to `end_offset` into the file, and advances `offset`.
@@ -166,6 +190,7 @@ std::error_code StateStore::read_file() {
   if (!file.is_open()) {
     return get_last_error();
   }
+  file_status_ = get_file_status(file);
   image_.resize(std::min(get_page_count(file_bytes), dirty_pages_.size()) * page_bytes);
   for (std::span<std::uint8_t> unread(image_); !unread.empty();) {
     const ssize_t byte_count = ::read(file.get(), unread.data(), unread.size());
@@ -179,12 +204,13 @@ std::error_code StateStore::read_file() {
 
 std::error_code StateStore::rename_corrupt_file() {
   std::error_code error;
-  std::string backup_path = path_.string() + ".corrupt";
+  const std::string target_path = resolve_links(path_);
+  std::string backup_path = target_path + ".corrupt";
   for (int index = 2; std::filesystem::exists(backup_path, error); ++index) {
-    backup_path = fmt::format("{}.corrupt.{}", path_.string(), index);
+    backup_path = fmt::format("{}.corrupt.{}", target_path, index);
   }
   if (!error) {
-    std::filesystem::rename(path_, backup_path, error);
+    std::filesystem::rename(target_path, backup_path, error);
   }
   if (!error) {
     spdlog::warn("{}: renamed to {}", path_.string(), backup_path);
@@ -224,12 +250,16 @@ std::error_code StateStore::set_unsynced_marker(bool is_set) const {
                           : get_last_error();
 }
 
+bool StateStore::is_file_unchanged() const {
+  const struct stat status = get_file_status(file_);
+  return is_file_at_path(file_, path_) && status.st_size == file_status_.st_size &&
+         is_same_time(status.st_mtim, file_status_.st_mtim);
+}
+
 void StateStore::update_marker_time() const {
-  struct stat status {};
-  const bool has_status = fstat(file_.get(), &status) == 0;
+  const bool is_original = (has_loaded_original_file_ || has_synced_) && is_file_unchanged();
   // Time 0 matches no file. Writing the marker could otherwise give it the file's time by chance.
-  const timespec time =
-      has_status && (has_loaded_original_file_ || has_synced_) ? status.st_ctim : timespec{};
+  const timespec time = is_original ? get_file_status(file_).st_ctim : timespec{};
   const std::array times = {time, time};
   // After an error the times differ, which only delays what the next process shows.
   utimensat(AT_FDCWD, (path_.parent_path() / marker_name).c_str(), times.data(), 0);
@@ -237,18 +267,19 @@ void StateStore::update_marker_time() const {
 
 std::error_code StateStore::replace_file() {
   std::error_code error;
+  bool is_file_expected = file_status_.st_nlink > 0;
   if (!is_file_at_path(directory_, path_.parent_path())) {
     error = lock_directory();
-    // The lock was missing, so a file is another process's, or was unreachable at the boot.
-    if (!error && std::filesystem::exists(path_, error)) {
-      error = read_error_ = std::make_error_code(std::errc::file_exists);
-    }
+    is_file_expected = false;
+  }
+  // Such a file is another process's, or was unreachable at the boot.
+  if (!error && !is_file_expected && std::filesystem::exists(path_, error)) {
+    error = read_error_ = std::make_error_code(std::errc::file_exists);
   }
   if (!error && is_file_corrupt_) {
     error = rename_corrupt_file();
   }
-  const std::filesystem::path target_path =
-      error ? path_ : std::filesystem::weakly_canonical(path_, error);
+  const std::filesystem::path target_path = resolve_links(path_);
   if (error) {
     return error;
   }
@@ -264,6 +295,7 @@ std::error_code StateStore::replace_file() {
     return error;
   }
   file_ = std::move(file);
+  file_status_ = get_file_status(file_);
   has_current_file_ = has_unsynced_writes_ = true;
   unsynced_directories_.push_back(target_path.parent_path());
   return {};
@@ -283,6 +315,7 @@ std::error_code StateStore::update_file(std::vector<ByteRange>& written_ranges) 
       written_ranges.push_back({first_offset, offset - first_offset});
     }
   }
+  file_status_ = get_file_status(file_);
   update_marker_time();
   return error ? error : check_result(fdatasync(file_.get()));
 }
@@ -301,13 +334,14 @@ std::error_code StateStore::sync_directories() {
 
 std::error_code StateStore::undo_writes(std::span<const ByteRange> written_ranges) {
   synced_image_.resize(image_.size());
+  std::error_code error;
   for (ByteRange range : written_ranges) {
-    if (const std::error_code error =
-            write_bytes(file_, synced_image_, range.offset, range.offset + range.byte_count)) {
-      return error;
-    }
+    error = error
+                ? error
+                : write_bytes(file_, synced_image_, range.offset, range.offset + range.byte_count);
+    file_status_ = get_file_status(file_);
   }
-  return {};
+  return error;
 }
 
 std::error_code StateStore::sync() {
@@ -323,8 +357,7 @@ std::error_code StateStore::sync() {
     fchmod(file_.get(), file_mode);
   }
   std::vector<ByteRange> written_ranges;
-  std::error_code error =
-      is_file_at_path(file_, path_) ? update_file(written_ranges) : replace_file();
+  std::error_code error = is_file_unchanged() ? update_file(written_ranges) : replace_file();
   error = error ? error : sync_directories();
   if (error) {
     has_unsynced_writes_ = undo_writes(written_ranges) || has_unsynced_writes_;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/stat.h>
+
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
@@ -56,6 +58,8 @@ class StateStore {
   [[nodiscard]] std::error_code rename_corrupt_file();
   void write_image(std::size_t file_offset, std::span<const std::uint8_t> bytes);
   [[nodiscard]] std::error_code set_unsynced_marker(bool is_set) const;
+  /// True if the open file is at `path_`, and nobody else has written to it.
+  [[nodiscard]] bool is_file_unchanged() const;
   /// Records the file's status change time for `has_loaded_original_file`.
   void update_marker_time() const;
   /// Atomically replaces the file with `image_`.
@@ -69,6 +73,8 @@ class StateStore {
   std::filesystem::path path_;
   FileDescriptor directory_;
   FileDescriptor file_;
+  /// The file's status after this process last read or wrote it.
+  struct stat file_status_ {};
   /// Why the file could not be read. It fails every sync.
   std::error_code read_error_;
   bool is_file_corrupt_ = false;

@@ -8,6 +8,8 @@
 namespace ridgeline {
 
 double get_geodesic_distance_m(GeodeticPosition first, GeodeticPosition second);
+/// Converts Earth-centered, Earth-fixed coordinates.
+GeodeticPosition convert_geocentric_position(double x_m, double y_m, double z_m);
 
 /// Converts between WGS 84 and an incident's east-north plane by the azimuthal equidistant
 /// projection, which is invertible everywhere and needs no height. Thread-safe.

@@ -12,6 +12,7 @@ import threading
 import time
 
 import pytest
+from mock_gpsd import MockGpsd
 
 PROGRAM = os.environ["RIDGELINE"]
 RADIO_COUNT = 3
@@ -201,3 +202,10 @@ def incident(tmp_path):
     result.medium.is_stopping = True
     result.medium.join()
     result.medium.socket.close()
+
+
+@pytest.fixture
+def gpsd():
+    mock = MockGpsd()
+    with mock.listener:
+        yield mock

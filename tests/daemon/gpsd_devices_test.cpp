@@ -131,6 +131,22 @@ TEST(GpsdDevicesTest, OnlyADeviceAtTheReceiversPositionReplacesIt) {
   }
 }
 
+TEST(GpsdDevicesTest, OnlyAnAddedDeviceReplacesARemovedReceiverWithoutAFix) {
+  for (const auto& [listed_path, is_usable] : {std::pair{"/dev/pps0", true}, {"/dev/b", false}}) {
+    GpsdDevices devices = make_devices_with_one_receiver();
+    devices.add_message(
+        std::string(R"({"class":"DEVICES","devices":[{"path":"/dev/a"},{"path":")") + listed_path +
+        "\"}]}");
+    for (int index = 0; index < 2; ++index) {
+      EXPECT_FALSE(devices.add_message(second_report));
+      devices.add_message(first_report);
+    }
+    devices.add_message(R"({"class":"DEVICE","path":"/dev/a","activated":0})");
+    devices.add_message(second_report);
+    EXPECT_EQ(devices.find_error().empty(), is_usable) << listed_path;
+  }
+}
+
 TEST(GpsdDevicesTest, AChainedGpsdIsNoSecondReceiver) {
   GpsdDevices devices("");
   for (int index = 0; index < 10; ++index) {

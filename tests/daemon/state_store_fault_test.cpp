@@ -65,6 +65,9 @@ int mkdir_with_fault(const char* path, mode_t mode) {
 
 namespace {
 
+/// File times follow the kernel's timer, whose period is at most half of this.
+constexpr std::chrono::milliseconds file_time_resolution{20};
+
 class StateStoreFaultTest : public StateStoreTest {
  protected:
   void TearDown() override { faults = {}; }
@@ -141,8 +144,7 @@ TEST_F(StateStoreFaultTest, BackupIsNotOriginalUntilASyncSucceeds) {
   store_durably(0, {9});
   const std::filesystem::path backup_path = parent_directory.get_path() / "backup.bin";
   std::filesystem::copy_file(path, backup_path);
-  // File times have the resolution of the kernel's timer, at most 10 ms.
-  std::this_thread::sleep_for(std::chrono::milliseconds(20));
+  std::this_thread::sleep_for(file_time_resolution);
   std::filesystem::copy_file(backup_path, path, std::filesystem::copy_options::overwrite_existing);
   faults.sync = EIO;
   EXPECT_TRUE(open_store().sync());
@@ -187,6 +189,49 @@ TEST_F(StateStoreFaultTest, SyncRestoresADeletedFileOrDirectory) {
     }
     EXPECT_EQ(read_after_restart(0, 2), (Bytes{9, 4})) << deleted_path;
   }
+}
+
+TEST_F(StateStoreFaultTest, SyncRestoresAFileThatWasOverwrittenInPlace) {
+  for (const std::size_t byte_count : {std::size_t{0}, 2 * StateStore::page_bytes}) {
+    store_durably(0, {9, 0});
+    {
+      StateStore store = open_store();
+      ASSERT_FALSE(store.sync());
+      std::this_thread::sleep_for(file_time_resolution);
+      std::ofstream(path) << std::string(byte_count, '#');
+      store.write(1, Bytes{4});
+      EXPECT_FALSE(store.sync());
+    }
+    EXPECT_EQ(read_after_restart(0, 2), (Bytes{9, 4})) << "byte_count=" << byte_count;
+  }
+}
+
+TEST_F(StateStoreFaultTest, LinkToAnUnmountedFileIsKeptAndItsTargetIsNotOverwritten) {
+  const std::filesystem::path mount_path = parent_directory.get_path() / "mount";
+  const std::filesystem::path unmounted_path = parent_directory.get_path() / "unmounted";
+  std::filesystem::create_directories(directory);
+  std::filesystem::create_directories(mount_path);
+  std::filesystem::create_symlink(mount_path / "target.bin", path);
+  store_durably(0, {9});
+  ASSERT_TRUE(std::filesystem::is_symlink(path));
+  std::filesystem::rename(mount_path, unmounted_path);
+  {
+    StateStore store = open_store();
+    store.write(0, Bytes{4});
+    EXPECT_TRUE(store.sync());
+    std::filesystem::rename(unmounted_path, mount_path);
+    EXPECT_EQ(store.sync(), std::errc::file_exists);
+  }
+  EXPECT_EQ(read_after_restart(0, 1), Bytes{9});
+}
+
+TEST_F(StateStoreFaultTest, SyncFailsInADirectoryThatWasReplacedWithAnotherState) {
+  StateStore store = open_store();
+  ASSERT_FALSE(store.sync());
+  std::filesystem::remove_all(directory);
+  store_durably(0, {9});
+  store.write(0, Bytes{4});
+  EXPECT_EQ(store.sync(), std::errc::file_exists);
 }
 
 TEST_F(StateStoreFaultTest, RestoredFileBecomesPrivate) {

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from conftest import PROGRAM, wait_until
+from mock_gpsd import has_problem, wait_for_next_second
 
 REPLAY_SCRIPT = Path(__file__).parents[2] / "benchmarks" / "replay_nmea.py"
 
@@ -55,46 +56,6 @@ def test_default_radius_covers_a_receiver_that_is_47_m_off(tmp_path, options, is
     summary = json.loads(result.stdout)
     assert summary["max_error_m"] > 42
     assert (summary["violation_count"] == 0) == is_covered
-
-
-class MockGpsd:
-    def __init__(self):
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.listener.settimeout(60)
-        self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
-
-    def accept_client(self, paths=("mock",)):
-        self.connection = self.listener.accept()[0]
-        assert b'"pps":true' in self.connection.recv(200)
-        self.send_object({"class": "DEVICES", "devices": [{"path": path} for path in paths]})
-
-    def send_object(self, fields):
-        self.connection.sendall(json.dumps(fields, separators=(",", ":")).encode() + b"\r\n")
-
-    def send_pulse(self, unix_s):
-        self.send_object({"class": "PPS", "device": "mock", "real_sec": unix_s, "real_nsec": 0,
-                          "clock_sec": unix_s, "clock_nsec": 0, "precision": -20})
-
-    def send_fix(self, unix_s, **fields):
-        moment = datetime.fromtimestamp(unix_s, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.000Z")
-        self.send_object({"class": "TPV", "device": "mock", "mode": 3, "time": moment, "lat": 39.5,
-                          "lon": -121.0, "speed": 0.0, "track": 0.0, **fields})
-
-
-@pytest.fixture
-def gpsd():
-    mock = MockGpsd()
-    with mock.listener:
-        yield mock
-
-
-def wait_for_next_second():
-    time.sleep(1.01 - time.time() % 1)
-    return int(time.time())
-
-
-def has_problem(radio, text):
-    return text in str(radio.get_json("/health")["problems"])
 
 
 def test_default_needs_a_pulse_and_a_gnss_fix_and_reconnects(incident, gpsd):

@@ -1,0 +1,93 @@
+"""Reports of gpsd whose position is not the receiver's current one."""
+
+import math
+import struct
+
+import pytest
+from conftest import wait_until
+from mock_gpsd import has_problem, wait_for_next_second
+
+OLD_LATITUDE_DEG = 39.5
+NEW_LATITUDE_DEG = 39.505
+
+
+def convert_to_geocentric_cm(latitude_deg):
+    latitude, longitude = math.radians(latitude_deg), math.radians(-121)
+    normal_cm = 637_813_700 / math.sqrt(1 - 0.00669438 * math.sin(latitude) ** 2)
+    return [round(normal_cm * factor) for factor in (
+        math.cos(latitude) * math.cos(longitude), math.cos(latitude) * math.sin(longitude),
+        (1 - 0.00669438) * math.sin(latitude))]
+
+
+def make_geocentric_fields(latitude_deg):
+    return {f"ecef{axis}": value_cm / 100
+            for axis, value_cm in zip("xyz", convert_to_geocentric_cm(latitude_deg))}
+
+
+def send_packet(mock, message_id, unix_s, payload):
+    """Send a UBX navigation packet as gpsd forwards it. gpsd has verified its checksum."""
+    time_of_week_ms = unix_s % 604_800 * 1000
+    header = struct.pack("<4BHI", 0xb5, 0x62, 1, message_id, len(payload) + 4, time_of_week_ms)
+    mock.connection.sendall((header + payload).hex().encode() + b"0000\r\n")
+
+
+def send_pvt(mock, unix_s, latitude_deg, flags=1):
+    send_packet(mock, 0x07, unix_s,
+                struct.pack("<16xBB2xii60x", 3, flags, -1_210_000_000, round(latitude_deg * 1e7)))
+
+
+def start_radio(incident, mock):
+    radio = incident.start_radio(0, gpsd=mock.address, gpsd_time="host")
+    mock.accept_client()
+    return radio
+
+
+def wait_for_own_entry(radio, send_epoch):
+    def is_live():
+        send_epoch(wait_for_next_second())
+        return radio.get_entry(0)["status"] == "live"
+
+    wait_until(is_live)
+    return radio.get_entry(0)
+
+
+@pytest.mark.parametrize("has_packets", [True, False])
+def test_outdated_latitude_beside_current_geocentric_position(incident, gpsd, has_packets):
+    def send_epoch(unix_s):
+        if has_packets:
+            send_packet(gpsd, 0x06, unix_s, struct.pack(
+                "<6xBB3i28x", 3, 13, *convert_to_geocentric_cm(NEW_LATITUDE_DEG)))
+        gpsd.send_fix(unix_s, lat=OLD_LATITUDE_DEG, **make_geocentric_fields(NEW_LATITUDE_DEG))
+
+    entry = wait_for_own_entry(start_radio(incident, gpsd), send_epoch)
+    error_m = abs(entry["latitude_deg"] - NEW_LATITUDE_DEG) * 111_025
+    assert error_m <= (5 if has_packets else entry["radius_m"])
+
+
+def test_report_with_a_new_time_waits_for_the_position_of_its_epoch(incident, gpsd):
+    def send_epoch(unix_s):
+        send_pvt(gpsd, unix_s - 1, OLD_LATITUDE_DEG)
+        send_packet(gpsd, 0x20, unix_s, bytes(12))
+        gpsd.send_fix(unix_s, lat=OLD_LATITUDE_DEG)
+        send_pvt(gpsd, unix_s, NEW_LATITUDE_DEG)
+        gpsd.send_fix(unix_s, lat=NEW_LATITUDE_DEG)
+
+    entry = wait_for_own_entry(start_radio(incident, gpsd), send_epoch)
+    assert entry["latitude_deg"] == pytest.approx(NEW_LATITUDE_DEG, abs=1e-4)
+
+
+def test_packet_without_its_validity_flag_is_no_sample(incident, gpsd):
+    radio = start_radio(incident, gpsd)
+    unix_s = wait_for_next_second()
+    send_pvt(gpsd, unix_s, OLD_LATITUDE_DEG, flags=0)
+    gpsd.send_fix(unix_s, lat=OLD_LATITUDE_DEG)
+    wait_until(lambda: has_problem(radio, "as invalid") or radio.get_metric("gnss_samples_total"))
+    assert radio.get_metric("gnss_samples_total") == 0
+
+
+def test_radius_covers_the_recorded_error_of_a_cold_start(incident, gpsd):
+    radio = start_radio(incident, gpsd)
+    for _ in range(5):
+        gpsd.send_fix(0, mode=1)
+    entry = wait_for_own_entry(radio, gpsd.send_fix)
+    assert entry["radius_m"] > 517
