@@ -1,5 +1,6 @@
 #include "geodata_reader/vector_file.hpp"
 
+#include <cpl_json.h>
 #include <fmt/format.h>
 #include <ogrsf_frmts.h>
 
@@ -23,8 +24,10 @@ GDALDatasetUniquePtr open_dataset(const std::string& name) {
                                                        "GPKG",    "OpenFileGDB",    nullptr};
   // An image's rectangle would otherwise count as a polygon.
   CPLSetConfigOption("LIBKML_READ_GROUND_OVERLAY", "NO");
-  GDALDatasetUniquePtr dataset(
-      GDALDataset::Open(name.c_str(), GDAL_OF_VECTOR | GDAL_OF_VERBOSE_ERROR, driver_names.data()));
+  // For `has_null_coordinate`. The prefix makes the option optional for a driver.
+  constexpr std::array<const char*, 2> options = {"@NATIVE_DATA=YES", nullptr};
+  GDALDatasetUniquePtr dataset(GDALDataset::Open(
+      name.c_str(), GDAL_OF_VECTOR | GDAL_OF_VERBOSE_ERROR, driver_names.data(), options.data()));
   if (!dataset) {
     throw_gdal_error("expected GeoJSON, KML, KMZ, GPX, a shapefile or a GeoPackage");
   }
@@ -64,6 +67,18 @@ std::string find_name(const OGRFeature& feature, const std::vector<std::string>&
   return {};
 }
 
+/// True for a GeoJSON polygon or line with a `null`, which GDAL omits without an error.
+bool has_null_coordinate(const OGRFeature& feature) {
+  CPLJSONDocument document;
+  if (feature.GetNativeData() == nullptr || !document.LoadMemory(feature.GetNativeData())) {
+    return false;
+  }
+  const CPLJSONObject geometry = document.GetRoot().GetObj("geometry");
+  const CPLJSONArray coordinates = geometry.GetArray("coordinates");
+  return coordinates.IsValid() && geometry.GetString("type") != "Point" &&
+         coordinates.Format(CPLJSONObject::PrettyFormat::Plain).find("null") != std::string::npos;
+}
+
 /// Appends each part of the visited geometries to `features`.
 class FeatureCollector : public OGRDefaultConstGeometryVisitor {
  public:
@@ -78,6 +93,11 @@ class FeatureCollector : public OGRDefaultConstGeometryVisitor {
     transformation_.reset();
     CPLErrorReset();
     for (const auto& feature : layer) {
+      if (has_null_coordinate(*feature)) {
+        throw InputError(fmt::format("feature {} {} has a coordinate that is null",
+                                     feature->GetFID(),
+                                     quote_text(find_name(*feature, name_fields))));
+      }
       const OGRGeometry* geometry = feature->GetGeometryRef();
       if (geometry != nullptr) {
         name_ = find_name(*feature, name_fields);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "import/clock_steps.hpp"
 #include "import/time_outliers.hpp"
 
 namespace ridgeline {
@@ -97,7 +98,8 @@ void sort_by_time(Recording& recording) {
       std::unique(points.begin(), points.end(), [](const auto& kept, const auto& next) {
         return get_interval_s(kept, next) < min_interval_s;
       });
-  recording.add_change("duplicate points dropped", static_cast<std::size_t>(points.end() - end));
+  recording.add_change("points with the time of another dropped",
+                       static_cast<std::size_t>(points.end() - end));
   points.erase(end, points.end());
 }
 
@@ -221,6 +223,7 @@ void repair_recording(Recording& recording, const MotionLimits& limits) {
     had_time.push_back(point.time_s.has_value());
   }
   clear_time_outliers(recording);
+  remove_clock_steps(recording);
   drop_untimed_outliers(recording, had_time, limits);
   assign_missing_times(recording);
   sort_by_time(recording);

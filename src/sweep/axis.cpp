@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <cstdint>
+#include <cstdlib>
 #include <optional>
 
 #include "scenario/input_error.hpp"
@@ -33,14 +35,20 @@ std::vector<std::string_view> split_text(std::string_view text, char separator) 
   return parts;
 }
 
+/// A `double` cannot hold every 63-bit seed.
+std::optional<long double> parse_bound(std::string_view text) {
+  return parse_number(text) ? std::optional(std::strtold(std::string(text).c_str(), nullptr))
+                            : std::nullopt;
+}
+
 void append_range(SweepAxis& axis, std::string_view item,
                   const std::vector<std::string_view>& bounds) {
   const auto make_error = [&](std::string_view cause) {
     return InputError(fmt::format("--vary {}: range {} {}", axis.key, quote_text(item), cause));
   };
-  const std::optional<double> start = parse_number(bounds[0]);
-  const std::optional<double> stop = parse_number(bounds[1]);
-  const std::optional<double> step = bounds.size() > 2 ? parse_number(bounds[2]) : 1.0;
+  const std::optional<long double> start = parse_bound(bounds[0]);
+  const std::optional<long double> stop = parse_bound(bounds[1]);
+  const std::optional<long double> step = parse_bound(bounds.size() > 2 ? bounds[2] : "1");
   if (bounds.size() > 3 || !start || !stop || !step) {
     throw make_error("is not START:STOP or START:STOP:STEP");
   }
@@ -49,14 +57,17 @@ void append_range(SweepAxis& axis, std::string_view item,
   }
   // The tolerance keeps STOP in 0:0.3:0.1, where the quotient is just below 3.
   constexpr double tolerance = 1e-9;
-  const double step_count = std::floor((*stop - *start) / *step + tolerance);
+  const long double step_count = std::floor((*stop - *start) / *step + tolerance);
   if (step_count + static_cast<double>(axis.values.size()) >= max_sweep_run_count) {
     throw make_error(fmt::format("exceeds the limit of {} values", max_sweep_run_count));
   }
   for (int index = 0; index <= static_cast<int>(step_count); ++index) {
-    const double value = *start + *step * index;
+    const long double value = *start + *step * index;
     const bool is_zero = std::abs(value / *step) < tolerance;
-    axis.values.push_back(fmt::format("{:.14g}", is_zero ? 0.0 : value));
+    const bool is_integer = value == std::trunc(value) && std::abs(value) < 0x1p63L;
+    axis.values.push_back(is_integer || is_zero
+                              ? fmt::to_string(static_cast<std::int64_t>(is_zero ? 0 : value))
+                              : fmt::format("{:.14g}", static_cast<double>(value)));
   }
 }
 

@@ -158,6 +158,15 @@ TEST_F(IncidentFormats, SwappedCoordinatesAndTruncatedFilesAreRefused) {
   EXPECT_THAT([&] { load_incident(); }, throws_input_error("longitude precedes latitude"));
 }
 
+TEST_F(IncidentFiles, RefusesAPerimeterPartWithANullCoordinate) {
+  write_features(
+      "perimeter.geojson",
+      {format_feature("Fire", square),
+       format_feature("Fire",
+                      R"({"type": "LineString", "coordinates": [[-120.5, 40.5], [null, 40.6]]})")});
+  EXPECT_THAT([&] { load_incident(); }, throws_input_error("has a coordinate that is null"));
+}
+
 TEST(IncidentExample, LoadsOnItsTerrain) {
   const Scenario scenario = load_scenario(RIDGELINE_EXAMPLE_INCIDENT_PATH);
   EXPECT_EQ(scenario.get_radio_count(), 76U);

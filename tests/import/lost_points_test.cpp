@@ -55,6 +55,35 @@ TEST(ImportFile, ReportsAnotherSyntaxErrorAfterAnInterruptionWithItsLine) {
   }
 }
 
+TEST(ImportTimes, KeepsEveryPointAcrossABackwardStepOfTheClock) {
+  for (const int step_s : {18, 300}) {
+    for (const int step_index : {100, 700}) {
+      std::string points;
+      for (int index = 0; index < 800; ++index) {
+        points += format_point(index, 1000 + index - (index < step_index ? 0 : step_s));
+      }
+      const std::string summary = import_points(points).summary;
+      EXPECT_THAT(summary, HasSubstr("800 points over 799 s"));
+      EXPECT_THAT(summary, HasSubstr("steps back by " + std::to_string(step_s) + " s"));
+    }
+  }
+}
+
+TEST(ImportTimes, TakesNoRepeatedUnsortedOrBrieflyMisdatedPartForAClockStep) {
+  const auto format_misdated = [](int offset_s) {
+    std::string points = format_walk(0, 400);
+    for (int index = 400; index < 420; ++index) {
+      points += format_point(index, index + offset_s);
+    }
+    return points + format_walk(420, 800);
+  };
+  for (const std::string& points :
+       {format_walk(0, 500) + format_walk(300, 800), format_walk(400, 800) + format_walk(0, 400),
+        format_misdated(300), format_misdated(-300)}) {
+    EXPECT_THAT(import_points(points).summary, HasSubstr("points over 799 s"));
+  }
+}
+
 TEST(ImportFile, NamesEachTrackThatGetsNoRadio) {
   const std::string text = format_file(
       "<trk><name>Birch</name><trkseg><trkpt lat='0' lon='0'/></trkseg></trk>"

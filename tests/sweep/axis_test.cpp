@@ -15,6 +15,11 @@ TEST(SweepAxis, ExpandsRangesInclusivelyWithoutRoundingErrors) {
   EXPECT_THAT(parse_sweep_axis("a=-2:3:2").values, ElementsAre("-2", "0", "2"));
 }
 
+TEST(SweepAxis, KeepsEveryDigitOfALongSeed) {
+  EXPECT_THAT(parse_sweep_axis("seed=9223372036854775806:9223372036854775807").values,
+              ElementsAre("9223372036854775806", "9223372036854775807"));
+}
+
 TEST(SweepAxis, MixesValuesAndRanges) {
   const SweepAxis axis = parse_sweep_axis(" seed = 7, 101:103 ,9");
   EXPECT_EQ(axis.key, "seed");
