@@ -2,23 +2,12 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
-#include <filesystem>
 #include <string>
-#include <vector>
 
-#include "simulator/simulation.hpp"
+#include "faults/suite_case.hpp"
 
 namespace ridgeline {
 namespace {
-
-Report simulate_suite_case(const std::string& file_name,
-                           const std::vector<std::string>& overrides) {
-  const std::filesystem::path path =
-      std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY).parent_path() / "suite" / file_name;
-  SimulationOptions options;
-  options.thread_count = 1;
-  return run_simulation(load_scenario(path, overrides), Protocol(default_protocol_name), options);
-}
 
 using ColdStartTest = testing::TestWithParam<std::string>;
 

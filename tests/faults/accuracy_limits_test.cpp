@@ -1,0 +1,52 @@
+// The limits of scenarios/suite that the protocols are known to miss.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cmath>
+#include <string_view>
+
+#include "faults/suite_case.hpp"
+
+namespace ridgeline {
+namespace {
+
+void expect_missed_limit(const Report& report, std::string_view key) {
+  const auto row = std::ranges::find(report.contract, key, &ContractRow::key);
+  ASSERT_NE(row, report.contract.end());
+  ASSERT_FALSE(std::isnan(row->value));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(row->value, row->limit), "row->limit");
+}
+
+TEST(ExpectedFailureAccuracyTest, RadiiKeepTheirLimitAtSixHops) {
+  expect_missed_limit(
+      simulate_suite_case("range-1500.toml", {"duration_s=600", "generator.departure_s=300"}),
+      "foot_radius_p95_m");
+}
+
+TEST(ExpectedFailureAccuracyTest, RadiiKeepTheirLimitAmongTwoThousandRadios) {
+  expect_missed_limit(
+      simulate_suite_case("roster-2000.toml", {"duration_s=420", "generator.departure_s=420"}),
+      "foot_radius_p95_m");
+}
+
+TEST(ExpectedFailureAccuracyTest, TrafficKeepsItsLimitOnFlatGround) {
+  expect_missed_limit(simulate_suite_case("reference.toml", {}), "bytes_per_radio_minute");
+}
+
+TEST(ExpectedFailureSlottedTest, EveryMapIsCompleteWithinTwoMinutesBehindSingleRelays) {
+  const Report report = simulate_suite_case("lookout-chain.toml", {"duration_s=130"}, "slotted");
+  const std::uint64_t rebuild_count = report.violations.get_count(Check::rebuild);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
+}
+
+TEST(ExpectedFailureSlottedTest, NoEntryTurnsStaleIfAllBatteriesAreLow) {
+  const Report report = simulate_suite_case(
+      "reference.toml",
+      {"duration_s=900", "generator.departure_s=800", "budget.initial_charge=0.5"}, "slotted");
+  const auto stale_count = report.recovery.connected_stale.count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_count, 0), "stale_count");
+}
+
+}  // namespace
+}  // namespace ridgeline
