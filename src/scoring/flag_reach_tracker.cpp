@@ -55,8 +55,11 @@ void FlagReachTracker::fill_tally(Tally& tally) const {
     const double raised_s = static_cast<double>(flag.raised_us) / microseconds_per_second;
     UndeliveredFlag undelivered{flag.radio, raised_s};
     LateFlag late{flag.radio, raised_s};
-    for (const Delivery& delivery : flag.deliveries) {
-      undelivered.map_count += delivery.delay_s || delivery.missing_view_count > 0 ? 1 : 0;
+    for (RadioId observer = 0; observer < setup_.radio_count; ++observer) {
+      const Delivery& delivery = flag.deliveries[observer];
+      const bool is_command_post = observer == setup_.command_post && observer != flag.radio;
+      undelivered.map_count +=
+          delivery.delay_s || delivery.missing_view_count > 0 || is_command_post ? 1 : 0;
       if (delivery.delay_s) {
         ++undelivered.reached_map_count;
         tally.flag_reach_s.add_value(*delivery.delay_s);

@@ -151,6 +151,22 @@ TEST(CommandPostTest, StoppedCommandPostIsAGapForEveryone) {
               ElementsAre("1 200+10 crash:0", "2 200+10 crash:0", "3 200+10 crash:0"));
 }
 
+TEST(CommandPostTest, EmergencyThatAStoppedCommandPostMissedIsUndelivered) {
+  Chain chain;
+  chain.run_until(200);
+  chain.apply_event(0, RadioEvent::crash);
+  chain.apply_event(2, RadioEvent::emergency_raise);
+  chain.run_until(
+      260, [](RadioId, RadioId subject, MapEntry& entry) { entry.has_emergency = subject == 2; });
+  chain.apply_event(2, RadioEvent::emergency_clear);
+  chain.apply_event(0, RadioEvent::boot);
+  chain.run_until(400);
+  const std::vector<UndeliveredFlag> flags = chain.get_report().everyone.undelivered_flags;
+  ASSERT_EQ(flags.size(), 1U);
+  EXPECT_EQ(flags[0].reached_map_count, 2);
+  EXPECT_EQ(flags[0].map_count, 3);
+}
+
 TEST(CommandPostTest, IslandsAreNotMeasuredFromAStoppedCommandPost) {
   Chain chain;
   chain.run_until(200);
