@@ -1,13 +1,19 @@
 # A radio stops forwarding stored tracks whose times are correct
 
-Open. Found by a model, as tester, with both protocols. A regression from the fix in
+Found by a model, as tester, with both protocols. A regression from the fix in
 [bug-correction-missed-while-off.md](bug-correction-missed-while-off.md).
 
 **Symptom.** A radio restarts. Its first two samples are 18 s ahead, or other radios later correct their own time. A
 neighbor that then starts with empty storage shows a silent person as `unknown`, while the radio shows `recovered`.
 
-**Cause,** from reading the code. `GnssClock::find_step` and `adopt_step` apply the step to all stored tracks, and
+**Cause.** `GnssClock::find_step` and `adopt_step` apply the step to all stored tracks, and
 `has_sendable_track` then withholds them permanently. Correction frames never end, so they affect every radio in range
 whose last boot precedes a correction.
 
-**Test.** `ExpectedFailureClockTest.StoredTrackIsForwardedAfterATimeErrorAtABoot` shows the first trigger.
+**Fix.** A track has a time error level, which is stored and sent with it, and which each age includes. So it can be forwarded. The level uses
+an escape value, and other anchors keep their bits. Such a track is no base for steps, and does not replace one that steps have confirmed
+at a time that may be later.
+
+**Test.** `TimeReuseTest.StoredTrackIsForwardedAfterATimeErrorAtABoot` and `TrackFromBeforeACorrectionIsForwardedWithItsTrueAge`.
+
+**Cost.** State version 3. About 3 bytes per such anchor. The error is rounded up, from 18 to 20 s.

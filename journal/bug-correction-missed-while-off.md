@@ -14,7 +14,7 @@ repeat it in correction frames, also after a restart, and a radio adds it to the
 `CorrectionBeforeTheFirstFrameOfABootUnderstatesNoAge`.
 
 **Cost.** After a correction, 27 bytes every 12 to 20 s per neighborhood. A restarted radio whose earlier time was
-right overstates its stored ages by the step, and does not forward those tracks.
+right overstates its stored ages by the step.
 
 **Still open.** If no radio in range saw the correction, storage, samples and frames equal those of a history
 without an error, so no fix exists.

@@ -10,8 +10,9 @@ two frames with one nonce revealed the XOR of their bodies. So did a spoofed pas
 **Fix.** A synthetic IV: the tag covers nonce and plaintext, and is part of the counter block. The time rules stay, since they
 also protect against replays and order the reports.
 
-**Test.** `FrameCipherTest.RepeatedNonceRepeatsNoKeystream`: 1 keystream for 160 bodies before, 160 now. It replaces
-`StorageLossInALockoutRepeatsNoNonce`, which counted slot times; those still repeat.
+**Test.** `FrameCipherTest.RepeatedNonceRepeatsNoKeystream`: 1 keystream for 160 bodies before, 160 now.
+
+**Still open.** The slot times still repeat (`ExpectedFailureClockTest.StorageLossInALockoutRepeatsNoNonce`), so recordings are authentic again.
 
 **Cost.** Wire version 6. No bytes, the same number of AES blocks, and two more key schedules in RAM.
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gps.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -155,6 +156,12 @@ void GpsdClient::read_reports(gps_data_t& session, const std::stop_token& stop_t
       return;
     }
     const std::string_view text(message.data());
+    if (text.empty()) {
+      // `gps_waiting` does not block while libgps holds the start of a line.
+      pollfd descriptor{session.gps_fd, POLLIN, 0};
+      poll(&descriptor, 1, timeout_us / 1000);
+      continue;
+    }
     const std::string_view line = text.substr(0, text.find('\n'));
     if (!line.starts_with('{')) {
       invalid_fixes_.add_sentence(line);

@@ -12,7 +12,7 @@
 namespace ridgeline {
 namespace {
 
-constexpr int format_version = 2;
+constexpr int format_version = 3;
 constexpr std::string_view checksum_key = "checksum=";
 /// Version 1 has its parameters in a second block, which its first release did not write.
 constexpr std::size_t version_1_parameters_offset = 1024;
@@ -80,6 +80,12 @@ StateHeader::Version StateHeader::check_page(const std::filesystem::path& path,
   const std::string header = read_text(page);
   if (!has_valid_checksum(header)) {
     return Version::corrupt;
+  }
+  // Version 3 only gives a meaning to bits of the records that version 2 wrote as 0.
+  if (header.starts_with(format_version_field(2))) {
+    check_header(path, header,
+                 append_checksum(format_version_field(2) + identity_fields_ + parameter_fields_));
+    return Version::outdated;
   }
   if (!header.starts_with(format_version_field(1))) {
     check_header(path, header, format_text());

@@ -107,12 +107,12 @@ TEST_P(ReleasedStateTest, UpgradeKeepsASymbolicLinkAndIgnoresDamagedPadding) {
   EXPECT_TRUE(std::filesystem::is_symlink(first_path));
 }
 
-/// Both releases refuse a header whose first line differs from theirs.
+/// All releases refuse a header whose first line differs from theirs.
 TEST_P(ReleasedStateTest, UpgradeChangesTheVersion) {
   restart_radio(0);
   std::string line;
   std::getline(std::ifstream(first_path), line);
-  EXPECT_EQ(line, "ridgeline_state_version=2");
+  EXPECT_EQ(line, "ridgeline_state_version=3");
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedStateTest,

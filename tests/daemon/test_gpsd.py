@@ -1,6 +1,7 @@
 """GNSS input through libgps: from a real gpsd, and from a mock for what needs hardware."""
 
 import json
+import os
 import random
 import signal
 import socket
@@ -205,3 +206,17 @@ def test_sample_just_before_its_second_is_no_repeat(incident, gpsd):
     # On a busy host a sample can be late, which is counted too.
     names = ("gnss_samples_total", "unusable_gnss_samples_total")
     wait_until(lambda: sum(map(radio.get_metric, names)) == 2, timeout_s=20)
+
+
+def test_partial_line_uses_no_processor_time(incident, gpsd):
+    radio = incident.start_radio(0, gpsd=gpsd.address)
+    gpsd.accept_client()
+
+    def get_processor_time_s():
+        fields = Path(f"/proc/{radio.process.pid}/stat").read_text().split()
+        return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
+    gpsd.connection.sendall(b'{"class":"TPV"')
+    start_s = get_processor_time_s()
+    time.sleep(5)
+    assert get_processor_time_s() - start_s < 1

@@ -33,6 +33,7 @@ Attributes draw_attributes() {
   attributes.sparseness = draw_integer(0, sparseness_level_count - 1);
   attributes.has_emergency = draw_flag();
   attributes.gnss_level = draw_integer(0, gnss_level_count - 1);
+  attributes.time_error_level = draw_flag(8) ? draw_integer(1, max_time_error_level) : 0;
   return attributes;
 }
 

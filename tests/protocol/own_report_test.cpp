@@ -98,26 +98,58 @@ TEST_P(OwnReportTest, RadiusCoversBothSidesOfALastingJump) {
   EXPECT_EQ(count_radius_violations(GetParam(), 130, 250), 0);
 }
 
+/// Radio 0's receiver is 500 m off from 130 s.
+class ReceiverJumpTest : public testing::TestWithParam<bool> {
+ protected:
+  void SetUp() override {
+    mesh.settings = {{"slotted_flood", GetParam() ? 1.0 : 0.0}};
+    for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+      mesh.get_radio(radio).filter_sample = [this, radio](GnssSample sample) {
+        sample.position.north_cm += radio == 0 && mesh.get_time_s() >= 130 ? 50'000 : 0;
+        sample.unix_time_s += mesh.get_time_s() < correction_s ? 3 : 0;
+        return sample;
+      };
+    }
+  }
+
+  void expect_covered_jump() {
+    mesh.run_until(240);
+    ASSERT_EQ(mesh.get_entry(1, 0).status, EntryStatus::live);
+    ASSERT_GT(mesh.get_error_m(1, 0), 400);
+    EXPECT_LE(mesh.get_error_m(1, 0), mesh.get_entry(1, 0).radius_cm / 100.0);
+    mesh.run_until(400);
+    EXPECT_LT(mesh.get_entry(1, 0).radius_cm, 10'000U);
+  }
+
+  TestMesh mesh{make_provisioning(3)};
+  /// All receivers are 3 s ahead until this time.
+  int correction_s = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Protocols, ReceiverJumpTest, testing::Bool());
+
+TEST_P(ReceiverJumpTest, RadiusCoversAJumpAfterTwoRestarts) {
+  for (const double restart_s : {160.0, 160.5}) {
+    mesh.run_until(restart_s);
+    mesh.crash_radio(0);
+    mesh.boot_radio(0);
+  }
+  expect_covered_jump();
+}
+
+TEST_P(ReceiverJumpTest, RadiusCoversAJumpBeforeAClockStep) {
+  correction_s = 160;
+  expect_covered_jump();
+}
+
+TEST_P(ReceiverJumpTest, RadiusCoversAJumpAtAClockStep) {
+  correction_s = 130;
+  expect_covered_jump();
+}
+
 TEST(ExpectedFailureReceiverTest, RadiusCoversAnErrorThatPrecedesTheFirstSample) {
   const int violation_count = count_radius_violations(false, 0, 80);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
-}
-
-TEST(ExpectedFailureReceiverTest, RadiusCoversAJumpAfterARestart) {
-  TestMesh mesh(make_provisioning(3));
-  mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
-    sample.position.north_cm += mesh.get_time_s() >= 130 ? 50'000 : 0;
-    return sample;
-  };
-  mesh.run_until(160);
-  ASSERT_GT(mesh.get_error_m(1, 0), 400);
-  ASSERT_LE(mesh.get_error_m(1, 0), mesh.get_entry(1, 0).radius_cm / 100.0);
-  mesh.crash_radio(0);
-  mesh.boot_radio(0);
-  mesh.run_until(240);
-  ASSERT_EQ(mesh.get_entry(1, 0).status, EntryStatus::live);
-  const double radius_m = mesh.get_entry(1, 0).radius_cm / 100.0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(mesh.get_error_m(1, 0), radius_m), "radius_m");
 }
 
 }  // namespace

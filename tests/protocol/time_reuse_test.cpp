@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "protocol/dissemination/correction_exchange.hpp"
 #include "protocol/harness/test_mesh.hpp"
 #include "protocol/harness/time_error.hpp"
 #include "protocol/wire/frame_cipher.hpp"
@@ -82,6 +83,21 @@ class TimeReuseTest : public testing::TestWithParam<bool> {
   void expect_true_age(RadioId observer, RadioId subject, double stop_s) {
     ASSERT_GE(mesh.get_entry(observer, subject).age_ms, (mesh.get_time_s() - stop_s) * 1000)
         << "time_s=" << mesh.get_time_s();
+  }
+
+  void crash_radios(std::initializer_list<RadioId> radios) {
+    for (const RadioId radio : radios) {
+      mesh.crash_radio(radio);
+    }
+  }
+
+  /// Runs until `end_s`. The age may be too large by a round and a rounded time error.
+  void expect_recovered_with_true_age(RadioId observer, RadioId subject, double stop_s,
+                                      double end_s) {
+    mesh.run_until(end_s);
+    ASSERT_EQ(mesh.get_entry(observer, subject).status, EntryStatus::recovered);
+    expect_true_age(observer, subject, stop_s);
+    EXPECT_LE(mesh.get_entry(observer, subject).age_ms, (end_s - stop_s + 20) * 1000);
   }
 
   TestMesh mesh{make_provisioning(6)};
@@ -265,6 +281,105 @@ TEST_P(TimeReuseTest, OwnEntryKeepsItsAgeAcrossClockSteps) {
   });
 }
 
+TEST_P(TimeReuseTest, StoredTrackIsForwardedAfterATimeErrorAtABoot) {
+  mesh.get_radio(0).is_view_checked = false;
+  mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
+    sample.unix_time_s += mesh.get_time_s() >= 79 && mesh.get_time_s() < 81 ? leap_error_s : 0;
+    return sample;
+  };
+  mesh.run_until(75);
+  crash_radios({2, 3, 4, 5});
+  mesh.run_until(78.5);
+  mesh.crash_radio(0);
+  mesh.boot_radio(0);
+  mesh.run_until(140);
+  mesh.crash_radio(1);
+  mesh.boot_radio(1, Bytes{});
+  mesh.run_until(260);
+  EXPECT_EQ(mesh.get_entry(1, 2).status, EntryStatus::recovered);
+  EXPECT_EQ(mesh.format_violations(), "");
+}
+
+TEST_P(TimeReuseTest, TrackFromBeforeACorrectionIsForwardedWithItsTrueAge) {
+  add_shared_error(40, 80);
+  mesh.run_until(75);
+  crash_radios({1, 2});
+  mesh.run_until(200);
+  mesh.boot_radio(1, Bytes{});
+  // Only the track itself can then state the error.
+  mesh.filter_frame = [](const AirFrame& frame, RadioId) {
+    return frame.payload.size() != core::CorrectionExchange::frame_bytes;
+  };
+  expect_recovered_with_true_age(1, 2, 75, 320);
+  mesh.crash_radio(1);
+  mesh.get_radio(1).is_isolated = true;
+  mesh.boot_radio(1);
+  expect_recovered_with_true_age(1, 2, 75, 440);
+}
+
+TEST_P(TimeReuseTest, StopAfterTheCorrectionOfANeighborUnderstatesNoAge) {
+  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+    add_time_error(mesh, radio, leap_error_s, radio < 2 ? 106 : 75);
+  }
+  mesh.run_until(105);
+  crash_radios({0, 1});
+  mesh.run_until(130);
+  mesh.boot_radio(0);
+  expect_recovered_with_true_age(0, 1, 105, 255);
+}
+
+TEST_P(TimeReuseTest, SecondBootAfterAMissedCorrectionUnderstatesNoAge) {
+  add_shared_error(leap_error_s, 80);
+  mesh.run_until(75);
+  crash_radios({0, 1, 2});
+  mesh.run_until(200);
+  // Radios 0 and 2 verify each other's clocks, and hear no radio that saw the correction.
+  mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
+    return (frame.sender <= 2) == (receiver <= 2);
+  };
+  mesh.boot_radio(0);
+  mesh.boot_radio(2);
+  mesh.run_until(260);
+  crash_radios({0, 2});
+  mesh.filter_frame = nullptr;
+  mesh.boot_radio(0);
+  expect_recovered_with_true_age(0, 1, 75, 385);
+}
+
+TEST_P(TimeReuseTest, NeighborThatCorrectedAloneStatesTheErrorAfterARestart) {
+  add_shared_error(leap_error_s, 80);
+  mesh.run_until(75);
+  crash_radios({0, 1, 3, 4, 5});
+  mesh.run_until(200);
+  mesh.crash_radio(2);
+  mesh.boot_radio(2);
+  mesh.boot_radio(0);
+  expect_recovered_with_true_age(0, 1, 75, 325);
+}
+
+TEST_P(TimeReuseTest, TrackThatWasForwardedBeforeTheErrorWasKnownUnderstatesNoAge) {
+  add_shared_error(leap_error_s, 80);
+  mesh.run_until(75);
+  crash_radios({0, 1, 2});
+  mesh.run_until(200);
+  mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
+    return (frame.sender <= 2) == (receiver <= 2);
+  };
+  mesh.boot_radio(0);
+  mesh.boot_radio(2, Bytes{});
+  mesh.run_until(400);
+  ASSERT_EQ(mesh.get_entry(2, 1).status, EntryStatus::recovered);
+  mesh.filter_frame = nullptr;
+  expect_recovered_with_true_age(2, 1, 75, 450);
+}
+
+TEST(ExpectedFailureClockTest, StorageLossInALockoutRepeatsNoNonce) {
+  TestMesh mesh(make_provisioning(6));
+  lose_storage_in_lockout(mesh);
+  const int nonce_count = count_repeated_nonces(mesh, 60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(nonce_count, 0), "nonce_count");
+}
+
 TEST(ExpectedFailureClockTest, MapsAreLiveAMinuteAfterALargeCorrection) {
   TestMesh mesh(make_provisioning(2));
   add_time_error(mesh, 0, 120, 80);
@@ -287,58 +402,6 @@ TEST(ExpectedFailureClockTest, CorrectionWhileAllRadiosAreOffUnderstatesNoAge) {
   mesh.run_until(325);
   ASSERT_EQ(mesh.get_entry(0, 1).status, EntryStatus::recovered);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(mesh.get_entry(0, 1).age_ms, 250'000U), "age_ms");
-}
-
-/// Returns the status of the silent radio 2 on radio 1, which loses its storage. Only radio 0 has
-/// the track, and its first two samples after a restart are `offset_s` ahead.
-EntryStatus get_forwarded_status(int offset_s) {
-  TestMesh mesh(make_provisioning(3));
-  mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
-    sample.unix_time_s += mesh.get_time_s() >= 79 && mesh.get_time_s() < 81 ? offset_s : 0;
-    return sample;
-  };
-  mesh.run_until(75);
-  mesh.crash_radio(2);
-  mesh.run_until(78.5);
-  mesh.crash_radio(0);
-  mesh.boot_radio(0);
-  mesh.run_until(140);
-  mesh.crash_radio(1);
-  mesh.boot_radio(1, Bytes{});
-  mesh.run_until(400);
-  EXPECT_EQ(mesh.get_entry(1, 0).status, EntryStatus::live);
-  EXPECT_EQ(mesh.get_entry(0, 2).status, EntryStatus::recovered);
-  return mesh.get_entry(1, 2).status;
-}
-
-TEST(ExpectedFailureClockTest, StoredTrackIsForwardedAfterATimeErrorAtABoot) {
-  ASSERT_EQ(get_forwarded_status(0), EntryStatus::recovered);
-  const EntryStatus forwarded_status = get_forwarded_status(18);
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(forwarded_status, EntryStatus::unknown), "forwarded_status");
-}
-
-/// Radios 0 and 1 stop at 105 s with a time that is 18 s ahead. Radios 2 and 3 correct the same
-/// error at `correction_s`. Returns the age of radio 1 on the restarted radio 0 at 255 s.
-std::uint32_t get_age_after_missed_correction_ms(int correction_s) {
-  TestMesh mesh(make_provisioning(4));
-  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
-    add_time_error(mesh, radio, 18, radio < 2 ? 106 : correction_s);
-  }
-  mesh.run_until(105);
-  mesh.crash_radio(0);
-  mesh.crash_radio(1);
-  mesh.run_until(130);
-  mesh.boot_radio(0);
-  mesh.run_until(255);
-  EXPECT_EQ(mesh.get_entry(0, 2).status, EntryStatus::live);
-  EXPECT_EQ(mesh.get_entry(0, 1).status, EntryStatus::recovered);
-  return mesh.get_entry(0, 1).age_ms;
-}
-
-TEST(ExpectedFailureClockTest, StopAfterTheCorrectionOfANeighborUnderstatesNoAge) {
-  ASSERT_GE(get_age_after_missed_correction_ms(106), 150'000U);
-  const std::uint32_t age_ms = get_age_after_missed_correction_ms(75);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(age_ms, 150'000U), "age_ms");
 }
 
 TEST(ExpectedFailureClockTest, SlottedMapsOfFiveHopsAreLiveAMinuteAfterALeapCorrection) {

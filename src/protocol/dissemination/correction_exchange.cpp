@@ -7,9 +7,6 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr std::size_t nonce_bytes = 8;
-constexpr std::size_t body_bytes = 8;
-constexpr std::size_t frame_bytes = nonce_bytes + body_bytes + tag_bytes;
 /// A radio hears about five frames between its first fix and the end of its catch-up.
 constexpr int min_interval_ms = 12'000;
 constexpr int interval_range_ms = 8000;
@@ -27,7 +24,7 @@ void CorrectionExchange::restart_timer(LocalTimeUs now_us) {
 }
 
 void CorrectionExchange::update_timer(LocalTimeUs now_us) {
-  if (send_us_ == no_timeout && clock_.get_shared_step().size_us > 0) {
+  if (send_us_ == no_timeout && clock_.get_shared_error_us() > 0) {
     restart_timer(now_us);
   }
 }
@@ -37,10 +34,8 @@ void CorrectionExchange::handle_timeout(LocalTimeUs now_us) {
     send_us_ = now_us + wait_us;
     return;
   }
-  const BackwardStep step = clock_.get_shared_step();
   std::array<std::uint8_t, body_bytes> body{};
-  store_little_endian(step.time_s, std::span(body).first(4));
-  store_little_endian(round_up_to_seconds(step.size_us), std::span(body).last(4));
+  store_little_endian(round_up_to_seconds(clock_.get_shared_error_us()), body);
   std::array<std::uint8_t, frame_bytes> payload{};
   const std::uint64_t nonce = context_.platform.get_random();
   store_little_endian(nonce, std::span(payload).first(nonce_bytes));
@@ -52,28 +47,20 @@ void CorrectionExchange::handle_timeout(LocalTimeUs now_us) {
   }
 }
 
-std::optional<BackwardStep> CorrectionExchange::receive_frame(
-    LocalTimeUs now_us, std::span<const std::uint8_t> payload) {
+bool CorrectionExchange::receive_frame(LocalTimeUs now_us, std::span<const std::uint8_t> payload) {
   std::array<std::uint8_t, body_bytes> body{};
   if (payload.size() != frame_bytes ||
       !link_.get_cipher().open(make_frame_context(load_little_endian(payload.first(nonce_bytes))),
                                payload.subspan(nonce_bytes), body)) {
-    return std::nullopt;
+    return false;
   }
-  const std::uint64_t time_s = load_little_endian(std::span(body).first(4));
-  const std::uint64_t size_s = load_little_endian(std::span(body).last(4));
-  if (std::max(time_s, size_s) >
-      static_cast<std::uint64_t>(context_.provisioning.incident_duration_s)) {
-    return std::nullopt;
-  }
-  const BackwardStep step{static_cast<IncidentTimeS>(time_s),
-                          static_cast<std::int64_t>(size_s) * microseconds_per_second};
-  const BackwardStep own_step = clock_.get_shared_step();
-  if (send_us_ != no_timeout && step.time_s >= own_step.time_s &&
-      step.size_us >= own_step.size_us) {
+  const std::int64_t error_us =
+      static_cast<std::int64_t>(load_little_endian(body)) * microseconds_per_second;
+  clock_.record_neighbor_error(error_us);
+  if (send_us_ != no_timeout && error_us >= clock_.get_shared_error_us()) {
     restart_timer(now_us);
   }
-  return step;
+  return true;
 }
 
 }  // namespace ridgeline::core

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <optional>
 #include <span>
 
 #include "protocol/wire/frame_link.hpp"
@@ -12,23 +11,26 @@ namespace ridgeline::core {
 /// their times state. One radio per neighborhood repeats the correction, in a frame without a slot.
 class CorrectionExchange {
  public:
-  CorrectionExchange(const Context& context, const GnssClock& clock, FrameLink& link)
+  static constexpr std::size_t nonce_bytes = 8;
+  static constexpr std::size_t body_bytes = 4;
+  static constexpr std::size_t frame_bytes = nonce_bytes + body_bytes + tag_bytes;
+
+  CorrectionExchange(const Context& context, GnssClock& clock, FrameLink& link)
       : context_(context), clock_(clock), link_(link) {}
 
   /// Call once a second.
   void update_timer(LocalTimeUs now_us);
   [[nodiscard]] LocalTimeUs get_next_timeout() const { return send_us_; }
   void handle_timeout(LocalTimeUs now_us);
-  /// Returns the step if `payload` is an authentic correction frame. A replay is as true as the
+  /// Returns true if `payload` is an authentic correction frame. A replay is as true as the
   /// original.
-  std::optional<BackwardStep> receive_frame(LocalTimeUs now_us,
-                                            std::span<const std::uint8_t> payload);
+  bool receive_frame(LocalTimeUs now_us, std::span<const std::uint8_t> payload);
 
  private:
   void restart_timer(LocalTimeUs now_us);
 
   const Context& context_;
-  const GnssClock& clock_;
+  GnssClock& clock_;
   FrameLink& link_;
   LocalTimeUs send_us_ = no_timeout;
 };

@@ -29,6 +29,7 @@ RadioNode::RadioNode(const Provisioning& provisioning, const Settings& settings,
 void RadioNode::handle_boot(LocalTimeUs now_us) {
   radio_.context.platform.set_listening(true);
   radio_.clock.restore_record(radio_.view.load_storage());
+  filter_.restore_shift(radio_.view.get_shift_level());
   for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
     radio_.clock.record_stored_time(radio_.table[subject].track.confirmed_time_s);
   }
@@ -59,9 +60,11 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample) {
     restart_own_chain();
   }
   if (update != GnssClock::Update::accepted) {
-    filter_.reset();
-    radio_.view.record_clock_shift(clock.get_time_us(now_us) - previous_time_us);
-    radio_.table.set_backward_step_time(clock.get_backward_step().time_s);
+    const std::int64_t shift_us = clock.get_time_us(now_us) - previous_time_us;
+    filter_.shift_times(shift_us);
+    radio_.view.record_clock_shift(shift_us);
+    const BackwardStep step = clock.get_backward_step();
+    radio_.table.set_backward_step(step.time_s, find_time_error_level(step.size_us));
     handle_clock_step(now_us);
     run_tick(now_us);
   }
@@ -83,15 +86,11 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
     cycle_observations_[time_s / context.schedule.get_cycle_s() % cycle_observations_.size()] =
         filter_.get_observation();
   }
+  radio_.view.store_shift_level(filter_.get_shift_level());
 }
 
 void RadioNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
-  if (flags_.receive_frame(now_us, frame)) {
-    return;
-  }
-  if (const std::optional<BackwardStep> step = corrections_.receive_frame(now_us, frame.payload)) {
-    radio_.clock.adopt_step(*step);
-    radio_.table.set_backward_step_time(radio_.clock.get_backward_step().time_s);
+  if (flags_.receive_frame(now_us, frame) || corrections_.receive_frame(now_us, frame.payload)) {
     return;
   }
   const bool had_shared_time = radio_.clock.has_shared_time();
@@ -244,6 +243,7 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
     }
   }
   corrections_.update_timer(now_us);
+  radio_.view.update_time_errors(now_us);
   update_storage(now_us);
   if (!radio_.clock.has_time()) {
     radio_.budget.update_energy(now_us, std::nullopt);

@@ -145,13 +145,6 @@ BackwardStep GnssClock::find_step(const Mapping& sample) const {
   return step;
 }
 
-void GnssClock::adopt_step(BackwardStep step) {
-  if (stored_time_us_ > 0 && stored_time_us_ < step.time_s * microseconds_per_second) {
-    extend_step(backward_step_, stored_time_us_, step.size_us);
-    extend_step(verified_backward_step_, stored_time_us_, step.size_us);
-  }
-}
-
 bool GnssClock::is_abandoned(LocalTimeUs now_us) const {
   // The second sample rules out an isolated wrong time and a frozen one.
   const bool is_leap_pending = candidate_count_ > 1 && is_leap_correction(candidate_) &&
@@ -177,7 +170,7 @@ void GnssClock::record_stored_time(IncidentTimeS time_s) {
 void GnssClock::restore_record(const ClockRecord& record) {
   backward_step_ =
       verified_backward_step_ = {record.step_time_s, record.step_size_s * microseconds_per_second};
-  shared_step_ = record.is_step_shared ? backward_step_ : BackwardStep{};
+  shared_error_us_ = record.shared_error_s * microseconds_per_second;
   reservation_.restore_times(record.reached_s, record.reserved_s);
   record_stored_time(record.reserved_s > 0 ? record.reached_s : record.step_time_s);
 }
@@ -193,8 +186,10 @@ ClockRecord GnssClock::update_record(LocalTimeUs now_us) {
   const BackwardStep pending_step = is_step_pending ? find_step(candidate_) : BackwardStep{};
   const BackwardStep step{std::max(backward_step_.time_s, pending_step.time_s),
                           std::max(backward_step_.size_us, pending_step.size_us)};
+  const std::int64_t shift_us = std::max(current_ ? get_backward_shift_us(*current_) : 0,
+                                         is_step_pending ? get_backward_shift_us(candidate_) : 0);
   return {reservation_.get_reached_s(), reservation_.get_reserved_s(), step.time_s,
-          round_up_to_seconds(step.size_us), step.size_us > 0 && step == shared_step_};
+          round_up_to_seconds(step.size_us), round_up_to_seconds(shared_error_us_ + shift_us)};
 }
 
 void GnssClock::verify(LocalTimeUs now_us, std::int64_t lateness_us) {
@@ -202,10 +197,7 @@ void GnssClock::verify(LocalTimeUs now_us, std::int64_t lateness_us) {
       is_verified_ ? std::min(now_us - last_frame_us_, recent_frame_us) : recent_frame_us;
   frame_gap_us_ = std::max(gap_us, frame_gap_us_ - gap_us / 8);
   is_verified_ = true;
-  if (last_verified_ && backward_step_.size_us > verified_backward_step_.size_us) {
-    shared_step_ = {backward_step_.time_s, shared_step_.size_us + backward_step_.size_us -
-                                               verified_backward_step_.size_us};
-  }
+  shared_error_us_ += get_backward_shift_us(*current_);
   last_verified_ = current_;
   verified_backward_step_ = backward_step_;
   last_frame_us_ = now_us;

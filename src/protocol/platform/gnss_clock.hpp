@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -24,8 +25,8 @@ struct ClockRecord {
   /// The `BackwardStep`, including one that the clock has yet to make.
   IncidentTimeS step_time_s = 0;
   IncidentTimeS step_size_s = 0;
-  /// The step equals `GnssClock::get_shared_step`.
-  bool is_step_shared = false;
+  /// Likewise for `GnssClock::get_shared_error_us`.
+  IncidentTimeS shared_error_s = 0;
   friend bool operator==(const ClockRecord&, const ClockRecord&) = default;
 };
 
@@ -77,10 +78,17 @@ class GnssClock {
   /// Returns the time until the receiver's time passes all used times, if it is refused for that.
   [[nodiscard]] IncidentTimeS get_lockout_remaining_s() const { return lockout_remaining_s_; }
   [[nodiscard]] BackwardStep get_backward_step() const { return backward_step_; }
-  /// Returns the steps between times that other radios have shared.
-  [[nodiscard]] BackwardStep get_shared_step() const { return shared_step_; }
-  /// Adds another radio's `step` to the stored tracks' ages, if they are from before it.
-  void adopt_step(BackwardStep step);
+  /// Returns the sum of the backward steps from times that other radios have shared.
+  [[nodiscard]] std::int64_t get_shared_error_us() const { return shared_error_us_; }
+  /// Records another radio's `get_shared_error_us`.
+  void record_neighbor_error(std::int64_t error_us) {
+    neighbor_error_us_ = std::max(neighbor_error_us_, error_us);
+  }
+  /// Returns the largest known error of a shared time. Radios correct it at different moments, or
+  /// while they are off, so any track from storage may have it.
+  [[nodiscard]] std::int64_t get_known_error_us() const {
+    return std::max(shared_error_us_, neighbor_error_us_);
+  }
   [[nodiscard]] bool has_time() const { return current_.has_value(); }
   [[nodiscard]] bool is_verified() const { return is_verified_ && !may_repeat_time_; }
   /// Like `is_verified`, but also true while `may_repeat_time`.
@@ -154,7 +162,8 @@ class GnssClock {
   /// The steps up to `current_`, and those up to `last_verified_`.
   BackwardStep backward_step_;
   BackwardStep verified_backward_step_;
-  BackwardStep shared_step_;
+  std::int64_t shared_error_us_ = 0;
+  std::int64_t neighbor_error_us_ = 0;
   /// The largest offset that the clock has had. It counts until the clock is first verified.
   std::int64_t max_unverified_offset_us_ = 0;
   /// A decaying maximum of `get_excess_us` over the accepted samples.

@@ -16,6 +16,8 @@ constexpr std::uint8_t storage_format_version = 2;
 constexpr std::uint8_t storage_key_domain = 0x80;
 /// A version 1 record that states no error bound is from a release whose default was at most this.
 constexpr int legacy_error_bound_m = 40;
+/// The field of `ClockRecord::shared_error_s` saturates at this value.
+constexpr std::uint32_t max_shared_error_s = 1023;
 
 /// A record is a sequence of little-endian words. The last one is the checksum.
 template <std::size_t byte_count>
@@ -57,6 +59,19 @@ std::uint64_t pack_times(IncidentTimeS low_s, IncidentTimeS high_s) {
 std::uint64_t pack_bit(bool value, unsigned index) { return (value ? 1ULL : 0) << index; }
 
 bool unpack_bit(std::uint64_t word, unsigned index) { return (word >> index & 1U) != 0; }
+
+std::uint64_t pack_track_levels(const Track& track) {
+  const Attributes& attributes = track.attributes;
+  return std::uint64_t{track.motion} << 8U | std::uint64_t{attributes.slack_level} << 12U |
+         std::uint64_t{attributes.gnss_level} << 16U | std::uint64_t{attributes.sparseness} << 20U |
+         std::uint64_t{attributes.time_error_level} << 24U;
+}
+
+std::uint64_t pack_own_levels(const StoredRecord& record) {
+  return std::uint64_t{record.shift_level} << 16U |
+         std::uint64_t{std::min<std::uint32_t>(record.clock.shared_error_s, max_shared_error_s)}
+             << 22U;
+}
 
 /// Both versions have a track's times in word 1, and its cell and drift in word 2.
 Track unpack_track(std::span<const std::uint64_t> words) {
@@ -103,11 +118,8 @@ RecordCodec::Bytes RecordCodec::encode_record(RadioId subject, const StoredRecor
   const Notice& notice = record.notice;
   const ClockRecord& clock = record.clock;
   std::array<std::uint64_t, stored_record_bytes / 8> words = {
-      storage_format_version | std::uint64_t{track.motion} << 8U |
-          std::uint64_t{track.attributes.slack_level} << 12U |
-          std::uint64_t{track.attributes.gnss_level} << 16U |
-          std::uint64_t{track.attributes.sparseness} << 20U |
-          std::uint64_t{record.commit_number} << 32U,
+      storage_format_version | std::uint64_t{record.commit_number} << 32U |
+          (is_own ? pack_own_levels(record) : pack_track_levels(track)),
       is_own ? pack_times(clock.reached_s, clock.reserved_s)
              : pack_times(track.fix_time_s, track.confirmed_time_s),
       is_own ? pack_times(clock.step_time_s, clock.step_size_s)
@@ -115,7 +127,7 @@ RecordCodec::Bytes RecordCodec::encode_record(RadioId subject, const StoredRecor
       static_cast<std::uint32_t>(notice.time_s) | std::uint64_t{notice.lineage} << 32U,
       notice.sequence | std::uint64_t{notice.lineage_root} << 16U | pack_bit(notice.is_raised, 32) |
           pack_bit(record.is_provisional, 33) | pack_bit(record.is_incomplete, 34) |
-          pack_bit(notice.is_provisional_raise, 35) | pack_bit(is_own && clock.is_step_shared, 39)};
+          pack_bit(notice.is_provisional_raise, 35)};
   words.back() = compute_checksum(checksum_seed_, subject, words);
   Bytes bytes{};
   for (std::size_t index = 0; index < words.size(); ++index) {
@@ -133,16 +145,22 @@ std::optional<StoredRecord> RecordCodec::decode_record(RadioId subject, const By
   StoredRecord record;
   record.commit_number = static_cast<std::uint32_t>(words[0] >> 32U);
   if (subject == context_.get_own_id()) {
-    record.clock = {static_cast<IncidentTimeS>(words[1]),
-                    static_cast<IncidentTimeS>(words[1] >> 32U),
-                    static_cast<IncidentTimeS>(words[2]),
-                    static_cast<IncidentTimeS>(words[2] >> 32U), unpack_bit(words[4], 39)};
+    record.clock = {
+        static_cast<IncidentTimeS>(words[1]), static_cast<IncidentTimeS>(words[1] >> 32U),
+        static_cast<IncidentTimeS>(words[2]), static_cast<IncidentTimeS>(words[2] >> 32U),
+        static_cast<IncidentTimeS>(words[0] >> 22U & max_shared_error_s)};
+    // The sum of all steps bounds the shared ones. State version 2 had only bit 39 for them.
+    if (record.clock.shared_error_s == max_shared_error_s || unpack_bit(words[4], 39)) {
+      record.clock.shared_error_s = record.clock.step_size_s;
+    }
+    record.shift_level = words[0] >> 16U & 0xfU;
   } else {
     record.track = unpack_track(words);
     record.track.motion = words[0] >> 8U & 0xfU;
     record.track.attributes.slack_level = words[0] >> 12U & 0xfU;
     record.track.attributes.gnss_level = words[0] >> 16U & 0xfU;
     record.track.attributes.sparseness = words[0] >> 20U & 3U;
+    record.track.attributes.time_error_level = words[0] >> 24U & 0xfU;
   }
   record.notice.time_s = static_cast<IncidentTimeS>(words[3]);
   record.notice.lineage = static_cast<std::uint32_t>(words[3] >> 32U);

@@ -29,6 +29,8 @@ struct StoredRecord {
   bool is_incomplete = false;
   /// Only in the radio's own record.
   ClockRecord clock{};
+  /// Only in the radio's own record: `SampleFilter::get_shift_level`.
+  std::uint8_t shift_level = 0;
 };
 
 /// Records of another incident, key or subject, or with other position parameters, are invalid.

@@ -63,8 +63,14 @@ bool SubjectTable::merge_anchor(RadioId subject, const Track& track) {
       track.fix_time_s < state.track.fix_time_s) {
     return false;
   }
+  // A time that may be too late does not prove that `track` is newer than one with a true time.
+  if (has_base(subject) && !has_anchor_track_[subject] &&
+      get_earliest_time_s(track) < state.track.confirmed_time_s) {
+    return false;
+  }
   precedes_backward_step_[subject] = false;
   set_track(subject, track);
+  has_anchor_track_[subject] = true;
   state.is_lacked_by_relay = false;
   apply_logged_steps(subject);
   return true;
@@ -142,6 +148,7 @@ void SubjectTable::apply_logged_steps(RadioId subject) {
 
 void SubjectTable::set_track(RadioId subject, const Track& track) {
   subjects_[subject].track = track;
+  has_anchor_track_[subject] = false;
   mark_changed(subject);
   if (track.attributes.has_emergency && notices_[subject].notice.time_s == 0 &&
       subject != context_.get_own_id()) {
@@ -157,7 +164,16 @@ void SubjectTable::mark_changed(RadioId subject) {
   }
 }
 
-void SubjectTable::set_backward_step_time(IncidentTimeS time_s) {
+void SubjectTable::raise_time_error(RadioId subject, std::uint8_t level) {
+  Attributes& attributes = subjects_[subject].track.attributes;
+  if (level > attributes.time_error_level) {
+    attributes.time_error_level = level;
+    mark_changed(subject);
+  }
+}
+
+void SubjectTable::set_backward_step(IncidentTimeS time_s, std::uint8_t error_level) {
+  backward_step_level_ = error_level;
   if (std::exchange(backward_step_time_s_, time_s) == time_s) {
     return;
   }

@@ -112,20 +112,28 @@ class SubjectTable {
   /// The only way to change a notice; see `join_notices`. Returns true if it has changed.
   bool merge_notice(RadioId subject, const Notice& notice);
 
-  /// Tracks from before `time_s` have too late a time; see `BackwardStep`. Drops the logged steps
-  /// from before it, for the reason in `has_sendable_track`.
-  void set_backward_step_time(IncidentTimeS time_s);
+  /// Tracks from before `time_s` may be too late by `error_level`; see `BackwardStep`. Drops the
+  /// logged steps from before it, for the reason in `has_sendable_track`.
+  void set_backward_step(IncidentTimeS time_s, std::uint8_t error_level);
+  /// Raises the `time_error_level` of the subject's track to at least `level`.
+  void raise_time_error(RadioId subject, std::uint8_t level);
+  /// True if the subject's track is from storage or an anchor, and so maybe from another clock.
+  [[nodiscard]] bool has_anchor_track(RadioId subject) const { return has_anchor_track_[subject]; }
   /// True if the subject has a track that may be sent at `time_s`. One from before a backward clock
-  /// step may not, because a receiver that did not make the step would understate its age.
+  /// step must state its time error, or a receiver that did not make the step would understate its
+  /// age.
   [[nodiscard]] bool has_sendable_track(const Subject& subject, IncidentTimeS time_s) const {
-    const IncidentTimeS held_s = subject.track.confirmed_time_s;
-    return held_s >= backward_step_time_s_ && held_s <= time_s;
+    const Track& track = subject.track;
+    return track.confirmed_time_s != no_time && track.confirmed_time_s <= time_s &&
+           (track.confirmed_time_s >= backward_step_time_s_ ||
+            track.attributes.time_error_level >= backward_step_level_);
   }
 
-  /// True if steps apply to the subject's track. If it is from before a backward clock step, the
-  /// subject may since have lost its storage and reported that time again.
+  /// True if steps apply to the subject's track. If its time may be too late, the subject may since
+  /// have lost its storage and reported that time again.
   [[nodiscard]] bool has_base(RadioId subject) const {
-    return subjects_[subject].track.confirmed_time_s != no_time &&
+    const Track& track = subjects_[subject].track;
+    return track.confirmed_time_s != no_time && track.attributes.time_error_level == 0 &&
            !precedes_backward_step_[subject];
   }
 
@@ -183,6 +191,7 @@ class SubjectTable {
   const Context& context_;
   IncidentTimeS round_s_;
   IncidentTimeS backward_step_time_s_ = 0;
+  std::uint8_t backward_step_level_ = 0;
   std::vector<Subject> subjects_;
   std::vector<NoticeState> notices_;
   std::vector<RadioId> changed_;
@@ -191,6 +200,7 @@ class SubjectTable {
   std::vector<bool> is_reply_subject_;
   /// Indexed by subject: its track has been held since before the last backward clock step.
   std::vector<bool> precedes_backward_step_ = std::vector<bool>(subjects_.size());
+  std::vector<bool> has_anchor_track_ = std::vector<bool>(subjects_.size());
   int notice_count_ = 0;
   std::uint64_t notices_hash_ = 0;
   std::uint64_t flags_hash_ = 0;

@@ -16,7 +16,8 @@ struct ShownTrack {
   IncidentTimeS confirmed_time_s = no_time;
   Cell cell{};
   Cell drift{};
-  MotionClass motion = foot_motion;
+  MotionClass motion : 4 = foot_motion;
+  std::uint8_t time_error_level : 4 = 0;
   std::uint8_t slack_level : 4 = 0;
   std::uint8_t gnss_level : 4 = 0;
   bool is_fix = false;

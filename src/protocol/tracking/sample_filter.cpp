@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <cstdlib>
+#include <utility>
 
 namespace ridgeline::core {
 namespace {
@@ -16,10 +17,23 @@ constexpr double rounding_mps = 0.02;
 
 }  // namespace
 
-void SampleFilter::reset() {
-  accepted_ = checkpoint_ = refused_ = {};
-  refused_count_ = 0;
-  aboard_until_s_ = airborne_until_s_ = shift_until_s_ = no_time;
+void SampleFilter::shift_times(std::int64_t shift_us) {
+  const auto shift_s = static_cast<IncidentTimeS>(std::lround(static_cast<double>(shift_us) / 1e6));
+  for (IncidentTimeS* time_s : {&accepted_.time_s, &checkpoint_.time_s, &refused_.time_s,
+                                &shift_until_s_, &aboard_until_s_, &airborne_until_s_}) {
+    *time_s = *time_s == no_time ? no_time : std::max(no_time, *time_s + shift_s);
+  }
+}
+
+std::uint8_t SampleFilter::get_shift_level() const {
+  return accepted_.time_s < shift_until_s_ || is_shift_restored_
+             ? context_.model.find_gnss_level(shift_error_cm_).value_or(0)
+             : 0;
+}
+
+void SampleFilter::restore_shift(std::uint8_t gnss_level) {
+  is_shift_restored_ = gnss_level > 0;
+  shift_error_cm_ = context_.model.get_accuracy_cm(gnss_level);
 }
 
 Observation SampleFilter::get_observation() const {
@@ -48,7 +62,7 @@ void SampleFilter::record_shift(const Observation& observation) {
                                  get_distance_cm(accepted_.position, observation.position) +
                                  get_observation().accuracy_cm;
   shift_error_cm_ = static_cast<std::uint32_t>(
-      std::min<std::uint64_t>(error_cm, context_.model.get_max_accuracy_cm()));
+      std::min<std::uint64_t>(error_cm, context_.model.get_accuracy_cm(gnss_level_count - 1)));
   shift_until_s_ = observation.time_s + wide_limit_duration_s;
 }
 
@@ -68,6 +82,9 @@ bool SampleFilter::add_sample(IncidentTimeS time_s, const GnssSample& sample, bo
   if (std::max(std::llabs(sample.position.east_cm), std::llabs(sample.position.north_cm)) >
       max_coordinate_cm + 100'000) {
     return false;
+  }
+  if (std::exchange(is_shift_restored_, false)) {
+    shift_until_s_ = time_s + wide_limit_duration_s;
   }
   const double speed_mps =
       get_distance_cm({sample.velocity.east_cmps, sample.velocity.north_cmps}, {}) / 100.0;

@@ -27,7 +27,12 @@ class SampleFilter {
   /// Returns the last accepted sample. After a lasting shift, either side of it may be the true
   /// one, so its accuracy covers both.
   [[nodiscard]] Observation get_observation() const;
-  void reset();
+  /// The clock has stepped by `shift_us`.
+  void shift_times(std::int64_t shift_us);
+  /// Returns the GNSS level that covers the recent lasting shifts, or 0.
+  [[nodiscard]] std::uint8_t get_shift_level() const;
+  /// Treats an earlier boot's `get_shift_level` as a shift at the first sample.
+  void restore_shift(std::uint8_t gnss_level);
 
  private:
   [[nodiscard]] std::uint64_t get_reach_cm(const Observation& origin, IncidentTimeS time_s) const;
@@ -46,6 +51,7 @@ class SampleFilter {
   /// The bound on the error that lasting shifts may have, until `shift_until_s_`.
   std::uint32_t shift_error_cm_ = 0;
   IncidentTimeS shift_until_s_ = no_time;
+  bool is_shift_restored_ = false;
   /// Until these times the radio distrusts its vehicle signal, and the vehicle speed limit.
   IncidentTimeS aboard_until_s_ = no_time;
   IncidentTimeS airborne_until_s_ = no_time;

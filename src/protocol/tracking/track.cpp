@@ -153,7 +153,7 @@ std::uint32_t TrackModel::get_gnss_excess_cm(std::uint8_t gnss_level) const {
 
 std::optional<std::uint8_t> TrackModel::find_gnss_level(std::uint32_t accuracy_cm) const {
   for (std::uint8_t level = 0; level < gnss_level_count; ++level) {
-    if (accuracy_cm_ + get_gnss_excess_cm(level) >= accuracy_cm) {
+    if (get_accuracy_cm(level) >= accuracy_cm) {
       return level;
     }
   }

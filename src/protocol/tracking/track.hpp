@@ -45,6 +45,23 @@ constexpr std::uint8_t get_aboard_slack_level(int load_level) {
       load_level == 0 ? 0 : std::min(3 + 2 * load_level, slack_level_count - 1));
 }
 
+inline constexpr std::uint8_t max_time_error_level = 15;
+/// Returns by how much a report time of `time_s` may be too late: 0, 5, 10, 20 s and so on, and at
+/// `max_time_error_level` all the time since the incident's start.
+constexpr IncidentTimeS get_time_error_s(std::uint8_t level, IncidentTimeS time_s) {
+  return level == max_time_error_level ? time_s
+                                       : std::min(level == 0 ? 0 : 5 << (level - 1), time_s);
+}
+/// Returns the lowest level that covers `error_us`.
+constexpr std::uint8_t find_time_error_level(std::int64_t error_us) {
+  std::uint8_t level = 0;
+  while (level < max_time_error_level &&
+         get_time_error_s(level, INT32_MAX) * 1'000'000LL < error_us) {
+    ++level;
+  }
+  return level;
+}
+
 /// The part of a radio's state that rarely changes.
 struct Attributes {
   /// Widens the bound on the prediction error under load; see `TrackModel::get_slack_cm`.
@@ -56,6 +73,9 @@ struct Attributes {
   bool has_emergency : 1 = false;
   /// Widens the bound on the GNSS error beyond the provisioned one; see `get_gnss_excess_cm`.
   std::uint8_t gnss_level : 4 = 0;
+  /// The track's times may be too late; see `get_time_error_s`. Its holders set this, never its
+  /// subject.
+  std::uint8_t time_error_level : 4 = 0;
 
   friend bool operator==(const Attributes&, const Attributes&) = default;
 };
@@ -73,6 +93,13 @@ struct Track {
   Attributes attributes{};
   friend bool operator==(const Track&, const Track&) = default;
 };
+
+/// Returns a lower bound on the true time of the track's last report.
+constexpr IncidentTimeS get_earliest_time_s(const Track& track) {
+  const std::uint8_t level = track.attributes.time_error_level;
+  return track.confirmed_time_s -
+         (level == 0 ? 0 : get_time_error_s(level, track.confirmed_time_s));
+}
 
 /// One report, relative to the subject's track of exactly one round earlier: a delta or a
 /// confirmation. It has the same value wherever it is relayed.
@@ -120,9 +147,9 @@ class TrackModel {
   [[nodiscard]] std::uint32_t get_prediction_bound_cm(std::uint8_t slack_level) const;
   /// Returns the lowest GNSS level that covers `accuracy_cm`, if there is one.
   [[nodiscard]] std::optional<std::uint8_t> find_gnss_level(std::uint32_t accuracy_cm) const;
-  /// Returns the accuracy that the highest GNSS level covers.
-  [[nodiscard]] std::uint32_t get_max_accuracy_cm() const {
-    return accuracy_cm_ + get_gnss_excess_cm(gnss_level_count - 1);
+  /// Returns the accuracy that `gnss_level` covers.
+  [[nodiscard]] std::uint32_t get_accuracy_cm(std::uint8_t gnss_level) const {
+    return accuracy_cm_ + get_gnss_excess_cm(gnss_level);
   }
   [[nodiscard]] MotionState get_motion_state(MotionClass motion) const {
     return motion == foot_motion ? reach_.get_foot_state()

@@ -218,14 +218,22 @@ class ReportModel {
     code_gnss_level(coder, attributes);
   }
 
-  /// The radios of an incident usually have the same kind of receiver.
+  /// The radios of an incident usually have the same kind of receiver. A time error is rare, so it
+  /// follows the escape value `gnss_level_count`, and the GNSS level then follows it.
   template <typename Coder>
   void code_gnss_level(Coder& coder, Attributes& attributes) {
-    bool is_changed = attributes.gnss_level != last_gnss_level_;
+    std::uint32_t time_error_level = attributes.time_error_level;
+    bool is_changed = attributes.gnss_level != last_gnss_level_ || time_error_level > 0;
     coder.code_bit(is_gnss_level_changed_, is_changed);
     if (is_changed) {
-      last_gnss_level_ = attributes.gnss_level;
+      last_gnss_level_ = time_error_level > 0 ? gnss_level_count : attributes.gnss_level;
       code_number(coder, gnss_level_, last_gnss_level_);
+    }
+    if (is_changed && last_gnss_level_ == gnss_level_count) {
+      coder.code_uniform(max_time_error_level + 1, time_error_level);
+      attributes.time_error_level = static_cast<std::uint8_t>(time_error_level);
+      last_gnss_level_ = attributes.gnss_level;
+      coder.code_uniform(gnss_level_count, last_gnss_level_);
     }
     if (require(coder, last_gnss_level_ < gnss_level_count)) {
       attributes.gnss_level = static_cast<std::uint8_t>(last_gnss_level_);
