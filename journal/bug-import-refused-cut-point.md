@@ -9,3 +9,5 @@
   their line numbers.
 - **Test:** `ImportFile.KeepsARecordingThatResumesAfterACutAtAnyOffsetOfAPoint`.
 - **Cost:** A damaged file is held in memory twice.
+- **Follow-up:** Another model found that a cut inside a comment hid all points up to the end of the next comment, without a
+  message. A comment or CDATA section now counts as cut if another starts within it (`KeepsARecordingThatResumesAfterACutInACommentOrCdata`).

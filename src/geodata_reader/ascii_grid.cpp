@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "geodata_reader/gdal_error.hpp"
+#include "geodata_reader/grass_grid.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/text_file.hpp"
 
@@ -134,15 +135,16 @@ std::string read_grid_text(const std::filesystem::path& path) {
   std::string text(bytes, bytes + size);
   VSIFree(bytes);
   remove_byte_order_mark(text);
-  return text;
+  return is_grass_grid(text) ? convert_grass_grid(text) : text;
 }
 
-GDALDriver& get_ascii_driver() { return *GetGDALDriverManager()->GetDriverByName("AAIGrid"); }
+GDALDriver& get_driver(const char* name) { return *GetGDALDriverManager()->GetDriverByName(name); }
 
 decltype(GDALDriver::pfnOpen) open_unvalidated = nullptr;
 
 GDALDataset* open_validated(GDALOpenInfo* tile) try {
-  if (get_ascii_driver().pfnIdentify(tile) == 0) {
+  if (get_driver("AAIGrid").pfnIdentify(tile) == 0 &&
+      get_driver("GRASSASCIIGrid").pfnIdentify(tile) == 0) {
     return nullptr;
   }
   GDALOpenInfo copy(stage_ascii_grid(tile->pszFilename).c_str(), tile->nOpenFlags);
@@ -165,7 +167,7 @@ bool is_ascii_grid(const std::filesystem::path& path) {
   std::string token;
   std::ifstream(path) >> std::setw(max_key_size) >> token;
   remove_byte_order_mark(token);
-  return is_header_key(token);
+  return is_header_key(token) || is_grass_grid(token);
 }
 
 std::string stage_ascii_grid(const std::filesystem::path& path) {
@@ -189,7 +191,8 @@ std::string stage_ascii_grid(const std::filesystem::path& path) {
 }
 
 void validate_ascii_tiles() {
-  open_unvalidated = std::exchange(get_ascii_driver().pfnOpen, open_validated);
+  open_unvalidated = std::exchange(get_driver("AAIGrid").pfnOpen, open_validated);
+  get_driver("GRASSASCIIGrid").pfnOpen = open_validated;
 }
 
 }  // namespace ridgeline

@@ -5,7 +5,7 @@
 
 namespace ridgeline {
 
-/// Returns whether the file starts with a header key of an ESRI ASCII grid.
+/// Returns whether the file starts with a header key of an ESRI or GRASS ASCII grid.
 bool is_ascii_grid(const std::filesystem::path& path);
 
 /// Copies an ESRI ASCII grid and its sidecar files to GDAL's memory file system, and returns the
@@ -14,7 +14,7 @@ bool is_ascii_grid(const std::filesystem::path& path);
 /// first cell, and the format's default `NODATA_value`.
 std::string stage_ascii_grid(const std::filesystem::path& path);
 
-/// Makes GDAL's driver stage each ESRI ASCII grid that it opens from now on, and fail for an
+/// Makes GDAL's driver stage each ASCII grid that it opens from now on, and fail for an
 /// invalid one. A mosaic opens only the tiles whose cells are read.
 void validate_ascii_tiles();
 

@@ -36,7 +36,7 @@ class GpxReader {
 
   std::vector<Recording> read_recordings() {
     pugi::xml_document document;
-    const bool is_well_formed = parse_text(document);
+    const bool is_well_formed = parse_text(document) && !has_torn_section(text_);
     if (get_local_name(document.document_element()) != "gpx") {
       const bool is_nmea = text_.starts_with("$G") || text_.find("\n$G") != std::string::npos;
       throw_error(

@@ -1,6 +1,7 @@
 #include "import/interrupted_gpx.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <utility>
 #include <vector>
@@ -29,6 +30,33 @@ Level get_level(std::string_view name) {
     return Level::segment;
   }
   return name == "trkpt" || name == "rtept" || name == "wpt" ? Level::point : Level::other;
+}
+
+constexpr std::array<std::pair<std::string_view, std::string_view>, 2> section_delimiters = {
+    {{"<!--", "-->"}, {"<![CDATA[", "]]>"}}};
+
+/// Returns the size of the tag, comment or CDATA section at the start of `text`, or 0 if it does
+/// not end before the next of its kind starts.
+std::size_t get_markup_size(std::string_view text) {
+  for (const auto& [opening, closing] : section_delimiters) {
+    if (text.starts_with(opening)) {
+      const std::size_t offset = text.substr(0, text.find(opening, 1)).find(closing);
+      return offset == std::string_view::npos ? 0 : offset + closing.size();
+    }
+  }
+  // A document type can contain declarations.
+  const std::size_t offset = text.find_first_of(text.starts_with("<!DOCTYPE") ? ">" : "<>", 1);
+  return offset != std::string_view::npos && text[offset] == '>' ? offset + 1 : 0;
+}
+
+/// Returns the offset of the first tag after the start of `text` with which a recording can resume.
+std::size_t find_resumption(std::string_view text) {
+  std::size_t offset = text.find('<', 1);
+  while (offset != std::string_view::npos &&
+         get_level(get_tag_name(text.substr(offset))) == Level::other) {
+    offset = text.find('<', offset + 1);
+  }
+  return offset;
 }
 
 class GpxCompleter {
@@ -72,19 +100,6 @@ class GpxCompleter {
         result_.text.end());
   }
 
-  /// Returns the size of the tag, comment or CDATA section at the start of `rest_`, or 0 if it has
-  /// no end.
-  [[nodiscard]] std::size_t get_markup_size() const {
-    for (const auto& [opening, closing] : {std::pair{"<!--", "-->"}, {"<![CDATA[", "]]>"}}) {
-      if (rest_.starts_with(opening)) {
-        const std::size_t offset = rest_.find(closing);
-        return offset == std::string_view::npos ? 0 : offset + 3;
-      }
-    }
-    const std::size_t offset = rest_.find_first_of("<>", 1);
-    return offset != std::string_view::npos && rest_[offset] == '>' ? offset + 1 : 0;
-  }
-
   /// Closes the open elements that cannot contain one of `level`. Returns whether there were any.
   bool close_elements(Level level) {
     const std::size_t open_count = open_elements_.size();
@@ -104,12 +119,12 @@ class GpxCompleter {
 
   /// Returns false at a syntax error that no interrupted write explains.
   bool read_markup() {
-    const std::size_t size = get_markup_size();
+    const std::size_t size = get_markup_size(rest_);
     if (size == 0) {
       const std::size_t offset = result_.text.size();
-      const std::size_t next_offset = rest_.find('<', 1);
-      if (has_torn_tag_ || (next_offset != std::string_view::npos &&
-                            get_level(get_tag_name(rest_.substr(next_offset))) == Level::other)) {
+      const std::size_t next_offset = find_resumption(rest_);
+      // Only a comment or a CDATA section can contain other tags.
+      if (has_torn_tag_ || (!rest_.starts_with("<!") && next_offset != rest_.find('<', 1))) {
         return false;
       }
       copy_bytes(next_offset);
@@ -145,6 +160,17 @@ class GpxCompleter {
 };
 
 }  // namespace
+
+bool has_torn_section(std::string_view text) {
+  for (std::size_t offset = 0; (offset = text.find("<!", offset)) != std::string_view::npos;) {
+    const std::size_t size = get_markup_size(text.substr(offset));
+    if (size == 0) {
+      return true;
+    }
+    offset += size;
+  }
+  return false;
+}
 
 CompletedGpx complete_interrupted_gpx(std::string_view text) {
   return GpxCompleter(text).complete_text();

@@ -185,6 +185,9 @@ TEST_F(Mosaic, ValidatesAsciiTiles) {
         fmt::format("ncols 2\nnrows 1\nxllcorner 0\nyllcorner 0\ncellsize 1\n{}\n", cells));
     EXPECT_THAT([&] { load_grid(); }, throws_input_error(message));
   }
+  directory.write_file("tile.asc",
+                       "north: 1\nsouth: 0\neast: 2\nwest: 0\nrows: 1\ncols: 2\n10 * \n");
+  EXPECT_THAT(load_grid().elevations_m, testing::Each(10));
 }
 
 TEST_F(Mosaic, ChecksEachTileOfAnArchiveAndReadsATableOfAGeoPackage) {

@@ -45,6 +45,26 @@ TEST(ImportFile, KeepsARecordingThatResumesAfterACutAtAnyOffsetOfAPoint) {
   }
 }
 
+TEST(ImportFile, KeepsARecordingThatResumesAfterACutInACommentOrCdata) {
+  for (const std::string section : {"<!-- a <b>c</b> -->", "<![CDATA[a <b>c</b>]]>"}) {
+    const std::string rest =
+        format_walk(20, 90) + section + format_walk(90, 100) + "</trkseg></trk></gpx>";
+    for (std::size_t size = 1; size < section.size(); ++size) {
+      const std::string first_part =
+          "<gpx><trk><trkseg>" + format_walk(0, 10) + section.substr(0, size);
+      EXPECT_THAT(import_texts({first_part + rest}).summary, HasSubstr("90 points over 99 s"))
+          << section.substr(0, size);
+    }
+  }
+}
+
+TEST(ImportFile, KeepsAllPointsAfterADocumentTypeWithDeclarations) {
+  EXPECT_THAT(import_texts({"<!DOCTYPE gpx [<!ENTITY a 'b'>]>" +
+                            format_file(format_track(format_walk(0, 10)))})
+                  .summary,
+              testing::AllOf(HasSubstr("10 points"), testing::Not(HasSubstr("interrupted"))));
+}
+
 TEST(ImportFile, ReportsAnotherSyntaxErrorAfterAnInterruptionWithItsLine) {
   const std::string start =
       "<gpx><trk><trkseg>" + format_walk(0, 2) + "<trkpt\nlat='1" + format_walk(5, 6);

@@ -38,6 +38,22 @@ TEST(ElevationGrid, ReadsAByteOrderMarkAndAFirstCellWithoutData) {
               testing::ElementsAre(7, 7, 7, 7));
 }
 
+TEST(ElevationGrid, ValidatesAGrassGridAndReadsItsNullCells) {
+  const std::string grass_header =
+      "north: 2020\nsouth:2000\neast: 1020\r\nwest: 1000\nrows: 2\ncols: 2\n";
+  const ElevationGrid grid = parse_grid(grass_header + "3 4\n1 2\n");
+  EXPECT_EQ(grid.get_center_m(3), (Vector2{10, 10}));
+  EXPECT_THAT(grid.elevations_m, testing::ElementsAre(1, 2, 3, 4));
+  for (const char* cells : {"* 7\n7 *", "null: -1\n-1.0 7\n7 -1\n"}) {
+    EXPECT_THAT(parse_grid(grass_header + cells).elevations_m, testing::Each(7));
+  }
+  for (const auto& error : {std::pair{"3 4\n1", "found 3"},
+                            {"3 4\n1 x", "line 8: expected a number"},
+                            {"multiplier: 2\n3 4\n1 2", "multiplier"}}) {
+    EXPECT_THAT([&] { parse_grid(grass_header + error.first); }, throws_input_error(error.second));
+  }
+}
+
 TEST(ElevationGrid, ReadsDecimalCommas) {
   const ElevationGrid grid = parse_grid(header + "xllcorner 1000,5\n1,5 2,25\n3,75 4\n");
   EXPECT_EQ(grid.southwest_m, (Vector2{0.5, 0}));
