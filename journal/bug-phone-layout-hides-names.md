@@ -6,5 +6,6 @@
 - **Fix:** Labels also avoid the controls, and a cut name keeps its last six characters.
 - **Test:** The last two tests in tests/browser/map_phone.test.js.
 
-The list still shrinks to nothing with seven emergencies and a card. That is the documented priority, and closing the
-card restores it.
+Another model showed that six characters turned crew 112 into crew 12, so the suffix now keeps a whole number. With seven
+emergencies and a card, the list had no height. Beside a card, a short screen now shows three emergencies instead of five, and a row
+of the list ("seven emergencies, a card and a row fit together").

@@ -13,3 +13,6 @@
 Cancelling before each update, or alternating two uids, was rejected: clients would announce the end of a running
 emergency in each period, and the server's thread pools can swap the two events. The tester's model repeats every
 `b-a-o-tbl` event, so it still reports the bug.
+
+A second model read `RepeaterService` again: only the XPath tests select what it repeats. No output suits the tester's model as
+well. It needs a new uid or a cancellation whenever the person leaves `ce`, which is the rejected design.

@@ -209,8 +209,11 @@ bool BoundedHttpServer::accept_connections() {
 
 bool BoundedHttpServer::evict_connection() {
   // Requests that queued during a pause must not displace a client that has just connected.
+  // Only a read-only one frees its slot at once: the others wait for the listen queue.
   const bool has_queued_request =
-      std::ranges::count(connections_, Connection::State::received, &Connection::state) > 0;
+      std::ranges::any_of(connections_, [](const ConnectionPointer& connection) {
+        return connection->state == Connection::State::received && connection->is_read_only();
+      });
   const auto oldest = std::ranges::find_if(connections_, [&](const ConnectionPointer& connection) {
     return connection->state == Connection::State::responding ||
            (connection->state == Connection::State::receiving && !has_queued_request);

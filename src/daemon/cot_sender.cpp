@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <asio/post.hpp>
 #include <utility>
 
 #include "daemon/detached_task.hpp"
@@ -20,6 +19,11 @@ constexpr std::chrono::milliseconds max_burst_interval{10};
 constexpr int max_busy_period_count = 3;
 constexpr std::chrono::milliseconds lookup_poll_interval{20};
 constexpr std::chrono::seconds last_view_timeout{1};
+/// FreeTAKServer must read a connection's ping before other events arrive.
+constexpr std::chrono::milliseconds first_view_delay{1000};
+/// A server that has neither answered a ping nor closed a drained connection by then may never do
+/// so.
+constexpr std::chrono::seconds read_timeout{120};
 
 /// An event outlasts the loss of its successor.
 std::uint32_t get_validity_ms(std::chrono::milliseconds period) {
@@ -54,7 +58,7 @@ CotSender::CotSender(const CotOptions& options, const IncidentInfo& incident,
       encoder_(incident, get_validity_ms(period_),
                history_store_.load().value_or(CotHistory{format_uid_prefix(incident, key)})),
       written_flags_(incident.roster.size()) {
-  asio::post(io_context_, [this] { handle_period(); });
+  schedule_period({});
   thread_ = std::thread([this] { io_context_.run(); });
 }
 
@@ -62,12 +66,20 @@ CotSender::~CotSender() {
   io_context_.stop();
   thread_.join();
   if (list_flags(radio_.get_view()) != written_flags_) {
-    // The cancelled timer starts the next period at once.
-    period_timer_.cancel();
+    schedule_period({});
     io_context_.restart();
     io_context_.run_for(last_view_timeout);
   }
   history_store_.flush(encoder_.get_history());
+}
+
+void CotSender::schedule_period(std::chrono::milliseconds delay) {
+  period_timer_.expires_after(delay);
+  period_timer_.async_wait([this](const asio::error_code& error) {
+    if (!error) {
+      handle_period();
+    }
+  });
 }
 
 void CotSender::handle_period() {
@@ -81,8 +93,7 @@ void CotSender::handle_period() {
     open_socket();
   }
   history_store_.save(encoder_.get_history());
-  period_timer_.expires_after(period_);
-  period_timer_.async_wait([this](const asio::error_code& /*error*/) { handle_period(); });
+  schedule_period(period_);
 }
 
 // Asio's own background lookup would be joined at the exit, for as long as the name server takes.
@@ -129,8 +140,11 @@ void CotSender::open_socket() {
   if (destination_.is_tcp) {
     const ViewSnapshot view = radio_.get_view();
     busy_period_count_ = 0;
-    stream_ =
-        std::make_shared<CotStream>(io_context_, std::bind_front(&CotSender::report_result, this));
+    stream_ = std::make_shared<CotStream>(
+        io_context_,
+        CotStream::Handlers{std::bind_front(&CotSender::report_result, this),
+                            [this] { schedule_period(std::min(period_, first_view_delay)); },
+                            std::bind_front(&CotSender::handle_drain, this)});
     stream_->connect_socket(addresses, encoder_.encode_ping(view));
     return;
   }
@@ -185,27 +199,34 @@ void CotSender::send_to_stream() {
   encoder_.observe_view(view);
   const bool have_flags_changed = list_flags(view) != written_flags_;
   // Views must accumulate neither in the kernel's send queue nor in the server's receive buffer.
-  if (stream_->is_output_acknowledged() && !stream_->is_pong_pending()) {
-    busy_period_count_ = 0;
-    written_flags_ = list_flags(view);
-    has_unconfirmed_flags_ =
-        have_flags_changed || (has_unconfirmed_flags_ && !stream_->is_output_read());
-    replacement_count_ = have_flags_changed ? 0 : replacement_count_;
-    stream_->write_events(encoder_.encode_view(view), encoder_.encode_ping(view));
+  if (stream_->is_output_acknowledged() && !stream_->is_pong_pending() && !stream_->is_draining()) {
+    if (!stream_->can_drain() || !stream_->detect_backlog()) {
+      write_view(view);
+      return;
+    }
+    stream_->drain_output();
     return;
   }
   if (++busy_period_count_ < max_busy_period_count) {
     return;
   }
+  const bool has_read_timed_out =
+      stream_->is_output_acknowledged() && period_ * busy_period_count_ >= read_timeout;
   // A peer that stopped reading still holds events, and may process them after those of a second
   // connection. Only a changed emergency flag outweighs that.
   if (stream_->is_peer_silent(period_ * max_busy_period_count) || have_flags_changed ||
+      has_read_timed_out ||
       (has_unconfirmed_flags_ &&
        busy_period_count_ >= max_busy_period_count * (1 + replacement_count_))) {
     ++replacement_count_;
+    if (stream_->is_draining()) {
+      // A server that takes this long for one view probably ignores the end of its input.
+      is_server_slow_ = !(is_server_slow_ && has_read_timed_out);
+    }
     stream_->close_socket(asio::error::timed_out);
     open_socket();
-  } else if (stream_->is_output_acknowledged() && busy_period_count_ % max_busy_period_count == 0) {
+  } else if (stream_->is_pong_pending() && stream_->is_output_acknowledged() &&
+             busy_period_count_ % max_busy_period_count == 0) {
     // The server may have dropped the ping or its pong.
     stream_->write_events({}, encoder_.encode_ping(view));
   }
@@ -213,6 +234,25 @@ void CotSender::send_to_stream() {
     spdlog::warn("Cursor on Target to {} is blocked: the server reads too slowly; skipping views",
                  format_network_address(destination_.address));
   }
+}
+
+void CotSender::write_view(const ViewSnapshot& view) {
+  const bool have_flags_changed = list_flags(view) != written_flags_;
+  busy_period_count_ = 0;
+  written_flags_ = list_flags(view);
+  has_unconfirmed_flags_ =
+      have_flags_changed || (has_unconfirmed_flags_ && !stream_->is_output_read());
+  replacement_count_ = have_flags_changed ? 0 : replacement_count_;
+  stream_->write_events(encoder_.encode_view(view), encoder_.encode_ping(view));
+  if (is_server_slow_ && stream_->can_drain()) {
+    stream_->drain_output();
+  }
+}
+
+void CotSender::handle_drain() {
+  is_server_slow_ = busy_period_count_ > 0;
+  has_unconfirmed_flags_ = false;
+  open_socket();
 }
 
 void CotSender::report_result(const asio::error_code& error) {

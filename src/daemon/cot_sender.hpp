@@ -39,6 +39,8 @@ class CotSender {
   ~CotSender();
 
  private:
+  /// Replaces the scheduled call of `handle_period`.
+  void schedule_period(std::chrono::milliseconds delay);
   void handle_period();
   /// Updates `addresses_` in the background. A failure keeps the previous ones.
   void resolve_destination();
@@ -47,6 +49,8 @@ class CotSender {
   void send_datagrams();
   void send_burst(std::size_t event_index);
   void send_to_stream();
+  void write_view(const ViewSnapshot& view);
+  void handle_drain();
   void report_result(const asio::error_code& error);
 
   const CotDestination destination_;
@@ -66,6 +70,8 @@ class CotSender {
   std::size_t attempt_count_ = 0;
   std::shared_ptr<CotStream> stream_;
   int busy_period_count_ = 0;
+  /// True if the last stream took over a period to drain. The next one then carries only one view.
+  bool is_server_slow_ = false;
   /// The emergency flags of the last view that was written to a socket.
   std::vector<bool> written_flags_;
   /// True if a stream has carried a change of a flag that no pong has confirmed.

@@ -1,8 +1,8 @@
 #include "daemon/cot_stream.hpp"
 
+#include <algorithm>
 #include <asio/connect.hpp>
 #include <asio/read_until.hpp>
-#include <iterator>
 #include <utility>
 
 #include "daemon/tcp_status.hpp"
@@ -14,12 +14,15 @@ constexpr std::string_view pong_type = "t-x-c-t-r";
 constexpr std::size_t max_input_byte_count = 16'384;
 /// TAK Server's rate limiter drops a ping within 5 s of the last.
 constexpr std::chrono::milliseconds min_ping_interval{5500};
+/// A receive window is rounded, and also pays for the kernel's overhead per segment.
+constexpr std::size_t window_tolerance_bytes = 4096;
 
 }  // namespace
 
 void CotStream::connect_socket(const std::vector<asio::ip::tcp::endpoint>& endpoints,
                                std::string ping) {
-  output_.push_back(std::move(ping));
+  first_ping_ = std::move(ping);
+  output_.push_back(first_ping_);
   asio::async_connect(
       socket_, endpoints,
       [this, self = shared_from_this()](const asio::error_code& error,
@@ -34,11 +37,16 @@ void CotStream::connect_socket(const std::vector<asio::ip::tcp::endpoint>& endpo
         socket_.set_option(asio::ip::tcp::no_delay(true), ignored_error);
         wait_for_pong();
         write_next_event();
+        handlers_.handle_connection();
       });
 }
 
 void CotStream::write_events(std::vector<std::string> events, std::string ping) {
-  std::ranges::move(events, std::back_inserter(output_));
+  last_write_bytes_ = 0;
+  for (std::string& event : events) {
+    last_write_bytes_ += event.size();
+    output_.push_back(std::move(event));
+  }
   is_output_read_ = false;
   if (pong_time_ && std::chrono::steady_clock::now() - *pong_time_ >= min_ping_interval) {
     output_.push_back(std::move(ping));
@@ -47,12 +55,23 @@ void CotStream::write_events(std::vector<std::string> events, std::string ping) 
   write_next_event();
 }
 
+void CotStream::drain_output() {
+  is_draining_ = true;
+  if (output_.empty()) {
+    write_next_event();
+  }
+}
+
 void CotStream::write_next_event() {
   if (is_closed_) {
     return;
   }
   if (output_.empty()) {
-    handle_result_({});
+    if (is_draining_) {
+      asio::error_code ignored_error;
+      socket_.shutdown(asio::socket_base::shutdown_send, ignored_error);
+    }
+    handlers_.handle_result({});
     return;
   }
   // `MSG_EOR` ends a segment with the event. FreeTAKServer discards all that it has read if its
@@ -80,6 +99,9 @@ void CotStream::wait_for_pong() {
           input_.erase(0, byte_count);
         } else if (error == asio::error::not_found) {
           input_.erase(0, input_.size() - pong_type.size());
+        } else if (error == asio::error::eof) {
+          handle_input_end();
+          return;
         } else {
           close_socket(error);
           return;
@@ -88,11 +110,39 @@ void CotStream::wait_for_pong() {
       });
 }
 
+void CotStream::handle_input_end() {
+  if (is_closed_) {
+    return;
+  }
+  if (is_draining_) {
+    close_socket({});
+    handlers_.handle_drain();
+    return;
+  }
+  // The server may have closed only its own direction. Otherwise, output now draws a reset.
+  has_input_ended_ = true;
+  is_pong_pending_ = false;
+  pong_time_.reset();
+  socket_.async_wait(asio::socket_base::wait_error,
+                     [this, self = shared_from_this()](const asio::error_code& /*error*/) {
+                       close_socket(asio::error::eof);
+                     });
+  if (output_.empty()) {
+    write_events({first_ping_}, {});
+  }
+}
+
+bool CotStream::detect_backlog() {
+  const std::size_t window_bytes = get_tcp_peer_window_bytes(socket_.native_handle());
+  max_window_bytes_ = std::max(max_window_bytes_, window_bytes);
+  return max_window_bytes_ - window_bytes > 2 * last_write_bytes_ + window_tolerance_bytes;
+}
+
 void CotStream::close_socket(const asio::error_code& cause) {
   if (!std::exchange(is_closed_, true)) {
     asio::error_code ignored_error;
     socket_.close(ignored_error);
-    handle_result_(cause);
+    handlers_.handle_result(cause);
   }
 }
 

@@ -13,20 +13,32 @@ namespace ridgeline {
 /// One TCP connection to a Cursor on Target server.
 class CotStream : public std::enable_shared_from_this<CotStream> {
  public:
-  /// Receives the result of each `write_events`, and the error that closes the stream.
-  using ResultHandler = std::function<void(const asio::error_code&)>;
+  struct Handlers {
+    /// Receives the result of each `write_events`, and the error that closes the stream.
+    std::function<void(const asio::error_code&)> handle_result;
+    std::function<void()> handle_connection;
+    /// Called after `drain_output`, once the server has closed the connection.
+    std::function<void()> handle_drain;
+  };
 
-  CotStream(asio::io_context& io_context, ResultHandler handle_result)
-      : socket_(io_context), handle_result_(std::move(handle_result)) {}
+  CotStream(asio::io_context& io_context, Handlers handlers)
+      : socket_(io_context), handlers_(std::move(handlers)) {}
 
   /// Sends `ping` to the first of `endpoints` that accepts a connection.
   void connect_socket(const std::vector<asio::ip::tcp::endpoint>& endpoints, std::string ping);
   /// Requires `is_output_acknowledged`. `ping` follows the events if one is due.
   void write_events(std::vector<std::string> events, std::string ping);
+  /// Ends the output after the written events. A server closes its side once it has read them all.
+  void drain_output();
   /// Discards the events that have not reached the server's host.
   void close_socket(const asio::error_code& cause);
 
   [[nodiscard]] bool is_closed() const { return is_closed_; }
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
+  /// True if the server answers no pings, and only `drain_output` can show what it has read.
+  [[nodiscard]] bool can_drain() const { return !pong_time_ && !has_input_ended_; }
+  /// True if the server's receive window shows that more than the last events are unread.
+  [[nodiscard]] bool detect_backlog();
   /// True if the server's host has received all output.
   [[nodiscard]] bool is_output_acknowledged();
   /// True if a pong shows that the server has read all output.
@@ -38,12 +50,18 @@ class CotStream : public std::enable_shared_from_this<CotStream> {
  private:
   void write_next_event();
   void wait_for_pong();
+  void handle_input_end();
 
   asio::ip::tcp::socket socket_;
-  ResultHandler handle_result_;
+  Handlers handlers_;
+  std::string first_ping_;
   std::deque<std::string> output_;
   std::string input_;
   std::optional<std::chrono::steady_clock::time_point> pong_time_;
+  std::size_t last_write_bytes_ = 0;
+  std::size_t max_window_bytes_ = 0;
+  bool is_draining_ = false;
+  bool has_input_ended_ = false;
   bool is_output_read_ = false;
   bool is_pong_pending_ = false;
   bool is_closed_ = false;

@@ -20,7 +20,8 @@ constexpr std::array<std::string_view, visibility_fault_names.size()> visibility
     "its GNSS positions are too inaccurate, or break the motion limits",
     "its clock is too uncertain for its time slots",
     "it hears no other radio: it is out of range, or its GNSS time or provisioning differs",
-    "it has sent no report in 60 s: it has just started, or lacks the samples of its time slots"};
+    "it has sent no report in 60 s: it has just started, misses its time slots or their samples, "
+    "or is out of airtime"};
 
 std::string escape_label_value(std::string_view text) {
   std::string result;

@@ -10,6 +10,11 @@
 namespace ridgeline {
 namespace {
 
+/// The states of <netinet/tcp.h>, which conflicts with <linux/tcp.h>.
+constexpr int established_state = 1;
+constexpr int syn_sent_state = 2;
+constexpr int closed_state = 7;
+
 /// All fields are 0 if `descriptor` is not a TCP socket.
 tcp_info read_tcp_info(int descriptor) {
   tcp_info info{};
@@ -26,18 +31,20 @@ bool has_unacknowledged_output(int descriptor) {
 }
 
 bool is_tcp_established(int descriptor) {
-  // `TCP_ESTABLISHED` of <netinet/tcp.h>, which conflicts with <linux/tcp.h>.
-  constexpr int established_state = 1;
   return read_tcp_info(descriptor).tcpi_state == established_state;
 }
 
 bool is_tcp_peer_silent(int descriptor, std::chrono::milliseconds timeout) {
   const tcp_info info = read_tcp_info(descriptor);
-  if (!is_tcp_established(descriptor)) {
+  if (info.tcpi_state == syn_sent_state || info.tcpi_state == closed_state) {
     return true;
   }
   return info.tcpi_unacked > 0 && info.tcpi_snd_wnd > 0 &&
          std::chrono::milliseconds(info.tcpi_last_ack_recv) >= timeout;
+}
+
+std::size_t get_tcp_peer_window_bytes(int descriptor) {
+  return read_tcp_info(descriptor).tcpi_snd_wnd;
 }
 
 std::chrono::milliseconds get_tcp_input_age(int descriptor) {

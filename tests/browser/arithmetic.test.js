@@ -95,20 +95,6 @@ test("the stopwatch counts a sleep and ignores a wall clock that is set back", (
   assert.equal(stopwatch.getElapsedMs(), 606_000);
 });
 
-test(
-  "the stopwatch counts a sleep during which the wall clock is set back",
-  { todo: "a page has no clock that measures it" },
-  (context) => {
-    let wallMs = 1e12;
-    context.mock.method(performance, "now", () => 0);
-    context.mock.method(Date, "now", () => wallMs);
-    const stopwatch = new Stopwatch();
-    const [sleepMs, stepMs] = [600_000, -590_000];
-    wallMs += sleepMs + stepMs;
-    assert.ok(stopwatch.getElapsedMs() >= sleepMs);
-  },
-);
-
 test("the bearing is right across a pole", () => {
   const from = { latitude_deg: -89.9991047, longitude_deg: 0 };
   const to = { latitude_deg: -89.9909468, longitude_deg: 171.469 };

@@ -65,15 +65,31 @@ test("after a sleep that stops the monotonic clock, nothing is live", async (con
   await map.waitForRequest();
   await map.page.clock.setSystemTime((await map.page.evaluate(() => Date.now())) + 590_000);
   await map.page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
-  assert.equal((await map.getRowFigures(1))[0], "Stale 11 min");
+  assert.equal((await map.getRowFigures(1))[0], "Stale ≥ 11 min");
 
   // This response answers a request from before the sleep.
   await map.respond(ENTRIES);
-  assert.equal((await map.getRowFigures(1))[0], "Stale 11 min");
+  assert.equal((await map.getRowFigures(1))[0], "Stale ≥ 11 min");
   await map.pollAgain(ENTRIES);
   assert.equal((await map.getRowFigures(1))[0], "Live 11 s");
   assert.equal(await map.page.isVisible("#connection-banner"), false);
 });
+
+for (const wallStepMs of [10_000, 0, -5000]) {
+  test(`after a sleep with wall_step_ms=${wallStepMs}, ages are lower bounds`, async (context) => {
+    const map = await openMap(context);
+    await map.respond(ENTRIES);
+    await map.page.clock.runFor(1000);
+    await map.waitForRequest();
+    await map.page.clock.setSystemTime((await map.page.evaluate(() => Date.now())) + wallStepMs);
+    await map.page.evaluate(() => document.dispatchEvent(new Event("visibilitychange")));
+    if (wallStepMs === 0) await map.page.clock.runFor(2000);
+    assert.match((await map.getRowFigures(1)).join(), /^Stale ≥ \d+ s,≥ \d+ m$/);
+    await map.respond(ENTRIES);
+    await map.pollAgain(ENTRIES);
+    assert.deepEqual(await map.getRowFigures(1), ["Live 11 s", "± 71 m"]);
+  });
+}
 
 test("a restart of the radio removes no position or emergency and resets no age", async (context) => {
   const map = await openMap(context);

@@ -152,6 +152,54 @@ describe("the page of a radio process in a mesh", { concurrency: 6 }, () => {
     assert.match(await page.innerText("#delivery-notice"), /has not confirmed your emergency/);
   });
 
+  test("another client's earlier raise does not confirm a failed one", async (context) => {
+    const { mesh, page } = await openMesh(context, { radioCount: 2 });
+    await page.context().setOffline(true);
+    await waitForText(page, "#connection-banner", "No answer");
+    await mesh.setEmergency(0, true);
+    await mesh.setEmergency(0, false);
+    await confirmRequest(page, "text=Raise emergency");
+    await page.click("#dialog-cancel");
+    await page.context().setOffline(false);
+    await waitForRefresh(page);
+    assert.match(await page.innerText("#delivery-notice"), /has not confirmed your emergency/);
+    await mesh.setEmergency(0, true);
+    await mesh.setEmergency(0, false);
+    await waitForRefresh(page);
+    assert.doesNotMatch(await page.innerText("#notices"), /has not confirmed/);
+  });
+
+  test("after a step of the wall clock, nobody is live until the radio answers", async (context) => {
+    const { mesh, page } = await openMesh(context, { radioCount: 2 });
+    const row = '#people [data-radio="1"]';
+    await page.click("#everyone-tab");
+    await waitForText(page, row, "Live", DELIVERY_TIMEOUT_MS);
+    mesh.radios[0].child.kill("SIGSTOP");
+    await page.evaluate(() => {
+      const { now } = Date;
+      Date.now = () => now() - 600_000;
+    });
+    await waitForText(page, row, "Stale ≥");
+    mesh.radios[0].child.kill("SIGCONT");
+    await waitForText(page, row, "Live", DELIVERY_TIMEOUT_MS);
+  });
+
+  test("the card gives the bearing across a pole, or says why it has none", async (context) => {
+    const tables = "origin.latitude_deg = -90\norigin.longitude_deg = 0\n";
+    const tracks = ["0,0,0,100,0", "0,1,150,-1000,0"];
+    const { mesh, page } = await openMesh(context, { radioCount: 2, tables, tracks });
+    await page.click("#everyone-tab");
+    await page.click('#people [data-radio="1"]');
+    await waitForText(
+      page,
+      "#details",
+      /at 1(6[5-9]|7[0-8])° from true north/,
+      DELIVERY_TIMEOUT_MS,
+    );
+    await mesh.killRadio(0);
+    await waitForText(page, "#details", "this radio is not live", DELIVERY_TIMEOUT_MS);
+  });
+
   test("the dialog closes when a raise that timed out takes effect", async (context) => {
     const { mesh, page } = await openMesh(context, { radioCount: 2 });
     mesh.radios[0].child.kill("SIGSTOP");

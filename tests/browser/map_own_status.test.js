@@ -106,10 +106,25 @@ test("no version of a clear ends the warning about a lost raise without GNSS tim
   assert.match(await map.page.innerText("#delivery-notice"), /lost your emergency/);
 });
 
+test("an older clear does not end the warning about a lost raise out of range", async (context) => {
+  const map = await openMap(context);
+  map.ownStatus = {
+    visibility_fault: "no_neighbors",
+    is_emergency_requested: true,
+    is_emergency_acknowledged: false,
+    emergency_delivery: "sent",
+  };
+  await map.pollAgain([UNKNOWN, UNKNOWN]);
+  map.ownStatus = { emergency_delivery: "echoed" };
+  await map.pollAgain([{ ...UNKNOWN, emergency_version: 100 }, UNKNOWN], "second");
+  assert.match(await map.page.innerText("#delivery-notice"), /lost your emergency/);
+});
+
 /** Starts a radio of its own, opens its page and raises its emergency. */
 async function openRaisedRadio(context) {
   const ownRadio = await startRadio(PEOPLE);
-  context.after(ownRadio.stop);
+  // SIGINT would wait for an echo.
+  context.after(() => ownRadio.child.kill("SIGKILL"));
   const page = await createPage(context, browser, ownRadio.url);
   await page.goto(ownRadio.url);
   await page.click("text=Raise emergency");

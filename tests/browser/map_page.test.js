@@ -78,6 +78,19 @@ test("search matches names, crews, roles and whole numbers", async (context) => 
   }
 });
 
+test("a search for a crew omits the member with that number in another crew", async (context) => {
+  const crewRadio = await startRadio([
+    { name: "Crew 2 #10", crew: "Crew 2", role: "" },
+    { name: "Sugar Pine Crew #2", crew: "Sugar Pine Crew", role: "" },
+  ]);
+  context.after(crewRadio.stop);
+  const page = await createPage(context, browser, crewRadio.url);
+  await page.goto(crewRadio.url);
+  await waitForText(page, "#everyone-count", "2");
+  await page.fill("#search", "crew 2");
+  assert.deepEqual(await page.locator("#people .row-name").allTextContents(), ["Crew 2 #10"]);
+});
+
 test("a click on a marker shows its coordinates, distance and bearing", async (context) => {
   const map = await openMap(context);
   const { circles } = await map.getScene();

@@ -105,16 +105,16 @@ for (const { viewport, minMapHeight } of LAYOUTS) {
   });
 }
 
-test(
-  "seven emergencies, a card and a row fit together at 375 x 553",
-  { todo: "the emergencies, the map and the card have priority over the list" },
-  async (context) => {
-    const entries = createCrewEntries(Array.from({ length: 7 }, (_, index) => 30 * index));
-    const { page } = await openMap(context, entries);
-    await page.tap('#emergencies [data-radio="180"]');
-    await assertRowCount(page, 1);
-  },
-);
+test("seven emergencies, a card and a row fit together at 375 x 553", async (context) => {
+  const entries = createCrewEntries(Array.from({ length: 7 }, (_, index) => 30 * index));
+  const { page } = await openMap(context, entries);
+  assert.equal(await countVisible(page, "#emergencies .person"), 5);
+  await page.tap('#emergencies [data-radio="180"]');
+  await assertRowCount(page, 1);
+  await assertMapAndCardVisible(page, 160);
+  await page.locator("#emergency-banner").evaluate((banner) => (banner.scrollTop = 0));
+  assert.equal(await countVisible(page, "#emergencies .person"), 3);
+});
 
 test("one tap zooms out", async (context) => {
   const map = await openMap(context, createCrewEntries());
@@ -238,7 +238,9 @@ test("no control covers the label of an emergency", async (context) => {
 });
 
 test("long names in the banner keep their ends", async (context) => {
-  const names = ["#11", "#12"].map((suffix) => `Sugar Pine Interagency Hotshot Crew ${suffix}`);
+  const names = ["#11", "#12", "112 #13", "E-41 #14"].map(
+    (suffix) => `Sugar Pine Interagency Hotshot Crew ${suffix}`,
+  );
   const crewRadio = await startRadio(names.map((name) => ({ name, crew: "", role: "" })));
   context.after(crewRadio.stop);
   const map = await MapFixture.open(context, browser, crewRadio.url, PHONE);
@@ -246,5 +248,5 @@ test("long names in the banner keep their ends", async (context) => {
   const suffixes = await map.page
     .locator("#emergencies .person")
     .evaluateAll((rows) => rows.map((row) => getComputedStyle(row, "::after").content));
-  assert.deepEqual(suffixes, ['"ew #11"', '"ew #12"']);
+  assert.deepEqual(suffixes, ['"ew #11"', '"ew #12"', '"112 #13"', '"E-41 #14"']);
 });

@@ -343,6 +343,14 @@ TEST_F(ExpectedFailureCotTest, AnOldClearCancelsNoAlertOfWhichEveryRecordIsLost)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alert_latitudes.size(), 1U), "alert_latitudes");
 }
 
+TEST_F(ExpectedFailureCotTest, AStoredRaiseWhoseClearWasNotStoredSendsNoAlert) {
+  for (const std::uint64_t version : {1U, 2U, 1U}) {
+    set_flag(version);
+    run_sender();
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(alert_latitudes, IsEmpty()), "alert_latitudes");
+}
+
 TEST_F(ExpectedFailureCotTest, ASenderThatHasLostItsHistoryAddsNoSecondAlert) {
   set_flag(1);
   run_sender();

@@ -73,6 +73,57 @@ def test_emergency_replaces_a_stalled_connection(
             read_event(third_connection, ALERT)
 
 
+def test_first_view_does_not_wait_for_a_period(incident: Incident, listener: socket.socket) -> None:
+    url = "tcp://{}:{}".format(*listener.getsockname())
+    incident.start_radio(0, cot=url, cot_period_s=30).send_request("/api/emergency", "PUT")
+    listener.accept()[0].close()
+    with listener.accept()[0] as connection:
+        accept_time_s = time.monotonic()
+        read_event(connection, ALERT)
+        assert time.monotonic() - accept_time_s < 20
+
+
+def test_one_forwarded_pong_does_not_stop_the_views(
+    incident: Incident, listener: socket.socket
+) -> None:
+    start_sender(incident, listener)
+    with listener.accept()[0] as connection:
+        connection.sendall(PONG)
+        listener.settimeout(200)
+        with listener.accept()[0] as next_connection:
+            read_event(next_connection, "a-f-G-U-C")
+
+
+def test_server_may_close_its_own_direction(incident: Incident, listener: socket.socket) -> None:
+    start_sender(incident, listener).send_request("/api/emergency", "PUT")
+    with listener.accept()[0] as connection:
+        connection.shutdown(socket.SHUT_WR)
+        for _ in range(5):
+            read_event(connection, ALERT)
+
+
+def test_slow_server_without_pongs_gets_one_view_per_connection(
+    incident: Incident, listener: socket.socket
+) -> None:
+    def count_alerts_after_output_end(connection: socket.socket) -> int:
+        poller = select.poll()
+        poller.register(connection, select.POLLRDHUP)
+        assert poller.poll(60_000), "the sender has not ended its output"
+        time.sleep(1.5)
+        with connection, connection.makefile("rb") as stream:
+            return stream.read().count(ALERT.encode())
+
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16_384)
+    start_sender(incident, listener).send_request("/api/emergency", "PUT")
+    assert count_alerts_after_output_end(listener.accept()[0]) > 1
+    assert count_alerts_after_output_end(listener.accept()[0]) == 1
+    with listener.accept()[0] as connection, connection.makefile("rb") as stream:
+        stream.read()
+    with listener.accept()[0] as connection:
+        for _ in range(5):
+            read_event(connection, ALERT)
+
+
 def test_each_event_has_its_own_segment(incident: Incident, listener: socket.socket) -> None:
     radios = [start_sender(incident, listener), incident.start_radio(1)]
     for radio in radios:

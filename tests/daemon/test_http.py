@@ -74,6 +74,20 @@ def test_raise_on_a_preconnected_socket_follows_an_earlier_clear(
         assert get_own_status(radio, "is_emergency_requested")
 
 
+def test_idle_connections_do_not_reorder_requests(incident: Incident) -> None:
+    radio = incident.start_radio(0)
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(open_connection(radio)) for _ in range(129)]
+        time.sleep(1)
+        with pause_radio(radio):
+            stack.enter_context(open_connection(radio))
+            clear_connection = open_connection(radio, format_request("DELETE"))
+            time.sleep(0.2)
+            connections[-1].sendall(format_request("PUT"))
+        assert read_response(clear_connection)[0] == read_response(connections[-1])[0] == 202
+    assert get_own_status(radio, "is_emergency_requested")
+
+
 def test_clear_that_the_network_delayed_past_a_raise_is_refused(incident: Incident) -> None:
     radio = incident.start_radio(0)
     connection = open_connection(radio, format_request("DELETE")[:-2])

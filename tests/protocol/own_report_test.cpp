@@ -10,12 +10,21 @@ namespace {
 /// The parameter selects the slotted flood.
 class OwnReportTest : public testing::TestWithParam<bool> {
  protected:
+  static VisibilityFault get_visibility_fault(TestMesh& mesh, RadioId radio) {
+    return mesh.get_status(radio).visibility_fault;
+  }
+
   /// Requires that all entries are live from 120 s on.
   static void expect_live_entries(TestMesh& mesh) {
     mesh.settings.push_back({"slotted_flood", GetParam() ? 1.0 : 0.0});
     mesh.run_until(120);
     int entry_count = 0;
-    mesh.run_until(400, [&] { entry_count += mesh.count_entries_not_live(); });
+    int fault_count = 0;
+    mesh.run_until(400, [&] {
+      entry_count += mesh.count_entries_not_live();
+      fault_count += get_visibility_fault(mesh, 0) == VisibilityFault::none ? 0 : 1;
+    });
+    EXPECT_EQ(fault_count, 0);
     EXPECT_EQ(entry_count, 0);
     EXPECT_EQ(mesh.format_violations(), "");
   }
@@ -51,6 +60,16 @@ TEST_P(OwnReportTest, AnchorsThatExceedTheUplinkAreSentWithAnyCharge) {
     mesh.get_radio(radio).platform.battery_share = 0.009;
   }
   expect_live_entries(mesh);
+}
+
+TEST_P(OwnReportTest, ARadioWithoutAirtimeForItsReportSaysSo) {
+  TestMesh mesh(make_provisioning(3));
+  mesh.settings.push_back({"slotted_flood", GetParam() ? 1.0 : 0.0});
+  make_long_anchors(mesh, 50);
+  mesh.get_radio(0).provisioning.budget.airtime = 0.0001;
+  mesh.run_until(200);
+  ASSERT_EQ(mesh.get_entry(1, 0).status, EntryStatus::unknown);
+  EXPECT_EQ(get_visibility_fault(mesh, 0), VisibilityFault::no_report);
 }
 
 TEST_P(OwnReportTest, SampleOfTheNextCycleDoesNotReplaceAnUnsentOne) {

@@ -9,11 +9,17 @@ import { getStatusSymbol } from "./symbols.js";
  * @property {import("./geodesy.js").PlanePosition} [position]
  * @property {number} radiusM
  * @property {number} ageS
+ * @property {boolean} [isLowerBound] `ageS` and `radiusM` may be too small.
  * @property {boolean} isAboard
  * @property {boolean} hasEmergency
  */
 
 const MAX_NAME_LENGTH = 24;
+
+/** @param {Entry} entry */
+export function formatAge({ ageS, isLowerBound }) {
+  return `${isLowerBound ? "≥ " : ""}${formatDuration(ageS)}`;
+}
 
 /**
  * Truncates `name` and puts it in a bidirectional isolate, so that a right-to-left name does not
@@ -51,7 +57,7 @@ export function createEntryMarkers(entry, { observer, selected, matches }) {
       position,
       symbols,
       circle: { status, radiusM: entry.radiusM },
-      label: `${formatLabelName(person.name)} · ${statusPrefix}${formatDuration(entry.ageS)}`,
+      label: `${formatLabelName(person.name)} · ${statusPrefix}${formatAge(entry)}`,
       isDimmed,
       priority: ranks.lastIndexOf(true),
     },

@@ -1,10 +1,6 @@
 import { getElement, setText, updateDescriptions } from "../common/dom.js";
-import {
-  formatCoordinates,
-  formatDistance,
-  formatDuration,
-  formatRadius,
-} from "../common/format.js";
+import { formatAge } from "../common/entry_marker.js";
+import { formatCoordinates, formatDistance, formatRadius } from "../common/format.js";
 import { getBearingDeg, getDistanceM } from "../common/geodesy.js";
 import { formatAssignment } from "../common/roster.js";
 
@@ -12,7 +8,7 @@ import { formatAssignment } from "../common/roster.js";
 
 /** @param {MapEntry} entry */
 function describeStatus(entry) {
-  const age = formatDuration(entry.ageS);
+  const age = formatAge(entry);
   return {
     live: `Live, ${entry.isAboard ? "in a vehicle" : "on foot"}, confirmed ${age} ago`,
     stale: `Stale, silent for ${age}`,
@@ -55,7 +51,7 @@ export function showDetails(entry, observer) {
         entry.status === "live" ? "Position" : "Last position",
         formatCoordinates(entry.coordinates),
       ],
-      ["Radius", formatRadius(entry.radiusM)],
+      ["Radius", `${entry.isLowerBound ? "≥ " : ""}${formatRadius(entry.radiusM)}`],
     );
   }
   if (entry !== observer) rows.push(...describeRoute(observer, entry));

@@ -17,14 +17,24 @@ function describeFailure(isRaised, cause) {
     : "The radio did not confirm. The request cannot take effect later. Try again if the emergency is still shown.";
 }
 
+/**
+ * Returns the last six characters of `name`, or more if those would cut a number such as "112" or
+ * a short identifier such as "E-41".
+ * @param {string} name
+ */
+function getNameSuffix(name) {
+  const startIndex = [...name].slice(0, -6).join("").length;
+  const cutNumber = [...name.matchAll(/(?<!\S)(?=\S*\p{N})\S{1,8}(?!\S)|\p{N}+/gu)].find(
+    ({ 0: text, index }) => index < startIndex && startIndex < index + text.length,
+  );
+  return name.slice(cutNumber?.index ?? startIndex);
+}
+
 /** Members of a crew differ only at the end of their names, so a truncated name keeps that. */
 function showNameSuffixes() {
   for (const name of getElement("emergencies").querySelectorAll(".row-name")) {
     if (name.scrollWidth > name.clientWidth) {
-      name.parentElement?.setAttribute(
-        "data-suffix",
-        [...(name.textContent ?? "")].slice(-6).join(""),
-      );
+      name.parentElement?.setAttribute("data-suffix", getNameSuffix(name.textContent ?? ""));
     } else {
       name.parentElement?.removeAttribute("data-suffix");
     }
@@ -147,8 +157,7 @@ export class EmergencyPanel {
     this.#setButtonsDisabled(true);
     try {
       if (isRaised) {
-        this.#ownRequest.recordRaiseAttempt();
-        await raiseEmergency();
+        await this.#ownRequest.attemptRaise(raiseEmergency, stopwatch.getElapsedMs());
       } else {
         await clearEmergency(raiseCounter);
         this.#ownRequest.recordClear(stopwatch.getElapsedMs());

@@ -79,12 +79,22 @@ function refreshPage() {
   clearTimeout(refreshTimer);
   refreshTimer = setTimeout(refreshPage, REFRESH_INTERVAL_MS);
   showConnection();
-  page.showEntries(store.getEntries(stopwatch.getElapsedMs() + REFRESH_INTERVAL_MS));
+  const timeMs = stopwatch.getElapsedMs() + REFRESH_INTERVAL_MS;
+  page.showEntries(store.getEntries(timeMs, stopwatch.gapEndMs));
 }
 
 refreshPage();
 // Timers stop in the background, so refresh before the first frame after it.
-document.addEventListener("visibilitychange", refreshPage);
+document.addEventListener("visibilitychange", () => {
+  refreshPage();
+  if (document.hidden) return;
+  // A step of the wall clock can cancel a sleep exactly. If the radio answers, no view is that old.
+  const timeMs = stopwatch.getElapsedMs();
+  setTimeout(() => {
+    stopwatch.gapEndMs = Math.max(stopwatch.gapEndMs, timeMs);
+    refreshPage();
+  }, 2 * POLL_INTERVAL_MS);
+});
 if (incident.has_terrain) {
   retryUntilSuccess(() => fetchDocument("terrain")).then((terrain) => page.map.setTerrain(terrain));
 }

@@ -30,7 +30,10 @@ export class OwnRequest {
   #status;
   /** @type {{bootId: string, version: number, hasTime: boolean} | undefined} Not yet cleared. */
   #raise;
-  /** @type {import("./api.js").RaiseCounter | undefined} From before a raise that no view shows. */
+  /**
+   * A raise that no view shows. Any raise beyond `counter` is this one or a later one.
+   * @type {{timeMs: number, counter?: import("./api.js").RaiseCounter} | undefined}
+   */
   #attempt;
   /** True from a request that this page has seen until the echo of a clear. */
   #isEchoExpected = false;
@@ -52,9 +55,17 @@ export class OwnRequest {
     return !this.isRaised && (this.#attempt ?? this.#raise) !== undefined;
   }
 
-  /** Call before a raise is sent. */
-  recordRaiseAttempt() {
-    this.#attempt = this.raiseCounter ?? { bootId: "", raiseCount: 0 };
+  /**
+   * Calls `sendRaise`, and follows that raise whether or not it throws.
+   * @param {() => Promise<void>} sendRaise
+   * @param {number} timeMs
+   */
+  async attemptRaise(sendRaise, timeMs) {
+    const counter = this.raiseCounter;
+    this.#attempt = { timeMs };
+    await sendRaise();
+    // After a failure, raises since the last view could all be earlier ones of other clients.
+    if (this.#attempt && counter) this.#attempt.counter = counter;
   }
 
   /** @param {number} timeMs When the radio accepted the clear. */
@@ -72,11 +83,14 @@ export class OwnRequest {
   applyView({ boot_id: bootId, own_status: status, entries }, observer, timeMs) {
     if (timeMs < this.#clearTimeMs) return;
     const version = entries[observer].emergency_version ?? 0;
-    const previousRaiseCount = this.#attempt?.bootId === bootId ? this.#attempt.raiseCount : 0;
-    const hasNewRaise = this.raiseCounter !== undefined && status.raise_count > previousRaiseCount;
+    const counter = this.#attempt?.counter;
+    const hasNewRaise =
+      counter && status.raise_count > (counter.bootId === bootId ? counter.raiseCount : 0);
     this.#status = status;
     this.raiseCounter = { bootId, raiseCount: status.raise_count };
     if (this.isRaised || hasNewRaise) this.#attempt = undefined;
+    if (this.#attempt && timeMs >= this.#attempt.timeMs)
+      this.#attempt.counter ??= this.raiseCounter;
     if (
       this.isRaised ||
       !status.is_emergency_acknowledged ||
@@ -85,8 +99,10 @@ export class OwnRequest {
       this.#echoedClear = undefined;
     }
     if (this.isRaised) {
-      // The entry keeps the previous request's version until the raise is acknowledged.
-      const hasTime = ["none", "no_neighbors", "no_report"].includes(status.visibility_fault);
+      // Until its echo under a verified clock, the entry can have a provisional or earlier version.
+      const hasTime =
+        status.emergency_delivery === "echoed" &&
+        ["none", "no_report"].includes(status.visibility_fault);
       this.#raise = { bootId, version: Math.max(this.#raise?.version ?? 0, version), hasTime };
       this.#isEchoExpected = true;
       return;

@@ -1,5 +1,6 @@
 import { createElement, setText, updateChildren } from "../common/dom.js";
-import { STATUS_LABELS, formatDuration, formatRadius } from "../common/format.js";
+import { formatAge } from "../common/entry_marker.js";
+import { STATUS_LABELS, formatRadius } from "../common/format.js";
 import { formatAssignment } from "../common/roster.js";
 import { createSymbol, getStatusSymbol } from "../common/symbols.js";
 
@@ -68,8 +69,9 @@ class PersonRow {
     this.button.dataset.status = entry.status;
     this.button.ariaCurrent = String(isSelected);
     const label = entry.isPositionWithheld ? "Catching up" : STATUS_LABELS[entry.status];
-    setText(this.#status, entry.position ? `${label} ${formatDuration(entry.ageS)}` : label);
-    setText(this.#radius, entry.position ? `± ${formatRadius(entry.radiusM)}` : "no position");
+    setText(this.#status, entry.position ? `${label} ${formatAge(entry)}` : label);
+    const radius = `${entry.isLowerBound ? "≥" : "±"} ${formatRadius(entry.radiusM)}`;
+    setText(this.#radius, entry.position ? radius : "no position");
   }
 }
 

@@ -46,8 +46,9 @@ function isNewerReport(next, held) {
  * @param {import("./api.js").Incident} incident
  * @param {KnownEntry} reported
  * @param {number} elapsedMs
+ * @param {boolean} isLowerBound More than `elapsedMs` may have passed.
  */
-function extrapolateEntry(incident, reported, elapsedMs) {
+function extrapolateEntry(incident, reported, elapsedMs, isLowerBound) {
   const reportedAgeMs = Math.round(reported.age_s * 1000);
   const ageMs = reportedAgeMs + Math.ceil(elapsedMs);
   // The reach is rounded up, so a difference of two values can be up to 1 cm short.
@@ -55,13 +56,15 @@ function extrapolateEntry(incident, reported, elapsedMs) {
     getReachCm(incident.motion, reported.motion, ageMs) -
     getReachCm(incident.motion, reported.motion, reportedAgeMs) +
     1;
-  const hasExpired = reported.status === "live" && ageMs >= incident.stale_age_s * 1000;
+  const hasExpired =
+    reported.status === "live" && (isLowerBound || ageMs >= incident.stale_age_s * 1000);
   const point = (hasExpired && reported.confirmed) || reported;
   return {
     position: { eastM: point.east_m, northM: point.north_m },
     coordinates: point,
     status: hasExpired ? /** @type {const} */ ("stale") : reported.status,
     ageS: ageMs / 1000,
+    isLowerBound,
     radiusM: reported.radius_m + growthCm / 100,
   };
 }
@@ -104,9 +107,10 @@ export class ViewStore {
   /**
    * Returns all entries, in radio order, as they stand at `timeMs`.
    * @param {number} timeMs
+   * @param {number} gapEndMs The time since an earlier request is unknown.
    * @returns {MapEntry[]}
    */
-  getEntries(timeMs) {
+  getEntries(timeMs, gapEndMs) {
     return this.#records.map(({ raise, known, isPositionWithheld }, radio) => {
       const hasEmergency = raise !== undefined;
       const person = this.#incident.roster[radio];
@@ -126,7 +130,12 @@ export class ViewStore {
         person,
         hasEmergency,
         isAboard: reported.motion.aboard,
-        ...extrapolateEntry(this.#incident, reported, timeMs - requestTimeMs),
+        ...extrapolateEntry(
+          this.#incident,
+          reported,
+          timeMs - requestTimeMs,
+          requestTimeMs < gapEndMs,
+        ),
       };
     });
   }

@@ -37,7 +37,9 @@ VisibilityFault find_visibility_fault(const RadioState& state, const Observation
       state.table[state.context.get_own_id()].track.confirmed_time_s;
   const bool is_report_live =
       report_time_s != no_time && time_us / 1000 - report_time_s * 1000LL < stale_age_ms;
-  return is_report_live ? VisibilityFault::none : VisibilityFault::no_report;
+  // The own track also has the reports that missed their slot or lacked airtime.
+  const bool has_sent_report = state.link.has_sent_report_since(now_us - neighbor_timeout_us);
+  return is_report_live && has_sent_report ? VisibilityFault::none : VisibilityFault::no_report;
 }
 
 }  // namespace ridgeline::core
