@@ -11,7 +11,10 @@ Another model showed that this orphans an active alert at an upgrade or a change
 repeats it without end. A clear therefore also cancels the uids of earlier releases.
 
 Bits from the origin and the radio count alone still collided for two meshes with one scenario. They now include the key again,
-and the sender stores its prefix, so a change of the key keeps the uids if `cot-alerts.json` is kept. Without that file, a new
+and the sender stores its prefix, so that it can move its alerts to the uids of a new key. Without that file, a new
 key and another incident are the same input. The sender then assumes another incident: an orphaned alert is visible, and a
 wrong cancellation is not. Tests: `test_incidents_that_differ_only_in_key_have_distinct_uids` and
 `test_alert_outlasts_a_change_of_the_key`.
+
+Keeping the old prefix was tried first. A tester showed that a replacement sender then had other uids, and that a raise under a
+time that was ahead outranked every clear under the new key. `AfterAChangeOfTheKeyAnAlertMovesToTheNewUidAndAnyClearCancelsIt` covers both.

@@ -9,5 +9,6 @@
 The second alert remained. The sender now stores the point of each alert, and after a restart repeats the alert there under
 its own uid (`test_restart_adds_no_second_alert`).
 
-**Still open** (`ExpectedFailureCotTest`) if that file is lost or restored. The sender then cannot know whether a client has the
+**Still open** (`ExpectedFailureCotTest`) if that file is lost, restored or over a minute old. Trusting an older one
+moved an alert back by 393 m for a tester, after another sender had run in between. The sender then cannot know whether a client has the
 first alert, so omitting the placeholder could hide an emergency. Using the first alert's uid would move it back.

@@ -26,6 +26,11 @@ constexpr std::string_view placeholder_alert_suffix = "-unlocated-9-1-1";
 constexpr std::size_t cancellation_cycle_view_count = 60;
 /// The time within which a flag reaches a connected radio.
 constexpr LocalTimeUs flag_delivery_timeout_us = 120 * microseconds_per_second;
+/// Clients may hold newer events than an older record: from another sender, or after a failed
+/// write.
+constexpr std::int64_t max_record_age_s = 60;
+/// Limits the writes for an alert that does not move.
+constexpr std::int64_t record_time_step_s = 10;
 /// TAK Server would repeat the first event with ATAK's usual "911 Alert", and ignore its updates.
 constexpr std::string_view emergency_type = "911";
 
@@ -131,17 +136,27 @@ std::string encode_alert(const Subject& subject, std::string_view uid_suffix, bo
   return serialize_xml(document, pugi::format_raw);
 }
 
-/// Clients can hold alerts with the uids of earlier releases from before an upgrade of the sender.
-void cancel_legacy_uids(Subject subject, std::uint32_t validity_ms,
+/// Clients can hold alerts from before an upgrade of the sender, or a change of the key.
+void cancel_legacy_uids(Subject subject, std::set<std::string> prefixes, std::uint32_t validity_ms,
                         std::vector<std::string>& events) {
-  const std::string keyless_prefix = format_uid_prefix(subject.incident, {});
-  for (const std::string_view prefix :
-       std::array<std::string_view, 2>{unqualified_uid_prefix, keyless_prefix}) {
+  prefixes.emplace(unqualified_uid_prefix);
+  prefixes.insert(format_uid_prefix(subject.incident, {}));
+  for (const std::string& prefix : prefixes) {
     subject.uid_prefix = prefix;
     for (const std::string_view uid_suffix : {located_alert_suffix, placeholder_alert_suffix}) {
       events.push_back(encode_alert(subject, uid_suffix, false, validity_ms));
     }
   }
+}
+
+/// True if `record` is a raise that the radio has lost, so that `entry` has an older request or
+/// none.
+bool is_lost_raise(const CotAlertRecord& record, const MapEntry& entry) {
+  return record.state == CotAlertRecord::State::raised && entry.flag_version < record.flag_version;
+}
+
+bool is_recent(const CotAlertRecord& record, std::int64_t now_unix_s) {
+  return record.time_unix_s <= now_unix_s && record.time_unix_s >= now_unix_s - max_record_age_s;
 }
 
 /// Returns the origin if the radio holds no position of `radio_id`.
@@ -195,21 +210,54 @@ bool CotEncoder::has_unrecorded_clear(std::size_t radio_id, const MapEntry& entr
   return entry.flag_version > (record != nullptr ? record->flag_version : 0);
 }
 
-std::optional<Position> CotEncoder::merge_with_history(std::size_t radio_id, MapEntry& entry) {
+std::optional<Position> CotEncoder::merge_with_history(std::size_t radio_id, MapEntry& entry,
+                                                       std::int64_t now_unix_s) {
   CotAlertRecord* raise = find_record(radio_id, CotAlertRecord::State::raised);
   if (raise == nullptr) {
     return std::nullopt;
   }
-  entry.has_emergency = entry.has_emergency || entry.flag_version < raise->flag_version;
+  entry.has_emergency = entry.has_emergency || is_lost_raise(*raise, entry);
   if (!entry.has_emergency) {
     *raise = {CotAlertRecord::State::cancelled, entry.flag_version};
   } else if (entry.status != EntryStatus::unknown) {
     raise->position = entry.estimate;
+  } else if (!raise->position || !is_recent(*raise, now_unix_s)) {
+    raise->position.reset();
+    return std::nullopt;
   }
+  raise->time_unix_s = now_unix_s - now_unix_s % record_time_step_s;
   return raise->position;
 }
 
+std::vector<bool> CotEncoder::list_flags(const ViewSnapshot& view) const {
+  std::vector<bool> flags;
+  for (const MapEntry& entry : view.entries) {
+    const auto record = history_.alerts.find(flags.size());
+    flags.push_back(entry.has_emergency ||
+                    (record != history_.alerts.end() && is_lost_raise(record->second, entry)));
+  }
+  return flags;
+}
+
+void CotEncoder::resume_history(const ViewSnapshot& view) {
+  const std::int64_t now_unix_s = view.host_unix_time_us / microseconds_per_second;
+  for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
+    const CotAlertRecord* clear = find_record(radio_id, CotAlertRecord::State::cancelled);
+    if (clear != nullptr && is_recent(*clear, now_unix_s)) {
+      alert_states_.at(radio_id).located = AlertState::raised;
+    }
+    // An earlier release may have sent a stored raise that has no record.
+    if (const MapEntry& entry = view.entries[radio_id]; entry.has_emergency) {
+      history_.alerts.try_emplace(
+          radio_id, CotAlertRecord{.flag_version = entry.flag_version, .has_earlier_uid = true});
+    }
+  }
+}
+
 void CotEncoder::observe_view(const ViewSnapshot& view) {
+  if (!std::exchange(has_observed_view_, true)) {
+    resume_history(view);
+  }
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     const MapEntry& entry = view.entries[radio_id];
     CotAlertRecord* raise = find_record(radio_id, CotAlertRecord::State::raised);
@@ -241,7 +289,8 @@ std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
   std::vector<std::string> precautionary_cancellations;
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     MapEntry entry = view.entries[radio_id];
-    const std::optional<Position> alert_position = merge_with_history(radio_id, entry);
+    const std::optional<Position> alert_position =
+        merge_with_history(radio_id, entry, view.host_unix_time_us / microseconds_per_second);
     Subject subject{incident_, radio_id, entry, view.host_unix_time_us / 1000, history_.uid_prefix};
     subject.placeholder_position = alert_position.value_or(get_withheld_position(view, radio_id));
     const bool has_position = entry.status != EntryStatus::unknown;
@@ -257,6 +306,7 @@ std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
     };
     auto& [located_state, placeholder_state, are_legacy_uids_cancelled] =
         alert_states_.at(radio_id);
+    bool are_legacy_uids_obsolete = false;
     if (!entry.has_emergency) {
       // An absent flag is no evidence of a clear, and after a boot a clear may precede an active
       // raise.
@@ -264,16 +314,20 @@ std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
           (are_flags_current && has_unrecorded_clear(radio_id, entry))) {
         cancel_alert(located_state, located_alert_suffix);
         cancel_alert(placeholder_state, placeholder_alert_suffix);
-        if (!std::exchange(are_legacy_uids_cancelled, true) || is_repetition_due) {
-          cancel_legacy_uids(subject, validity_ms_, precautionary_cancellations);
-        }
+        are_legacy_uids_obsolete = true;
       }
     } else if (alert_position) {
       alerts.push_back(encode_alert(subject, located_alert_suffix, true, validity_ms_));
       cancel_alert(placeholder_state, placeholder_alert_suffix);
+      are_legacy_uids_obsolete = history_.alerts.at(radio_id).has_earlier_uid;
     } else {
       alerts.push_back(encode_alert(subject, placeholder_alert_suffix, true, validity_ms_));
       placeholder_state = AlertState::raised;
+    }
+    if (are_legacy_uids_obsolete &&
+        (!std::exchange(are_legacy_uids_cancelled, true) || is_repetition_due)) {
+      cancel_legacy_uids(subject, history_.earlier_uid_prefixes, validity_ms_,
+                         precautionary_cancellations);
     }
     if (has_position) {
       positions.push_back(encode_position(subject, validity_ms_));

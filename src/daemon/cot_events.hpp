@@ -29,6 +29,8 @@ class CotEncoder {
   /// Returns the first event of a TCP connection. It holds no roster text, so it fits in the 1 KiB
   /// that FreeTAKServer reads to identify a client.
   [[nodiscard]] std::string encode_ping(const ViewSnapshot& view) const;
+  /// Returns the flags that the events of `view` would state, by radio.
+  [[nodiscard]] std::vector<bool> list_flags(const ViewSnapshot& view) const;
   [[nodiscard]] const CotHistory& get_history() const { return history_; }
 
  private:
@@ -45,7 +47,10 @@ class CotEncoder {
   CotAlertRecord* find_record(std::size_t radio_id, CotAlertRecord::State state);
   /// Records an observed `entry` as sent, and raises its flag if the radio has lost the recorded
   /// raise. Returns the point of its located alert, if it has one.
-  std::optional<Position> merge_with_history(std::size_t radio_id, MapEntry& entry);
+  std::optional<Position> merge_with_history(std::size_t radio_id, MapEntry& entry,
+                                             std::int64_t now_unix_s);
+  /// Continues the events of the last boot, at the first view.
+  void resume_history(const ViewSnapshot& view);
   /// True if `entry` holds a clear that may follow an alert which `history_` lacks.
   bool has_unrecorded_clear(std::size_t radio_id, const MapEntry& entry);
 
@@ -54,6 +59,7 @@ class CotEncoder {
   CotHistory history_;
   /// Indexed by radio.
   std::vector<SubjectAlertStates> alert_states_;
+  bool has_observed_view_ = false;
   std::size_t view_count_ = 0;
   /// The uptime since which every view has had another radio as live.
   std::optional<LocalTimeUs> contact_start_us_;

@@ -45,8 +45,11 @@ std::string read_file_id(const std::filesystem::path& path) {
 Json format_alerts(const CotHistory& history) {
   Json alerts = Json::array();
   for (const auto& [radio_id, record] : history.alerts) {
-    Json& alert = alerts.emplace_back(
-        Json{{"radio", radio_id}, {"state", record.state}, {"flag_version", record.flag_version}});
+    Json& alert = alerts.emplace_back(Json{{"radio", radio_id},
+                                           {"state", record.state},
+                                           {"flag_version", record.flag_version},
+                                           {"time_unix_s", record.time_unix_s},
+                                           {"has_earlier_uid", record.has_earlier_uid}});
     if (record.position) {
       alert["east_cm"] = record.position->east_cm;
       alert["north_cm"] = record.position->north_cm;
@@ -57,7 +60,8 @@ Json format_alerts(const CotHistory& history) {
 
 /// If `is_copy`, the clients may have received events after those of `alert`.
 CotAlertRecord parse_alert(const Json& alert, bool is_copy) {
-  CotAlertRecord record{alert.at("state"), alert.at("flag_version")};
+  CotAlertRecord record{alert.at("state"), alert.at("flag_version"), alert.at("time_unix_s"),
+                        std::nullopt, alert.at("has_earlier_uid")};
   if (is_copy && record.state == CotAlertRecord::State::cancelled) {
     record.state = CotAlertRecord::State::superseded;
   }
@@ -82,23 +86,38 @@ void replace_file(const std::filesystem::path& path, Json document) {
 
 }  // namespace
 
+void CotHistory::set_uid_prefix(const std::string& prefix) {
+  if (prefix == uid_prefix) {
+    return;
+  }
+  earlier_uid_prefixes.insert(std::exchange(uid_prefix, prefix));
+  earlier_uid_prefixes.erase(prefix);
+  std::erase_if(alerts, [](const auto& alert) {
+    return alert.second.state != CotAlertRecord::State::raised;
+  });
+  for (auto& [radio_id, record] : alerts) {
+    record.flag_version = 1;
+    record.has_earlier_uid = true;
+  }
+}
+
 CotHistoryStore::CotHistoryStore(const std::filesystem::path& directory, std::string incident_id)
     : path_(directory / file_name), incident_id_(std::move(incident_id)) {}
 
 std::optional<CotHistory> CotHistoryStore::load() const {
-  Json version;
+  int version = 0;
   try {
     if (!std::filesystem::exists(path_)) {
       return std::nullopt;
     }
     const Json document = Json::parse(std::ifstream(path_));
     version = document.at("version");
-    if (version == format_version) {
+    if (version <= format_version) {
       if (document.at("incident") != incident_id_) {
         return std::nullopt;
       }
       const bool is_copy = document.at("file_id") != read_file_id(path_);
-      CotHistory history{document.at("uid_prefix")};
+      CotHistory history{document.at("uid_prefix"), document.at("earlier_uid_prefixes")};
       for (const Json& alert : document.at("alerts")) {
         history.alerts[alert.at("radio")] = parse_alert(alert, is_copy);
       }
@@ -110,7 +129,7 @@ std::optional<CotHistory> CotHistoryStore::load() const {
     return std::nullopt;
   }
   throw InputError(fmt::format("{}: has version={}, but this release reads only version={}",
-                               path_.string(), version.dump(), format_version));
+                               path_.string(), version, format_version));
 }
 
 void CotHistoryStore::save(const CotHistory& history) {
@@ -133,6 +152,7 @@ void CotHistoryStore::save(const CotHistory& history) {
     const Json document{{"version", format_version},
                         {"incident", incident_id_},
                         {"uid_prefix", history.uid_prefix},
+                        {"earlier_uid_prefixes", history.earlier_uid_prefixes},
                         {"alerts", format_alerts(history)}};
     write_result_ = start_detached_task([path = path_, document] { replace_file(path, document); });
   }

@@ -5,6 +5,7 @@
 #include <future>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "protocol/types.hpp"
@@ -19,14 +20,22 @@ struct CotAlertRecord {
   State state = State::raised;
   /// The `MapEntry::flag_version` of the raise or the clear.
   std::uint64_t flag_version = 0;
-  /// The point of the last located alert, if that is known to be the one in the clients.
+  /// The wall clock, rounded down to 10 s, at the last located alert or the first cancellation.
+  std::int64_t time_unix_s = 0;
+  /// The point of that alert.
   std::optional<Position> position = std::nullopt;
+  /// Clients may also hold this alert under a uid from before an upgrade or a change of the key.
+  bool has_earlier_uid = false;
   friend bool operator==(const CotAlertRecord&, const CotAlertRecord&) = default;
 };
 
 /// What a Cursor on Target sender has told its clients, also in earlier boots.
 struct CotHistory {
+  /// Adopts the prefix of the current key. Flag versions under another key order no later request.
+  void set_uid_prefix(const std::string& prefix);
+
   std::string uid_prefix;
+  std::set<std::string> earlier_uid_prefixes{};
   /// By subject.
   std::map<std::size_t, CotAlertRecord> alerts{};
   friend bool operator==(const CotHistory&, const CotHistory&) = default;

@@ -30,11 +30,10 @@ std::uint32_t get_validity_ms(std::chrono::milliseconds period) {
   return static_cast<std::uint32_t>(period.count() * 2 + 1000);
 }
 
-std::vector<bool> list_flags(const ViewSnapshot& view) {
-  std::vector<bool> flags(view.entries.size());
-  std::transform(view.entries.begin(), view.entries.end(), flags.begin(),
-                 [](const MapEntry& entry) { return entry.has_emergency; });
-  return flags;
+CotHistory load_history(const CotHistoryStore& store, const std::string& uid_prefix) {
+  CotHistory history = store.load().value_or(CotHistory{uid_prefix});
+  history.set_uid_prefix(uid_prefix);
+  return history;
 }
 
 }  // namespace
@@ -56,8 +55,10 @@ CotSender::CotSender(const CotOptions& options, const IncidentInfo& incident,
       radio_(radio),
       history_store_(state_directory, format_incident_id(incident)),
       encoder_(incident, get_validity_ms(period_),
-               history_store_.load().value_or(CotHistory{format_uid_prefix(incident, key)})),
-      written_flags_(incident.roster.size()) {
+               load_history(history_store_, format_uid_prefix(incident, key))),
+      // A view without flags gives the raises of the history.
+      written_flags_(
+          encoder_.list_flags({.entries = std::vector<MapEntry>(incident.roster.size())})) {
   schedule_period({});
   thread_ = std::thread([this] { io_context_.run(); });
 }
@@ -65,7 +66,7 @@ CotSender::CotSender(const CotOptions& options, const IncidentInfo& incident,
 CotSender::~CotSender() {
   io_context_.stop();
   thread_.join();
-  if (list_flags(radio_.get_view()) != written_flags_) {
+  if (encoder_.list_flags(radio_.get_view()) != written_flags_) {
     schedule_period({});
     io_context_.restart();
     io_context_.run_for(last_view_timeout);
@@ -161,7 +162,7 @@ void CotSender::open_socket() {
 void CotSender::send_datagrams() {
   pacing_timer_.cancel();
   const ViewSnapshot view = radio_.get_view();
-  written_flags_ = list_flags(view);
+  written_flags_ = encoder_.list_flags(view);
   datagrams_ = encoder_.encode_view(view);
   send_burst(0);
 }
@@ -197,7 +198,7 @@ void CotSender::send_burst(std::size_t event_index) {
 void CotSender::send_to_stream() {
   const ViewSnapshot view = radio_.get_view();
   encoder_.observe_view(view);
-  const bool have_flags_changed = list_flags(view) != written_flags_;
+  const bool have_flags_changed = encoder_.list_flags(view) != written_flags_;
   // Views must accumulate neither in the kernel's send queue nor in the server's receive buffer.
   if (stream_->is_output_acknowledged() && !stream_->is_pong_pending() && !stream_->is_draining()) {
     if (!stream_->can_drain() || !stream_->detect_backlog()) {
@@ -237,9 +238,9 @@ void CotSender::send_to_stream() {
 }
 
 void CotSender::write_view(const ViewSnapshot& view) {
-  const bool have_flags_changed = list_flags(view) != written_flags_;
+  const bool have_flags_changed = encoder_.list_flags(view) != written_flags_;
   busy_period_count_ = 0;
-  written_flags_ = list_flags(view);
+  written_flags_ = encoder_.list_flags(view);
   has_unconfirmed_flags_ =
       have_flags_changed || (has_unconfirmed_flags_ && !stream_->is_output_read());
   replacement_count_ = have_flags_changed ? 0 : replacement_count_;

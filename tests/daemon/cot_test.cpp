@@ -234,7 +234,9 @@ class CotRestartTest : public CotAlertTest {
   /// Boots a sender, and sends two views that are 120 s apart.
   void run_sender() {
     CotHistoryStore store(directory.get_path(), "incident");
-    CotEncoder sender(incident, 11'000, store.load().value_or(CotHistory{uid_prefix}));
+    CotHistory history = store.load().value_or(CotHistory{key_prefix});
+    history.set_uid_prefix(key_prefix);
+    CotEncoder sender(incident, 11'000, history);
     send_view(sender);
     view.uptime_us += 120 * microseconds_per_second;
     send_view(sender);
@@ -246,6 +248,7 @@ class CotRestartTest : public CotAlertTest {
   void save_backup() const { std::filesystem::copy_file(path, backup_path); }
   void restore_backup() const { std::filesystem::rename(backup_path, path); }
 
+  std::string key_prefix = uid_prefix;
   TemporaryDirectory directory;
   const std::filesystem::path path = directory.get_path() / CotHistoryStore::file_name;
   const std::filesystem::path backup_path = directory.get_path() / "backup";
@@ -274,8 +277,44 @@ TEST_F(CotRestartTest, ACancellationIsRepeatedAfterARestart) {
     run_sender();
   }
   alert_latitudes = {located_alert};
+  view.entries[3].status = EntryStatus::stale;
   run_sender();
   EXPECT_THAT(alert_latitudes, IsEmpty());
+}
+
+TEST_F(CotRestartTest, AnOldRecordNeitherMovesNorCancelsTheAlertOfAnotherSender) {
+  view.entries[2].estimate = {};
+  view.entries[2].status = EntryStatus::live;
+  view.entries[3].status = view.entries[0].status = EntryStatus::stale;
+  for (const std::uint64_t version : {1U, 2U}) {
+    set_flag(version);
+    run_sender();
+    alert_latitudes = {located_alert};
+    view.host_unix_time_us += 61 * microseconds_per_second;
+    view.entries[2].status = EntryStatus::unknown;
+    run_sender();
+    EXPECT_THAT(alert_latitudes, testing::Contains(located_alert)) << "version=" << version;
+  }
+}
+
+TEST_F(CotRestartTest, AfterAChangeOfTheKeyAnAlertMovesToTheNewUidAndAnyClearCancelsIt) {
+  key_prefix = "ridgeline.ffffffff";
+  set_flag(1001);
+  run_sender();
+  key_prefix = uid_prefix;
+  set_flag(0);
+  run_sender();
+  EXPECT_THAT(alert_latitudes, ElementsAre(located_alert));
+  set_flag(2);
+  run_sender();
+  EXPECT_THAT(alert_latitudes, IsEmpty());
+}
+
+TEST_F(CotRestartTest, AfterAnUpgradeAnAlertReplacesThatOfTheEarlierRelease) {
+  alert_latitudes = {{"ridgeline.01a39bf7-1818223200-2-9-1-1", ""}};
+  set_flag(1);
+  run_sender();
+  EXPECT_THAT(alert_latitudes, ElementsAre(located_alert));
 }
 
 TEST_F(CotRestartTest, ARestoredCancellationIsNotRepeated) {
@@ -324,7 +363,8 @@ TEST_F(CotRestartTest, OnlyAFileOfALaterVersionPreventsTheStart) {
   run_sender();
   EXPECT_FALSE(CotHistoryStore(directory.get_path(), "another incident").load());
   const CotHistoryStore store(directory.get_path(), "incident");
-  for (const char* text : {"", "[]", R"({"version": 1, "incident": "incident"})"}) {
+  for (const char* text : {"", "[]", R"({"version": 0})", R"({"version": null})",
+                           R"({"version": 1, "incident": "incident"})"}) {
     directory.write_file(CotHistoryStore::file_name, text);
     EXPECT_FALSE(store.load()) << text;
   }
@@ -394,6 +434,27 @@ TEST_F(CotSenderTest, SendsOneDatagramPerEventAcrossBursts) {
     EXPECT_EQ(select_value(event, "event/@uid"),
               "ridgeline.29ae69ef-1818223200-" + std::to_string(radio_id));
   }
+}
+
+TEST_F(CotSenderTest, SendsTheClearOfARecordedRaiseBeforeItsExit) {
+  CotHistoryStore store(directory.get_path(), format_incident_id(incident));
+  ASSERT_TRUE(wait_until([&] {
+    store.flush({format_uid_prefix(incident, {1}), {}, {{2, {.flag_version = 1}}}});
+    return store.load().has_value();
+  }));
+  radio.view.entries[2].flag_version = 2;
+  asio::ip::tcp::acceptor acceptor(io_context, {loopback, 0});
+  asio::ip::tcp::socket stream(io_context);
+  std::string text;
+  {
+    const CotSender sender =
+        start_sender(true, acceptor.local_endpoint().port(), std::chrono::seconds(30), radio);
+    acceptor.accept(stream);
+    asio::read_until(stream, asio::dynamic_buffer(text), "</event>");
+  }
+  asio::error_code error;
+  asio::read(stream, asio::dynamic_buffer(text), error);
+  EXPECT_THAT(text, HasSubstr("b-a-o-can"));
 }
 
 TEST_F(CotSenderTest, ReconnectsAndStartsEachConnectionWithAWholeEvent) {
