@@ -10,3 +10,6 @@
 - **Test:** `test_second_raise_without_gnss_counts_as_delivered`, `ViewCodec.KeepsTheFlagVersion`, and the fixtures in
   `tests/compatibility`.
 - **Cost:** Earlier releases refuse the new records. Each polled entry has 8 more bytes.
+- **Follow-up:** Another model found that an upgraded host rejoined hosts of the earlier release, which then could not score
+  its records. The record version is now part of the keys between hosts, so all must be upgraded to continue a run
+  (`HostsOfAnotherRecordVersionDeriveOtherKeys`).

@@ -9,3 +9,5 @@
   A step while the person stands still is not recognized, and loses only points at that place.
 - **Test:** `ImportTimes.KeepsEveryPointAcrossABackwardStepOfTheClock`.
 - **Cost:** None.
+- **Follow-up:** Another model found that the first fix shifted correct times if the clock later recovered. A forward step of
+  equal size now limits the shift to the points between the two (`KeepsTheTimesAroundATemporaryClockError`).

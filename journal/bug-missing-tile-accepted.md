@@ -12,4 +12,5 @@
   between 8-bit tiles, which have no unused value. The same held for `gdalwarp -of VRT`, and an inner gap overwrote other tiles.
   The reader now opens a copy of each VRT in memory, with floating-point cells and NaN for gaps
   (`AGapOfANestedMosaicHasNoData` and the three tests after it).
-- **Cost:** A mosaic's external overviews (`.vrt.ovr`) are not used, and scaled integer cells are no longer rounded.
+- **Cost:** A mosaic's external overviews (`.vrt.ovr`) are not used, and scaled integer cells are no longer rounded. A source
+  with `resampling="average"` is weighted by area, because GDAL's other average blends in no-data values.

@@ -32,7 +32,7 @@ struct Deployment {
   }
   [[nodiscard]] HostIndex get_host_of(RadioId radio) const { return radio % get_host_count(); }
   [[nodiscard]] std::vector<RadioId> list_radios(HostIndex host, std::size_t radio_count) const;
-  /// Returns a key derivation label that differs between scenarios and protocols.
+  /// Returns a key derivation label that differs between scenarios, protocols and record versions.
   [[nodiscard]] std::string get_label(std::string_view purpose) const;
 };
 

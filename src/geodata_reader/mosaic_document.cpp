@@ -71,10 +71,6 @@ void mark_band_gaps(CPLXMLNode* band, const std::string& gap_value) {
     CPLSetXMLValue(band, "NoDataValue", gap_value.c_str());
   }
   for (CPLXMLNode* source : list_children(band, "SimpleSource")) {
-    // Such a source already skips NaN, and a `ComplexSource` would weight the cells differently.
-    if (STARTS_WITH_CI(CPLGetXMLValue(source, "resampling", ""), "aver")) {
-      continue;
-    }
     CPLFree(source->pszValue);
     source->pszValue = CPLStrdup("ComplexSource");
   }

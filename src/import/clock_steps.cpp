@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <span>
 
 namespace ridgeline {
@@ -61,14 +62,44 @@ double find_step_s(const Run& earlier, const Run& later) {
                  : 0;
 }
 
+/// Returns the index of a point that follows a forward step of about `step_s`, or 0.
+std::size_t find_forward_step(const Run& run, double step_s) {
+  const double interval_s = get_median_interval_s(run);
+  for (std::size_t index = 1; index < run.size(); ++index) {
+    const double excess_s = get_time_s(run[index]) - get_time_s(run[index - 1]) - interval_s;
+    if (std::abs(excess_s - step_s) <= std::min(2 * interval_s + step_s / 100, step_s / 2)) {
+      return index;
+    }
+  }
+  return 0;
+}
+
+void shift_points(std::span<RecordedPoint* const> points, double offset_s) {
+  for (RecordedPoint* point : points) {
+    point->time_s = get_time_s(point) + offset_s;
+  }
+}
+
+/// If a forward step cancels the backward one between the runs, only the points between the two
+/// steps have wrong times. Corrects those, and returns whether there are any.
+bool correct_temporary_error(const Run& earlier, const Run& later, double step_s) {
+  if (const std::size_t index = find_forward_step(later, step_s)) {
+    shift_points(std::span(later).first(index), step_s);
+    return true;
+  }
+  const std::size_t index = find_forward_step(earlier, step_s);
+  if (index != 0) {
+    shift_points(std::span(earlier).subspan(index), -step_s);
+  }
+  return index != 0;
+}
+
 /// `runs[index]` is `offsets_s[index]` behind the clock of the first.
 void shift_runs(std::span<const Run> runs, std::span<const double> offsets_s) {
   const double kept_offset_s =
       offsets_s[std::ranges::max_element(runs, {}, &Run::size) - runs.begin()];
   for (std::size_t index = 0; index < runs.size(); ++index) {
-    for (RecordedPoint* point : runs[index]) {
-      point->time_s = get_time_s(point) + (offsets_s[index] - kept_offset_s);
-    }
+    shift_points(runs[index], offsets_s[index] - kept_offset_s);
   }
 }
 
@@ -87,8 +118,12 @@ void remove_clock_steps(Recording& recording) {
   std::vector<double> offsets_s = {0};
   for (std::size_t index = 1; index < runs.size(); ++index) {
     const double step_s = find_step_s(runs[index - 1], runs[index]);
-    offsets_s.push_back(offsets_s.back() + step_s);
-    if (step_s > 0) {
+    offsets_s.push_back(offsets_s.back());
+    if (step_s > 0 && correct_temporary_error(runs[index - 1], runs[index], step_s)) {
+      recording.changes.push_back(
+          fmt::format("a temporary clock error of {:.0f} s is corrected", step_s));
+    } else if (step_s > 0) {
+      offsets_s.back() += step_s;
       recording.changes.push_back(fmt::format(
           "the clock steps back by {:.0f} s; the times of the shorter part are shifted", step_s));
     }

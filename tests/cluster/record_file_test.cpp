@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 #include <zlib.h>
 
+#include "cluster/deployment.hpp"
 #include "protocol/platform/byte_order.hpp"
 #include "scenario/input_error.hpp"
 #include "support/temporary_directory.hpp"
@@ -36,6 +37,11 @@ TEST(RecordFileTest, ReadsVersions2To6AndRefusesOthers) {
   }
   EXPECT_THROW(read_record_of_version(1), InputError);
   EXPECT_THROW(read_record_of_version(7), InputError);
+}
+
+TEST(RecordFileTest, HostsOfAnotherRecordVersionDeriveOtherKeys) {
+  EXPECT_NE(Deployment().get_label("records").find("version " + std::to_string(record_version)),
+            std::string::npos);
 }
 
 TEST(RecordFileTest, OldestVersionIgnoresEmptyFiles) {

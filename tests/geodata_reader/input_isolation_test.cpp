@@ -171,6 +171,20 @@ TEST_F(Mosaic, AGapBetweenByteTilesHasNoDataAndEveryByteIsValid) {
   EXPECT_THAT([&] { load_grid(); }, throws_input_error("where the grid has no data"));
 }
 
+TEST_F(Mosaic, AnAveragedTileDoesNotBlendItsNoDataValue) {
+  directory.write_file(
+      "tile.asc",
+      "ncols 2\nnrows 1\nxllcorner 0\nyllcorner 0\ncellsize 1\nnodata_value 0\n200 0\n");
+  place_radios({-6000, 6000}, {-6000, 6000});
+  grid_name = "grid.vrt";
+  directory.write_file(
+      grid_name,
+      format_mosaic("", "<SimpleSource resampling='average'>" + format_file_name("tile.asc") +
+                            "<SrcRect xOff='0' yOff='0' xSize='2' ySize='1'/><DstRect xOff='0' "
+                            "yOff='0' xSize='1' ySize='1'/></SimpleSource>"));
+  EXPECT_THAT(load_grid().elevations_m, testing::Each(200));
+}
+
 TEST_F(Mosaic, ValidatesAsciiTiles) {
   place_radios({-6000, 6000}, {-2000, 6000});
   grid_name = "grid.vrt";

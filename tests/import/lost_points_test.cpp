@@ -89,6 +89,19 @@ TEST(ImportTimes, KeepsEveryPointAcrossABackwardStepOfTheClock) {
   }
 }
 
+TEST(ImportTimes, KeepsTheTimesAroundATemporaryClockError) {
+  for (const int error_s : {-100, 100}) {
+    for (const int end_index : {330, 350, 380, 700}) {
+      std::string points;
+      for (int index = 0; index < 800; ++index) {
+        points += format_point(index, index + (index >= 300 && index < end_index ? error_s : 0));
+      }
+      EXPECT_THAT(import_points(points).summary, HasSubstr("over 799 s from 2027-08-14T00:00:00Z"))
+          << error_s << ' ' << end_index;
+    }
+  }
+}
+
 TEST(ImportTimes, TakesNoRepeatedUnsortedOrBrieflyMisdatedPartForAClockStep) {
   const auto format_misdated = [](int offset_s) {
     std::string points = format_walk(0, 400);
