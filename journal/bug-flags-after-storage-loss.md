@@ -19,17 +19,24 @@ The first version had three faults:
 
 **Tests.** `notice_reconciliation_test.cpp` has a case for each.
 
-**Cost.** 6 bytes in each notice of a subject that has made a provisional raise. If a subject loses its storage and makes requests before it
-learns of that raise, an observer that still holds the raise brings the flag back. 81be83c let that clear win, and so lost the raise of K2.
+**Cost.** 6 bytes in each notice of a subject that has made a provisional raise. Generation 255 lost raises, and
+[a time bound replaced it](bug-old-provisional-raise-returns.md).
 
 ## What is open
 
-| case | what the radios hold | the other history with the same state |
-|---|---|---|
-| K1: the only copy of a synced raise is destroyed | Nothing; the sender shows `none` | There was no request |
-| K3: a clear made without storage, time and neighbors, then a restart | A provisional clear, and a raise with a later time | The clear is a restored copy from before the raise |
-| K12: an isolated radio with old storage shows its old flag | A stored raise | The storage is current |
-| A raise follows several unsynced ones, and its subject dies | A provisional raise, and a clear of a higher generation | The clear was made in a later boot |
+`expected_flag_failure_test.cpp` shows each case. In each row, all radios have the same state in both histories, so no rule is right in both.
 
-The opposite choice loses an emergency in the second and third rows. In the last it would undo clears with intact storage; a list of ancestors in
-each notice could settle it, and was not tried. `expected_flag_failure_test.cpp` shows all four.
+| case | what the radios hold | the other history |
+|---|---|---|
+| K1: the only copy of a synced raise is destroyed | Nothing. The sender shows `none`, and has never shown `echoed` | There was no request |
+| K12: an isolated radio with restored storage shows its old flag | A stored raise, which is `pending` or `sent`, never `echoed` | No request followed the backup. Even a radio that detected the restore could not tell |
+| A raise and a clear with empty storage, no time and no neighbor, then a restart | A provisional clear, and a raise with a later time and another root | The clear is a restored copy from before a storage loss and the raise |
+| A raise returns from a holder that never had a time | A provisional raise without a bound, and a clear with another root | The raise followed the clear and a storage loss |
+| A clear under a shared time that was ahead, a storage loss, a raise | A raise, and a clear with a later time, on radios that know of no correction | The clear followed the raise |
+| Storage misses the provisional raises of two boots, and the subject dies after another | A provisional raise, and a clear whose series began at a higher generation | The clear was made two boots after the raise |
+
+The opposite choice loses an emergency in rows 2 to 4, and undoes clears with intact storage in the last two. Those two depend on the
+format: a lineage in every raise, and a list of all ancestors in every clear, would settle them. The first cost 58% more control bytes, and
+the second has no bound, while a flag frame has 32 bytes and no spare field. Neither was built.
+
+For K1, acknowledging only on an echo would remove the word but not the loss, and the contract lets a sync acknowledge.

@@ -70,12 +70,15 @@ RC_GTEST_PROP(CodecTest, NoticeCarriesItsLineage,
   Uplink uplink;
   uplink.notice = {
       draw_integer(1, max_notice_time_s), is_raised, sequence, lineage, root, is_provisional};
+  uplink.notice->latest_time_s =
+      is_provisional && is_raised ? draw_integer(0, max_verified_time_s) : 0;
   std::array<std::uint8_t, max_frame_payload_bytes> buffer{};
   PurposeBytes purpose_bytes{};
   const std::size_t size = encode_uplink(schedule, cycle, uplink, buffer, purpose_bytes);
   const Uplink decoded = decode_uplink(schedule, cycle, std::span(buffer).first(size)).value();
   RC_ASSERT(decoded == uplink);
   RC_ASSERT(decoded.notice.value().lineage == lineage);
+  RC_ASSERT(decoded.notice.value().latest_time_s == uplink.notice->latest_time_s);
 }
 
 RC_GTEST_PROP(CodecTest, DigestRoundTripsWheneverItIsReportedToFit, ()) {

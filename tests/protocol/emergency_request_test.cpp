@@ -70,6 +70,23 @@ TEST_F(EmergencyRequestTest, EchoAcknowledgesARequestWithoutStorage) {
   }
 }
 
+TEST_F(EmergencyRequestTest, ClearWithoutStorageAndTimeIsAcknowledgedOnlyByAnEcho) {
+  raise_flag_after_warm_up();
+  make_provisional_requests(Bytes{}, {false});
+  EXPECT_FALSE(mesh.get_status(subject).is_emergency_acknowledged);
+  restart_radio(subject, 1);
+  run_for(5);
+  EXPECT_FALSE(mesh.get_status(subject).is_emergency_acknowledged);
+  make_provisional_requests({}, {false});
+  EXPECT_FALSE(mesh.get_status(subject).is_emergency_acknowledged);
+  subject_radio.is_isolated = false;
+  request_flag_until_echoed(false);
+  EXPECT_TRUE(mesh.get_status(subject).is_emergency_acknowledged);
+  restart_radio(subject, 1);
+  run_for(45);
+  expect_stable_flag(false);
+}
+
 TEST_F(EmergencyRequestTest, SyncThatStartedBeforeARequestDoesNotAcknowledgeIt) {
   warm_up_mesh();
   subject_radio.is_isolated = true;

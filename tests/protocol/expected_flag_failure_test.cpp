@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/emergency_fixture.hpp"
+#include "protocol/harness/time_error.hpp"
 #include "protocol/wire/flag_frame.hpp"
 
 namespace ridgeline::harness {
@@ -23,10 +24,11 @@ TEST_F(ExpectedFailureFlagTest, SyncedRaiseSurvivesTheLossOfItsOnlyCopy) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 5), "count_maps_with_flag");
 }
 
-TEST_F(ExpectedFailureFlagTest, ClearMadeWithoutStorageTimeAndNeighborsSurvivesARestart) {
+TEST_F(ExpectedFailureFlagTest, RaiseAndClearWithoutStorageTimeAndNeighborsSurviveARestart) {
   raise_flag_after_warm_up();
   subject_radio.is_isolated = true;
   restart_radio(subject, 1, Bytes{});
+  mesh.set_emergency(subject, true);
   mesh.set_emergency(subject, false);
   run_for(2);
   ASSERT_TRUE(mesh.get_status(subject).is_emergency_acknowledged);
@@ -36,11 +38,52 @@ TEST_F(ExpectedFailureFlagTest, ClearMadeWithoutStorageTimeAndNeighborsSurvivesA
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
 }
 
-TEST(ExpectedFailureLineageTest, RaiseFromOutdatedStorageReplacesAClearOfAHigherGeneration) {
-  const core::Notice clear{1, false, 5, 7 * core::generation_count + 3, 9};
-  const core::Notice later_raise{1, true, 2, 8 * core::generation_count + 2, 9, true};
-  const bool is_raised = core::join_notices(clear, later_raise).is_raised;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_raised), "is_raised");
+TEST_F(ExpectedFailureFlagTest, ProvisionalRaiseReplacesAClearOfTwoBootsThatStorageMissed) {
+  start_mesh_without_gnss();
+  request_flags_until_echoed({true, false});
+  subject_radio.platform.is_sync_failing = true;
+  for (int boot_index = 0; boot_index < 2; ++boot_index) {
+    restart_radio(subject, 1);
+    run_for(60);
+    request_flags_until_echoed({true, false});
+  }
+  raise_flag_in_partition_and_crash(std::nullopt);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 5), "count_maps_with_flag");
+}
+
+TEST_F(ExpectedFailureFlagTest, ProvisionalRaiseHeldWithoutTimeYieldsToAClearAfterAStorageLoss) {
+  disable_gnss(neighbor);
+  mesh.run_until(warm_up_s);
+  clear_flag_unaware_of_provisional_raise();
+  mesh.get_radio(neighbor).is_isolated = false;
+  run_for(60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
+}
+
+TEST(ExpectedFailureFlagTimeTest, RaiseAfterAStorageLossReplacesAClearWhoseTimeWasAhead) {
+  TestMesh mesh(make_provisioning(3));
+  add_time_error(mesh, 0, 3600, 1000);
+  add_time_error(mesh, 1, 3600, 1000);
+  mesh.run_until(60);
+  mesh.crash_radio(2);
+  for (const bool is_raised : {true, false}) {
+    mesh.set_emergency(0, is_raised);
+    mesh.run_until(mesh.get_time_s() + 15);
+  }
+  mesh.crash_radio(0);
+  mesh.get_radio(1).is_isolated = true;
+  mesh.get_radio(0).filter_sample = {};
+  mesh.boot_radio(0, Bytes{});
+  mesh.boot_radio(2);
+  mesh.run_until(150);
+  mesh.set_emergency(0, true);
+  mesh.run_until(165);
+  ASSERT_EQ(mesh.get_status(0).emergency_delivery, EmergencyDelivery::echoed);
+  mesh.crash_radio(0);
+  mesh.get_radio(1).is_isolated = false;
+  mesh.run_until(285);
+  const bool has_emergency = mesh.get_entry(2, 0).has_emergency;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_emergency), "has_emergency");
 }
 
 TEST_F(ExpectedFailureFlagTest, IsolatedRadioWithOldStorageShowsNoClearedFlag) {
@@ -54,7 +97,7 @@ TEST_F(ExpectedFailureFlagTest, IsolatedRadioWithOldStorageShowsNoClearedFlag) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_emergency), "has_emergency");
 }
 
-TEST(ExpectedFailureMassFlagTest, SoleHolderPassesOn600FlagsWithin120Seconds) {
+TEST(ExpectedFailureMassFlagTest, SoleHolderPassesOn600RepeatedRaisesWithin120Seconds) {
   const Provisioning provisioning = make_provisioning(602);
   TestMesh mesh(provisioning);
   for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {

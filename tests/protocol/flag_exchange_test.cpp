@@ -233,14 +233,16 @@ TEST(FlagExchangeCrowdTest, FlagsOfAllRadiosLeaveMostOfTheChannelFree) {
 TEST(FlagFrameTest, OnlyAnUnchangedFrameOfTheSameIncidentOpens) {
   Provisioning provisioning = make_provisioning(max_radio_count);
   core::FlagFrameCodec codec(provisioning);
-  const FlagMessage message{FlagMessageKind::echo,
-                            max_radio_count - 1,
-                            {core::max_notice_time_s, true, 0xba98, 0xfedc'7654, 0xf321, true},
-                            core::challenge_count - 2,
-                            core::max_echo_time_s};
+  const FlagMessage message{
+      FlagMessageKind::echo,
+      max_radio_count - 1,
+      {core::max_notice_time_s, true, 0xba98, 0xfedc'7654, 0xf321, true, true},
+      core::challenge_count - 2,
+      core::max_verified_time_s};
   const core::FlagFrame frame = codec.seal_message(message, 0xf123'4567'89ab'cdef);
   EXPECT_EQ(codec.open_message(frame), message);
   EXPECT_EQ(codec.open_message(frame).value().notice.lineage, 0xfedc'7654);
+  EXPECT_TRUE(codec.open_message(frame).value().notice.is_first_raise);
   for (std::size_t bit = 0; bit < 8 * frame.size(); ++bit) {
     core::FlagFrame changed = frame;
     changed.at(bit / 8) ^= 1U << (bit % 8);
@@ -248,6 +250,17 @@ TEST(FlagFrameTest, OnlyAnUnchangedFrameOfTheSameIncidentOpens) {
   }
   ++provisioning.incident_start_unix_s;
   EXPECT_EQ(core::FlagFrameCodec(provisioning).open_message(frame), std::nullopt);
+}
+
+TEST(FlagFrameTest, FrameWithoutAVerifiedTimeCarriesTheBoundOfARaise) {
+  core::FlagFrameCodec codec(make_provisioning(6));
+  const FlagMessage message{
+      FlagMessageKind::echo,
+      5,
+      {core::max_notice_time_s, true, 0, 0x10101, 9, true, false, core::max_verified_time_s}};
+  const std::optional<FlagMessage> opened = codec.open_message(codec.seal_message(message, 1));
+  EXPECT_EQ(opened, message);
+  EXPECT_EQ(opened.value().notice.latest_time_s, core::max_verified_time_s);
 }
 
 TEST(FlagFrameTest, AuthenticFrameWithAValueOutOfRangeIsRefused) {

@@ -16,33 +16,12 @@ class NoticeReconciliationTest : public EmergencyTest, public testing::WithParam
  protected:
   NoticeReconciliationTest() { select_protocol(mesh, GetParam()); }
 
-  /// Separates `subject` and `neighbor` from the other radios.
-  void start_partition() {
-    mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
-      return (frame.sender >= neighbor) == (receiver >= neighbor);
-    };
-  }
-
   /// Makes `neighbor` the only link of `subject`.
   void connect_through_neighbor() {
     mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
       return std::max(frame.sender, receiver) != subject ||
              std::min(frame.sender, receiver) == neighbor;
     };
-  }
-
-  void request_flag_until_echoed(bool is_raised) {
-    mesh.set_emergency(subject, is_raised);
-    const double deadline_s = mesh.get_time_s() + 30;
-    while (mesh.get_status(subject).emergency_delivery != EmergencyDelivery::echoed) {
-      ASSERT_LT(mesh.get_time_s(), deadline_s);
-      run_for(0.1);
-    }
-  }
-
-  void restart_empty_without_gnss(RadioId radio) {
-    disable_gnss(radio);
-    restart_radio(radio, 0, Bytes{});
   }
 
   void restart_all_radios() {
@@ -220,6 +199,64 @@ TEST_P(NoticeReconciliationTest, RestoredProvisionalRaiseYieldsToAClearMadeAfter
   run_for(60);
   set_flag_and_expect_delivery(false, 45);
   restart_radio(subject, 1, old_storage);
+  expect_flag_on_no_map_for(100);
+}
+
+TEST_P(NoticeReconciliationTest, ProvisionalRaiseYieldsToAClearMadeAfterARadioHeldIt) {
+  warm_up_mesh();
+  clear_flag_unaware_of_provisional_raise();
+  // The bound must come from storage, and reach the others on air.
+  disable_gnss(neighbor);
+  restart_radio(neighbor, 1);
+  mesh.get_radio(neighbor).is_isolated = false;
+  mesh.run_until(mesh.get_time_s() + 60, [&] { ASSERT_LE(count_maps_with_flag(), 1); });
+  expect_flag_on_no_map_for(100);
+}
+
+TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesTheClearOfSeveralUnsyncedRaises) {
+  start_mesh_without_gnss();
+  request_flags_until_echoed({true, false});
+  restart_radio(subject, 1);
+  subject_radio.platform.is_sync_failing = true;
+  request_flags_until_echoed({true, false, true, false, true, false});
+  raise_flag_in_partition_and_crash(std::nullopt);
+  expect_flag_on_all_maps_for(100);
+}
+
+TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesAnOlderClearWhileSyncsFailOrHang) {
+  start_mesh_without_gnss();
+  for (const bool is_failing : {true, false}) {
+    request_flags_until_echoed({true, false});
+    subject_radio.platform.is_sync_failing = is_failing;
+    subject_radio.sync_duration_us = is_failing ? 5'000 : 1'000'000'000;
+    raise_flag_in_partition_and_crash(Bytes{});
+    EXPECT_EQ(count_maps_with_flag(), 5) << "is_failing=" << is_failing;
+    mesh.boot_radio(subject);
+    run_for(60);
+  }
+}
+
+TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesAClearFromBetweenTwoStorageLosses) {
+  start_mesh_without_gnss();
+  for (int boot_index = 0; boot_index < 2; ++boot_index) {
+    restart_radio(subject, 1, Bytes{});
+    request_flags_until_echoed({true, false});
+  }
+  raise_flag_in_partition_and_crash(Bytes{});
+  expect_flag_on_all_maps_for(100);
+}
+
+TEST_P(NoticeReconciliationTest, ProvisionalRaiseYieldsToTheClearOfALaterBootWithoutAnyTime) {
+  start_mesh_without_gnss();
+  request_flags_until_echoed({true, false, true});
+  mesh.get_radio(observer).is_isolated = true;
+  for (int boot_index = 0; boot_index < 3; ++boot_index) {
+    restart_radio(subject, 1);
+    request_flags_until_echoed({false, true, false});
+  }
+  mesh.crash_radio(subject);
+  mesh.get_radio(observer).is_isolated = false;
+  run_for(60);
   expect_flag_on_no_map_for(100);
 }
 

@@ -133,11 +133,16 @@ void FlagExchange::receive_own_message(const FlagMessage& message) {
 
 void FlagExchange::receive_other_message(LocalTimeUs now_us, const FlagMessage& message) {
   NoticeState& held = table_.get_notice(message.subject);
-  const bool is_outdated = held.notice.is_newer_than(message.notice);
-  if (table_.merge_notice(message.subject, message.notice) ||
-      (is_outdated && message.kind != FlagMessageKind::announcement)) {
-    held.handover_count = max_handover_count;
-    if (!link_.has_slots(now_us)) {
+  const Notice previous = held.notice;
+  const bool has_changed = table_.merge_notice(message.subject, message.notice);
+  if ((has_changed || message.kind != FlagMessageKind::announcement) &&
+      (table_.is_urgent_difference(previous, message.notice) || previous.time_s == 0)) {
+    const bool has_slots = link_.has_slots(now_us);
+    // Many handovers at the first fix would displace the reports.
+    if (has_slots || !table_.has_many_notices()) {
+      held.handover_count = max_handover_count;
+    }
+    if (!has_slots) {
       reconciler_.forward_notice(now_us, message.subject);
     }
   }
@@ -161,7 +166,8 @@ void FlagExchange::queue_echo(LocalTimeUs now_us, const FlagMessage& announcemen
     const auto radio_count = static_cast<float>(context_.provisioning.radio_count);
     const float share = std::log1p(context_.draw_share() * radio_count) / std::log1p(radio_count);
     echoes_.push_back({announcement.subject, announcement.challenge,
-                       now_us + min_delay_us + static_cast<LocalTimeUs>(share * echo_window_us)});
+                       now_us + min_delay_us + static_cast<LocalTimeUs>(share * echo_window_us),
+                       announcement.notice.get_version()});
   }
 }
 
@@ -190,9 +196,11 @@ std::optional<FlagMessage> FlagExchange::take_echo(LocalTimeUs now_us,
   if (echo == echoes_.end() || now_us < echo->due_us) {
     return std::nullopt;
   }
-  const FlagMessage message{FlagMessageKind::echo, echo->subject,
-                            table_.get_notice(echo->subject).notice, echo->challenge,
-                            now_s.value_or(0)};
+  // An older raise needs its bound. The subject then supersedes it, and the next echo has the time.
+  const Notice& held = table_.get_notice(echo->subject).notice;
+  const bool needs_bound = held.latest_time_s > 0 && held.get_version() != echo->announced_version;
+  const FlagMessage message{FlagMessageKind::echo, echo->subject, held, echo->challenge,
+                            needs_bound ? 0 : now_s.value_or(0)};
   echoes_.erase(echo);
   return is_load_above(now_us, max_echo_load) ? std::nullopt : std::optional(message);
 }

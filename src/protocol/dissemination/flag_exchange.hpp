@@ -36,6 +36,7 @@ class FlagExchange {
     RadioId subject = 0;
     std::uint32_t challenge = 0;
     LocalTimeUs due_us = 0;
+    std::uint64_t announced_version = 0;
   };
   /// A message that is due and waits for an idle channel.
   struct Attempt {

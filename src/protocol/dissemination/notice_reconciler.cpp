@@ -20,17 +20,15 @@ constexpr LocalTimeUs max_summary_interval_us = 600 * microseconds_per_second;
 /// A radio that knows of no notice sends summaries only this long after `outage_start_us_`.
 constexpr LocalTimeUs max_silent_outage_us = 65 * microseconds_per_second;
 
-constexpr int max_attempt_count = 3;
-/// The delay of the first attempt without notices. It doubles with each attempt.
+constexpr int max_attempt_count = 6;
+/// The delay of the first attempt without notices. Later ones wait twice as long.
 constexpr LocalTimeUs attempt_interval_us = 2 * microseconds_per_second;
-/// A radio with at most this many notices sends them all after any mismatch.
-constexpr int max_unsolicited_count = 6;
-/// Among more notices, other versions of the same flags are repaired only once the table has not
+/// Among many notices, other versions of the same flags are repaired only once the table has not
 /// changed for the first time, and then once in the second.
 constexpr LocalTimeUs version_settling_us = 20 * microseconds_per_second;
 constexpr LocalTimeUs version_interval_us = 60 * microseconds_per_second;
 constexpr int max_version_repair_count = 16;
-/// Among more notices, any mismatch starts a comparison with the near radios this often.
+/// Among many notices, any mismatch starts a comparison with the near radios this often.
 constexpr LocalTimeUs near_comparison_interval_us = 8 * microseconds_per_second;
 
 /// A repair frame postpones the others at its power by this many times its airtime. Slotted frames
@@ -45,6 +43,10 @@ constexpr LocalTimeUs near_peer_timeout_us = 60 * microseconds_per_second;
 /// Longer frames collide too often with those of radios that cannot hear the sender.
 constexpr std::size_t max_table_frame_bytes = 160;
 constexpr std::size_t buckets_per_byte = 4;
+constexpr std::size_t bits_per_byte = 8;
+/// The bytes of a frame with a bitmap, without that, and the typical size of a notice.
+constexpr std::size_t bitmap_overhead_bytes = 24;
+constexpr std::size_t notice_bytes = 4;
 constexpr std::uint8_t full_bucket_mask = bucket_hash_count - 1;
 /// The low power is at least this far below full power, and reaches a near radio with a margin.
 constexpr double near_reduction_db = 20;
@@ -80,6 +82,17 @@ std::uint8_t get_bucket_mask(const TableMessage& message, RadioId subject, Radio
   const std::size_t bucket_count = message.bucket_hashes.size();
   return message.is_flags_only && 2 * bucket_count >= radio_count ? 1U << (subject / bucket_count)
                                                                   : full_bucket_mask;
+}
+
+/// Calls `visit` with each subject that the bitmap of `message` covers, and its bit.
+template <typename Visit>
+void visit_bitmap(const TableMessage& message, RadioId radio_count, Visit visit) {
+  const std::size_t bit_count = std::min<std::size_t>(
+      bits_per_byte * message.first_raise_bitmap.size(), radio_count - message.bitmap_start);
+  for (std::size_t bit = 0; bit < bit_count; ++bit) {
+    visit(static_cast<RadioId>(message.bitmap_start + bit),
+          (message.first_raise_bitmap[bit / bits_per_byte] >> (bit % bits_per_byte) & 1U) != 0);
+  }
 }
 
 std::uint8_t find_near_power_index(const RadioParameters& radio) {
@@ -151,8 +164,9 @@ void NoticeReconciler::schedule_repair(LocalTimeUs now_us, Repair& repair) const
     return;
   }
   const LocalTimeUs interval_us =
-      has_notice ? min_flag_delay_us
-                 : attempt_interval_us << (max_attempt_count - repair.remaining_attempt_count);
+      has_notice
+          ? min_flag_delay_us
+          : attempt_interval_us * (repair.remaining_attempt_count == max_attempt_count ? 1 : 2);
   const int factor = &repair == &far_ && !has_repair_priority_ ? listener_delay_factor : 1;
   repair.due_us = std::max(now_us + interval_us, repair.quiet_until_us) +
                   context_.draw_index(static_cast<int>(factor * interval_us));
@@ -204,6 +218,12 @@ void NoticeReconciler::fill_hashes(TableMessage& message) const {
 void NoticeReconciler::compare_buckets(const TableMessage& message, Repair& repair) const {
   const std::size_t bucket_count = message.bucket_hashes.size();
   const bool is_small = is_table_small();
+  visit_bitmap(message, table_.get_size(), [&](RadioId subject, bool is_set) {
+    const Notice& held = table_.get_notice(subject).notice;
+    if (is_set ? held.time_s > 0 && !held.is_raised : held.is_first_raise) {
+      repair.is_unsent[subject] = true;
+    }
+  });
   if (bucket_count == 0 && !is_small) {
     return;
   }
@@ -237,8 +257,49 @@ bool NoticeReconciler::merge_notice(const NoticeEntry& entry) {
   return has_changed;
 }
 
-bool NoticeReconciler::is_table_small() const {
-  return table_.get_notice_count() <= max_unsolicited_count;
+bool NoticeReconciler::merge_bitmap(const TableMessage& message) {
+  bool has_news = false;
+  visit_bitmap(message, table_.get_size(), [&](RadioId subject, bool is_set) {
+    if (is_set && subject == context_.get_own_id() && own_.get_notice().time_s == 0) {
+      own_.receive_notice(first_raise_notice, false);
+    }
+    has_news = (is_set && table_.merge_first_raise(subject)) || has_news;
+  });
+  return has_news;
+}
+
+void NoticeReconciler::fill_bitmap(const Repair& repair, std::size_t max_bytes,
+                                   TableMessage& message) const {
+  const std::size_t radio_count = table_.get_size();
+  const std::size_t window_size =
+      bits_per_byte * std::min(max_bytes, decltype(message.first_raise_bitmap)::capacity);
+  const auto unsent = std::find(repair.is_unsent.begin(), repair.is_unsent.end(), true);
+  const bool is_comparison = unsent == repair.is_unsent.end();
+  const std::size_t covered_subject =
+      is_comparison ? message.nonce % radio_count : unsent - repair.is_unsent.begin();
+  const std::size_t start = covered_subject / window_size * window_size;
+  const std::size_t bit_count = std::min(window_size, radio_count - start);
+  decltype(message.first_raise_bitmap) bitmap{};
+  bitmap.resize((bit_count + bits_per_byte - 1) / bits_per_byte);
+  std::size_t raise_count = 0;
+  for (std::size_t bit = 0; bit < bit_count; ++bit) {
+    if (table_.get_notice(static_cast<RadioId>(start + bit)).notice.is_first_raise) {
+      bitmap[bit / bits_per_byte] |= 1U << (bit % bits_per_byte);
+      raise_count += is_comparison || repair.is_unsent[start + bit] ? 1 : 0;
+    }
+  }
+  if (raise_count * notice_bytes >= bitmap.size()) {
+    message.first_raise_bitmap = bitmap;
+    message.bitmap_start = static_cast<RadioId>(start);
+  }
+}
+
+void NoticeReconciler::dequeue_first_raises(const TableMessage& message, Repair& repair) const {
+  visit_bitmap(message, table_.get_size(), [&](RadioId subject, bool is_set) {
+    if (is_set && !is_table_small() && table_.get_notice(subject).notice.is_first_raise) {
+      repair.is_unsent[subject] = false;
+    }
+  });
 }
 
 bool NoticeReconciler::is_sender_near(float rssi_dbm) const {
@@ -295,7 +356,9 @@ bool NoticeReconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& fr
                    get_airtime_us(context_.provisioning.radio, summary_bytes);
     summary_us_ = std::min(summary_us_, latest_summary_us_);
   }
-  if (message->notices.size() + message->bucket_hashes.size() > 0) {
+  const bool has_bitmap = message->first_raise_bitmap.size() > 0;
+  if (has_bitmap || message->notices.size() + message->bucket_hashes.size() > 0) {
+    overheard.is_bitmap_due = !has_bitmap;
     postpone_repair(now_us, frame.payload.size(), is_near, overheard);
   }
 
@@ -303,6 +366,10 @@ bool NoticeReconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& fr
   for (const NoticeEntry& entry : message->notices) {
     has_news = merge_notice(entry) || has_news;
   }
+  has_news = merge_bitmap(*message) || has_news;
+  dequeue_first_raises(*message, overheard);
+  near_.is_bitmap_due |= has_news;
+  far_.is_bitmap_due |= has_news;
   const bool is_mismatch = check_mismatch(now_us, *message);
   if (is_mismatch) {
     compare_buckets(*message, reply);
@@ -310,8 +377,8 @@ bool NoticeReconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& fr
   for (const NoticeEntry& entry : message->notices) {
     overheard.is_unsent[entry.subject] = false;
     const Notice& held = table_.get_notice(entry.subject).notice;
-    reply.is_unsent[entry.subject] =
-        is_table_small() ? held != entry.notice : held.is_raised != entry.notice.is_raised;
+    reply.is_unsent[entry.subject] = table_.is_urgent_difference(held, entry.notice);
+    reply.is_bitmap_due &= !held.is_first_raise || entry.notice.is_raised;
   }
   if (is_mismatch) {
     record_mismatch(now_us, *message, reply);
@@ -331,8 +398,13 @@ bool NoticeReconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& fr
 NoticeReconciler::SentFrame NoticeReconciler::build_frame(Repair* repair,
                                                           std::span<std::uint8_t> buffer) {
   const bool is_repair = repair != nullptr;
-  TableMessage message{context_.platform.get_random(),
-                       is_repair ? repair->power_index : std::uint8_t{0}};
+  TableMessage message{context_.platform.get_random(), get_power_index(repair)};
+  if (is_repair && repair->is_bitmap_due &&
+      (has_flag_mismatch(*repair) || !has_mismatch(*repair))) {
+    fill_bitmap(*repair, buffer.size() - bitmap_overhead_bytes, message);
+    dequeue_first_raises(message, *repair);
+  }
+  const bool has_bitmap = message.first_raise_bitmap.size() > 0;
   for (int offset = 0; is_repair && offset < table_.get_size(); ++offset) {
     const auto subject = static_cast<RadioId>((repair->next_subject + offset) % table_.get_size());
     if (repair->is_unsent[subject]) {
@@ -341,7 +413,8 @@ NoticeReconciler::SentFrame NoticeReconciler::build_frame(Repair* repair,
   }
   fill_hashes(message);
   std::size_t size = codec_.seal_table_message(message, {});
-  if (is_repair && has_mismatch(*repair) && (message.notices.size() == 0 || is_table_small()) &&
+  if (is_repair && has_mismatch(*repair) &&
+      ((message.notices.size() == 0 && !has_bitmap) || is_table_small()) &&
       size + 2 < buffer.size()) {
     message.is_flags_only = has_flag_mismatch(*repair);
     message.bucket_hashes.resize(std::min<std::size_t>(
@@ -353,11 +426,22 @@ NoticeReconciler::SentFrame NoticeReconciler::build_frame(Repair* repair,
     size = codec_.seal_table_message(message, {});
   }
   while (size > buffer.size()) {
+    if (message.notices.size() == 1 && message.bucket_hashes.size() == 0 && !has_bitmap) {
+      // The least payload holds a long notice only in a flag frame.
+      const NoticeEntry& entry = *message.notices.begin();
+      std::ranges::copy(
+          codec_.seal_message({FlagMessageKind::echo, entry.subject, entry.notice}, message.nonce),
+          buffer.begin());
+      return {0, flag_frame_bytes, 1, repair};
+    }
     message.bucket_hashes = {};
-    message.notices.resize(message.notices.size() * buffer.size() / size);
+    message.notices.resize(std::min(
+        message.notices.size(),
+        std::max<std::size_t>(has_bitmap ? 0 : 1, message.notices.size() * buffer.size() / size)));
     size = codec_.seal_table_message(message, {});
   }
-  return {0, codec_.seal_table_message(message, buffer), message.notices.size(), repair};
+  return {0, codec_.seal_table_message(message, buffer), message.notices.size(), repair,
+          has_bitmap};
 }
 
 void NoticeReconciler::handle_timeout(LocalTimeUs now_us) {
@@ -388,8 +472,9 @@ void NoticeReconciler::handle_timeout(LocalTimeUs now_us) {
   }
   std::array<std::uint8_t, max_table_frame_bytes> buffer{};
   SentFrame sent = build_frame(repair, std::span(buffer).first(capacity));
-  const std::optional<UnslottedFrame> frame = link_.send_unslotted(
-      now_us, std::span(buffer).first(sent.payload_bytes), deferral_count_ < max_deferral_count);
+  const std::optional<UnslottedFrame> frame =
+      link_.send_unslotted(now_us, std::span(buffer).first(sent.payload_bytes),
+                           deferral_count_ < max_deferral_count, get_power_index(repair));
   deferral_count_ = std::min(deferral_count_ + 1, max_deferral_count);
   if (!frame) {
     return;
@@ -419,7 +504,7 @@ void NoticeReconciler::handle_transmit_result(LocalTimeUs start_us, bool is_sent
 void NoticeReconciler::record_sent(const SentFrame& frame) {
   const Provisioning& provisioning = context_.provisioning;
   const LocalTimeUs airtime_us = get_airtime_us(provisioning.radio, frame.payload_bytes);
-  const std::uint8_t power_index = frame.repair != nullptr ? frame.repair->power_index : 0;
+  const std::uint8_t power_index = get_power_index(frame.repair);
   const double energy_nj =
       static_cast<double>(airtime_us) * get_transmit_power_mw(provisioning, power_index);
   energy_repaid_us_ = std::max(energy_repaid_us_, frame.start_us) +
@@ -432,6 +517,7 @@ void NoticeReconciler::record_sent(const SentFrame& frame) {
     return;
   }
   Repair& repair = *frame.repair;
+  repair.is_bitmap_due = !frame.has_bitmap;
   std::size_t count = 0;
   for (int offset = 0; count < frame.notice_count && offset < table_.get_size(); ++offset) {
     count += repair.is_unsent[repair.next_subject] ? 1 : 0;

@@ -53,6 +53,9 @@ class NoticeReconciler {
     LocalTimeUs due_us = no_timeout;
     /// The end of the idle time that the last frames at this power require.
     LocalTimeUs quiet_until_us = 0;
+    /// False if the last repair frame had a bitmap. A bitmap replaces no clear, so frames with full
+    /// notices must alternate with it.
+    bool is_bitmap_due = true;
     /// The nonce and `table_hash` of the last frame that differed from this radio's table.
     std::optional<std::pair<std::uint64_t, TableHash>> mismatch = std::nullopt;
   };
@@ -62,14 +65,26 @@ class NoticeReconciler {
     std::size_t notice_count = 0;
     /// Null for a summary.
     Repair* repair = nullptr;
+    bool has_bitmap = false;
   };
 
+  /// `repair` is null for a summary, which has full power.
+  static std::uint8_t get_power_index(const Repair* repair) {
+    return repair != nullptr ? repair->power_index : 0;
+  }
   /// Returns true if another radio's flag has changed.
   bool merge_notice(const NoticeEntry& entry);
+  /// Returns true if the bitmap of `message` has changed another radio's flag.
+  bool merge_bitmap(const TableMessage& message);
+  /// Adds a bitmap of at most `max_bytes`, unless the notices that it stands for are shorter.
+  void fill_bitmap(const Repair& repair, std::size_t max_bytes, TableMessage& message) const;
+  /// Removes the first raises that the bitmap of `message` states from the unsent notices.
+  void dequeue_first_raises(const TableMessage& message, Repair& repair) const;
   /// True if `message` differs from the table, and that is to be repaired now.
   bool check_mismatch(LocalTimeUs now_us, const TableMessage& message);
   void record_mismatch(LocalTimeUs now_us, const TableMessage& message, Repair& repair);
-  [[nodiscard]] bool is_table_small() const;
+  /// True if the radio sends all its notices after any mismatch.
+  [[nodiscard]] bool is_table_small() const { return !table_.has_many_notices(); }
   /// True if the low power reaches the sender of a frame at full power with `rssi_dbm`.
   [[nodiscard]] bool is_sender_near(float rssi_dbm) const;
   /// Marks the notices of the buckets that differ from those of `message` as unsent.

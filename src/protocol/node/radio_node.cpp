@@ -121,6 +121,8 @@ void RadioNode::handle_sync_result(LocalTimeUs now_us, bool is_durable) {
   // The loaded notice waits for the first sync that succeeds.
   if (radio_.view.has_synced()) {
     radio_.emergency.record_sync_result(is_durable);
+  } else if (!is_durable) {
+    radio_.emergency.mark_provisional_raise();
   }
   if (had_writes || !is_durable) {
     radio_.clock.get_reservation().record_sync_result(is_durable &&
@@ -173,6 +175,7 @@ void RadioNode::update_storage(LocalTimeUs now_us) {
   }
   if (now_us - commit_start_us_ >= overdue_sync_us) {
     radio_.clock.get_reservation().record_sync_result(false);
+    radio_.emergency.mark_provisional_raise();
     view.show_unsynced_notices();
   }
   if (now_us - commit_start_us_ >= hung_sync_us) {
@@ -234,6 +237,7 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
   plan_tick(now_us);
   if (const std::optional<IncidentTimeS> now_s = get_verified_time_s(now_us)) {
     radio_.emergency.handle_verified_time(*now_s);
+    radio_.table.bound_provisional_raises(*now_s);
   }
   flags_.update_timers(now_us, is_relay());
   if (radio_.clock.may_repeat_time()) {

@@ -10,10 +10,12 @@ namespace ridgeline::core {
 
 /// Bound on `Notice::time_s`, about 34 years.
 inline constexpr IncidentTimeS max_notice_time_s = (1 << 30) - 1;
-/// A lineage is `series * generation_count + generation`. The series is random in each boot. The
-/// generation counts the provisional raises with one `lineage_root`, and saturates.
+/// Bound on `Notice::latest_time_s`, 48 days.
+inline constexpr IncidentTimeS max_verified_time_s = (1 << 22) - 1;
+/// A lineage is `series * generation_count + generation`. The generation counts the provisional
+/// raises with one `lineage_root`, and saturates. Each boot starts a series, which is
+/// `random * generation_count + first_generation`.
 inline constexpr std::uint32_t generation_count = 256;
-/// Also marks a lineage that follows a storage loss, and so may follow raises of any other root.
 inline constexpr std::uint32_t last_generation = generation_count - 1;
 
 /// A subject's emergency flag. `time_s` and `sequence` are a hybrid logical clock.
@@ -46,14 +48,17 @@ struct Notice {
   [[nodiscard]] bool is_descendant_of(const Notice& other) const {
     return other.lineage != 0 && get_series() == other.get_series() && lineage >= other.lineage;
   }
-  /// True if `other` is a provisional raise of which the subject knew nothing when it issued this
-  /// notice. Their clock values then do not order the two requests.
+  /// True if `other` is a provisional raise, and neither the lineages nor the times show that it
+  /// precedes this notice. Their clock values then do not order the two requests.
   [[nodiscard]] bool is_concurrent_with(const Notice& other) const {
+    const std::uint32_t first_generation =
+        std::min(get_series() % generation_count, get_generation());
     const bool may_be_descendant =
-        get_generation() == last_generation ||
-        (lineage_root == other.lineage_root &&
-         (lineage == other.lineage || get_generation() > other.get_generation()));
-    return other.is_provisional_raise && !may_be_descendant;
+        lineage_root == other.lineage_root &&
+        (lineage == other.lineage || is_descendant_of(other) ||
+         first_generation > other.get_generation() || first_generation == last_generation);
+    const bool is_later = other.latest_time_s > 0 && time_s > other.latest_time_s;
+    return other.is_provisional_raise && !may_be_descendant && !is_later;
   }
 
   /// The latest incident time that the subject knew when it issued the notice, so it does not lead
@@ -68,21 +73,39 @@ struct Notice {
   std::uint16_t lineage_root = 0;
   /// The notice is a raise whose `time_s` is only a lower bound on the time of its request.
   bool is_provisional_raise = false;
-  friend bool operator==(const Notice&, const Notice&) = default;
+  /// The notice is a raise, and its subject knew of no earlier request. `first_raise_notice` may
+  /// then stand for it. This follows from the other fields, so comparisons and hashes omit it.
+  bool is_first_raise = false;
+  /// For a provisional raise, an upper bound on that time: a verified time at which a radio held
+  /// it. 0 if there is none yet. Holders have different bounds, so comparisons and hashes omit it.
+  IncidentTimeS latest_time_s = 0;
+  friend bool operator==(const Notice& first, const Notice& second) {
+    return first.get_order_key() == second.get_order_key();
+  }
 };
 
-/// The least version of a subject's first raise, which its reports state with one bit. The full
-/// notice of that raise and those of all later requests are newer.
-inline constexpr Notice first_raise_notice{1, true};
+/// The least version of a subject's first raise, which reports and table frames state with one bit.
+/// The full notice of that raise and those of all later requests are newer.
+inline constexpr Notice first_raise_notice{.time_s = 1, .is_raised = true, .is_first_raise = true};
+/// A clear by a subject that knows neither the time nor an earlier notice. Every raise is newer.
+inline constexpr Notice unordered_clear_notice{1, false};
 
 /// Returns the newer of two notices of one subject. If only the other is a provisional raise, and
 /// they are concurrent, either request can be the later one. That raise then takes the newer clock
 /// value, and wins the tie.
 inline Notice join_notices(const Notice& first, const Notice& second) {
-  const bool is_first_newer = first.is_newer_than(second);
-  const Notice& newer = is_first_newer ? first : second;
-  Notice older = is_first_newer ? second : first;
-  if (newer.is_provisional_raise || !newer.is_concurrent_with(older)) {
+  const bool is_second_newer =
+      second.is_newer_than(first) || (second == first && first.latest_time_s == 0);
+  Notice newer = is_second_newer ? second : first;
+  Notice older = is_second_newer ? first : second;
+  if (!newer.is_concurrent_with(older)) {
+    return newer;
+  }
+  if (newer.is_provisional_raise) {
+    // The result stands for both raises, so its bound must hold for both.
+    newer.latest_time_s = std::min(newer.latest_time_s, older.latest_time_s) > 0
+                              ? std::max(newer.latest_time_s, older.latest_time_s)
+                              : 0;
     return newer;
   }
   older.time_s = newer.time_s;

@@ -7,13 +7,16 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr int series_count = UINT32_MAX / generation_count;
+constexpr int random_series_count = UINT32_MAX / generation_count / generation_count;
+/// No request has this number.
+constexpr std::uint32_t no_request_number = UINT32_MAX;
 
 }  // namespace
 
 void OwnEmergency::load_notice() {
   mark_provisional_raise();
   request_ = acknowledged_ = {0, get_notice().is_raised, get_notice().get_version()};
+  acknowledged_.number = needs_echo() ? no_request_number : 0;
   delivery_ = get_notice().time_s > 0 ? EmergencyDelivery::pending : EmergencyDelivery::none;
 }
 
@@ -29,20 +32,25 @@ void OwnEmergency::handle_request(bool is_raised, std::optional<IncidentTimeS> n
   }
   request_ = {request_.number + 1, is_raised};
   delivery_ = EmergencyDelivery::pending;
-  issue_notice(previous, now_s ? *now_s : find_newest_report_time_s());
-  boot_lineage_version_ = is_raised && !now_s ? request_.version : boot_lineage_version_;
+  if (!is_raised && !now_s && !previous.is_newer_than(unordered_clear_notice)) {
+    issue_notice({}, unordered_clear_notice.time_s);
+  } else {
+    issue_notice(previous, now_s ? *now_s : find_newest_report_time_s());
+  }
 }
 
 void OwnEmergency::advance_lineage(Notice& notice) {
   if (notice.lineage_root == 0) {
     notice.lineage_root = static_cast<std::uint16_t>(1 + context_.draw_index(UINT16_MAX));
-    notice.lineage = notice.lineage == last_generation ? last_generation : 0;
+    notice.lineage = 0;
   }
   const std::uint32_t generation = std::min(notice.get_generation() + 1, last_generation);
   const bool continues_series =
       boot_lineage_ != 0 && notice.lineage == boot_lineage_ && generation > notice.get_generation();
   const std::uint32_t series =
-      continues_series ? notice.get_series() : 1 + context_.draw_index(series_count);
+      continues_series
+          ? notice.get_series()
+          : (1 + context_.draw_index(random_series_count)) * generation_count + generation;
   notice.lineage = boot_lineage_ = series * generation_count + generation;
 }
 
@@ -57,8 +65,8 @@ void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
   const Notice joined = join_notices(get_notice(), notice);
   const Notice& rival = notice.is_raised && joined != get_notice() ? joined : notice;
   if (should_supersede(rival)) {
+    is_first_raise_ = false;
     if (rival.is_raised != request_.is_raised) {
-      is_first_raise_ = false;
       delivery_ = std::min(delivery_, EmergencyDelivery::sent);
     }
     // A provisional raise keeps its identity. Another request takes a lineage that it lacks.
@@ -68,14 +76,7 @@ void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
       previous.lineage = get_notice().lineage;
       previous.lineage_root = get_notice().lineage_root;
     }
-    previous.lineage |= previous.lineage_root != 0 ? last_generation : 0;
     issue_notice(previous, rival.time_s);
-    return;
-  }
-  if (has_request() && reveals_lost_lineage(notice)) {
-    Notice previous = get_notice();
-    previous.lineage |= last_generation;
-    issue_notice(previous, previous.time_s);
     return;
   }
   if (table_.merge_notice(context_.get_own_id(), notice)) {
@@ -91,12 +92,9 @@ void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
   delivery_ = EmergencyDelivery::echoed;
 }
 
-bool OwnEmergency::reveals_lost_lineage(const Notice& notice) const {
-  const Notice& own = get_notice();
-  const bool has_overtaken_clear = notice.is_provisional_raise && notice.lineage == boot_lineage_ &&
-                                   notice.get_version() > boot_lineage_version_;
-  return own.get_generation() != last_generation && notice.lineage_root != 0 &&
-         (notice.lineage_root != own.lineage_root || has_overtaken_clear);
+bool OwnEmergency::needs_echo() const {
+  const NoticeState& own = table_.get_notice(context_.get_own_id());
+  return own.is_provisional && own.notice == unordered_clear_notice;
 }
 
 bool OwnEmergency::should_supersede(const Notice& notice) const {
@@ -136,6 +134,7 @@ void OwnEmergency::issue_notice(const Notice& previous, IncidentTimeS min_time_s
   notice.is_provisional_raise = notice.is_raised && get_notice_state().is_provisional &&
                                 get_notice().is_provisional_raise &&
                                 notice.get_series() == get_notice().get_series();
+  notice.is_first_raise = is_first_raise_;
   table_.merge_notice(context_.get_own_id(), notice);
   request_.version = notice.get_version();
 }
@@ -143,8 +142,7 @@ void OwnEmergency::issue_notice(const Notice& previous, IncidentTimeS min_time_s
 void OwnEmergency::set_durable_notice(const Notice& notice) {
   // `is_provisional_raise` may differ, because it is set only after the sync of its request.
   if (notice.is_raised != request_.is_raised || notice.get_version() != request_.version) {
-    // No request has this number.
-    acknowledged_ = {UINT32_MAX, notice.is_raised, notice.get_version()};
+    acknowledged_ = {no_request_number, notice.is_raised, notice.get_version()};
   }
 }
 
@@ -159,6 +157,10 @@ void OwnEmergency::mark_provisional_raise() {
 void OwnEmergency::record_transmission() {
   context_.platform.record_emergency_transmission();
   delivery_ = std::max(delivery_, EmergencyDelivery::sent);
+}
+
+void OwnEmergency::record_sync_start() {
+  syncing_ = needs_echo() ? std::nullopt : std::optional(request_);
 }
 
 void OwnEmergency::record_sync_result(bool is_durable) {

@@ -34,8 +34,12 @@ class OwnEmergency {
   void set_durable_notice(const Notice& notice);
   void record_transmission();
   /// Call when a sync starts that includes the current notice, and when any sync ends.
-  void record_sync_start() { syncing_ = request_; }
+  void record_sync_start();
   void record_sync_result(bool is_durable);
+  /// Sets `Notice::is_provisional_raise`. Call only after the request's sync has ended, or if
+  /// storage fails: else a crash alone loses the lineage, and later clears are concurrent with the
+  /// raise.
+  void mark_provisional_raise();
 
   [[nodiscard]] const Notice& get_notice() const {
     return table_.get_notice(context_.get_own_id()).notice;
@@ -59,13 +63,11 @@ class OwnEmergency {
   };
 
   [[nodiscard]] bool has_request() const { return request_.number > 0; }
-  /// True if `notice` shows that storage has missed requests, and the own lineage does not yet.
-  [[nodiscard]] bool reveals_lost_lineage(const Notice& notice) const;
+  /// True for a clear that a sync does not acknowledge, because any raise would replace it after a
+  /// restart.
+  [[nodiscard]] bool needs_echo() const;
   [[nodiscard]] bool should_supersede(const Notice& notice) const;
   [[nodiscard]] IncidentTimeS find_newest_report_time_s() const;
-  /// Sets `Notice::is_provisional_raise`. Call only after the request's sync has ended: before it,
-  /// a crash alone loses the lineage, and later clears would be concurrent with the raise.
-  void mark_provisional_raise();
   /// Gives `notice` the lineage of a new provisional raise.
   void advance_lineage(Notice& notice);
   /// Replaces the own notice with one for `request_` that follows `previous`, has its lineage,
@@ -84,8 +86,6 @@ class OwnEmergency {
   /// The lineage of the last provisional raise since the boot, or 0. A stored series is never
   /// continued: storage may have missed later generations, whose clears other radios still hold.
   std::uint32_t boot_lineage_ = 0;
-  /// The version with which that raise was issued.
-  std::uint64_t boot_lineage_version_ = 0;
 };
 
 }  // namespace ridgeline::core

@@ -127,7 +127,8 @@ RecordCodec::Bytes RecordCodec::encode_record(RadioId subject, const StoredRecor
       static_cast<std::uint32_t>(notice.time_s) | std::uint64_t{notice.lineage} << 32U,
       notice.sequence | std::uint64_t{notice.lineage_root} << 16U | pack_bit(notice.is_raised, 32) |
           pack_bit(record.is_provisional, 33) | pack_bit(record.is_incomplete, 34) |
-          pack_bit(notice.is_provisional_raise, 35)};
+          pack_bit(notice.is_provisional_raise, 35) | pack_bit(notice.is_first_raise, 41) |
+          static_cast<std::uint64_t>(notice.latest_time_s) << 42U};
   words.back() = compute_checksum(checksum_seed_, subject, words);
   Bytes bytes{};
   for (std::size_t index = 0; index < words.size(); ++index) {
@@ -170,6 +171,8 @@ std::optional<StoredRecord> RecordCodec::decode_record(RadioId subject, const By
   record.is_provisional = unpack_bit(words[4], 33);
   record.is_incomplete = unpack_bit(words[4], 34);
   record.notice.is_provisional_raise = unpack_bit(words[4], 35);
+  record.notice.is_first_raise = unpack_bit(words[4], 41);
+  record.notice.latest_time_s = static_cast<IncidentTimeS>(words[4] >> 42U);
   return has_valid_values(record) ? std::optional(record) : std::nullopt;
 }
 

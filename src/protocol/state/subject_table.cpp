@@ -103,10 +103,17 @@ bool SubjectTable::merge_notice(RadioId subject, const Notice& notice) {
   const Notice joined = join_notices(state.notice, notice);
   if (joined != notice) {
     state.queued_count = std::max<std::uint8_t>(state.queued_count, 1);
+    state.is_version_update &= joined.is_raised == notice.is_raised;
   }
+  has_unbounded_raise_ |= joined.is_provisional_raise && joined.latest_time_s == 0;
   if (joined == state.notice || joined.time_s == 0) {
+    if (std::exchange(state.notice.latest_time_s, joined.latest_time_s) != joined.latest_time_s) {
+      mark_changed(subject);
+    }
     return false;
   }
+  state.is_version_update = state.notice.time_s > 0 && joined.is_raised == state.notice.is_raised &&
+                            (state.queued_count == 0 || state.is_version_update);
   state.queued_count = joined.is_raised && state.notice.is_raised
                            ? std::max<std::uint8_t>(state.queued_count, 1)
                            : 2;
@@ -118,6 +125,19 @@ bool SubjectTable::merge_notice(RadioId subject, const Notice& notice) {
   flags_hash_ ^= hash_flag(subject);
   mark_changed(subject);
   return true;
+}
+
+void SubjectTable::bound_provisional_raises(IncidentTimeS now_s) {
+  if (now_s <= 0 || now_s > max_verified_time_s || !std::exchange(has_unbounded_raise_, false)) {
+    return;
+  }
+  for (RadioId subject = 0; subject < get_size(); ++subject) {
+    Notice& notice = notices_[subject].notice;
+    if (notice.is_provisional_raise && notice.latest_time_s == 0) {
+      notice.latest_time_s = now_s;
+      mark_changed(subject);
+    }
+  }
 }
 
 std::uint64_t SubjectTable::hash_flag(RadioId subject) const {
@@ -150,11 +170,18 @@ void SubjectTable::set_track(RadioId subject, const Track& track) {
   subjects_[subject].track = track;
   has_anchor_track_[subject] = false;
   mark_changed(subject);
-  if (track.attributes.has_emergency && notices_[subject].notice.time_s == 0 &&
-      subject != context_.get_own_id()) {
-    merge_notice(subject, first_raise_notice);
-    notices_[subject].queued_count = 0;
+  if (track.attributes.has_emergency) {
+    merge_first_raise(subject);
   }
+}
+
+bool SubjectTable::merge_first_raise(RadioId subject) {
+  if (notices_[subject].notice.time_s > 0 || subject == context_.get_own_id()) {
+    return false;
+  }
+  merge_notice(subject, first_raise_notice);
+  notices_[subject].queued_count = 0;
+  return true;
 }
 
 void SubjectTable::mark_changed(RadioId subject) {

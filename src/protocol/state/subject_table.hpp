@@ -74,6 +74,8 @@ struct Subject {
 };
 
 inline constexpr std::uint8_t max_handover_count = 3;
+/// Among more notices, only changes of flags are urgent, and table frames repair versions slowly.
+inline constexpr int max_small_notice_count = 6;
 
 struct NoticeState {
   Notice notice;
@@ -82,10 +84,12 @@ struct NoticeState {
   /// Not 0 if it came in a flag frame, and the relays may lack it: the number of slotted frames in
   /// which a listener is still to offer it to them.
   std::uint8_t handover_count = 0;
-  /// The last cycle in which a sent or received frame carried it.
-  Cycle frame_cycle = never;
   /// See `StoredRecord::is_provisional`.
   bool is_provisional = false;
+  /// Its last change kept a flag that this radio had already passed on.
+  bool is_version_update = false;
+  /// The last cycle in which a sent or received frame carried it.
+  Cycle frame_cycle = never;
 };
 
 /// The replicated state. Merging takes the newer value per subject, so duplicates, reordering and
@@ -111,6 +115,10 @@ class SubjectTable {
   bool merge_renewal(RadioId subject, const Renewal& renewal);
   /// The only way to change a notice; see `join_notices`. Returns true if it has changed.
   bool merge_notice(RadioId subject, const Notice& notice);
+  /// Gives another radio `first_raise_notice` if it has no notice, and then returns true.
+  bool merge_first_raise(RadioId subject);
+  /// Sets each missing `Notice::latest_time_s` to `now_s`, which must be verified.
+  void bound_provisional_raises(IncidentTimeS now_s);
 
   /// Tracks from before `time_s` may be too late by `error_level`; see `BackwardStep`. Drops the
   /// logged steps from before it, for the reason in `has_sendable_track`.
@@ -162,13 +170,19 @@ class SubjectTable {
 
   NoticeState& get_notice(RadioId subject) { return notices_[subject]; }
   [[nodiscard]] const NoticeState& get_notice(RadioId subject) const { return notices_[subject]; }
-  /// True for a raise that the subject's track states, and whose lineage makes it too long to flood
-  /// as well.
+  /// True if relays leave the notice to table frames: a version update among many notices, or a
+  /// raise that the subject's track states, and whose lineage makes it too long to flood as well.
   [[nodiscard]] bool is_notice_deferrable(RadioId subject) const {
-    const Notice& notice = notices_[subject].notice;
-    return notice.is_raised && notice.get_generation() == 1 &&
-           subjects_[subject].track.attributes.has_emergency;
+    const NoticeState& state = notices_[subject];
+    return (state.is_version_update && has_many_notices()) ||
+           (state.notice.is_first_raise && state.notice.lineage != 0 &&
+            subjects_[subject].track.attributes.has_emergency);
   }
+  /// True if a radio that holds only one of two notices of a subject is to be corrected at once.
+  [[nodiscard]] bool is_urgent_difference(const Notice& first, const Notice& second) const {
+    return has_many_notices() ? first.is_raised != second.is_raised : first != second;
+  }
+  [[nodiscard]] bool has_many_notices() const { return notice_count_ > max_small_notice_count; }
   [[nodiscard]] bool has_notices() const { return notice_count_ > 0; }
   [[nodiscard]] int get_notice_count() const { return notice_count_; }
   /// Returns 0 if the subject has no notice.
@@ -202,6 +216,7 @@ class SubjectTable {
   std::vector<bool> precedes_backward_step_ = std::vector<bool>(subjects_.size());
   std::vector<bool> has_anchor_track_ = std::vector<bool>(subjects_.size());
   int notice_count_ = 0;
+  bool has_unbounded_raise_ = false;
   std::uint64_t notices_hash_ = 0;
   std::uint64_t flags_hash_ = 0;
 };

@@ -28,6 +28,13 @@ void code_table_message(Coder& coder, std::uint32_t radio_count, TableMessage& m
   code_index(coder, max_power_level_count, message.power_index);
   code_list(coder, message.bucket_hashes,
             [&](std::uint8_t& hash) { code_index(coder, bucket_hash_count, hash); });
+  bool has_bitmap = message.first_raise_bitmap.size() > 0;
+  coder.code_flag(16, has_bitmap);
+  if (has_bitmap) {
+    code_index(coder, radio_count, message.bitmap_start);
+    code_list(coder, message.first_raise_bitmap,
+              [&](std::uint8_t& byte) { code_index(coder, UINT8_MAX + 1, byte); });
+  }
   NumberModel gap_model = NumberModel::centered_on(4);
   NumberModel time_model = NumberModel::centered_on(12);
   std::uint32_t next_subject = 0;
@@ -55,15 +62,19 @@ FlagFrameCodec::FlagFrameCodec(const Provisioning& provisioning)
 
 FlagFrame FlagFrameCodec::seal_message(const FlagMessage& message, std::uint64_t nonce) {
   Plaintext plaintext{};
-  store_little_endian(std::uint64_t{message.subject} |
-                          std::uint64_t{static_cast<std::uint8_t>(message.kind)} << 13U |
-                          (message.notice.is_provisional_raise ? 1ULL : 0) << 14U |
-                          (message.notice.is_raised ? 1ULL : 0) << 15U |
-                          std::uint64_t{message.notice.sequence} << 16U |
-                          pack_time(message.notice.time_s) << 32U,
-                      std::span(plaintext).first(8));
+  const bool is_bounded = message.verified_time_s == 0 && message.notice.latest_time_s > 0;
+  const IncidentTimeS extra_time_s =
+      is_bounded ? message.notice.latest_time_s : message.verified_time_s;
+  store_little_endian(
+      std::uint64_t{message.subject} |
+          std::uint64_t{static_cast<std::uint8_t>(message.kind)} << 13U |
+          (message.notice.is_provisional_raise ? 1ULL : 0) << 14U |
+          (message.notice.is_raised ? 1ULL : 0) << 15U |
+          std::uint64_t{message.notice.sequence} << 16U | pack_time(message.notice.time_s) << 32U |
+          (message.notice.is_first_raise ? 1ULL : 0) << 62U | (is_bounded ? 1ULL : 0) << 63U,
+      std::span(plaintext).first(8));
   store_little_endian(message.challenge |
-                          pack_time(std::min(message.verified_time_s, max_echo_time_s)) << 26U |
+                          pack_time(std::min(extra_time_s, max_verified_time_s)) << 26U |
                           std::uint64_t{message.notice.lineage_root} << 48U,
                       std::span(plaintext).subspan(8, 8));
   store_little_endian(message.notice.lineage, std::span(plaintext).last(4));
@@ -82,17 +93,21 @@ std::optional<FlagMessage> FlagFrameCodec::open_message(std::span<const std::uin
   }
   const std::uint64_t first_word = load_little_endian(std::span(plaintext).first(8));
   const std::uint64_t second_word = load_little_endian(std::span(plaintext).subspan(8, 8));
+  const auto time_s = static_cast<IncidentTimeS>(first_word << 2U >> 34U);
+  const bool is_bounded = first_word >> 63U != 0;
+  const auto extra_time_s =
+      static_cast<IncidentTimeS>((second_word >> 26U) % (max_verified_time_s + 1));
   const FlagMessage message{
       .kind = static_cast<FlagMessageKind>(first_word >> 13U & 1U),
       .subject = static_cast<RadioId>(first_word % max_radio_count),
-      .notice = {static_cast<IncidentTimeS>(first_word >> 32U), (first_word >> 15U & 1U) != 0,
+      .notice = {time_s, (first_word >> 15U & 1U) != 0,
                  static_cast<std::uint16_t>(first_word >> 16U),
                  static_cast<std::uint32_t>(load_little_endian(std::span(plaintext).last(4))),
-                 static_cast<std::uint16_t>(second_word >> 48U), (first_word >> 14U & 1U) != 0},
+                 static_cast<std::uint16_t>(second_word >> 48U), (first_word >> 14U & 1U) != 0,
+                 (first_word >> 62U & 1U) != 0, is_bounded ? extra_time_s : 0},
       .challenge = static_cast<std::uint32_t>(second_word % challenge_count),
-      .verified_time_s = static_cast<IncidentTimeS>((second_word >> 26U) % (max_echo_time_s + 1))};
-  const bool is_valid = message.subject < radio_count_ && message.notice.time_s > 0 &&
-                        first_word >> 32U <= max_notice_time_s;
+      .verified_time_s = is_bounded ? 0 : extra_time_s};
+  const bool is_valid = message.subject < radio_count_ && time_s > 0;
   return is_valid ? std::optional(message) : std::nullopt;
 }
 

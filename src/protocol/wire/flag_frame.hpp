@@ -20,8 +20,6 @@ enum class FlagMessageKind : std::uint8_t {
 };
 
 inline constexpr int challenge_count = 1 << 26;
-/// Bound on `FlagMessage::verified_time_s`, 48 days.
-inline constexpr IncidentTimeS max_echo_time_s = (1 << 22) - 1;
 
 /// The content of a *flag frame*, which needs no slot and no time.
 struct FlagMessage {
@@ -31,7 +29,8 @@ struct FlagMessage {
   /// Random and below `challenge_count` in an announcement. An echo repeats it, and so proves that
   /// it is no replay.
   std::uint32_t challenge = 0;
-  /// In an echo, the time of its sender's verified clock. Otherwise 0.
+  /// In an echo, the time of its sender's verified clock, up to `max_verified_time_s`. Otherwise 0.
+  /// A frame carries `Notice::latest_time_s` only if this is 0.
   IncidentTimeS verified_time_s = 0;
   friend bool operator==(const FlagMessage&, const FlagMessage&) = default;
 };
@@ -60,6 +59,9 @@ struct TableMessage {
   /// size.
   InlineList<std::uint8_t, 255> bucket_hashes{};
   InlineList<NoticeEntry, 47> notices{};
+  /// Bit `k` states `first_raise_notice` for subject `bitmap_start + k`.
+  InlineList<std::uint8_t, 128> first_raise_bitmap{};
+  RadioId bitmap_start = 0;
   friend bool operator==(const TableMessage&, const TableMessage&) = default;
 };
 
@@ -76,8 +78,7 @@ class FlagFrameCodec {
   /// Returns `nullopt` unless `payload` is an authentic flag frame with all values in range.
   [[nodiscard]] std::optional<FlagMessage> open_message(std::span<const std::uint8_t> payload);
 
-  /// Returns the frame's size, and writes it if it fits `buffer`. One notice without bucket
-  /// hashes takes at most `flag_frame_bytes`.
+  /// Returns the frame's size, and writes it if it fits `buffer`.
   [[nodiscard]] std::size_t seal_table_message(TableMessage& message,
                                                std::span<std::uint8_t> buffer);
   /// Returns `nullopt` unless `payload` is an authentic table frame with all values in range.

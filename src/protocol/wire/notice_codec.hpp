@@ -16,6 +16,11 @@ void code_notice(Coder& coder, IncidentTimeS latest_s, Notice& notice, CodeTime 
   IncidentTimeS sequence = notice.sequence;
   code_time(time_s);
   coder.code_flag(2, notice.is_raised);
+  if (notice.is_raised) {
+    bool is_later_raise = !notice.is_first_raise;
+    coder.code_flag(8, is_later_raise);
+    notice.is_first_raise = !is_later_raise;
+  }
   bool has_lineage = notice.lineage != 0 || notice.lineage_root != 0 || notice.is_provisional_raise;
   bool is_extended = lead_s > 0 || sequence > 0 || has_lineage;
   coder.code_flag(16, is_extended);
@@ -31,6 +36,15 @@ void code_notice(Coder& coder, IncidentTimeS latest_s, Notice& notice, CodeTime 
     code_bits(coder, 16, root);
     notice.lineage_root = static_cast<std::uint16_t>(root);
     coder.code_flag(2, notice.is_provisional_raise);
+  }
+  bool is_bounded = notice.latest_time_s > 0;
+  if (notice.is_provisional_raise) {
+    coder.code_flag(2, is_bounded);
+  }
+  if (notice.is_provisional_raise && is_bounded) {
+    NumberModel model = NumberModel::centered_on(10);
+    code_number(coder, model, notice.latest_time_s);
+    require(coder, notice.latest_time_s > 0 && notice.latest_time_s <= max_verified_time_s);
   }
   const bool is_valid = lead_s == 0 || (time_s == latest_s && lead_s <= max_notice_time_s - time_s);
   notice.time_s = require(coder, is_valid && sequence <= UINT16_MAX) ? time_s + lead_s : 0;
