@@ -49,8 +49,9 @@ inline constexpr std::uint8_t max_time_error_level = 15;
 /// Returns by how much a report time of `time_s` may be too late: 0, 5, 10, 20 s and so on, and at
 /// `max_time_error_level` all the time since the incident's start.
 constexpr IncidentTimeS get_time_error_s(std::uint8_t level, IncidentTimeS time_s) {
-  return level == max_time_error_level ? time_s
-                                       : std::min<IncidentTimeS>(level == 0 ? 0 : 5 << (level - 1), time_s);
+  return level == max_time_error_level
+             ? time_s
+             : std::min<IncidentTimeS>(level == 0 ? 0 : 5 << (level - 1), time_s);
 }
 /// Returns the lowest level that covers `error_us`.
 constexpr std::uint8_t find_time_error_level(std::int64_t error_us) {
