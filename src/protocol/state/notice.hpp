@@ -73,8 +73,8 @@ struct Notice {
   std::uint16_t lineage_root = 0;
   /// The notice is a raise whose `time_s` is only a lower bound on the time of its request.
   bool is_provisional_raise = false;
-  /// The notice is a raise, and its subject knew of no earlier request. `first_raise_notice` may
-  /// then stand for it. This follows from the other fields, so comparisons and hashes omit it.
+  /// The notice is a raise, and no earlier request is known. `first_raise_notice` may then stand for
+  /// it. Holders can differ in this, so comparisons and hashes omit it.
   bool is_first_raise = false;
   /// For a provisional raise, an upper bound on that time: a verified time at which a radio held
   /// it. 0 if there is none yet. Holders have different bounds, so comparisons and hashes omit it.
@@ -98,7 +98,10 @@ inline Notice join_notices(const Notice& first, const Notice& second) {
       second.is_newer_than(first) || (second == first && first.latest_time_s == 0);
   Notice newer = is_second_newer ? second : first;
   Notice older = is_second_newer ? first : second;
+  // Another notice shows that the subject has lost earlier requests.
+  const bool has_earlier_request = older.time_s > 0 && !older.is_first_raise;
   if (!newer.is_concurrent_with(older)) {
+    newer.is_first_raise &= !has_earlier_request;
     return newer;
   }
   if (newer.is_provisional_raise) {
@@ -108,6 +111,7 @@ inline Notice join_notices(const Notice& first, const Notice& second) {
                               : 0;
     return newer;
   }
+  older.is_first_raise = false;
   older.time_s = newer.time_s;
   older.sequence = newer.sequence;
   return older;

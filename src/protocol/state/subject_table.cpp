@@ -103,16 +103,17 @@ bool SubjectTable::merge_notice(RadioId subject, const Notice& notice) {
   const Notice joined = join_notices(state.notice, notice);
   if (joined != notice) {
     state.queued_count = std::max<std::uint8_t>(state.queued_count, 1);
-    state.is_version_update &= joined.is_raised == notice.is_raised;
   }
   has_unbounded_raise_ |= joined.is_provisional_raise && joined.latest_time_s == 0;
   if (joined == state.notice || joined.time_s == 0) {
-    if (std::exchange(state.notice.latest_time_s, joined.latest_time_s) != joined.latest_time_s) {
+    if (joined.latest_time_s != state.notice.latest_time_s ||
+        joined.is_first_raise != state.notice.is_first_raise) {
+      state.notice = joined;
       mark_changed(subject);
     }
     return false;
   }
-  state.is_version_update = state.notice.time_s > 0 && joined.is_raised == state.notice.is_raised &&
+  state.is_version_update = state.notice.is_first_raise && joined.is_first_raise &&
                             (state.queued_count == 0 || state.is_version_update);
   state.queued_count = joined.is_raised && state.notice.is_raised
                            ? std::max<std::uint8_t>(state.queued_count, 1)

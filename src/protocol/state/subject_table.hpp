@@ -74,7 +74,7 @@ struct Subject {
 };
 
 inline constexpr std::uint8_t max_handover_count = 3;
-/// Among more notices, only changes of flags are urgent, and table frames repair versions slowly.
+/// Among more notices, table frames repair versions slowly.
 inline constexpr int max_small_notice_count = 6;
 
 struct NoticeState {
@@ -86,7 +86,7 @@ struct NoticeState {
   std::uint8_t handover_count = 0;
   /// See `StoredRecord::is_provisional`.
   bool is_provisional = false;
-  /// Its last change kept a flag that this radio had already passed on.
+  /// Its last change kept a first raise that this radio had already passed on.
   bool is_version_update = false;
   /// The last cycle in which a sent or received frame carried it.
   Cycle frame_cycle = never;
@@ -174,13 +174,17 @@ class SubjectTable {
   /// raise that the subject's track states, and whose lineage makes it too long to flood as well.
   [[nodiscard]] bool is_notice_deferrable(RadioId subject) const {
     const NoticeState& state = notices_[subject];
-    return (state.is_version_update && has_many_notices()) ||
+    return (state.is_version_update && is_in_bitmap(state.notice)) ||
            (state.notice.is_first_raise && state.notice.lineage != 0 &&
             subjects_[subject].track.attributes.has_emergency);
   }
+  /// True if `notice` is a first raise among so many notices that bitmaps deliver it.
+  [[nodiscard]] bool is_in_bitmap(const Notice& notice) const {
+    return notice.is_first_raise && has_many_notices();
+  }
   /// True if a radio that holds only one of two notices of a subject is to be corrected at once.
   [[nodiscard]] bool is_urgent_difference(const Notice& first, const Notice& second) const {
-    return has_many_notices() ? first.is_raised != second.is_raised : first != second;
+    return first != second && !(is_in_bitmap(first) && is_in_bitmap(second));
   }
   [[nodiscard]] bool has_many_notices() const { return notice_count_ > max_small_notice_count; }
   [[nodiscard]] bool has_notices() const { return notice_count_ > 0; }

@@ -1,0 +1,19 @@
+# Hundreds of flags delayed maps and each other
+
+**Found by** models, in measurements of [table frames](bug-notices-stop-spreading.md), and by the fault search (seed 20000318).
+
+**Symptom.** With 317 of 400 radios raising their flags before the first fix, `slotted` had up to 1.4 million `rebuild` violations. After 399 radios
+with flags lost their storage, thousands of flags were late.
+
+**Causes and fixes.**
+
+| cause | fix |
+|---|---|
+| [Near repairs had full power](bug-near-repairs-at-full-power.md) | They have the low power |
+| Each flag took a notice of 4 to 10 bytes on each hop | A table frame states first raises in a bitmap: 50 bytes for 400 radios |
+| At the first fix, every listener handed each notice to the relays, which also flooded each final version | Among many notices, bitmaps deliver first raises, and only table frames repair their versions |
+| Three attempts were too few at 62% loss, once near repairs no longer reached far radios (seed 185) | Six attempts: 0 of 300 channel seeds fail, against 4 of 100 |
+
+**Failed attempts.** Low power alone left 7,000 to 600,000 violations. Not relaying the versions of any notice made 10 of 308 clears late (seed 12).
+
+**Tests.** `SoleHolderPassesOnAllFirstRaisesWithin60Seconds`, `BitmapChangesNoHeldNoticeAndTheNewerOnesPrevail`.
