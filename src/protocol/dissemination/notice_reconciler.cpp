@@ -377,7 +377,8 @@ bool NoticeReconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& fr
   for (const NoticeEntry& entry : message->notices) {
     overheard.is_unsent[entry.subject] = false;
     const Notice& held = table_.get_notice(entry.subject).notice;
-    reply.is_unsent[entry.subject] = is_table_small() ? held != entry.notice : held.is_raised != entry.notice.is_raised;
+    reply.is_unsent[entry.subject] =
+        is_table_small() ? held != entry.notice : held.is_raised != entry.notice.is_raised;
   }
   if (is_mismatch) {
     record_mismatch(now_us, *message, reply);

@@ -73,8 +73,8 @@ struct Notice {
   std::uint16_t lineage_root = 0;
   /// The notice is a raise whose `time_s` is only a lower bound on the time of its request.
   bool is_provisional_raise = false;
-  /// The notice is a raise, and no earlier request is known. `first_raise_notice` may then stand for
-  /// it. Holders can differ in this, so comparisons and hashes omit it.
+  /// The notice is a raise, and no earlier request is known. `first_raise_notice` may then stand
+  /// for it. Holders can differ in this, so comparisons and hashes omit it.
   bool is_first_raise = false;
   /// For a provisional raise, an upper bound on that time: a verified time at which a radio held
   /// it. 0 if there is none yet. Holders have different bounds, so comparisons and hashes omit it.
