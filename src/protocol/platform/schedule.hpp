@@ -140,6 +140,10 @@ class Schedule {
   /// Returns the slot whose start is nearest to `time_us`, if the first cycle has begun. `turn`
   /// is what the frame states, and counts only in relay and long contention slots.
   [[nodiscard]] std::optional<Slot> find_slot(IncidentTimeUs time_us, int turn) const;
+  /// Two clocks differ by up to two guard times. False if `find_slot` tolerates less than that.
+  [[nodiscard]] bool is_slot_unambiguous() const {
+    return 4 * guard_us_ < get_phase(SlotKind::uplink).length_us;
+  }
   /// Like `find_slot`, for a frame that starts at `start_us`, which may be outside its slot.
   [[nodiscard]] std::optional<Slot> find_frame_slot(IncidentTimeUs start_us, int turn,
                                                     std::size_t payload_bytes) const;
