@@ -52,6 +52,20 @@ TEST_P(NoticeReconciliationTest, ObserverThatWasAwayGetsEachRequestOfADeadRadio)
   }
 }
 
+TEST_P(NoticeReconciliationTest, RestartedObserverGetsAMissedClearWithin10Seconds) {
+  warm_up_mesh();
+  for (int index = 0; index < 10; ++index) {
+    set_flag_and_expect_delivery(true, 60);
+    mesh.crash_radio(observer);
+    request_flags_until_echoed({false});
+    disable_gnss(observer);
+    mesh.boot_radio(observer);
+    run_for(10);
+    EXPECT_FALSE(get_subject_entry().has_emergency) << "index=" << index;
+    enable_gnss(observer);
+  }
+}
+
 TEST_P(NoticeReconciliationTest, RadioWithoutGnssGetsTheFlagOfADeadRadio) {
   raise_flag_after_warm_up();
   mesh.crash_radio(subject);
@@ -236,6 +250,18 @@ TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesAnOlderClearWhileSyncsF
   }
 }
 
+TEST_P(NoticeReconciliationTest, FirstAnnouncementOfAProvisionalRaiseReplacesAnOlderClear) {
+  raise_flag_after_warm_up();
+  set_flag_and_expect_delivery(false, 45);
+  restart_empty_without_gnss(subject);
+  mesh.set_emergency(subject, true);
+  run_for(0.9);
+  ASSERT_EQ(mesh.get_status(subject).emergency_delivery, EmergencyDelivery::sent);
+  mesh.crash_radio(subject);
+  run_for(60);
+  expect_flag_on_all_maps_for(100);
+}
+
 TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesAClearFromBetweenTwoStorageLosses) {
   start_mesh_without_gnss();
   for (int boot_index = 0; boot_index < 2; ++boot_index) {
@@ -295,6 +321,28 @@ TEST(LongShiftTest, EachRequestCrossesThreeHopsWithoutGnssWithin30Seconds) {
     late_count += mesh.get_entry(0, 3).has_emergency == is_raised ? 0 : 1;
   }
   EXPECT_EQ(late_count, 0);
+}
+
+TEST(SmallAirtimeTest, RadiosWithOldStorageGetTheFlagOfADeadRadioWithin120Seconds) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Provisioning provisioning = make_provisioning(4);
+    provisioning.budget.airtime = 0.002;
+    TestMesh mesh(provisioning, 60, seed);
+    mesh.run_until(150);
+    const std::array old_storages = {mesh.get_radio(0).platform.get_durable_storage(),
+                                     mesh.get_radio(1).platform.get_durable_storage()};
+    mesh.run_until(200);
+    mesh.set_emergency(3, true);
+    mesh.run_until(280);
+    mesh.crash_radio(3);
+    ASSERT_TRUE(mesh.get_entry(2, 3).has_emergency);
+    for (const RadioId radio : {0, 1}) {
+      mesh.crash_radio(radio);
+      mesh.boot_radio(radio, old_storages.at(radio));
+    }
+    mesh.run_until(400);
+    EXPECT_TRUE(mesh.get_entry(0, 3).has_emergency) << "seed=" << seed;
+  }
 }
 
 /// The parameters select the slotted flood, the number of flags and the seed.

@@ -14,6 +14,9 @@ constexpr LocalTimeUs max_announcement_interval_us = 12 * microseconds_per_secon
 /// announces this many times more rarely.
 constexpr int slotted_interval_factor = 3;
 
+/// An older clear replaces a provisional raise that is sent before its sync has ended.
+constexpr LocalTimeUs sync_wait_us = 100'000;
+
 constexpr LocalTimeUs echo_window_us = 1'500'000;
 constexpr std::size_t max_echo_count = 8;
 
@@ -45,7 +48,7 @@ FlagExchange::FlagExchange(const Context& context, FrameLink& link, SubjectTable
 
 void FlagExchange::announce_request(LocalTimeUs now_us) {
   if (track_own_notice()) {
-    announcement_us_ = now_us;
+    announcement_us_ = now_us + (own_.is_raise_unmarked() ? sync_wait_us : 0);
     skipped_count_ = max_skipped_count;
   }
   update_next_timeout();

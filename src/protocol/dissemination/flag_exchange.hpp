@@ -20,6 +20,8 @@ class FlagExchange {
 
   FlagExchange(const Context& context, FrameLink& link, SubjectTable& table, OwnEmergency& own);
 
+  /// Call when the table has been loaded from storage.
+  void handle_boot() { reconciler_.handle_boot(); }
   /// Sends the own notice at once, if it has changed. Call after a request.
   void announce_request(LocalTimeUs now_us);
   /// Follows changes of the own notice and of the clock. Call at least once a second.

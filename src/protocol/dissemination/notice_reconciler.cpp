@@ -11,6 +11,10 @@ namespace {
 
 /// A summary follows the last one after this time, plus up to 50% at random.
 constexpr LocalTimeUs summary_interval_us = 20 * microseconds_per_second;
+/// Stored notices may be outdated, so the interval is the first value until the second after a
+/// boot.
+constexpr LocalTimeUs boot_summary_interval_us = 2 * microseconds_per_second;
+constexpr LocalTimeUs boot_summary_end_us = 6 * microseconds_per_second;
 /// Each summary that a radio hears postpones its own by this many times its airtime. That bounds
 /// the rate of a neighborhood, and unlike suppression it gives every possible bridge a turn.
 constexpr int bridge_summary_spacing = 50;
@@ -140,7 +144,9 @@ void NoticeReconciler::update_timers(LocalTimeUs now_us, bool is_relay) {
 }
 
 void NoticeReconciler::schedule_summary(LocalTimeUs now_us) {
-  summary_us_ = now_us + context_.draw_delay_us(summary_interval_us);
+  const bool is_early = has_stored_notices_ && now_us < boot_summary_end_us;
+  summary_us_ =
+      now_us + context_.draw_delay_us(is_early ? boot_summary_interval_us : summary_interval_us);
   latest_summary_us_ = now_us + context_.draw_delay_us(max_summary_interval_us);
 }
 
@@ -465,7 +471,7 @@ void NoticeReconciler::handle_timeout(LocalTimeUs now_us) {
     return;
   }
   const std::size_t capacity =
-      std::min(link_.get_unslotted_capacity(now_us), max_table_frame_bytes);
+      std::min(link_.request_unslotted_capacity(now_us, flag_frame_bytes), max_table_frame_bytes);
   retry_us_ = now_us + link_.draw_deferral_us();
   if (capacity < flag_frame_bytes) {
     return;

@@ -26,6 +26,8 @@ class NoticeReconciler {
   NoticeReconciler(const Context& context, FrameLink& link, SubjectTable& table, OwnEmergency& own,
                    FlagFrameCodec& codec);
 
+  /// Call when the table has been loaded from storage.
+  void handle_boot() { has_stored_notices_ = table_.has_notices(); }
   /// Call at least once a second.
   void update_timers(LocalTimeUs now_us, bool is_relay);
   /// Passes on a notice that the neighbors probably lack.
@@ -121,6 +123,7 @@ class NoticeReconciler {
   bool has_repair_priority_ = true;
   LocalTimeUs near_peer_expiry_us_ = 0;
   bool has_heard_mismatch_ = false;
+  bool has_stored_notices_ = false;
 
   /// Most differences are local, and all crews can use a low power at once. If the radio has no
   /// such power, `near_` is not used.

@@ -34,6 +34,7 @@ void RadioNode::handle_boot(LocalTimeUs now_us) {
     radio_.clock.record_stored_time(radio_.table[subject].track.confirmed_time_s);
   }
   radio_.emergency.load_notice();
+  flags_.handle_boot();
   radio_.emergency.set_durable_notice(radio_.view.load_durable_own_notice());
   radio_.emergency.record_sync_start();
   start_commit(now_us);

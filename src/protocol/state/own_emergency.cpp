@@ -146,9 +146,15 @@ void OwnEmergency::set_durable_notice(const Notice& notice) {
   }
 }
 
+bool OwnEmergency::is_raise_unmarked() const {
+  const NoticeState& own = table_.get_notice(context_.get_own_id());
+  return own.is_provisional && own.notice.is_raised && own.notice.lineage_root != 0 &&
+         !own.notice.is_provisional_raise;
+}
+
 void OwnEmergency::mark_provisional_raise() {
-  Notice notice = get_notice();
-  if (notice.is_raised && get_notice_state().is_provisional && notice.lineage_root != 0) {
+  if (is_raise_unmarked()) {
+    Notice notice = get_notice();
     notice.is_provisional_raise = true;
     table_.merge_notice(context_.get_own_id(), notice);
   }

@@ -46,6 +46,8 @@ class OwnEmergency {
   }
   /// True if another radio has stated the current notice.
   [[nodiscard]] bool is_notice_echoed() const { return echoed_notice_ == get_notice(); }
+  /// True for a raise that `mark_provisional_raise` has yet to mark.
+  [[nodiscard]] bool is_raise_unmarked() const;
   /// True if the last request is a raise of this boot, and no earlier request is known.
   [[nodiscard]] bool is_first_raise() const { return is_first_raise_; }
   /// Sets the flag fields to those of the last request that is synced or echoed.
