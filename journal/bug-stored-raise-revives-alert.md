@@ -7,3 +7,6 @@
 - **Still open** (`ExpectedFailureCotTest`). A subject with restored storage and no GNSS time issues a new raise with the same
   version as the cleared one. A client that hid that version would hide a real emergency, and a view has nothing else that
   separates the two.
+
+A clear that the sender missed while it was down (K11 a) also waits for a neighbor's notice. That took 5 to 7 s in 8 of 12 runs,
+and 10 or 26 s in the others. Clients still hold that alert, and withholding it after a boot would hide a real one from a new client.

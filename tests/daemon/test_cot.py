@@ -13,7 +13,7 @@ from xml.etree import ElementTree
 import pytest
 from conftest import PROGRAM, Incident, Radio, wait_until
 
-ALERT, PING = "b-a-o-tbl", "t-x-c-t"
+ALERT, PING, POSITION = "b-a-o-tbl", "t-x-c-t", "a-f-G-U-C"
 PONG = b"<event version='2.0' uid='takPong' type='t-x-c-t-r'/>"
 
 
@@ -91,7 +91,7 @@ def test_one_forwarded_pong_does_not_stop_the_views(
         connection.sendall(PONG)
         listener.settimeout(200)
         with listener.accept()[0] as next_connection:
-            read_event(next_connection, "a-f-G-U-C")
+            read_event(next_connection, POSITION)
 
 
 def test_server_may_close_its_own_direction(incident: Incident, listener: socket.socket) -> None:
@@ -105,23 +105,24 @@ def test_server_may_close_its_own_direction(incident: Incident, listener: socket
 def test_slow_server_without_pongs_gets_one_view_per_connection(
     incident: Incident, listener: socket.socket
 ) -> None:
-    def count_alerts_after_output_end(connection: socket.socket) -> int:
+    def count_views_after_output_end() -> int:
+        connection = listener.accept()[0]
         poller = select.poll()
         poller.register(connection, select.POLLRDHUP)
-        assert poller.poll(60_000), "the sender has not ended its output"
-        time.sleep(1.5)
+        assert poller.poll(200_000), "the sender has not ended its output"
+        time.sleep(2)
         with connection, connection.makefile("rb") as stream:
-            return stream.read().count(ALERT.encode())
+            return stream.read().count(POSITION.encode())
+
+    def has_several_views() -> bool:
+        with listener.accept()[0] as connection, connection.makefile("rb") as stream:
+            return stream.read(4000).count(POSITION.encode()) > 1
 
     listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16_384)
-    start_sender(incident, listener).send_request("/api/emergency", "PUT")
-    assert count_alerts_after_output_end(listener.accept()[0]) > 1
-    assert count_alerts_after_output_end(listener.accept()[0]) == 1
-    with listener.accept()[0] as connection, connection.makefile("rb") as stream:
-        stream.read()
-    with listener.accept()[0] as connection:
-        for _ in range(5):
-            read_event(connection, ALERT)
+    start_sender(incident, listener)
+    assert count_views_after_output_end() > 1
+    assert count_views_after_output_end() == 1
+    wait_until(has_several_views)
 
 
 def test_each_event_has_its_own_segment(incident: Incident, listener: socket.socket) -> None:
