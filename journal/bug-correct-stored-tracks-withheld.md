@@ -11,8 +11,8 @@ neighbor that then starts with empty storage shows a silent person as `unknown`,
 whose last boot precedes a correction.
 
 **Fix.** A track has a time error level, which is stored and sent with it, and which each age includes. So it can be forwarded. The level uses
-an escape value, and other anchors keep their bits. Such a track is no base for steps, and does not replace one that steps have confirmed
-at a time that may be later.
+an escape value, and other anchors keep their bits. Such a track is no base for steps, and does not replace one without a level
+and with a time that may be later.
 
 **Test.** `TimeReuseTest.StoredTrackIsForwardedAfterATimeErrorAtABoot` and `TrackFromBeforeACorrectionIsForwardedWithItsTrueAge`.
 

@@ -12,10 +12,9 @@ frame. Also, only `verify` sets `shared_step_`, so a neighbor that steps alone a
 A track that a neighbor had forwarded before it knew of the error was not corrected either.
 
 **Fix.** The time of a correction proves nothing about another radio's clock, so correction frames state only its size. It applies to
-every track from storage or an anchor that is stale or from before the boot. The size to send is stored by itself, with a pending step.
+every track that has been in any radio's storage or has passed a clock step. The size to send is stored by itself, with a pending step.
 
 **Test.** `TimeReuseTest.StopAfterTheCorrectionOfANeighbor*`, `SecondBootAfterAMissedCorrection*`, `NeighborThatCorrectedAlone*` and
 `TrackThatWasForwardedBeforeTheErrorWasKnown*`.
 
-**Cost.** After a correction, last known positions in range of a radio that made it are overstated by its size, also correct ones, and a
-restarted radio there needs an anchor of each subject.
+**Cost.** After a correction, last known positions in range of a radio that made it are overstated by its size, also correct ones.

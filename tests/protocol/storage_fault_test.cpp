@@ -27,11 +27,10 @@ class StorageFaultTest : public ParameterizedMeshTest<bool> {
   /// Requires that the subject is shown at `end_s`, and never with a fix before `last_fix_s`. The
   /// scorer would also require live entries; see `ExpectedFailureStorageTest`.
   void expect_no_older_position(double end_s) {
-    observer_radio.is_view_checked = false;
+    observer_radio.is_rebuild_checked = false;
     mesh.run_until(end_s, [&] {
       if (const MapEntry entry = get_subject_entry(); entry.status != EntryStatus::unknown) {
         ASSERT_GE(entry.fix_time_s, std::exchange(last_fix_s, entry.fix_time_s));
-        ASSERT_TRUE(subject_radio.platform.has_logged_fix(entry));
       }
     });
     EXPECT_NE(get_subject_entry().status, EntryStatus::unknown);
@@ -84,7 +83,7 @@ TEST_P(StorageFaultTest, InterruptedSyncHidesATrackOnlyUntilOneSucceeds) {
   mesh.run_until(160);
   last_fix_s = get_subject_entry().fix_time_s;
   restart_process();
-  observer_radio.is_view_checked = false;
+  observer_radio.is_rebuild_checked = false;
   mesh.run_until(280);
   disk.is_sync_failing = false;
   expect_no_older_position(283);

@@ -192,6 +192,35 @@ TEST_P(TimeReuseTest, NoStepAppliesToATrackFromBeforeTheCorrection) {
   EXPECT_TRUE(mesh.get_radio(0).platform.has_logged_fix(mesh.get_entry(1, 0)));
 }
 
+TEST_P(TimeReuseTest, NoStepAppliesToAStoredTrackWhoseTimeIsReportedAgain) {
+  // The phases cover the boots of the observer that are just after its stored time.
+  for (int boot_s = 198; boot_s < 210; ++boot_s) {
+    TestMesh trio(make_provisioning(3));
+    trio.settings = mesh.settings;
+    trio.get_radio(0).track =
+        make_track({{0, {0, 0}, true}, {180, {1800, 0}, true}, {1000, {1800, 0}, true}});
+    for (RadioId radio = 0; radio < trio.get_radio_count(); ++radio) {
+      trio.get_radio(radio).filter_sample = [&](GnssSample sample) {
+        sample.unix_time_s -= trio.get_time_s() > 137 ? 60 : 0;
+        return sample;
+      };
+    }
+    trio.run_until(137);
+    for (RadioId radio = 0; radio < trio.get_radio_count(); ++radio) {
+      trio.crash_radio(radio);
+    }
+    trio.boot_radio(0, Bytes{});
+    trio.boot_radio(2, Bytes{});
+    trio.run_until(boot_s);
+    trio.boot_radio(1);
+    trio.run_until(300);
+    const MapEntry entry = trio.get_entry(1, 0);
+    EXPECT_EQ(entry.status, EntryStatus::live) << "boot_s=" << boot_s;
+    EXPECT_LE(trio.get_error_m(1, 0), entry.radius_cm / 100.0) << "boot_s=" << boot_s;
+    EXPECT_TRUE(trio.get_radio(0).platform.has_logged_fix(entry)) << "boot_s=" << boot_s;
+  }
+}
+
 TEST_P(TimeReuseTest, StaggeredCorrectionsForwardNoEarlierStep) {
   // The sizes cover the delays after which steps are forwarded.
   for (const int offset_s : {3, leap_error_s}) {

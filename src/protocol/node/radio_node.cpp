@@ -65,7 +65,7 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample) {
     filter_.shift_times(shift_us);
     radio_.view.record_clock_shift(shift_us);
     const BackwardStep step = clock.get_backward_step();
-    radio_.table.set_backward_step(step.time_s, find_time_error_level(step.size_us));
+    radio_.table.record_clock_step(step.time_s, find_time_error_level(step.size_us));
     handle_clock_step(now_us);
     run_tick(now_us);
   }

@@ -59,21 +59,19 @@ bool SubjectTable::merge_step(RadioId subject, IncidentTimeS time_s, const Step&
 
 bool SubjectTable::merge_anchor(RadioId subject, const Track& track) {
   Subject& state = subjects_[subject];
-  if (track.confirmed_time_s <= state.track.confirmed_time_s ||
-      track.fix_time_s < state.track.fix_time_s) {
-    return false;
-  }
+  const IncidentTimeS held_s = state.track.confirmed_time_s;
+  const bool is_newer = track.confirmed_time_s > held_s;
+  const bool restores_base = track.confirmed_time_s == held_s && held_s != no_time &&
+                             !has_base(subject) && track.attributes.time_error_level == 0;
   // A time that may be too late does not prove that `track` is newer than one with a true time.
-  if (has_base(subject) && !has_anchor_track_[subject] &&
-      get_earliest_time_s(track) < state.track.confirmed_time_s) {
+  const bool may_be_older = has_base(subject) && get_earliest_time_s(track) < held_s;
+  if ((!is_newer && !restores_base) || may_be_older || track.fix_time_s < state.track.fix_time_s) {
     return false;
   }
-  precedes_backward_step_[subject] = false;
   set_track(subject, track);
-  has_anchor_track_[subject] = true;
   state.is_lacked_by_relay = false;
   apply_logged_steps(subject);
-  return true;
+  return is_newer;
 }
 
 bool SubjectTable::merge_renewal(RadioId subject, const Renewal& renewal) {
@@ -169,7 +167,6 @@ void SubjectTable::apply_logged_steps(RadioId subject) {
 
 void SubjectTable::set_track(RadioId subject, const Track& track) {
   subjects_[subject].track = track;
-  has_anchor_track_[subject] = false;
   mark_changed(subject);
   if (track.attributes.has_emergency) {
     merge_first_raise(subject);
@@ -200,15 +197,15 @@ void SubjectTable::raise_time_error(RadioId subject, std::uint8_t level) {
   }
 }
 
-void SubjectTable::set_backward_step(IncidentTimeS time_s, std::uint8_t error_level) {
+void SubjectTable::record_clock_step(IncidentTimeS time_s, std::uint8_t error_level) {
+  backward_step_time_s_ = time_s;
   backward_step_level_ = error_level;
-  if (std::exchange(backward_step_time_s_, time_s) == time_s) {
-    return;
-  }
   for (RadioId radio = 0; radio < get_size(); ++radio) {
     Subject& subject = subjects_[radio];
-    precedes_backward_step_[radio] = subject.track.confirmed_time_s < time_s;
-    if (subject.log_time_s != no_time && subject.log_time_s < time_s) {
+    if (subject.track.confirmed_time_s != no_time) {
+      raise_time_error(radio, unchecked_time_level);
+    }
+    if (subject.log_time_s != no_time) {
       subject.log_time_s = no_time;
       subject.logged = subject.late = 0;
       subject.queued = {};

@@ -120,29 +120,26 @@ class SubjectTable {
   /// Sets each missing `Notice::latest_time_s` to `now_s`, which must be verified.
   void bound_provisional_raises(IncidentTimeS now_s);
 
-  /// Tracks from before `time_s` may be too late by `error_level`; see `BackwardStep`. Drops the
-  /// logged steps from before it, for the reason in `has_sendable_track`.
-  void set_backward_step(IncidentTimeS time_s, std::uint8_t error_level);
+  /// The clock has stepped, so no held track is a base, and no logged step may be sent. Tracks from
+  /// before `time_s` may be too late by `error_level`; see `BackwardStep`.
+  void record_clock_step(IncidentTimeS time_s, std::uint8_t error_level);
   /// Raises the `time_error_level` of the subject's track to at least `level`.
   void raise_time_error(RadioId subject, std::uint8_t level);
-  /// True if the subject's track is from storage or an anchor, and so maybe from another clock.
-  [[nodiscard]] bool has_anchor_track(RadioId subject) const { return has_anchor_track_[subject]; }
   /// True if the subject has a track that may be sent at `time_s`. One from before a backward clock
   /// step must state its time error, or a receiver that did not make the step would understate its
   /// age.
   [[nodiscard]] bool has_sendable_track(const Subject& subject, IncidentTimeS time_s) const {
     const Track& track = subject.track;
     return track.confirmed_time_s != no_time && track.confirmed_time_s <= time_s &&
-           (track.confirmed_time_s >= backward_step_time_s_ ||
+           (track.confirmed_time_s >= backward_step_time_s_ || track.attributes.time_error_level == 0 ||
             track.attributes.time_error_level >= backward_step_level_);
   }
 
-  /// True if steps apply to the subject's track. If its time may be too late, the subject may since
-  /// have lost its storage and reported that time again.
+  /// True if steps apply to the subject's track. They name their base only by time, and under
+  /// another clock a subject that has lost its storage may have reported that time again.
   [[nodiscard]] bool has_base(RadioId subject) const {
     const Track& track = subjects_[subject].track;
-    return track.confirmed_time_s != no_time && track.attributes.time_error_level == 0 &&
-           !precedes_backward_step_[subject];
+    return track.confirmed_time_s != no_time && track.attributes.time_error_level == 0;
   }
 
   /// Returns the bit of the step at `time_s`, or 0 if that time is outside the subject's log.
@@ -216,9 +213,6 @@ class SubjectTable {
   /// A superset of `list_reply_subjects`, and its membership by subject.
   std::vector<RadioId> reply_subjects_;
   std::vector<bool> is_reply_subject_;
-  /// Indexed by subject: its track has been held since before the last backward clock step.
-  std::vector<bool> precedes_backward_step_ = std::vector<bool>(subjects_.size());
-  std::vector<bool> has_anchor_track_ = std::vector<bool>(subjects_.size());
   int notice_count_ = 0;
   bool has_unbounded_raise_ = false;
   std::uint64_t notices_hash_ = 0;

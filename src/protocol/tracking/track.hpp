@@ -45,13 +45,17 @@ constexpr std::uint8_t get_aboard_slack_level(int load_level) {
       load_level == 0 ? 0 : std::min(3 + 2 * load_level, slack_level_count - 1));
 }
 
+/// A track from storage or from before a clock step has at least this level, because another clock
+/// than the current one has timed it.
+inline constexpr std::uint8_t unchecked_time_level = 1;
 inline constexpr std::uint8_t max_time_error_level = 15;
-/// Returns by how much a report time of `time_s` may be too late: 0, 5, 10, 20 s and so on, and at
-/// `max_time_error_level` all the time since the incident's start.
+/// Returns by how much a report time of `time_s` is known to be possibly too late: 0, then from
+/// level 2 on 5, 10, 20 s and so on, and at `max_time_error_level` all of `time_s`.
 constexpr IncidentTimeS get_time_error_s(std::uint8_t level, IncidentTimeS time_s) {
-  return level == max_time_error_level
-             ? time_s
-             : std::min<IncidentTimeS>(level == 0 ? 0 : 5 << (level - 1), time_s);
+  if (level <= unchecked_time_level) {
+    return 0;
+  }
+  return level == max_time_error_level ? time_s : std::min<IncidentTimeS>(5 << (level - 2), time_s);
 }
 /// Returns the lowest level that covers `error_us`.
 constexpr std::uint8_t find_time_error_level(std::int64_t error_us) {
@@ -97,9 +101,7 @@ struct Track {
 
 /// Returns a lower bound on the true time of the track's last report.
 constexpr IncidentTimeS get_earliest_time_s(const Track& track) {
-  const std::uint8_t level = track.attributes.time_error_level;
-  return track.confirmed_time_s -
-         (level == 0 ? 0 : get_time_error_s(level, track.confirmed_time_s));
+  return track.confirmed_time_s - get_time_error_s(track.attributes.time_error_level, track.confirmed_time_s);
 }
 
 /// One report, relative to the subject's track of exactly one round earlier: a delta or a

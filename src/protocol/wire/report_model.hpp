@@ -218,25 +218,26 @@ class ReportModel {
     code_gnss_level(coder, attributes);
   }
 
-  /// The radios of an incident usually have the same kind of receiver. A time error is rare, so it
-  /// follows the escape value `gnss_level_count`, and the GNSS level then follows it.
+  /// The radios of an incident usually have the same kind of receiver. A change of the time error
+  /// level is rare, so it follows the escape value `gnss_level_count`, before the GNSS level.
   template <typename Coder>
   void code_gnss_level(Coder& coder, Attributes& attributes) {
-    std::uint32_t time_error_level = attributes.time_error_level;
-    bool is_changed = attributes.gnss_level != last_gnss_level_ || time_error_level > 0;
+    const bool needs_escape = attributes.time_error_level != last_time_error_level_;
+    bool is_changed = attributes.gnss_level != last_gnss_level_ || needs_escape;
     coder.code_bit(is_gnss_level_changed_, is_changed);
     if (is_changed) {
-      last_gnss_level_ = time_error_level > 0 ? gnss_level_count : attributes.gnss_level;
+      last_gnss_level_ = needs_escape ? gnss_level_count : attributes.gnss_level;
       code_number(coder, gnss_level_, last_gnss_level_);
     }
     if (is_changed && last_gnss_level_ == gnss_level_count) {
-      coder.code_uniform(max_time_error_level + 1, time_error_level);
-      attributes.time_error_level = static_cast<std::uint8_t>(time_error_level);
+      last_time_error_level_ = attributes.time_error_level;
+      code_number(coder, escaped_level_, last_time_error_level_);
       last_gnss_level_ = attributes.gnss_level;
-      coder.code_uniform(gnss_level_count, last_gnss_level_);
+      code_number(coder, escaped_level_, last_gnss_level_);
     }
-    if (require(coder, last_gnss_level_ < gnss_level_count)) {
+    if (require(coder, last_gnss_level_ < gnss_level_count && last_time_error_level_ <= max_time_error_level)) {
       attributes.gnss_level = static_cast<std::uint8_t>(last_gnss_level_);
+      attributes.time_error_level = static_cast<std::uint8_t>(last_time_error_level_);
     }
   }
 
@@ -260,6 +261,8 @@ class ReportModel {
   BitModel has_emergency_{24, 1};
   BitModel is_gnss_level_changed_{15, 1};
   std::uint32_t last_gnss_level_ = 0;
+  std::uint32_t last_time_error_level_ = 0;
+  NumberModel escaped_level_;
   /// Level 5 covers the default bound of real receivers, 47 m.
   UnaryModel<gnss_level_count> gnss_level_{{{{1, 7}, {1, 15}, {1, 15}, {1, 15}, {1, 15}, {6, 2}}},
                                            {}};
