@@ -8,7 +8,7 @@ showed the older stored ones.
 **Cause.** The catch-up released unsynced tracks in place of outdated stored ones.
 
 **Fix.** No unsynced track replaces a stored one. The stored one is shown instead, if the storage is no backup. The daemon
-knows that from the status change time of `state.bin`, which each sync records as the modification time of `unsynced`. That needs
+knows that from the status change times of `state.bin` and its directory, whose hash each sync records in the modification time of `unsynced`. That needs
 no free block, and stays valid when the disk turns read-only.
 
 **Test.** `StorageFaultTest.SecondRestartAfterAFullDiskShowsNoOlderPosition`, `StateStoreFaultTest.*Original*`.
@@ -19,5 +19,9 @@ restart. With a backup or an interrupted sync, those that have moved stay unknow
 **No rule keeps both.** If the disk works again at the second restart, that boot reads the same bytes as after an ordinary long
 shutdown, where it must show them. Withholding stored tracks only while syncs fail misses that case, and hides silent people.
 
-**Limit.** A snapshot of the whole file system, or a directory that was moved away and back, counts as original. That matters
+**Regressions,** found by a model, as tester. The first marker was the file's time itself, which `cp -r` reproduced within one timer tick. A
+directory that was moved back counted as original, as did a recent backup after one sync. The own record now marks a backup until the
+catch-up ends (`CopiedOrMovedDirectoryIsNotOriginal`, `RecentBackupStandsInForNoTrackAfterASecondRestart`).
+
+**Limit.** A snapshot of the whole file system, or a parent directory that was moved away and back, counts as original. That matters
 only if the disk fails in the same boot.

@@ -13,6 +13,7 @@
 #include <tuple>
 
 #include "daemon/state_header.hpp"
+#include "protocol/platform/hash.hpp"
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {
@@ -79,13 +80,25 @@ std::filesystem::path resolve_links(std::filesystem::path path) {
   return path;
 }
 
-/// True if the modification time of `marker_path` is the status change time of `path`.
-bool has_matching_marker(const std::filesystem::path& path,
-                         const std::filesystem::path& marker_path) {
+/// Returns the marker's modification time for the current status of the file at `path`. Copying,
+/// changing or moving that file or its directory changes a status change time, and so this value.
+timespec compute_marker_time(const std::filesystem::path& path) {
   struct stat status {};
-  struct stat marker_status {};
-  return stat(path.c_str(), &status) == 0 && stat(marker_path.c_str(), &marker_status) == 0 &&
-         is_same_time(status.st_ctim, marker_status.st_mtim);
+  struct stat directory_status {};
+  stat(path.c_str(), &status);
+  stat(path.parent_path().c_str(), &directory_status);
+  std::uint64_t hash = status.st_ino;
+  for (const timespec time : {status.st_ctim, directory_status.st_ctim}) {
+    hash = core::mix_bits(core::mix_bits(hash + time.tv_sec) + time.tv_nsec);
+  }
+  // No new file has a time in the past.
+  return {status.st_ctim.tv_sec - 1, static_cast<long>(hash % 1'000'000'000)};
+}
+
+bool has_matching_marker(const std::filesystem::path& path) {
+  struct stat status {};
+  return stat((path.parent_path() / marker_name).c_str(), &status) == 0 &&
+         is_same_time(status.st_mtim, compute_marker_time(path));
 }
 
 /// Copies `image` from `offset` to `end_offset` into the file, and advances `offset`.
@@ -149,7 +162,7 @@ StateStore::StateStore(const std::filesystem::path& directory, const Provisionin
                                 error != std::errc::no_such_file_or_directory;
   has_unsynced_writes_ = has_loaded_unsynced_writes_;
   has_loaded_original_file_ =
-      has_current_file_ && has_matching_marker(path_, directory / marker_name);
+      has_current_file_ && has_matching_marker(path_);
   // Linux marks pages clean after a failed writeback, so only writing them again syncs them.
   for (std::size_t page = 1; has_unsynced_writes_ && page < get_page_count(image_.size()); ++page) {
     dirty_pages_.set(page);
@@ -230,6 +243,7 @@ void StateStore::read(std::size_t offset, std::span<std::uint8_t> bytes) const {
 void StateStore::write(std::size_t offset, std::span<const std::uint8_t> bytes) {
   check_range(offset, bytes.size());
   write_image(page_bytes + offset, bytes);
+  has_write_ = true;
 }
 
 void StateStore::write_image(std::size_t file_offset, std::span<const std::uint8_t> bytes) {
@@ -257,9 +271,8 @@ bool StateStore::is_file_unchanged() const {
 }
 
 void StateStore::update_marker_time() const {
-  const bool is_original = (has_loaded_original_file_ || has_synced_) && is_file_unchanged();
-  // Time 0 matches no file. Writing the marker could otherwise give it the file's time by chance.
-  const timespec time = is_original ? get_file_status(file_).st_ctim : timespec{};
+  const bool is_original = (has_loaded_original_file_ || has_synced_write_) && is_file_unchanged();
+  const timespec time = is_original ? compute_marker_time(path_) : timespec{};
   const std::array times = {time, time};
   // After an error the times differ, which only delays what the next process shows.
   utimensat(AT_FDCWD, (path_.parent_path() / marker_name).c_str(), times.data(), 0);
@@ -363,7 +376,7 @@ std::error_code StateStore::sync() {
     has_unsynced_writes_ = undo_writes(written_ranges) || has_unsynced_writes_;
   } else {
     has_unsynced_writes_ = false;
-    has_synced_ = true;
+    has_synced_write_ = has_write_;
     synced_image_ = image_;
     dirty_pages_.reset();
   }

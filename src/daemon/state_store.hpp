@@ -24,7 +24,7 @@ namespace ridgeline {
 /// checksum, and names the incident, the radio and the parameters that give the stored positions
 /// their meaning. The protocol checksums its own records. The file `unsynced` is empty unless
 /// `state.bin` may read differently than it did at the last successful sync. Its modification time
-/// is the status change time of `state.bin`, which no copy of that file has.
+/// is a hash of the status of `state.bin` and the directory, which no copy of them has.
 class StateStore {
  public:
   static constexpr std::size_t page_bytes = 4096;
@@ -60,7 +60,7 @@ class StateStore {
   [[nodiscard]] std::error_code set_unsynced_marker(bool is_set) const;
   /// True if the open file is at `path_`, and nobody else has written to it.
   [[nodiscard]] bool is_file_unchanged() const;
-  /// Records the file's status change time for `has_loaded_original_file`.
+  /// Records the file's status for `has_loaded_original_file`.
   void update_marker_time() const;
   /// Atomically replaces the file with `image_`.
   [[nodiscard]] std::error_code replace_file();
@@ -82,7 +82,9 @@ class StateStore {
   bool has_current_file_ = false;
   bool has_loaded_unsynced_writes_ = false;
   bool has_loaded_original_file_ = false;
-  bool has_synced_ = false;
+  /// `write` has been called, and a sync has succeeded after that.
+  bool has_write_ = false;
+  bool has_synced_write_ = false;
   /// The file may read differently than at the last successful sync.
   bool has_unsynced_writes_ = false;
   std::vector<std::uint8_t> synced_image_;

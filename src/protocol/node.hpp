@@ -91,6 +91,7 @@ class Platform {
   /// write cache that outlives the node, such as an operating system's.
   virtual bool may_have_unsynced_writes() { return false; }
   /// True if, at the boot, the host knows that storage is as the last boot left it, and no backup.
+  /// A backup counts as original once a sync has made a write to it durable.
   virtual bool has_original_storage() { return false; }
 
   /// Appends to the radio's own log, before the report is transmitted: its sample at

@@ -140,7 +140,7 @@ TEST_F(StateStoreFaultTest, FileStaysOriginalAcrossFailedAndInterruptedSyncs) {
   EXPECT_TRUE(open_store().has_loaded_original_file());
 }
 
-TEST_F(StateStoreFaultTest, BackupIsNotOriginalUntilASyncSucceeds) {
+TEST_F(StateStoreFaultTest, BackupIsNotOriginalUntilAWriteIsSynced) {
   store_durably(0, {9});
   const std::filesystem::path backup_path = parent_directory.get_path() / "backup.bin";
   std::filesystem::copy_file(path, backup_path);
@@ -151,7 +151,21 @@ TEST_F(StateStoreFaultTest, BackupIsNotOriginalUntilASyncSucceeds) {
   EXPECT_FALSE(open_store().has_loaded_original_file());
   faults = {};
   EXPECT_FALSE(open_store().sync());
+  EXPECT_FALSE(open_store().has_loaded_original_file());
+  store_durably(0, {4});
   EXPECT_TRUE(open_store().has_loaded_original_file());
+}
+
+TEST_F(StateStoreFaultTest, CopiedOrMovedDirectoryIsNotOriginal) {
+  store_durably(0, {9});
+  const std::filesystem::path backup_path = parent_directory.get_path() / "backup";
+  std::this_thread::sleep_for(file_time_resolution);
+  std::filesystem::rename(directory, backup_path);
+  std::filesystem::copy(backup_path, directory);
+  EXPECT_FALSE(open_store().has_loaded_original_file());
+  std::filesystem::remove_all(directory);
+  std::filesystem::rename(backup_path, directory);
+  EXPECT_FALSE(open_store().has_loaded_original_file());
 }
 
 TEST_F(StateStoreFaultTest, StartsWithACorruptHeaderOnAReadOnlyDisk) {

@@ -192,6 +192,44 @@ TEST_P(StorageFaultTest, SecondRestartAfterAFullDiskShowsNoOlderPosition) {
   }
 }
 
+TEST_P(StorageFaultTest, RecentBackupStandsInForNoTrackAfterASecondRestart) {
+  warm_up_mesh();
+  const Bytes backup = disk.get_durable_storage();
+  mesh.run_until(200);
+  observer_radio.is_rebuild_checked = false;
+  const IncidentTimeS fix_time_s = get_subject_entry().fix_time_s;
+  observer_radio.is_isolated = true;
+  restart_radio(observer, 0, backup);
+  mesh.set_emergency(observer, true);
+  mesh.run_until(203);
+  observer_radio.is_isolated = false;
+  disk.is_sync_failing = true;
+  restart_radio(observer, 0);
+  mesh.run_until(340);
+  const MapEntry entry = get_subject_entry();
+  EXPECT_TRUE(entry.status == EntryStatus::unknown || entry.fix_time_s >= fix_time_s);
+}
+
+TEST_P(StorageFaultTest, SlowSyncsShowNoTrackThatARestartLoses) {
+  // The restarts cover the phases of a sync.
+  for (int restart_s = 200; restart_s < 245; restart_s += 9) {
+    TestMesh pair(make_provisioning(2));
+    pair.settings = mesh.settings;
+    pair.get_radio(1).track = make_patrol_track({50, 0}, 1000);
+    pair.get_radio(0).sync_duration_us = 45 * microseconds_per_second;
+    pair.run_until(restart_s);
+    const MapEntry entry = pair.get_entry(0, 1);
+    ASSERT_NE(entry.status, EntryStatus::unknown);
+    pair.crash_radio(1);
+    pair.get_radio(0).platform.has_write_cache = true;
+    pair.crash_radio(0);
+    pair.get_radio(0).sync_duration_us = 5000;
+    pair.boot_radio(0);
+    pair.run_until(restart_s + 120);
+    EXPECT_GE(pair.get_entry(0, 1).fix_time_s, entry.fix_time_s) << "restart_s=" << restart_s;
+  }
+}
+
 enum class StorageState : std::uint8_t { original, backup, unsynced };
 
 /// Returns the status of a moving neighbor, 150 s after a restart on a full disk.

@@ -197,8 +197,7 @@ TEST_P(TimeReuseTest, NoStepAppliesToAStoredTrackWhoseTimeIsReportedAgain) {
   for (int boot_s = 198; boot_s < 210; ++boot_s) {
     TestMesh trio(make_provisioning(3));
     trio.settings = mesh.settings;
-    trio.get_radio(0).track =
-        make_track({{0, {0, 0}, true}, {180, {1800, 0}, true}, {1000, {1800, 0}, true}});
+    trio.get_radio(0).track = make_patrol_track({0, 0}, 1000);
     for (RadioId radio = 0; radio < trio.get_radio_count(); ++radio) {
       trio.get_radio(radio).filter_sample = [&](GnssSample sample) {
         sample.unix_time_s -= trio.get_time_s() > 137 ? 60 : 0;
@@ -206,6 +205,7 @@ TEST_P(TimeReuseTest, NoStepAppliesToAStoredTrackWhoseTimeIsReportedAgain) {
       };
     }
     trio.run_until(137);
+    ASSERT_EQ(trio.get_entry(1, 0).age_ms / 1000, 2U);
     for (RadioId radio = 0; radio < trio.get_radio_count(); ++radio) {
       trio.crash_radio(radio);
     }
@@ -213,11 +213,12 @@ TEST_P(TimeReuseTest, NoStepAppliesToAStoredTrackWhoseTimeIsReportedAgain) {
     trio.boot_radio(2, Bytes{});
     trio.run_until(boot_s);
     trio.boot_radio(1);
-    trio.run_until(300);
-    const MapEntry entry = trio.get_entry(1, 0);
-    EXPECT_EQ(entry.status, EntryStatus::live) << "boot_s=" << boot_s;
-    EXPECT_LE(trio.get_error_m(1, 0), entry.radius_cm / 100.0) << "boot_s=" << boot_s;
-    EXPECT_TRUE(trio.get_radio(0).platform.has_logged_fix(entry)) << "boot_s=" << boot_s;
+    trio.run_until(300, [&] {
+      const MapEntry entry = trio.get_entry(1, 0);
+      ASSERT_TRUE(entry.status == EntryStatus::unknown || trio.get_radio(0).platform.has_logged_fix(entry))
+          << "boot_s=" << boot_s << " time_s=" << trio.get_time_s();
+    });
+    EXPECT_EQ(trio.get_entry(1, 0).status, EntryStatus::live) << "boot_s=" << boot_s;
   }
 }
 

@@ -68,7 +68,7 @@ std::uint64_t pack_track_levels(const Track& track) {
 }
 
 std::uint64_t pack_own_levels(const StoredRecord& record) {
-  return std::uint64_t{record.shift_level} << 16U |
+  return pack_bit(record.may_be_backup, 8) | std::uint64_t{record.shift_level} << 16U |
          std::uint64_t{std::min<std::uint32_t>(record.clock.shared_error_s, max_shared_error_s)}
              << 22U;
 }
@@ -154,6 +154,7 @@ std::optional<StoredRecord> RecordCodec::decode_record(RadioId subject, const By
     if (record.clock.shared_error_s == max_shared_error_s || unpack_bit(words[4], 39)) {
       record.clock.shared_error_s = record.clock.step_size_s;
     }
+    record.may_be_backup = unpack_bit(words[0], 8);
     record.shift_level = words[0] >> 16U & 0xfU;
   } else {
     record.track = unpack_track(words);

@@ -27,6 +27,8 @@ struct StoredRecord {
   bool is_provisional = false;
   /// In the radio's own record: it may have lost storage, and has not caught up since.
   bool is_incomplete = false;
+  /// In the radio's own record: it has not caught up since a boot whose storage may be a backup.
+  bool may_be_backup = false;
   /// Only in the radio's own record.
   ClockRecord clock{};
   /// Only in the radio's own record: `SampleFilter::get_shift_level`.

@@ -28,6 +28,10 @@ class TrackStore {
   [[nodiscard]] StoredRecord load_record(RadioId subject) const;
   /// Like `load_record`, but without an earlier boot's last commit if that may not be durable.
   [[nodiscard]] StoredRecord load_durable_record(RadioId subject) const;
+  /// Returns the last write. Requires that no `mark_durable` has followed it.
+  [[nodiscard]] StoredRecord load_written_record(RadioId subject) const {
+    return read_copy(subject, write_copy_[subject]);
+  }
   /// True if a copy is invalid although it was written. It may have been the newer one.
   [[nodiscard]] bool has_damaged_copy(RadioId subject) const;
 

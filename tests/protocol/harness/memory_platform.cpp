@@ -65,11 +65,11 @@ bool MemoryPlatform::complete_sync() {
   if (!is_sync_failing) {
     for (const Write& write : pending_writes_) {
       write_image(durable_storage_, write.offset, write.bytes);
+      has_original_storage_ = true;
     }
   }
   pending_writes_.clear();
   is_sync_pending_ = false;
-  has_original_storage_ = has_original_storage_ || !is_sync_failing;
   return !is_sync_failing;
 }
 
