@@ -16,4 +16,7 @@ and with a time that may be later.
 
 **Test.** `TimeReuseTest.StoredTrackIsForwardedAfterATimeErrorAtABoot` and `TrackFromBeforeACorrectionIsForwardedWithItsTrueAge`.
 
+**Regression.** A model, as tester, found that a `slotted` witness confirmed a range without such a track while it was under 60 s old.
+Queries now get it at any age (`RadioThatRestartsEmptyAtACorrectionGetsTheLastKnownPosition`).
+
 **Cost.** State version 3. About 3 bytes per such anchor. The error is rounded up, from 18 to 20 s.

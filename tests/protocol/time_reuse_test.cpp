@@ -347,6 +347,23 @@ TEST_P(TimeReuseTest, TrackFromBeforeACorrectionIsForwardedWithItsTrueAge) {
   expect_recovered_with_true_age(1, 2, 75, 440);
 }
 
+TEST_P(TimeReuseTest, RadioThatRestartsEmptyAtACorrectionGetsTheLastKnownPosition) {
+  for (int boot_s = 66; boot_s < 96; boot_s += 3) {
+    TestMesh crew(make_provisioning(5));
+    crew.settings = mesh.settings;
+    for (RadioId radio = 0; radio < crew.get_radio_count(); ++radio) {
+      add_time_error(crew, radio, leap_error_s, 65);
+    }
+    crew.run_until(63);
+    crew.crash_radio(1);
+    crew.crash_radio(0);
+    crew.run_until(boot_s);
+    crew.boot_radio(0, Bytes{});
+    crew.run_until(boot_s + 120);
+    EXPECT_EQ(crew.get_entry(0, 1).status, EntryStatus::recovered) << "boot_s=" << boot_s;
+  }
+}
+
 TEST_P(TimeReuseTest, StopAfterTheCorrectionOfANeighborUnderstatesNoAge) {
   for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
     add_time_error(mesh, radio, leap_error_s, radio < 2 ? 106 : 75);

@@ -248,7 +248,7 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
     }
   }
   corrections_.update_timer(now_us);
-  radio_.view.update_time_errors(now_us);
+  radio_.view.update_time_errors();
   update_storage(now_us);
   if (!radio_.clock.has_time()) {
     radio_.budget.update_energy(now_us, std::nullopt);

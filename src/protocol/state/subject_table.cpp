@@ -198,12 +198,11 @@ void SubjectTable::raise_time_error(RadioId subject, std::uint8_t level) {
 }
 
 void SubjectTable::record_clock_step(IncidentTimeS time_s, std::uint8_t error_level) {
-  backward_step_time_s_ = time_s;
-  backward_step_level_ = error_level;
   for (RadioId radio = 0; radio < get_size(); ++radio) {
     Subject& subject = subjects_[radio];
     if (subject.track.confirmed_time_s != no_time) {
       raise_time_error(radio, unchecked_time_level);
+      raise_time_error(radio, subject.track.confirmed_time_s < time_s ? error_level : 0);
     }
     if (subject.log_time_s != no_time) {
       subject.log_time_s = no_time;

@@ -125,14 +125,16 @@ class SubjectTable {
   void record_clock_step(IncidentTimeS time_s, std::uint8_t error_level);
   /// Raises the `time_error_level` of the subject's track to at least `level`.
   void raise_time_error(RadioId subject, std::uint8_t level);
-  /// True if the subject has a track that may be sent at `time_s`. One from before a backward clock
-  /// step must state its time error, or a receiver that did not make the step would understate its
-  /// age.
+  /// True if the subject has a track whose time is at most `time_s`.
+  [[nodiscard]] static bool has_track_until(const Subject& subject, IncidentTimeS time_s) {
+    return subject.track.confirmed_time_s != no_time && subject.track.confirmed_time_s <= time_s;
+  }
+  /// True if the subject's track may be sent at `time_s`. One with a known time error is no base,
+  /// so it is not worth its airtime until its subject has fallen silent.
   [[nodiscard]] bool has_sendable_track(const Subject& subject, IncidentTimeS time_s) const {
-    const Track& track = subject.track;
-    return track.confirmed_time_s != no_time && track.confirmed_time_s <= time_s &&
-           (track.confirmed_time_s >= backward_step_time_s_ || track.attributes.time_error_level == 0 ||
-            track.attributes.time_error_level >= backward_step_level_);
+    return has_track_until(subject, time_s) &&
+           (subject.track.attributes.time_error_level <= unchecked_time_level ||
+            time_s - get_earliest_time_s(subject.track) >= log_depth * round_s_);
   }
 
   /// True if steps apply to the subject's track. They name their base only by time, and under
@@ -205,8 +207,6 @@ class SubjectTable {
 
   const Context& context_;
   IncidentTimeS round_s_;
-  IncidentTimeS backward_step_time_s_ = 0;
-  std::uint8_t backward_step_level_ = 0;
   std::vector<Subject> subjects_;
   std::vector<NoticeState> notices_;
   std::vector<RadioId> changed_;
