@@ -161,8 +161,7 @@ StateStore::StateStore(const std::filesystem::path& directory, const Provisionin
   has_loaded_unsynced_writes_ = std::filesystem::file_size(directory / marker_name, error) != 0 &&
                                 error != std::errc::no_such_file_or_directory;
   has_unsynced_writes_ = has_loaded_unsynced_writes_;
-  has_loaded_original_file_ =
-      has_current_file_ && has_matching_marker(path_);
+  has_loaded_original_file_ = has_current_file_ && has_matching_marker(path_);
   // Linux marks pages clean after a failed writeback, so only writing them again syncs them.
   for (std::size_t page = 1; has_unsynced_writes_ && page < get_page_count(image_.size()); ++page) {
     dirty_pages_.set(page);

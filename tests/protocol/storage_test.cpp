@@ -178,8 +178,8 @@ TEST_F(StorageTest, UncheckedPositionFromOldStorageIsWithheldAcrossASecondRestar
 /// The parameter is the time of the storage's copy, in seconds. The radio restarts at 420 s.
 class OldStorageTest : public StorageTest, public testing::WithParamInterface<int> {
  protected:
-  /// Syncs fail from the restart until `repair_s`. Requires the newest fix from `deadline_s` on, and
-  /// no other before.
+  /// Syncs fail from the restart until `repair_s`. Requires the newest fix from `deadline_s` on,
+  /// and no other before.
   void expect_newest_fix(double repair_s, double deadline_s) {
     warm_up_mesh();
     mesh.run_until(GetParam());

@@ -215,7 +215,8 @@ TEST_P(TimeReuseTest, NoStepAppliesToAStoredTrackWhoseTimeIsReportedAgain) {
     trio.boot_radio(1);
     trio.run_until(300, [&] {
       const MapEntry entry = trio.get_entry(1, 0);
-      ASSERT_TRUE(entry.status == EntryStatus::unknown || trio.get_radio(0).platform.has_logged_fix(entry))
+      ASSERT_TRUE(entry.status == EntryStatus::unknown ||
+                  trio.get_radio(0).platform.has_logged_fix(entry))
           << "boot_s=" << boot_s << " time_s=" << trio.get_time_s();
     });
     EXPECT_EQ(trio.get_entry(1, 0).status, EntryStatus::live) << "boot_s=" << boot_s;

@@ -30,10 +30,10 @@ void PeerResponder::record_request(RadioId sender, const PeerHeader& header, con
     const bool is_relevant = !is_correction || (track.fix_time_s > need.held_time_s &&
                                                 is_silent(schedule, cycle_, track));
     // The requester takes a missing answer to its query as proof that there is no newer track.
-    const bool is_sendable =
-        need.kind == NeedKind::last_known
-            ? SubjectTable::has_track_until(table_[need.subject], schedule.get_report_time_s(cycle_))
-            : table_.has_sendable_track(table_[need.subject], due_s);
+    const bool is_sendable = need.kind == NeedKind::last_known
+                                 ? SubjectTable::has_track_until(table_[need.subject],
+                                                                 schedule.get_report_time_s(cycle_))
+                                 : table_.has_sendable_track(table_[need.subject], due_s);
     if (is_relevant && is_sendable) {
       items_[need.subject] = table_.find_answer(need, due_s);
       has_items |= items_[need.subject] != 0;

@@ -101,7 +101,8 @@ struct Track {
 
 /// Returns a lower bound on the true time of the track's last report.
 constexpr IncidentTimeS get_earliest_time_s(const Track& track) {
-  return track.confirmed_time_s - get_time_error_s(track.attributes.time_error_level, track.confirmed_time_s);
+  return track.confirmed_time_s -
+         get_time_error_s(track.attributes.time_error_level, track.confirmed_time_s);
 }
 
 /// One report, relative to the subject's track of exactly one round earlier: a delta or a

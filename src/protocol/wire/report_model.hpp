@@ -235,7 +235,8 @@ class ReportModel {
       last_gnss_level_ = attributes.gnss_level;
       code_number(coder, escaped_level_, last_gnss_level_);
     }
-    if (require(coder, last_gnss_level_ < gnss_level_count && last_time_error_level_ <= max_time_error_level)) {
+    if (require(coder, last_gnss_level_ < gnss_level_count &&
+                           last_time_error_level_ <= max_time_error_level)) {
       attributes.gnss_level = static_cast<std::uint8_t>(last_gnss_level_);
       attributes.time_error_level = static_cast<std::uint8_t>(last_time_error_level_);
     }
