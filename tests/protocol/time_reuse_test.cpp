@@ -365,6 +365,23 @@ TEST_P(TimeReuseTest, RadioThatRestartsEmptyAtACorrectionGetsTheLastKnownPositio
   }
 }
 
+TEST_P(TimeReuseTest, LateTrackFromJustAfterTheBootIsShownAfterACorrection) {
+  add_shared_error(leap_error_s, 60);
+  mesh.run_until(200);
+  crash_radios({0, 3, 4, 5});
+  mesh.get_radio(0).is_isolated = true;
+  mesh.boot_radio(0, Bytes{});
+  mesh.run_until(217);
+  // Radio 2 then has the last track of radio 1 only from its storage.
+  crash_radios({1, 2});
+  mesh.run_until(400);
+  mesh.get_radio(0).is_isolated = false;
+  mesh.boot_radio(2);
+  mesh.run_until(700);
+  ASSERT_NE(mesh.get_entry(0, 1).status, EntryStatus::unknown);
+  expect_true_age(0, 1, 217);
+}
+
 TEST_P(TimeReuseTest, StopAfterTheCorrectionOfANeighborUnderstatesNoAge) {
   for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
     add_time_error(mesh, radio, leap_error_s, radio < 2 ? 106 : 75);

@@ -69,6 +69,7 @@ bool SubjectTable::merge_anchor(RadioId subject, const Track& track) {
     return false;
   }
   set_track(subject, track);
+  raise_time_error(subject, track.attributes.time_error_level > 0 ? known_error_level_ : 0);
   state.is_lacked_by_relay = false;
   apply_logged_steps(subject);
   return is_newer;

@@ -123,6 +123,8 @@ class SubjectTable {
   /// The clock has stepped, so no held track is a base, and no logged step may be sent. Tracks from
   /// before `time_s` may be too late by `error_level`; see `BackwardStep`.
   void record_clock_step(IncidentTimeS time_s, std::uint8_t error_level);
+  /// Each later anchor that has a `time_error_level` gets at least `level`.
+  void set_known_error_level(std::uint8_t level) { known_error_level_ = level; }
   /// Raises the `time_error_level` of the subject's track to at least `level`.
   void raise_time_error(RadioId subject, std::uint8_t level);
   /// True if the subject has a track whose time is at most `time_s`.
@@ -207,6 +209,7 @@ class SubjectTable {
 
   const Context& context_;
   IncidentTimeS round_s_;
+  std::uint8_t known_error_level_ = 0;
   std::vector<Subject> subjects_;
   std::vector<NoticeState> notices_;
   std::vector<RadioId> changed_;
