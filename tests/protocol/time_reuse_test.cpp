@@ -366,16 +366,22 @@ TEST_P(TimeReuseTest, RadioThatRestartsEmptyAtACorrectionGetsTheLastKnownPositio
 }
 
 TEST_P(TimeReuseTest, LateTrackFromJustAfterTheBootIsShownAfterACorrection) {
-  add_shared_error(leap_error_s, 60);
+  add_time_error(mesh, 0, leap_error_s, 60);
+  add_time_error(mesh, 3, leap_error_s, 60);
+  // Radios 0 and 3 are out of range until 400 s, and no other radio learns of their correction.
+  mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
+    return frame.sender % 3 == 0 && receiver % 3 != 0
+               ? mesh.get_time_s() > 400 &&
+                     frame.payload.size() != core::CorrectionExchange::frame_bytes
+               : mesh.get_time_s() > 400 || (frame.sender % 3 == 0) == (receiver % 3 == 0);
+  };
   mesh.run_until(200);
-  crash_radios({0, 3, 4, 5});
-  mesh.get_radio(0).is_isolated = true;
-  mesh.boot_radio(0, Bytes{});
+  crash_radios({0, 4, 5});
+  mesh.boot_radio(0);
   mesh.run_until(217);
   // Radio 2 then has the last track of radio 1 only from its storage.
   crash_radios({1, 2});
   mesh.run_until(400);
-  mesh.get_radio(0).is_isolated = false;
   mesh.boot_radio(2);
   mesh.run_until(700);
   ASSERT_NE(mesh.get_entry(0, 1).status, EntryStatus::unknown);
