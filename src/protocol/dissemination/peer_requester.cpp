@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/dissemination/digest_fitting.hpp"
+#include "protocol/state/silence_tracker.hpp"
 #include "protocol/wire/flood_codec.hpp"
 
 namespace ridgeline::core {
@@ -92,7 +93,10 @@ RadioId PeerRequester::select_peer() const {
 
 std::optional<NeedEntry> PeerRequester::find_version(RadioId subject) const {
   const Track& track = table_[subject].track;
-  if (view_.is_confirmed_since_boot(track) || subject == context_.get_own_id()) {
+  const bool is_silent =
+      !view_.is_confirmed_since_boot(track) ||
+      (witnesses_.is_released() && has_long_silence(context_.schedule, cycle_, table_[subject]));
+  if (!is_silent || subject == context_.get_own_id()) {
     return std::nullopt;
   }
   const IncidentTimeS due_s = context_.schedule.get_due_time_s(subject, cycle_);

@@ -41,7 +41,7 @@ class PeerRequester {
 
  private:
   [[nodiscard]] std::optional<NeedEntry> find_gap(RadioId subject) const;
-  /// Returns the version that a query states, if the subject has been silent since the boot.
+  /// Returns the version that a query states, if the subject is silent.
   [[nodiscard]] std::optional<NeedEntry> find_version(RadioId subject) const;
   void list_needs(std::size_t weight_limit, PeerHeader& header, Digest& digest) const;
   [[nodiscard]] std::optional<RadioId> find_witness() const;

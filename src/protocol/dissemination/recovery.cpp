@@ -1,6 +1,7 @@
 #include "protocol/dissemination/recovery.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace ridgeline::core {
 namespace {
@@ -28,6 +29,8 @@ void Recovery::restart_timers(LocalTimeUs now_us) {
                          query_us_ + min_query_s * microseconds_per_second);
   witnesses_.restart_queries();
   view_.check_storage_age();
+  // A first run has no witnesses, but may have been paused or without a fix.
+  is_comparison_due_ = view_.is_first_run();
 }
 
 bool Recovery::is_withheld(RadioId subject) const {
@@ -36,7 +39,27 @@ bool Recovery::is_withheld(RadioId subject) const {
          !view_.is_confirmed_since_boot(track);
 }
 
+void Recovery::record_silence_changes(Cycle cycle) {
+  silence_.start_cycle(cycle, [&](RadioId subject, bool is_silent) {
+    is_comparison_due_ |= is_silent;
+    // A neighbor that resumes may come from another partition.
+    const NeighborEntry& neighbor = neighbors_[subject];
+    if (is_complete_ && !is_silent && !neighbor.is_recovering &&
+        cycle - neighbor.heard_cycle <= request_depth * context_.schedule.get_shard_count()) {
+      witnesses_.record_offer(subject);
+    }
+  });
+  // No later step reveals that a subject's final report was missed.
+  if (is_complete_ && std::exchange(is_comparison_due_, false)) {
+    witnesses_.record_nearest_offer();
+  }
+}
+
 void Recovery::start_cycle(Cycle cycle, LocalTimeUs now_us) {
+  if (view_.is_first_run() && is_complete_) {
+    witnesses_.select_offerer(cycle);
+  }
+  record_silence_changes(cycle);
   if (view_.is_first_run() || now_us < query_us_) {
     return;
   }
@@ -51,9 +74,6 @@ void Recovery::start_cycle(Cycle cycle, LocalTimeUs now_us) {
   if (is_repeat_due_ && now_us >= repeat_s * microseconds_per_second) {
     is_repeat_due_ = false;
     witnesses_.repeat_queries();
-  }
-  if (is_complete_) {
-    witnesses_.clear_offers();
   }
   witnesses_.start_cycle(cycle, now_us + min_query_s * microseconds_per_second > release_us_);
 }

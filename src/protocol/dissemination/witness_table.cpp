@@ -14,6 +14,7 @@ constexpr int missed_uplink_weight = 2;
 constexpr int max_essential_query_count = 40;
 constexpr float essential_margin_db = 3;
 constexpr int max_offer_query_count = 2;
+constexpr float max_offer_backlog_share = 0.25F;
 constexpr int recent_rounds = 2;
 /// A neighbor that has not been heard for longer may have been out of range of all its queries.
 constexpr int absence_rounds = 3;
@@ -35,24 +36,43 @@ bool WitnessTable::is_responsive(RadioId radio) const {
                       : query_count + missed_uplink_weight * missed_uplink_count < max_query_count;
 }
 
-void WitnessTable::start_cycle(Cycle cycle, bool is_release_near) {
+bool WitnessTable::is_heard(RadioId radio, int round_count) const {
+  return neighbors_[radio].heard_cycle >= cycle_ - round_count * shard_count_;
+}
+
+template <typename Predicate>
+std::optional<RadioId> WitnessTable::find_strongest_neighbor(Predicate predicate) const {
+  std::optional<RadioId> strongest;
+  for (RadioId radio = 0; radio < static_cast<RadioId>(entries_.size()); ++radio) {
+    if (predicate(radio) &&
+        (!strongest || neighbors_[radio].margin_db > neighbors_[*strongest].margin_db)) {
+      strongest = radio;
+    }
+  }
+  return strongest;
+}
+
+void WitnessTable::select_offerer(Cycle cycle) {
   cycle_ = cycle;
-  const auto is_heard = [&](RadioId radio, int round_count) {
-    return neighbors_[radio].heard_cycle >= cycle - round_count * shard_count_;
-  };
+  witnesses_.emplace();
+  // After the release, an offer waits until its neighbor is in range and the channel has room.
+  const bool has_room = neighbors_.get_backlog_share() <= max_offer_backlog_share;
+  offerer_ = find_strongest_neighbor([&](RadioId radio) {
+    return entries_[radio].has_offer &&
+           (!is_released_ || (has_room && is_heard(radio, recent_rounds)));
+  });
+}
+
+void WitnessTable::start_cycle(Cycle cycle, bool is_release_near) {
+  select_offerer(cycle);
   const auto get_rank = [&](RadioId radio) {
     const Entry& entry = entries_[radio];
     return std::tuple(!entry.has_restarted, entry.is_complete, is_heard(radio, recent_rounds),
                       entry.cursor + entry.query_count > 0, neighbors_[radio].margin_db);
   };
   WitnessList& witnesses = witnesses_.emplace();
-  offerer_.reset();
   for (RadioId radio = 0; radio < static_cast<RadioId>(entries_.size()); ++radio) {
     entries_[radio].has_restarted |= neighbors_[radio].is_recovering;
-    if (entries_[radio].has_offer &&
-        (!offerer_ || neighbors_[radio].margin_db > neighbors_[*offerer_].margin_db)) {
-      offerer_ = radio;
-    }
     if ((is_heard(radio, witness_timeout_rounds) ||
          (entries_[radio].is_complete && !is_released_)) &&
         !witnesses.append(radio)) {
@@ -80,6 +100,13 @@ void WitnessTable::record_offer(RadioId neighbor) {
   }
 }
 
+void WitnessTable::record_nearest_offer() {
+  const auto is_recent = [this](RadioId radio) { return is_heard(radio, recent_rounds); };
+  if (const std::optional<RadioId> nearest = find_strongest_neighbor(is_recent)) {
+    record_offer(*nearest);
+  }
+}
+
 void WitnessTable::clear_offers() {
   for (Entry& entry : entries_) {
     entry.has_offer = false;
@@ -100,7 +127,7 @@ void WitnessTable::restart_queries() {
 
 void WitnessTable::record_query(RadioId witness) {
   ++entries_[witness].query_count;
-  entries_[witness].has_offer &= entries_[witness].query_count < max_offer_query_count;
+  entries_[witness].has_offer &= entries_[witness].query_count < (is_released_ ? max_query_count : max_offer_query_count);
 }
 
 void WitnessTable::record_answer(RadioId witness, SubjectRange range) {

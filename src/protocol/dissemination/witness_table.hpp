@@ -16,6 +16,8 @@ class WitnessTable {
   /// Selects the witnesses. Until the first call there are none, and nothing is confirmed. With
   /// `is_release_near`, a new witness delays positions only if no other has answered.
   void start_cycle(Cycle cycle, bool is_release_near);
+  /// Replaces `start_cycle` for a radio that needs no witnesses, and asks only for offers.
+  void select_offerer(Cycle cycle);
   /// Call for each uplink, before `NeighborTable` has it. A neighbor that returns is asked again.
   void record_uplink(RadioId sender, Cycle cycle);
   /// The answers so far have served. Radios that have left then make room for new witnesses.
@@ -26,6 +28,8 @@ class WitnessTable {
   void restart_queries();
   /// The neighbor may hold newer tracks than it has answered with.
   void record_offer(RadioId neighbor);
+  /// Records an offer of the strongest neighbor.
+  void record_nearest_offer();
   void clear_offer(RadioId neighbor) { entries_[neighbor].has_offer = false; }
   void clear_offers();
   void record_query(RadioId witness);
@@ -33,6 +37,7 @@ class WitnessTable {
   void record_answer(RadioId witness, SubjectRange range);
 
   [[nodiscard]] bool is_active() const { return witnesses_.has_value(); }
+  [[nodiscard]] bool is_released() const { return is_released_; }
   /// Returns the witness that is to be asked next.
   [[nodiscard]] std::optional<RadioId> find_due_witness() const;
   /// Returns the first subject that the witness has yet to answer for.
@@ -54,6 +59,10 @@ class WitnessTable {
     bool has_restarted : 1 = false;
   };
 
+  [[nodiscard]] bool is_heard(RadioId radio, int round_count) const;
+  /// Returns the strongest neighbor that satisfies `predicate`.
+  template <typename Predicate>
+  [[nodiscard]] std::optional<RadioId> find_strongest_neighbor(Predicate predicate) const;
   [[nodiscard]] bool is_responsive(RadioId radio) const;
 
   const NeighborTable& neighbors_;

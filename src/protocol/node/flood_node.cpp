@@ -21,7 +21,7 @@ FloodNode::FloodNode(const Provisioning& provisioning, const Settings& settings,
       frame_builder_(context_, radio_.table, queue_, needs_),
       digest_(provisioning.radio_count),
       witnesses_(context_.schedule, neighbors_),
-      recovery_(context_, radio_.table, radio_.view, witnesses_),
+      recovery_(context_, radio_.table, neighbors_, radio_.view, witnesses_),
       requester_(context_, radio_.table, radio_.view, neighbors_, queue_, needs_, witnesses_,
                  notices_),
       responder_(context_, radio_.table),
@@ -216,7 +216,7 @@ bool FloodNode::receive_uplink(const OpenedFrame& frame, float margin_db) {
   }
   witnesses_.record_uplink(frame.sender, cycle_);
   neighbors_.record_uplink(frame.sender, margin_db, *uplink);
-  if (uplink->has_last_known_news && !recovery_.is_complete()) {
+  if (uplink->has_last_known_news) {
     witnesses_.record_offer(frame.sender);
   }
   if (uplink->notice) {

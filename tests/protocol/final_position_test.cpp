@@ -1,0 +1,96 @@
+// A person dies while the observer is out of contact. Its map must get their final position later.
+#include <gtest/gtest.h>
+
+#include <tuple>
+
+#include "protocol/harness/test_mesh.hpp"
+
+namespace ridgeline::harness {
+namespace {
+
+constexpr RadioId observer = 0;
+constexpr RadioId holder = 7;
+constexpr RadioId subject = 8;
+constexpr double death_s = 300;
+constexpr double return_s = 400;
+constexpr double max_delay_s = 90;
+
+/// The parameters select the slotted flood, and the seed.
+class FinalPositionTest : public testing::TestWithParam<std::tuple<bool, int>> {
+ protected:
+  FinalPositionTest() {
+    mesh.settings = {{"slotted_flood", std::get<0>(GetParam()) ? 1.0 : 0.0}};
+    mesh.loss = 0.15;
+    mesh.get_radio(subject).track = make_patrol_track({subject * 60.0, 0}, 4000);
+  }
+
+  /// No frame passes between the first `radio_count` radios and the others until `return_s`.
+  void start_partition(RadioId radio_count) {
+    mesh.filter_frame = [this, radio_count](const AirFrame& frame, RadioId receiver) {
+      return mesh.get_time_s() >= return_s ||
+             (frame.sender < radio_count) == (receiver < radio_count);
+    };
+    for (RadioId radio = 0; radio <= subject; ++radio) {
+      mesh.get_radio(radio).is_view_checked = false;
+    }
+  }
+  void crash_subject() {
+    mesh.run_until(death_s);
+    mesh.crash_radio(subject);
+    ASSERT_LT(mesh.get_entry(observer, subject).fix_time_s, death_s - 60);
+  }
+  void expect_final_position() {
+    mesh.run_until(return_s);
+    const IncidentTimeS final_s = mesh.get_entry(holder, subject).fix_time_s;
+    ASSERT_GE(final_s, death_s - 60);
+    mesh.run_until(return_s + max_delay_s);
+    EXPECT_GE(mesh.get_entry(observer, subject).fix_time_s, final_s);
+  }
+
+  TestMesh mesh{make_provisioning(subject + 1), 60,
+                static_cast<std::uint64_t>(std::get<1>(GetParam()))};
+};
+
+TEST_P(FinalPositionTest, ReachesAnObserverThatReturns) {
+  mesh.run_until(150);
+  start_partition(1);
+  crash_subject();
+  expect_final_position();
+}
+
+TEST_P(FinalPositionTest, ReachesAnObserverThatNeverHeardTheSubject) {
+  start_partition(1);
+  crash_subject();
+  expect_final_position();
+}
+
+TEST_P(FinalPositionTest, ReachesAnObserverWithALateFirstFix) {
+  start_partition(0);
+  mesh.get_radio(observer).has_gnss = false;
+  crash_subject();
+  mesh.run_until(return_s);
+  mesh.get_radio(observer).has_gnss = true;
+  expect_final_position();
+}
+
+TEST_P(FinalPositionTest, ReachesACrewThatReturns) {
+  mesh.run_until(150);
+  start_partition(6);
+  crash_subject();
+  expect_final_position();
+}
+
+TEST_P(FinalPositionTest, ReachesAnObserverThatRestartedInACrewThatReturns) {
+  mesh.run_until(150);
+  start_partition(6);
+  mesh.crash_radio(observer);
+  mesh.boot_radio(observer);
+  crash_subject();
+  expect_final_position();
+}
+
+INSTANTIATE_TEST_SUITE_P(ProtocolsAndSeeds, FinalPositionTest,
+                         testing::Combine(testing::Bool(), testing::Range(1, 11)));
+
+}  // namespace
+}  // namespace ridgeline::harness
