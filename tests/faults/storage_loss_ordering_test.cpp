@@ -105,6 +105,12 @@ TEST_P(StorageLossOrderingTest, HolderThatLeavesAfter65SecondsHasBeenQueried) {
   expect_newest_position_in_time(scenario);
 }
 
+TEST_P(StorageLossOrderingTest, HolderWithASmallAirtimeBudgetAnswers) {
+  Scenario scenario = make_scenario(4, 620, {make_crash({observer}, 380, 1, CrashStorage::old)});
+  scenario.budget.airtime = 0.002;
+  expect_newest_position_in_time(scenario);
+}
+
 // The link has 3.5 dB of margin.
 TEST_P(StorageLossOrderingTest, HolderOnAWeakLinkIsQueried) {
   Scenario scenario =

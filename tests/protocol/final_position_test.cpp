@@ -66,10 +66,10 @@ TEST_P(FinalPositionTest, ReachesAnObserverThatNeverHeardTheSubject) {
 
 TEST_P(FinalPositionTest, ReachesAnObserverWithALateFirstFix) {
   start_partition(0);
-  mesh.get_radio(observer).has_gnss = false;
+  mesh.get_radio(observer).filter_sample = [this](const GnssSample& sample) {
+    return mesh.get_time_s() >= return_s ? std::optional(sample) : std::nullopt;
+  };
   crash_subject();
-  mesh.run_until(return_s);
-  mesh.get_radio(observer).has_gnss = true;
   expect_final_position();
 }
 

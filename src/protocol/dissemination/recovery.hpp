@@ -11,7 +11,11 @@ class Recovery {
  public:
   Recovery(const Context& context, const SubjectTable& table, const NeighborTable& neighbors,
            MapView& view, WitnessTable& witnesses)
-      : context_(context), table_(table), neighbors_(neighbors), view_(view), witnesses_(witnesses),
+      : context_(context),
+        table_(table),
+        neighbors_(neighbors),
+        view_(view),
+        witnesses_(witnesses),
         silence_(context.schedule, table) {}
 
   /// The clock has been set or has stepped, or a pause has ended.

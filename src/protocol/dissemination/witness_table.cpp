@@ -127,7 +127,8 @@ void WitnessTable::restart_queries() {
 
 void WitnessTable::record_query(RadioId witness) {
   ++entries_[witness].query_count;
-  entries_[witness].has_offer &= entries_[witness].query_count < (is_released_ ? max_query_count : max_offer_query_count);
+  entries_[witness].has_offer &=
+      entries_[witness].query_count < (is_released_ ? max_query_count : max_offer_query_count);
 }
 
 void WitnessTable::record_answer(RadioId witness, SubjectRange range) {

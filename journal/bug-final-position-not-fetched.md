@@ -1,0 +1,16 @@
+# A radio that was away never got a missing person's final position
+
+**Found by** a model as tester, on real processes, with both protocols and without any storage loss.
+
+**Symptom.** An observer was cut off or paused while a person walked on, raised their flag and died. After its return it showed the emergency at the earlier position, or without
+one, although its neighbors held the final one. With `slotted`, the same happened to a radio that restarted within a crew that was cut off. The scorer has no check for it.
+
+**Cause.** Queries for last known positions skipped each subject that had reported since the observer's boot, and other requests reach back only three rounds. With `slotted`, a radio
+that ran since the incident's start never queried, and four witnesses that had answered kept their places for good.
+
+**Fix.** Any subject that has been silent for 60 s can be queried. `SilenceTracker` triggers that when another subject reports again, which shows that contact has been regained. `slotted` has no relay
+comparison, so it also asks when a subject falls silent. Both wait for the end of a backlog, and one round, in which the living subjects of a healed partition resume.
+
+**Test.** `FinalPositionTest`. In the tester's simulations the position arrives 6 to 52 s after the return.
+
+**Cost.** A few queries per event, and none while no subject is silent.
