@@ -52,7 +52,7 @@ struct NodeState {
     constexpr int echo_rounds = 3;
     const Schedule& schedule = context.schedule;
     const Notice& notice = table.get_notice(context.get_own_id()).notice;
-    const IncidentTimeS age_s = schedule.get_report_time_s(cycle + 1) - notice.time_s;
+    const IncidentTimeS age_s = get_notice_age_s(schedule.get_report_time_s(cycle + 1), notice);
     const bool is_echoed = echoed_notice == notice &&
                            cycle - notice_echo_cycle <= echo_rounds * schedule.get_shard_count();
     const bool matters =

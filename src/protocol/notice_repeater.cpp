@@ -34,7 +34,7 @@ bool NoticeRepeater::add_notices(Cycle cycle, bool is_main_frame) {
   for (int offset = 0; offset < radio_count; ++offset) {
     const auto subject = static_cast<RadioId>((first + offset) % radio_count);
     const NoticeState& state = state_.table.get_notice(subject);
-    const IncidentTimeS age_s = now_s - state.notice.time_s;
+    const IncidentTimeS age_s = get_notice_age_s(now_s, state.notice);
     if (state.notice.time_s == 0 || state_.table.is_notice_deferrable(subject)) {
       continue;
     }

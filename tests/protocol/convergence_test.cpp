@@ -91,8 +91,10 @@ TEST(ConvergenceTest, TwoNearListenersThatLackTheSameAnchorObtainIt) {
   constexpr RadioId subject = 4;
   const auto is_listener = [](RadioId radio) { return radio == 2 || radio == 3; };
   const Provisioning provisioning = make_provisioning(5);
-  FrameCodec codec(provisioning);
   TestMesh mesh(provisioning);
+  // The listeners would otherwise volunteer as optional relays on some seeds.
+  mesh.settings = {{"relay_gain", 1000}};
+  FrameCodec codec(provisioning, mesh.settings);
   set_east_positions(mesh, {1800, 1820, 2800, 2810, 0});
   mesh.run_until(0);
   crash_non_relays(mesh, {2, 3, subject});

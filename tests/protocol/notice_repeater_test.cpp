@@ -42,5 +42,25 @@ TEST(NoticeRepeaterTest, CongestedGossipFramesRotateOldNoticesAndAllCarryAnUrgen
   EXPECT_THAT(select_subjects(), testing::ElementsAre(7, 8, 9, 10, 11, 12, urgent_subject));
 }
 
+TEST(NoticeRepeaterTest, NoticeFromAClockThatWasAheadIsNotRepeatedUntilItsTime) {
+  constexpr Cycle cycle = 100;
+  constexpr RadioId recent_subject = 1;
+  constexpr RadioId future_subject = 2;
+  const Provisioning provisioning = harness::make_provisioning(8);
+  harness::MemoryPlatform platform{1};
+  RadioState radio{provisioning, resolve_settings(provisioning, {}), platform};
+  NodeState state{radio};
+  const IncidentTimeS now_s = state.context.schedule.get_report_time_s(cycle);
+  state.table.merge_notice(recent_subject, {now_s, true});
+  state.table.merge_notice(future_subject, {now_s + 3600, true});
+  state.table.get_notice(recent_subject).queued_count = 0;
+  state.table.get_notice(future_subject).queued_count = 0;
+
+  state.start_digest(cycle);
+  NoticeRepeater(state).add_notices(cycle, true);
+  ASSERT_EQ(state.digest.notices.size(), 1U);
+  EXPECT_EQ(state.digest.notices[0].subject, recent_subject);
+}
+
 }  // namespace
 }  // namespace ridgeline::core

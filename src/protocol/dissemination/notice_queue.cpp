@@ -9,8 +9,8 @@ void NoticeQueue::start_cycle(Cycle cycle, bool is_relay) {
   for (RadioId subject = 0; table_.has_notices() && subject < table_.get_size(); ++subject) {
     NoticeState& state = table_.get_notice(subject);
     const bool is_recent =
-        state.notice.time_s > 0 &&
-        context_.schedule.get_report_time_s(cycle) - state.notice.time_s <= urgent_notice_s;
+        state.notice.time_s > 0 && get_notice_age_s(context_.schedule.get_report_time_s(cycle),
+                                                    state.notice) <= urgent_notice_s;
     state.queued_count = is_relay && !table_.is_notice_deferrable(subject)
                              ? std::max<int>(state.queued_count, is_recent ? 1 : 0)
                              : 0;
