@@ -61,6 +61,9 @@ void WitnessTable::select_offerer(Cycle cycle) {
     return entries_[radio].has_offer &&
            (!is_released_ || (has_room && is_heard(radio, recent_rounds)));
   });
+  if (offerer_) {
+    entries_[*offerer_].cursor %= entries_.size();
+  }
 }
 
 void WitnessTable::start_cycle(Cycle cycle, bool is_release_near) {
@@ -95,7 +98,9 @@ void WitnessTable::record_uplink(RadioId sender, Cycle cycle) {
 
 void WitnessTable::record_offer(RadioId neighbor) {
   if (witnesses_) {
-    entries_[neighbor].cursor %= entries_.size();
+    if (!is_released_) {
+      entries_[neighbor].cursor %= entries_.size();
+    }
     entries_[neighbor].has_offer = true;
   }
 }
