@@ -12,9 +12,11 @@ constexpr int crowded_lease_rounds = 2;
 constexpr int resignation_period = 4;
 constexpr int crowded_invitation_cycles = 8;
 /// On a crowded channel, a relay resigns at once if it hears this many with a lower number and at
-/// least this margin. Link lists are too short to show that such a dense group is redundant.
+/// least this margin, or the third number at any margin. Link lists are too short to show that such
+/// a dense group is redundant.
 constexpr int surplus_relay_count = 4;
 constexpr float surplus_margin_db = 20;
+constexpr int surplus_distant_relay_count = 16;
 constexpr int links_period_cycles = 8;
 
 /// Margins above the sensitivity. A relay states a link below the first as weak, a listener offers
@@ -218,12 +220,14 @@ bool RelaySelection::is_redundant(bool is_crowded) const {
 }
 
 bool RelaySelection::is_resignation_due(bool is_crowded) const {
-  const auto is_senior = [&](const AdjacentRelay& relay) {
-    return relay.radio < context_.get_own_id() &&
-           neighbors_[relay.radio].margin_db >= surplus_margin_db;
+  const auto count_senior_relays = [&](float min_margin_db) {
+    return std::ranges::count_if(neighbors_.get_relays(), [&](const AdjacentRelay& relay) {
+      return relay.radio < context_.get_own_id() &&
+             neighbors_[relay.radio].margin_db >= min_margin_db;
+    });
   };
-  if (is_crowded &&
-      std::ranges::count_if(neighbors_.get_relays(), is_senior) >= surplus_relay_count) {
+  if (is_crowded && (count_senior_relays(surplus_margin_db) >= surplus_relay_count ||
+                     count_senior_relays(0) >= surplus_distant_relay_count)) {
     return true;
   }
   const int lease_cycles =

@@ -157,6 +157,32 @@ TEST_F(RelaySelectionTest, BridgeWithoutACompetitorJoinsUninvited) {
   EXPECT_TRUE(fill_uplink().is_relay);
 }
 
+/// The relays have no links, so only their number shows that radio 50 is redundant.
+TEST_F(RelaySelectionTest, RelayAmongManyDistantRelaysResignsAtOnceOnACrowdedChannel) {
+  provisioning.radio_id = 50;
+  const Context own_context{provisioning, resolve_settings(provisioning, harness::flood_settings),
+                            platform};
+  RelaySelection relay(own_context, table, neighbors, queue);
+  relay.start_cycle(cycle, energy_slack);
+  FloodHeader invitation;
+  invitation.invitee = 50;
+  relay.record_received(invitation);
+  const auto stays_relay = [&](bool is_crowded) {
+    FloodHeader header;
+    relay.fill_header(is_crowded, header);
+    return header.is_relay;
+  };
+  for (RadioId radio = 35; radio < 58; ++radio) {
+    if (radio != 50) {
+      record_relay(radio);
+    }
+  }
+  EXPECT_TRUE(stays_relay(true));
+  record_relay(34);
+  EXPECT_TRUE(stays_relay(false));
+  EXPECT_FALSE(stays_relay(true));
+}
+
 TEST_F(RelaySelectionTest, ListenerOffersToBypassAWeakLink) {
   run_cycles(4, [&] {
     record_relay(4, make_links({5}, true));
