@@ -1,9 +1,11 @@
-// Three or four radios in which each path to showing a last known position is taken on its own.
+// Three or four radios in which each path to showing a last known position is taken on its own, and
+// the known failures under overload.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <string>
 
+#include "fuzz/random_scenario.hpp"
 #include "medium/test_scenario.hpp"
 #include "simulator/simulation.hpp"
 
@@ -201,6 +203,41 @@ TEST(ExpectedFailureOrderingTest, HolderReceivesThePositionAfterItsLastLink) {
        make_partition(fourth_radio, 370, 106), make_partition(observer, 475, until_end_s)});
   expect_known_violation(scenario, "ridgeline", Check::ordering);
   expect_known_violation(scenario, "slotted", Check::ordering);
+}
+
+// 321 radios restart with old storage and disperse, while 57% of the frames are lost or corrupted.
+TEST(ExpectedFailureOrderingTest, NoPositionMovesBackAfterAMassRestartOnAnOverloadedChannel) {
+  Scenario scenario = draw_scenario(310781);
+  scenario.duration_s = 1020;
+  expect_known_violation(scenario, "ridgeline", Check::ordering, 3);
+}
+
+// Flag frames take the holder's airtime, and the two restarted radios confirm each other's track.
+TEST(ExpectedFailureOrderingTest, HolderWithASmallAirtimeBudgetAnswersDespiteFlags) {
+  Scenario scenario =
+      make_scenario(4, 620,
+                    {make_fault(FaultKind::emergency, {holder}, 100, 250),
+                     make_fault(FaultKind::emergency, {subject}, 160, until_end_s),
+                     make_crash({observer, fourth_radio}, 380, 2, CrashStorage::old)});
+  scenario.budget.airtime = 0.0012;
+  expect_known_violation(scenario, "ridgeline", Check::ordering, 200);
+}
+
+// 118 radios restart with their storage, while half of the frames are lost or corrupted.
+TEST(ExpectedFailureVanishedTest, StoredPositionsAreShownInTimeUnderCongestion) {
+  Scenario scenario = draw_scenario(20001304);
+  scenario.duration_s = 215;
+  expect_known_violation(scenario, "ridgeline", Check::vanished);
+}
+
+TEST(ExpectedFailureVanishedTest, SlottedFloodShowsStoredPositionsInTimeOnALossyChannel) {
+  expect_known_violation(draw_scenario(20002199), "slotted", Check::vanished);
+}
+
+TEST(ExpectedFailureVanishedTest, SlottedFloodShowsPositionsInTimeWithASmallAirtimeBudget) {
+  Scenario scenario = make_scenario(4, 510, {make_crash({observer}, 380, 1, CrashStorage::old)});
+  scenario.budget.airtime = 0.0012;
+  expect_known_violation(scenario, "slotted", Check::vanished);
 }
 
 }  // namespace
