@@ -81,6 +81,22 @@ TEST_F(CatchUpEvidenceTest, EqualAnchorUnderOverloadCountsOnlyWithUnansweredQuer
   EXPECT_TRUE(state.view.is_recovered(subject));
 }
 
+TEST_F(CatchUpEvidenceTest, OffersThatAreNeverDeliveredWithholdALateTrackOnlyUntilTheTimeout) {
+  run_until(700);
+  ASSERT_FALSE(state.is_catching_up);
+  receive_old_track(subject);
+  const auto run_with_offers = [&](int end_uptime_s) {
+    while (uptime_s < end_uptime_s) {
+      catch_up.record_offer(subject, old_track.confirmed_time_s + 100);
+      run_cycle();
+    }
+  };
+  run_with_offers(1000);
+  EXPECT_FALSE(state.view.is_recovered(subject));
+  run_with_offers(1310);
+  EXPECT_TRUE(state.view.is_recovered(subject));
+}
+
 class LargeRosterEvidenceTest : public CatchUpEvidenceTest {
  protected:
   LargeRosterEvidenceTest() : CatchUpEvidenceTest(1000) {}
