@@ -11,3 +11,5 @@
 - **Cost:** None.
 - **Follow-up:** Another model found that the first fix shifted correct times if the clock later recovered. A forward step of
   equal size now limits the shift to the points between the two (`KeepsTheTimesAroundATemporaryClockError`).
+- **Follow-up:** A third model found that an ordinary gap then counted as that forward step. The position must not advance across
+  it. A logger's pause passes that test too, so the reading that shifts fewer points wins (`TakesNoGapOrDistantPauseForAForwardClockStep`).

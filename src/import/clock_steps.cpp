@@ -9,6 +9,8 @@
 namespace ridgeline {
 namespace {
 
+constexpr double noise_m = 10;
+
 /// Points in file order whose times increase.
 using Run = std::vector<RecordedPoint*>;
 
@@ -48,7 +50,6 @@ double get_simultaneous_distance_m(const Run& run, const Run& other) {
 /// Returns the size of the clock step between two runs, or 0 unless `later` starts where `earlier`
 /// ends, and they are at different places at equal times. Otherwise they are unsorted or repeated.
 double find_step_s(const Run& earlier, const Run& later) {
-  constexpr double noise_m = 10;
   if (std::min(earlier.size(), later.size()) <= max_outlier_run_length) {
     return 0;
   }
@@ -62,16 +63,16 @@ double find_step_s(const Run& earlier, const Run& later) {
                  : 0;
 }
 
-/// Returns the index of a point that follows a forward step of about `step_s`, or 0.
-std::size_t find_forward_step(const Run& run, double step_s) {
-  const double interval_s = get_median_interval_s(run);
-  for (std::size_t index = 1; index < run.size(); ++index) {
-    const double excess_s = get_time_s(run[index]) - get_time_s(run[index - 1]) - interval_s;
-    if (std::abs(excess_s - step_s) <= std::min(2 * interval_s + step_s / 100, step_s / 2)) {
-      return index;
-    }
-  }
-  return 0;
+/// True if the time steps forward by about `step_s` before `run[index]`, but the position does not.
+bool is_forward_step(const Run& run, std::size_t index, double step_s, double interval_s) {
+  const auto get_step_m = [&](std::size_t end) {
+    return end == 0 || end == run.size()
+               ? 0
+               : get_geodesic_distance_m(run[end - 1]->position, run[end]->position);
+  };
+  const double excess_s = get_time_s(run[index]) - get_time_s(run[index - 1]) - interval_s;
+  return std::abs(excess_s - step_s) <= std::min(2 * interval_s + step_s / 100, step_s / 2) &&
+         get_step_m(index) <= 2 * std::max(get_step_m(index - 1), get_step_m(index + 1)) + noise_m;
 }
 
 void shift_points(std::span<RecordedPoint* const> points, double offset_s) {
@@ -81,17 +82,22 @@ void shift_points(std::span<RecordedPoint* const> points, double offset_s) {
 }
 
 /// If a forward step cancels the backward one between the runs, only the points between the two
-/// steps have wrong times. Corrects those, and returns whether there are any.
+/// steps have wrong times. Corrects those, and returns whether there are any. A logger's pause
+/// looks like such a step, so they must be fewer than the points of either run.
 bool correct_temporary_error(const Run& earlier, const Run& later, double step_s) {
-  if (const std::size_t index = find_forward_step(later, step_s)) {
-    shift_points(std::span(later).first(index), step_s);
-    return true;
+  const double earlier_interval_s = get_median_interval_s(earlier);
+  const double later_interval_s = get_median_interval_s(later);
+  for (std::size_t count = 1; count < std::min(earlier.size(), later.size()); ++count) {
+    if (is_forward_step(later, count, step_s, later_interval_s)) {
+      shift_points(std::span(later).first(count), step_s);
+      return true;
+    }
+    if (is_forward_step(earlier, earlier.size() - count, step_s, earlier_interval_s)) {
+      shift_points(std::span(earlier).last(count), -step_s);
+      return true;
+    }
   }
-  const std::size_t index = find_forward_step(earlier, step_s);
-  if (index != 0) {
-    shift_points(std::span(earlier).subspan(index), -step_s);
-  }
-  return index != 0;
+  return false;
 }
 
 /// `runs[index]` is `offsets_s[index]` behind the clock of the first.

@@ -91,7 +91,7 @@ TEST(ImportTimes, KeepsEveryPointAcrossABackwardStepOfTheClock) {
 
 TEST(ImportTimes, KeepsTheTimesAroundATemporaryClockError) {
   for (const int error_s : {-100, 100}) {
-    for (const int end_index : {330, 350, 380, 700}) {
+    for (const int end_index : {330, 350, 380, 520}) {
       std::string points;
       for (int index = 0; index < 800; ++index) {
         points += format_point(index, index + (index >= 300 && index < end_index ? error_s : 0));
@@ -99,6 +99,19 @@ TEST(ImportTimes, KeepsTheTimesAroundATemporaryClockError) {
       EXPECT_THAT(import_points(points).summary, HasSubstr("over 799 s from 2027-08-14T00:00:00Z"))
           << error_s << ' ' << end_index;
     }
+  }
+}
+
+TEST(ImportTimes, TakesNoGapOrDistantPauseForAForwardClockStep) {
+  // The first 200 points are 30 s ahead. The walker continues during the gap, but not the pause.
+  for (const auto& [gap_index, gap_m] : {std::pair{300, 30}, {700, 0}}) {
+    std::string points;
+    for (int index = 0; index < 800; ++index) {
+      points += format_point(index + (index < gap_index ? 0 : gap_m),
+                             index + (index < 200 || index >= gap_index ? 30 : 0));
+    }
+    EXPECT_THAT(import_points(points).summary, HasSubstr("over 829 s from 2027-08-14T00:00:00Z"))
+        << gap_index;
   }
 }
 
