@@ -22,6 +22,8 @@ shutdown, where it must show them. Withholding stored tracks only while syncs fa
 **Regressions,** found by a model, as tester. The first marker was the file's time itself, which `cp -r` reproduced within one timer tick. A
 directory that was moved back counted as original, as did a recent backup after one sync. The own record now marks a backup until the
 catch-up ends (`CopiedOrMovedDirectoryIsNotOriginal`, `RecentBackupStandsInForNoTrackAfterASecondRestart`).
+The TAK sender's last write then changed the directory after the last marker, so the marker is also updated at the exit
+(`test_exit_records_a_change_of_the_state_directory`). A kill between such a write and the next sync still makes the state count as a backup.
 
 **Limit.** A snapshot of the whole file system, or a parent directory that was moved away and back, counts as original. That matters
 only if the disk fails in the same boot.

@@ -7,7 +7,8 @@ Found by a model, as tester of recovery.
 **Cause.** After 30 s of a sync, the newest track of a subject without a stored one was shown. The sync then stored an older one, which did
 not count, so that repeated with every sync.
 
-**Fix.** For a subject in the sync, the written track is shown, and it counts as stored from then on.
+**Fix.** For a subject in the sync, the written track is shown. If the sync succeeds, the subject counts as stored. A first
+version counted it as stored at once, and a model, as tester, found that it froze if the sync then failed (`OverdueSyncThatFailsFreezesNoTrack`).
 
 **Test.** `StorageFaultTest.SlowSyncsShowNoTrackThatARestartLoses`.
 

@@ -12,7 +12,7 @@ after its own stored time applied the new steps to its stored track, and showed 
 is sent with it. Under one mapping, the times of a subject's frames rise, so a time names one report. An anchor of the same time
 without a level restores the base.
 
-**Test.** `TimeReuseTest.NoStepAppliesToAStoredTrackWhoseTimeIsReportedAgain`. The search finds no case in the same 1,500 runs.
+**Test.** `TimeReuseTest.NoStepAppliesToAStoredTrackWhoseTimeIsReportedAgain`. The search finds no case in the same 1,500 runs, nor in 2,500 others.
 
 **Cost.** A restarted radio needs an anchor of each subject, also after a short stop. On six seeds, `all-restart.toml` went from 232.5 to 231.2 B
 (`slotted`: 225.9 to 230.5 B, and one seed with 5 `rebuild` violations), and `restart-kept.toml` from 233.4 to 237.0 B (199.1 to 197.5 B).

@@ -99,6 +99,8 @@ void run_radio(const RadioConfiguration& configuration) {
   if (!host.wait_for_sync(max_sync_wait)) {
     std::_Exit(EXIT_SUCCESS);
   }
+  // The TAK sender has just written to the state directory.
+  store.update_marker_time();
 }
 
 }  // namespace ridgeline

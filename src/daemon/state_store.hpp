@@ -46,6 +46,9 @@ class StateStore {
   [[nodiscard]] bool has_loaded_unsynced_writes() const { return has_loaded_unsynced_writes_; }
   /// True if the file was as the last process left it, and so is no restored backup.
   [[nodiscard]] bool has_loaded_original_file() const { return has_loaded_original_file_; }
+  /// Records the status of the file and the directory for that. Each sync does so; call it if the
+  /// directory may have changed since the last one. Requires that no sync is in progress.
+  void update_marker_time() const;
 
  private:
   struct ByteRange {
@@ -60,8 +63,6 @@ class StateStore {
   [[nodiscard]] std::error_code set_unsynced_marker(bool is_set) const;
   /// True if the open file is at `path_`, and nobody else has written to it.
   [[nodiscard]] bool is_file_unchanged() const;
-  /// Records the file's status for `has_loaded_original_file`.
-  void update_marker_time() const;
   /// Atomically replaces the file with `image_`.
   [[nodiscard]] std::error_code replace_file();
   /// Syncs the dirty pages, and appends the ranges that it has changed to `written_ranges`.

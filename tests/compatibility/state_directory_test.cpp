@@ -29,6 +29,7 @@ void PrintTo(const Release& release, std::ostream* stream) { *stream << release.
 const Release first_release{"fe364f0", 1'799'471'108};
 const Release second_release{"81be83c", 1'799'510'691};
 const Release third_release{"version-2", 1'799'515'576, 170, {120'060, 16'716}};
+const Release fourth_release{"version-3", 1'799'531'217, 170, {120'060, 16'716}};
 
 /// Opens copies of the state directories that a released commit wrote.
 class ReleasedStateTest : public testing::TestWithParam<Release> {
@@ -116,7 +117,8 @@ TEST_P(ReleasedStateTest, UpgradeChangesTheVersion) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedStateTest,
-                         testing::Values(first_release, second_release, third_release));
+                         testing::Values(first_release, second_release, third_release,
+                                         fourth_release));
 
 using ParameterBlockTest = ReleasedStateTest;
 

@@ -1,4 +1,4 @@
-"""Radio processes whose disk hangs."""
+"""Radio processes and their state directories."""
 
 import os
 
@@ -15,3 +15,15 @@ def test_radio_starts_sends_its_flag_and_stops_while_its_disk_hangs(incident):
     wait_until(lambda: "a sync has taken more than 5 s" in subject.get_json("/health")["problems"])
     subject.process.terminate()
     assert subject.process.wait(timeout=60) == 0
+
+
+def test_exit_records_a_change_of_the_state_directory(incident):
+    radio = incident.start_radio(0)
+    marker_path = incident.get_state_path(0).with_name("unsynced")
+    # A radio without neighbors syncs only once per report.
+    wait_until(lambda: radio.get_entry(0)["status"] == "live")
+    marker_time_ns = marker_path.stat().st_mtime_ns
+    marker_path.with_name("cot-alerts.json").touch()
+    radio.process.terminate()
+    assert radio.process.wait(timeout=60) == 0
+    assert marker_path.stat().st_mtime_ns not in (0, marker_time_ns)

@@ -166,6 +166,23 @@ TEST_P(ReceiverJumpTest, RadiusCoversAJumpAtAClockStep) {
   expect_covered_jump();
 }
 
+TEST(ExpectedFailureReceiverTest, RadiusCoversAJumpThatLastsOverTwoMinutes) {
+  const int violation_count = count_radius_violations(false, 130, 330);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
+}
+
+TEST(ExpectedFailureReceiverTest, RadiusCoversASlowDrift) {
+  TestMesh mesh(make_provisioning(2));
+  mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
+    sample.position.north_cm += static_cast<std::int32_t>(mesh.get_time_s()) * 100;
+    return sample;
+  };
+  mesh.run_until(302);
+  ASSERT_EQ(mesh.get_entry(1, 0).status, EntryStatus::live);
+  const double radius_m = mesh.get_entry(1, 0).radius_cm / 100.0;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(mesh.get_error_m(1, 0), radius_m), "radius_m");
+}
+
 TEST(ExpectedFailureReceiverTest, RadiusCoversAnErrorThatPrecedesTheFirstSample) {
   const int violation_count = count_radius_violations(false, 0, 80);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");

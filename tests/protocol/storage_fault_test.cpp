@@ -230,6 +230,21 @@ TEST_P(StorageFaultTest, SlowSyncsShowNoTrackThatARestartLoses) {
   }
 }
 
+TEST_P(StorageFaultTest, OverdueSyncThatFailsFreezesNoTrack) {
+  TestMesh pair(make_provisioning(2));
+  pair.settings = mesh.settings;
+  TestRadio& radio = pair.get_radio(0);
+  // Only a radio that has synced once writes tracks.
+  pair.run_until(0.5);
+  radio.platform.is_sync_failing = true;
+  pair.run_until(60);
+  radio.sync_duration_us = 40 * microseconds_per_second;
+  pair.run_until(62);
+  radio.sync_duration_us = 5000;
+  pair.run_until(200);
+  EXPECT_EQ(pair.get_entry(0, 1).status, EntryStatus::live);
+}
+
 enum class StorageState : std::uint8_t { original, backup, unsynced };
 
 /// Returns the status of a moving neighbor, 150 s after a restart on a full disk.

@@ -28,7 +28,7 @@ class TrackStore {
   [[nodiscard]] StoredRecord load_record(RadioId subject) const;
   /// Like `load_record`, but without an earlier boot's last commit if that may not be durable.
   [[nodiscard]] StoredRecord load_durable_record(RadioId subject) const;
-  /// Returns the last write. Requires that no `mark_durable` has followed it.
+  /// Returns the copy that `write_record` replaces: its last write, until `mark_durable`.
   [[nodiscard]] StoredRecord load_written_record(RadioId subject) const {
     return read_copy(subject, write_copy_[subject]);
   }
