@@ -5,7 +5,8 @@
 - **Cause:** The shutdown ended at `sent`, or after 2 s, and a single frame can collide. A TAK sender also ended without
   a view of its last period.
 - **Fix:** `NodeHost` keeps running until the echo, for at most 20 s, and logs a request that has none. A second signal ends
-  that wait. `CotSender` sends one more view if a flag has changed.
+  that wait. `CotSender` sends one more view if a flag has changed. It allows 3 s, since a tester showed that 1 s cut
+  the view off on a new TCP connection.
 - **Test:** `test_shutdown_repeats_a_raise_until_its_echo` in tests/daemon/test_emergency.py, and
   `test_shutdown_sends_a_raise_from_the_last_period` in tests/daemon/test_cot.py. Among 24 processes with 10% loss, six radios at
   a time raised and got SIGTERM: 2 of 36 raises were lost before the fix and none after it, over both protocols.

@@ -18,7 +18,8 @@ constexpr std::chrono::milliseconds max_burst_interval{10};
 /// A connection that is busy for this many periods is reported or reset.
 constexpr int max_busy_period_count = 3;
 constexpr std::chrono::milliseconds lookup_poll_interval{20};
-constexpr std::chrono::seconds last_view_timeout{1};
+/// Allows for a new connection and its `first_view_delay`.
+constexpr std::chrono::seconds last_view_timeout{3};
 /// FreeTAKServer must read a connection's ping before other events arrive.
 constexpr std::chrono::milliseconds first_view_delay{1000};
 /// A server that has neither answered a ping nor closed a drained connection by then may never do

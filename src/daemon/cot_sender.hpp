@@ -35,7 +35,7 @@ class CotSender {
   /// `incident` and `radio` must outlive the sender.
   CotSender(const CotOptions& options, const IncidentInfo& incident, const IncidentKey& key,
             const std::filesystem::path& state_directory, RadioService& radio);
-  /// Takes 1 s to send one more view if an emergency flag has changed since the last.
+  /// Takes 3 s to send one more view if an emergency flag has changed since the last.
   ~CotSender();
 
  private:

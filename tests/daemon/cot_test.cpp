@@ -457,6 +457,19 @@ TEST_F(CotSenderTest, SendsTheClearOfARecordedRaiseBeforeItsExit) {
   EXPECT_THAT(text, HasSubstr("b-a-o-can"));
 }
 
+TEST_F(CotSenderTest, SendsAWholeViewOnAConnectionThatItOpensAtItsExit) {
+  for (MapEntry& entry : radio.view.entries) {
+    entry.has_emergency = true;
+  }
+  asio::ip::tcp::acceptor acceptor(io_context, {loopback, 0});
+  start_sender(true, acceptor.local_endpoint().port(), std::chrono::seconds(30), radio);
+  asio::ip::tcp::socket stream = acceptor.accept();
+  std::string text;
+  asio::error_code error;
+  asio::read(stream, asio::dynamic_buffer(text), error);
+  EXPECT_THAT(text, HasSubstr("1818223200-3-9-1-1"));
+}
+
 TEST_F(CotSenderTest, ReconnectsAndStartsEachConnectionWithAWholeEvent) {
   asio::ip::tcp::acceptor acceptor(io_context, {loopback, 0});
   acceptor.non_blocking(true);
