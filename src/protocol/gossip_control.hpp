@@ -25,7 +25,8 @@ class GossipControl {
   [[nodiscard]] bool is_mass_start() const;
   [[nodiscard]] bool has_failing_sweeps(Cycle cycle) const;
   [[nodiscard]] bool has_new_stale_subject(Cycle cycle) const;
-  /// True for a relay that has no near neighbors to share its work, and hears half of the roster.
+  /// True for a relay or an eager forwarder that has no near neighbors to share its work, and hears
+  /// half of the roster.
   [[nodiscard]] bool is_bridge() const;
   void update_level(Cycle cycle);
   void enter_gossip();
