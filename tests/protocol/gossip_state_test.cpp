@@ -4,6 +4,7 @@
 #include "protocol/fringe_needs.hpp"
 #include "protocol/generators.hpp"
 #include "protocol/gossip_control.hpp"
+#include "protocol/gossip_frame.hpp"
 #include "protocol/gossip_reporter.hpp"
 #include "protocol/harness/test_mesh.hpp"
 #include "protocol/uplink_codec.hpp"
@@ -51,6 +52,27 @@ class GossipStateTest : public testing::Test {
     }
     return state.gossip.get_level(cycle + 10);
   }
+  /// Call after `GossipControl::start_cycle`. True if the radio would send in a reused slot.
+  bool sends_in_reused_slot() {
+    const GossipAccess& access = state.gossip_access;
+    for (int index = 0; index < access.get_slot_count(); ++index) {
+      if (const Slot slot = access.get_slot(cycle, index, 1); access.is_reused(slot)) {
+        return prepare_gossip_frame(state, slot, false);
+      }
+    }
+    ADD_FAILURE() << "no slot is reused in cycle=" << cycle;
+    return false;
+  }
+  /// Starts `cycle`, and receives the anchors of 100 subjects from a distant sender.
+  void receive_distant_anchors() {
+    GossipControl(state).start_cycle(cycle);
+    hold_tracks(100, now_s);
+    state.start_digest(cycle);
+    for (RadioId subject = 1; subject <= 100; ++subject) {
+      state.digest.anchors.append({subject, state.table[subject].track});
+    }
+    state.gossip_queue.record_digest(state.digest, cycle, Overlap::medium);
+  }
   ReportInput adapt_input(IncidentTimeS time_s, MotionClass motion) {
     ReportInput input{{.time_s = time_s, .position = {}, .motion = motion, .velocity = {}}};
     reporter.adapt_input(time_s / state.context.schedule.get_cycle_s(), input);
@@ -70,6 +92,40 @@ TEST_F(GossipStateTest, BacklogWithLateEntriesRaisesTheLevel) {
 
 TEST_F(GossipStateTest, RadiosThatAreSwitchedOffDoNotRaiseTheLevel) {
   EXPECT_EQ(run_backlog(radio_count / 2, 10), 0);
+}
+
+TEST_F(GossipStateTest, NeedForARenewalGetsAReusedSlotOnlyDuringTheRebuild) {
+  state.table.merge_anchor(1, {now_s - 6 * round_s, now_s});
+  GossipControl(state).start_cycle(cycle);
+  state.gossip_queue.record_need(1, now_s - 4 * round_s, cycle);
+  EXPECT_FALSE(sends_in_reused_slot());
+  state.is_querying = true;
+  EXPECT_TRUE(sends_in_reused_slot());
+}
+
+TEST_F(GossipStateTest, NeedForAnAnchorGetsAReusedSlotAfterTheRebuild) {
+  hold_tracks(1, now_s);
+  GossipControl(state).start_cycle(cycle);
+  state.gossip_queue.record_need(1, no_time, cycle);
+  EXPECT_TRUE(sends_in_reused_slot());
+}
+
+TEST_F(GossipStateTest, RadioWithoutANearNeighborForwardsAnchorsWithoutANeedDuringTheRebuild) {
+  state.is_catching_up = true;
+  receive_distant_anchors();
+  EXPECT_TRUE(sends_in_reused_slot());
+}
+
+TEST_F(GossipStateTest, RadioWithANearNeighborWaitsForANeed) {
+  state.is_catching_up = true;
+  state.neighborhood.record_uplink(1, cycle, -50, {});
+  receive_distant_anchors();
+  EXPECT_FALSE(sends_in_reused_slot());
+}
+
+TEST_F(GossipStateTest, RadioWithoutANearNeighborWaitsForANeedAfterTheRebuild) {
+  receive_distant_anchors();
+  EXPECT_FALSE(sends_in_reused_slot());
 }
 
 TEST_F(GossipStateTest, ConfirmationIsARenewalBackToTheFix) {
