@@ -87,6 +87,16 @@ TEST_F(EmergencyRequestTest, ClearWithoutStorageAndTimeIsAcknowledgedOnlyByAnEch
   expect_stable_flag(false);
 }
 
+TEST_F(EmergencyRequestTest, RepeatedClearWithoutTimeIsEchoedAgainAfterARestart) {
+  start_mesh_without_gnss();
+  for (int boot_index = 0; boot_index < 2; ++boot_index) {
+    request_flag_until_echoed(false);
+    expect_own_state(false, false, EmergencyDelivery::echoed);
+    restart_radio(subject, 1);
+    run_for(15);
+  }
+}
+
 TEST_F(EmergencyRequestTest, SyncThatStartedBeforeARequestDoesNotAcknowledgeIt) {
   warm_up_mesh();
   subject_radio.is_isolated = true;

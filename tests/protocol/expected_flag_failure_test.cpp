@@ -60,6 +60,28 @@ TEST_F(ExpectedFailureFlagTest, ProvisionalRaiseHeldWithoutTimeYieldsToAClearAft
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
 }
 
+TEST_F(ExpectedFailureFlagTest, FirstAnnouncementReplacesAnOlderClearDespiteASlowSync) {
+  raise_flag_after_warm_up();
+  set_flag_and_expect_delivery(false, 45);
+  restart_empty_without_gnss(subject);
+  run_for(0.2);
+  subject_radio.sync_duration_us = 500'000;
+  mesh.set_emergency(subject, true);
+  run_for(0.9);
+  ASSERT_TRUE(mesh.get_status(subject).is_emergency_acknowledged);
+  mesh.crash_radio(subject);
+  run_for(60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 5), "count_maps_with_flag");
+}
+
+TEST(ExpectedFailureLineageTest, MergedRaiseReplacesTheClearOfAnEarlierMergedRaise) {
+  const core::Notice clear{1, false, 5, core::merged_lineage, core::merged_lineage_root};
+  const core::Notice later_raise =
+      core::join_notices({1, true, 0, 0x7'0101, 7, true}, {1, true, 0, 0x8'0101, 8, true});
+  const bool is_raised = core::join_notices(clear, later_raise).is_raised;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_raised), "is_raised");
+}
+
 TEST(ExpectedFailureFlagTimeTest, RaiseAfterAStorageLossReplacesAClearWhoseTimeWasAhead) {
   TestMesh mesh(make_provisioning(3));
   add_time_error(mesh, 0, 3600, 1000);

@@ -133,6 +133,54 @@ TEST_P(FlagConvergenceTest, AllMapsReachTheAcknowledgedFlagsAndNeverGoBack) {
   }
 }
 
+TEST_P(FlagConvergenceTest, ConcurrentRequestsOfOneSubjectEndInOneLastingVersion) {
+  constexpr RadioId radio_count = 6;
+  for (std::uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    std::mt19937_64 random(seed);
+    TestMesh mesh(make_provisioning(radio_count), 400, seed);
+    if (GetParam()) {
+      mesh.settings.assign(flood_settings.begin(), flood_settings.end());
+    }
+    for (RadioId radio = 0; radio < radio_count; ++radio) {
+      if (seed % 2 == 0 || random() % 2 == 0) {
+        mesh.get_radio(radio).filter_sample = [](const GnssSample&) { return std::nullopt; };
+      }
+    }
+    mesh.run_until(1);
+    std::vector<Bytes> backups{Bytes{}};
+    bool has_boot_request = false;
+    bool is_raised = false;
+    for (int step = 0; step < 40; ++step) {
+      for (RadioId radio = 1; radio < radio_count; ++radio) {
+        mesh.get_radio(radio).is_isolated = random() % 4 > 0;
+      }
+      if (random() % 3 == 0) {
+        backups.push_back(mesh.get_radio(0).platform.get_durable_storage());
+        mesh.crash_radio(0);
+        mesh.boot_radio(0, backups.at(random() % 2 == 0 ? 0 : random() % backups.size()));
+        has_boot_request = false;
+      } else {
+        has_boot_request = true;
+        is_raised = random() % 3 > 0;
+        mesh.set_emergency(0, is_raised);
+      }
+      mesh.run_until(mesh.get_time_s() + 5);
+    }
+    for (RadioId radio = 1; radio < radio_count; ++radio) {
+      mesh.get_radio(radio).is_isolated = false;
+    }
+    mesh.run_until(mesh.get_time_s() + 120);
+    const MapEntry expected = mesh.get_entry(1, 0);
+    EXPECT_TRUE(!has_boot_request || expected.has_emergency == is_raised);
+    mesh.run_until(mesh.get_time_s() + 60);
+    for (RadioId radio = 1; radio < radio_count; ++radio) {
+      EXPECT_EQ(mesh.get_entry(radio, 0).flag_version, expected.flag_version) << "radio=" << radio;
+    }
+    EXPECT_EQ(mesh.get_entry(0, 0).has_emergency, expected.has_emergency);
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Protocols, FlagConvergenceTest, testing::Bool());
 
 }  // namespace

@@ -272,6 +272,30 @@ TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesAClearFromBetweenTwoSto
   expect_flag_on_all_maps_for(100);
 }
 
+TEST_P(NoticeReconciliationTest, ProvisionalRaiseSurvivesAnOlderProvisionalRaiseAndThenItsClear) {
+  constexpr RadioId stale_holder = 3;
+  start_mesh_without_gnss();
+  request_flags_until_echoed({true, false, true});
+  mesh.crash_radio(stale_holder);
+  request_flags_until_echoed({false});
+  for (RadioId radio = 0; radio < stale_holder; ++radio) {
+    mesh.crash_radio(radio);
+  }
+  raise_flag_in_partition_and_crash(Bytes{});
+  for (const RadioId radio : {3, 2, 1, 0}) {
+    mesh.boot_radio(radio);
+    run_for(60);
+  }
+  expect_flag_on_all_maps_for(100);
+  // The subject can still clear both raises.
+  mesh.boot_radio(subject);
+  run_for(60);
+  request_flag_until_echoed(false);
+  restart_radio(subject, 1);
+  run_for(60);
+  expect_flag_on_no_map_for(100);
+}
+
 TEST_P(NoticeReconciliationTest, ProvisionalRaiseYieldsToTheClearOfALaterBootWithoutAnyTime) {
   start_mesh_without_gnss();
   request_flags_until_echoed({true, false, true});

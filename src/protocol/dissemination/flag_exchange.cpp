@@ -47,10 +47,11 @@ FlagExchange::FlagExchange(const Context& context, FrameLink& link, SubjectTable
 }
 
 void FlagExchange::announce_request(LocalTimeUs now_us) {
-  if (track_own_notice()) {
-    announcement_us_ = now_us + (own_.is_raise_unmarked() ? sync_wait_us : 0);
-    skipped_count_ = max_skipped_count;
-  }
+  // A request can leave the notice as it was, and still needs its own echo.
+  announced_notice_ = {};
+  track_own_notice();
+  announcement_us_ = now_us + (own_.is_raise_unmarked() ? sync_wait_us : 0);
+  skipped_count_ = max_skipped_count;
   update_next_timeout();
 }
 

@@ -22,7 +22,7 @@ class FlagExchange {
 
   /// Call when the table has been loaded from storage.
   void handle_boot() { reconciler_.handle_boot(); }
-  /// Sends the own notice at once, if it has changed. Call after a request.
+  /// Sends the own notice at once. Call after a new request.
   void announce_request(LocalTimeUs now_us);
   /// Follows changes of the own notice and of the clock. Call at least once a second.
   void update_timers(LocalTimeUs now_us, bool is_relay);

@@ -142,8 +142,9 @@ void RadioNode::handle_transmit_result(LocalTimeUs /*now_us*/, LocalTimeUs start
 }
 
 void RadioNode::handle_emergency(LocalTimeUs now_us, bool is_raised) {
-  radio_.emergency.handle_request(is_raised, get_verified_time_s(now_us));
-  flags_.announce_request(now_us);
+  if (radio_.emergency.handle_request(is_raised, get_verified_time_s(now_us))) {
+    flags_.announce_request(now_us);
+  }
   request_commit(now_us);
   handle_notice_change(now_us);
 }

@@ -17,6 +17,9 @@ inline constexpr IncidentTimeS max_verified_time_s = (1 << 22) - 1;
 /// `random * generation_count + first_generation`.
 inline constexpr std::uint32_t generation_count = 256;
 inline constexpr std::uint32_t last_generation = generation_count - 1;
+/// Identifies a raise that stands for several concurrent ones. No boot draws its series.
+inline constexpr std::uint32_t merged_lineage = 1;
+inline constexpr std::uint16_t merged_lineage_root = UINT16_MAX;
 
 /// A subject's emergency flag. `time_s` and `sequence` are a hybrid logical clock.
 struct Notice {
@@ -90,9 +93,10 @@ inline constexpr Notice first_raise_notice{.time_s = 1, .is_raised = true, .is_f
 /// A clear by a subject that knows neither the time nor an earlier notice. Every raise is newer.
 inline constexpr Notice unordered_clear_notice{1, false};
 
-/// Returns the newer of two notices of one subject. If only the other is a provisional raise, and
-/// they are concurrent, either request can be the later one. That raise then takes the newer clock
-/// value, and wins the tie.
+/// Returns the newer of two notices of one subject. If the other is a provisional raise, and they
+/// are concurrent, either request can be the later one. That raise then takes the newer clock
+/// value, and wins the tie. Two such raises get `merged_lineage`, so the clear of one does not end
+/// both.
 inline Notice join_notices(const Notice& first, const Notice& second) {
   const bool is_second_newer =
       second.is_newer_than(first) || (second == first && first.latest_time_s == 0);
@@ -105,11 +109,14 @@ inline Notice join_notices(const Notice& first, const Notice& second) {
     return newer;
   }
   if (newer.is_provisional_raise) {
-    // The result stands for both raises, so its bound must hold for both.
-    newer.latest_time_s = std::min(newer.latest_time_s, older.latest_time_s) > 0
+    if (!older.is_concurrent_with(newer)) {
+      return newer;
+    }
+    older.lineage = merged_lineage;
+    older.lineage_root = merged_lineage_root;
+    older.latest_time_s = std::min(newer.latest_time_s, older.latest_time_s) > 0
                               ? std::max(newer.latest_time_s, older.latest_time_s)
                               : 0;
-    return newer;
   }
   older.is_first_raise = false;
   older.time_s = newer.time_s;

@@ -20,10 +20,11 @@ void OwnEmergency::load_notice() {
   delivery_ = get_notice().time_s > 0 ? EmergencyDelivery::pending : EmergencyDelivery::none;
 }
 
-void OwnEmergency::handle_request(bool is_raised, std::optional<IncidentTimeS> now_s) {
+bool OwnEmergency::handle_request(bool is_raised, std::optional<IncidentTimeS> now_s) {
   if (has_request() && request_.is_raised == is_raised) {
-    return;
+    return false;
   }
+  echoed_notice_ = {};
   get_notice_state().is_provisional = !now_s;
   Notice previous = get_notice();
   is_first_raise_ = is_raised && previous.time_s == 0;
@@ -37,6 +38,7 @@ void OwnEmergency::handle_request(bool is_raised, std::optional<IncidentTimeS> n
   } else {
     issue_notice(previous, now_s ? *now_s : find_newest_report_time_s());
   }
+  return true;
 }
 
 void OwnEmergency::advance_lineage(Notice& notice) {
@@ -69,9 +71,11 @@ void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
     if (rival.is_raised != request_.is_raised) {
       delivery_ = std::min(delivery_, EmergencyDelivery::sent);
     }
-    // A provisional raise keeps its identity. Another request takes a lineage that it lacks.
+    // A provisional raise keeps its identity unless it is merged. Another request takes a lineage
+    // that it lacks.
+    const bool is_merged = rival.is_provisional_raise && rival.lineage == merged_lineage;
     Notice previous = rival;
-    if ((request_.is_raised && get_notice_state().is_provisional) ||
+    if ((request_.is_raised && get_notice_state().is_provisional && !is_merged) ||
         (get_notice().lineage_root != 0 && !get_notice().is_concurrent_with(rival))) {
       previous.lineage = get_notice().lineage;
       previous.lineage_root = get_notice().lineage_root;
@@ -131,9 +135,10 @@ void OwnEmergency::issue_notice(const Notice& previous, IncidentTimeS min_time_s
   Notice notice = previous.make_successor(request_.is_raised, min_time_s);
   notice.lineage = previous.lineage;
   notice.lineage_root = previous.lineage_root;
+  const bool was_marked =
+      get_notice().is_provisional_raise && notice.get_series() == get_notice().get_series();
   notice.is_provisional_raise = notice.is_raised && get_notice_state().is_provisional &&
-                                get_notice().is_provisional_raise &&
-                                notice.get_series() == get_notice().get_series();
+                                (was_marked || notice.lineage == merged_lineage);
   notice.is_first_raise = is_first_raise_;
   table_.merge_notice(context_.get_own_id(), notice);
   request_.version = notice.get_version();

@@ -22,8 +22,9 @@ class OwnEmergency {
 
   /// Call when the table has been loaded from storage.
   void load_notice();
-  /// `now_s` is the time of a verified clock. Repeating the last request has no effect.
-  void handle_request(bool is_raised, std::optional<IncidentTimeS> now_s);
+  /// `now_s` is the time of a verified clock. Returns false for a repetition of the last request,
+  /// which has no effect.
+  bool handle_request(bool is_raised, std::optional<IncidentTimeS> now_s);
   /// Gives a provisional request of this boot its final time. `now_s` must be verified.
   void handle_verified_time(IncidentTimeS now_s);
   /// Call with each notice of this radio that another radio states. `is_fresh` is false if the
