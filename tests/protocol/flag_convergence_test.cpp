@@ -121,6 +121,34 @@ class MeshHistory {
   std::array<std::array<std::uint64_t, radio_count>, radio_count> shown_versions_{};
 };
 
+/// Radio 0 makes requests and restarts with empty or old storage, in reach of few others. Returns
+/// whether its last boot has a request, and the flag of that.
+std::pair<bool, bool> run_forking_history(TestMesh& mesh, std::mt19937_64& random) {
+  std::vector<Bytes> backups{Bytes{}};
+  bool has_boot_request = false;
+  bool is_raised = false;
+  for (int step = 0; step < 40; ++step) {
+    for (RadioId radio = 1; radio < mesh.get_radio_count(); ++radio) {
+      mesh.get_radio(radio).is_isolated = random() % 4 > 0;
+    }
+    if (random() % 3 == 0) {
+      backups.push_back(mesh.get_radio(0).platform.get_durable_storage());
+      mesh.crash_radio(0);
+      mesh.boot_radio(0, backups.at(random() % 2 == 0 ? 0 : random() % backups.size()));
+      has_boot_request = false;
+    } else {
+      has_boot_request = true;
+      is_raised = random() % 3 > 0;
+      mesh.set_emergency(0, is_raised);
+    }
+    mesh.run_until(mesh.get_time_s() + 5);
+  }
+  for (RadioId radio = 1; radio < mesh.get_radio_count(); ++radio) {
+    mesh.get_radio(radio).is_isolated = false;
+  }
+  return {has_boot_request, is_raised};
+}
+
 /// The parameter selects the slotted flood.
 class FlagConvergenceTest : public testing::TestWithParam<bool> {};
 
@@ -148,28 +176,7 @@ TEST_P(FlagConvergenceTest, ConcurrentRequestsOfOneSubjectEndInOneLastingVersion
       }
     }
     mesh.run_until(1);
-    std::vector<Bytes> backups{Bytes{}};
-    bool has_boot_request = false;
-    bool is_raised = false;
-    for (int step = 0; step < 40; ++step) {
-      for (RadioId radio = 1; radio < radio_count; ++radio) {
-        mesh.get_radio(radio).is_isolated = random() % 4 > 0;
-      }
-      if (random() % 3 == 0) {
-        backups.push_back(mesh.get_radio(0).platform.get_durable_storage());
-        mesh.crash_radio(0);
-        mesh.boot_radio(0, backups.at(random() % 2 == 0 ? 0 : random() % backups.size()));
-        has_boot_request = false;
-      } else {
-        has_boot_request = true;
-        is_raised = random() % 3 > 0;
-        mesh.set_emergency(0, is_raised);
-      }
-      mesh.run_until(mesh.get_time_s() + 5);
-    }
-    for (RadioId radio = 1; radio < radio_count; ++radio) {
-      mesh.get_radio(radio).is_isolated = false;
-    }
+    const auto [has_boot_request, is_raised] = run_forking_history(mesh, random);
     mesh.run_until(mesh.get_time_s() + 120);
     const MapEntry expected = mesh.get_entry(1, 0);
     EXPECT_TRUE(!has_boot_request || expected.has_emergency == is_raised);
