@@ -16,6 +16,7 @@ without a level restores the base.
 
 **Cost.** A restarted radio needs an anchor of each subject, also after a short stop. On six seeds, `all-restart.toml` went from 232.5 to 231.2 B
 (`slotted`: 225.9 to 230.5 B, and one seed with 5 `rebuild` violations), and `restart-kept.toml` from 233.4 to 237.0 B (199.1 to 197.5 B).
+On 20 more seeds with a lead of 5 ms, `all-restart.toml` went from 250.8 to 255.9 B (228.9 to 230.4 B, and one seed with 3 `rebuild` violations).
 Fault search seeds 910001 to 910600 fail equally: 2 with the default protocol, and 16 with `slotted`.
 
 **Rejected.** Check bits for the base in each step would multiply its 2.5 bits, and still pass some wrong bases.
