@@ -30,7 +30,7 @@ The first version had three faults:
 |---|---|---|
 | K1: the only copy of a synced raise is destroyed | Nothing. The sender shows `none`, and has never shown `echoed` | There was no request |
 | K12: an isolated radio with restored storage shows its old flag | A stored raise, which is `pending` or `sent`, never `echoed` | No request followed the backup. Even a radio that detected the restore could not tell |
-| A raise and a clear with empty storage, no time and no neighbor, then a restart | A provisional clear, and a raise with a later time and another root | The clear is a restored copy from before a storage loss and the raise |
+| A raise and a clear with empty storage, no time and no neighbor, then a restart; or a clear that only a radio without time and notices echoed | A provisional clear, and a raise with a later time and another root | The clear is a restored copy from before a storage loss and the raise |
 | A raise returns from a holder that never had a time | A provisional raise without a bound, and a clear with another root | The raise followed the clear and a storage loss |
 | A clear under a shared time that was ahead, a storage loss, a raise | A raise, and a clear with a later time, on radios that know of no correction | The clear followed the raise |
 | Storage misses the provisional raises of two boots, and the subject dies after another | A provisional raise, and a clear whose series began at a higher generation | The clear was made two boots after the raise |

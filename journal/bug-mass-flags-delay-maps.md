@@ -16,4 +16,8 @@ with flags lost their storage, thousands of flags were late.
 
 **Failed attempts.** Low power alone left 7,000 to 600,000 violations. Not relaying the versions of any notice made 10 of 308 clears late (seed 12).
 
+**A regression, found by a model as tester.** A bitmap states only the least version. If the subject had lost its storage and died, and the full notice's
+holder left, an older clear removed the flag. Up to 100 notices now travel in full again (`EachOf100RaisesArrivesWithItsLineage`, which failed before).
+Above that the fault remains (`ExpectedFailureBitmapTest`), because full notices made thousands of flags late.
+
 **Tests.** `SoleHolderPassesOnAllFirstRaisesWithin60Seconds`, `BitmapChangesNoHeldNoticeAndTheNewerOnesPrevail`.

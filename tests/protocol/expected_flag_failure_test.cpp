@@ -60,6 +60,19 @@ TEST_F(ExpectedFailureFlagTest, ProvisionalRaiseHeldWithoutTimeYieldsToAClearAft
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
 }
 
+TEST_F(ExpectedFailureFlagTest, ClearEchoedWithoutNoticesAndTimeSurvivesARestart) {
+  raise_flag_after_warm_up();
+  start_partition();
+  restart_empty_without_gnss(subject);
+  restart_empty_without_gnss(neighbor);
+  request_flag_until_echoed(false);
+  ASSERT_TRUE(mesh.get_status(subject).is_emergency_acknowledged);
+  restart_radio(subject, 1);
+  mesh.filter_frame = {};
+  run_for(120);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
+}
+
 TEST_F(ExpectedFailureFlagTest, FirstAnnouncementReplacesAnOlderClearDespiteASlowSync) {
   raise_flag_after_warm_up();
   set_flag_and_expect_delivery(false, 45);

@@ -1,4 +1,5 @@
 // The codec of table frames, and the bounds on their traffic and energy.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -252,7 +253,7 @@ TEST(TableCrowdTest, RepairsForANeighborThatKeepsLosingItsStorageUseAQuarterOfTh
 }
 
 TEST(TableCrowdTest, SoleHolderPassesOnAllFirstRaisesWithin60Seconds) {
-  for (const auto& [radio_count, payload_bytes] : {std::pair(602, 255), {2000, 255}, {100, 32}}) {
+  for (const auto& [radio_count, payload_bytes] : {std::pair(602, 255), {2000, 255}, {120, 32}}) {
     Provisioning provisioning = make_provisioning(radio_count);
     provisioning.radio.max_payload_bytes = payload_bytes;
     TestMesh mesh(provisioning);
@@ -265,19 +266,49 @@ TEST(TableCrowdTest, SoleHolderPassesOnAllFirstRaisesWithin60Seconds) {
 }
 
 TEST(TableCrowdTest, BitmapChangesNoHeldNoticeAndTheNewerOnesPrevail) {
-  TestMesh mesh(make_provisioning(102));
+  TestMesh mesh(make_provisioning(122));
   start_without_gnss(mesh);
   make_sole_holder(mesh, 2, {500, true, 0, 0, 0, false, true});
-  FlagFrameCodec codec(make_provisioning(102));
-  for (RadioId subject = 2; subject < 102; ++subject) {
+  FlagFrameCodec codec(make_provisioning(122));
+  for (RadioId subject = 2; subject < 122; ++subject) {
     const core::Notice clear{subject % 2 == 0 ? 400 : 600, false};
     mesh.deliver_frame(1, 0, codec.seal_message({core::FlagMessageKind::echo, subject, clear}, 1));
   }
   mesh.run_until(120, [&] { ASSERT_FALSE(mesh.get_entry(1, 3).has_emergency); });
-  for (RadioId subject = 2; subject < 102; ++subject) {
+  for (RadioId subject = 2; subject < 122; ++subject) {
     EXPECT_EQ(mesh.get_entry(0, subject).has_emergency, subject % 2 == 0) << subject;
     EXPECT_EQ(mesh.get_entry(1, subject).has_emergency, subject % 2 == 0) << subject;
   }
+}
+
+/// A radio gets `flag_count` first raises from a holder that crashes, and then an older clear.
+/// Returns whether it keeps that flag.
+bool check_raise_after_older_clear(RadioId flag_count) {
+  TestMesh mesh(make_provisioning(flag_count + 2));
+  start_without_gnss(mesh);
+  make_sole_holder(mesh, 2, {1, true, 0, 0x7'0101, 7, true, true});
+  const RadioId subject = flag_count + 1;
+  while (mesh.get_time_s() < 120 && !mesh.get_entry(1, subject).has_emergency) {
+    mesh.run_until(mesh.get_time_s() + 1);
+  }
+  EXPECT_TRUE(mesh.get_entry(1, subject).has_emergency);
+  mesh.crash_radio(0);
+  FlagFrameCodec codec(mesh.get_radio(1).provisioning);
+  const core::Notice clear{1, false, 1, 0x8'0101, 8};
+  mesh.deliver_frame(1, mesh.get_time_us(),
+                     codec.seal_message({core::FlagMessageKind::echo, subject, clear}, 1));
+  mesh.run_until(mesh.get_time_s() + 5);
+  return mesh.get_entry(1, subject).has_emergency;
+}
+
+TEST(TableCrowdTest, EachOf100RaisesArrivesWithItsLineage) {
+  EXPECT_TRUE(check_raise_after_older_clear(8));
+  EXPECT_TRUE(check_raise_after_older_clear(100));
+}
+
+TEST(ExpectedFailureBitmapTest, EachOf300RaisesArrivesWithItsLineage) {
+  const bool has_emergency = check_raise_after_older_clear(300);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_emergency), "has_emergency");
 }
 
 TEST(TableCrowdTest, LongestNoticeIsPassedOnWithTheLeastPayload) {

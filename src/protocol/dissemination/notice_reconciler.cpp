@@ -289,7 +289,7 @@ void NoticeReconciler::fill_bitmap(const Repair& repair, std::size_t max_bytes,
   bitmap.resize((bit_count + bits_per_byte - 1) / bits_per_byte);
   std::size_t raise_count = 0;
   for (std::size_t bit = 0; bit < bit_count; ++bit) {
-    if (table_.get_notice(static_cast<RadioId>(start + bit)).notice.is_first_raise) {
+    if (table_.is_in_bitmap(table_.get_notice(static_cast<RadioId>(start + bit)).notice)) {
       bitmap[bit / bits_per_byte] |= 1U << (bit % bits_per_byte);
       raise_count += is_comparison || repair.is_unsent[start + bit] ? 1 : 0;
     }
@@ -302,7 +302,7 @@ void NoticeReconciler::fill_bitmap(const Repair& repair, std::size_t max_bytes,
 
 void NoticeReconciler::dequeue_first_raises(const TableMessage& message, Repair& repair) const {
   visit_bitmap(message, table_.get_size(), [&](RadioId subject, bool is_set) {
-    if (is_set && !is_table_small() && table_.get_notice(subject).notice.is_first_raise) {
+    if (is_set && table_.is_in_bitmap(table_.get_notice(subject).notice)) {
       repair.is_unsent[subject] = false;
     }
   });

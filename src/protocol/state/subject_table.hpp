@@ -76,6 +76,9 @@ struct Subject {
 inline constexpr std::uint8_t max_handover_count = 3;
 /// Among more notices, table frames repair versions slowly.
 inline constexpr int max_small_notice_count = 6;
+/// A raise from a bitmap loses to any clear until its full notice arrives, so bitmaps are used only
+/// among more notices than table frames can carry in time.
+inline constexpr int max_notice_count_without_bitmap = 100;
 
 struct NoticeState {
   Notice notice;
@@ -181,7 +184,7 @@ class SubjectTable {
   }
   /// True if `notice` is a first raise among so many notices that bitmaps deliver it.
   [[nodiscard]] bool is_in_bitmap(const Notice& notice) const {
-    return notice.is_first_raise && has_many_notices();
+    return notice.is_first_raise && notice_count_ > max_notice_count_without_bitmap;
   }
   /// True if a radio that holds only one of two notices of a subject is to be corrected at once.
   [[nodiscard]] bool is_urgent_difference(const Notice& first, const Notice& second) const {
