@@ -23,7 +23,8 @@ Entries that are not live, on seeds from 501, which were used for tuning:
 | Only for anchors, also during the catch-up | 0.04% in 2 | | 1.5%, and slightly worse cold starts |
 | Only for anchors after the catch-up (kept) | 0.046%, 410 B | 0.156%, 422 B | |
 
-On new seeds, with [eager forwarding](bug-chain-waited-for-needs.md), six runs of 700 s over ridges had 1.2% against 1.3%.
+On 20 new seeds of 3,000 s, with [eager forwarding](bug-chain-waited-for-needs.md), `burst-loss` fell from 0.146% to 0.032% and from 500 to 389 B, and its worst minute rose
+from 0.941 to 0.971. Seed 501 is 99.93% live. Six runs of 700 s over ridges had 1.2% against 1.3% before.
 
 **Not fixed.** `range-2000` has not recovered: only switching reuse off helped it, which ridges cannot afford. `fuzz` 203913 (285 radios, 20 kbit/s, path loss exponent 2.5)
 still collapses after a mass restart: three frames are on air on average, and a quarter of the entries stay stale. Its `recovery` count fell from 879,931 to 268,670.
