@@ -16,4 +16,17 @@
 
 **Cost.** Under such a budget, forwarding waits for the answers. The default budget holds 1.5 s of airtime, of which this reserves 16 ms.
 
-**Still open.** Flag frames have priority, so with flags and two storage losses among four radios, 3 of 12 seeds still violate `ordering` at 0.002. `slotted` is still late at 0.002 among 20 radios.
+**With flags,** the tester's script still showed an older position in 2 of 8 runs. A relay repeats its own notice in each contention phase until one of its relay frames has
+carried it, and those repeats left no airtime for that frame or for answers. If the bucket cannot hold a full frame, one repeat now suffices. The catch-up then also follows its rules for overload.
+
+| two storage losses among four radios, with flags, at 0.002 | seeds of 200 with `ordering` |
+|---|---|
+| The reserve alone | 67 |
+| The rules for overload, and answers before retries | 60, mostly at the 600 s timeout |
+| Those, and answers wait for a full bucket (not applied) | 60 |
+| One repeat of the notice | 8 |
+| One repeat, the rules for overload, and answers before retries | 0 |
+
+`ScarceAirtimeOrderingTest` covers it.
+
+**Still open.** In that case 65 of the 200 seeds have late positions. At 0.0012, 3 of 36 runs with flags violate `ordering`. `slotted` is still late at 0.002 among 20 radios.

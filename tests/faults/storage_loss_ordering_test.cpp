@@ -151,16 +151,6 @@ TEST_P(StorageLossOrderingTest, HolderThatLeavesAndReturnsIsQueried) {
   EXPECT_EQ(ordering_count, 0);
 }
 
-// The holder meets the observer for 65 s, when both have less than 1% of charge.
-TEST_P(StorageLossOrderingTest, ObserverWithANearlyEmptyBatteryQueriesALateHolder) {
-  Scenario scenario = make_scenario(
-      4, 780,
-      {make_partition(fourth_radio, 90, 470), make_crash({observer}, 200, 1, CrashStorage::empty),
-       make_partition(holder, 195, 215), make_partition(holder, 475, until_end_s)});
-  scenario.budget.initial_charge = early_low_charge;
-  expect_newest_position_in_time(scenario);
-}
-
 // The holder's track arrives while the fourth radio's is being synced.
 TEST_P(StorageLossOrderingTest, TrackThatIsSupersededDuringItsSyncIsNotShown) {
   Scenario scenario = make_scenario(
@@ -212,15 +202,29 @@ TEST(ExpectedFailureOrderingTest, NoPositionMovesBackAfterAMassRestartOnAnOverlo
   expect_known_violation(scenario, "ridgeline", Check::ordering, 3);
 }
 
-// Flag frames take the holder's airtime, and the two restarted radios confirm each other's track.
-TEST(ExpectedFailureOrderingTest, HolderWithASmallAirtimeBudgetAnswersDespiteFlags) {
+/// The holder has cleared its flag, and two radios restart with storage from before that.
+Scenario make_scarce_airtime_scenario(std::size_t radio_count, double airtime) {
   Scenario scenario =
-      make_scenario(4, 620,
+      make_scenario(radio_count, 1100,
                     {make_fault(FaultKind::emergency, {holder}, 100, 250),
                      make_fault(FaultKind::emergency, {subject}, 160, until_end_s),
                      make_crash({observer, fourth_radio}, 380, 2, CrashStorage::old)});
-  scenario.budget.airtime = 0.0012;
-  expect_known_violation(scenario, "ridgeline", Check::ordering, 200);
+  scenario.budget.airtime = airtime;
+  return scenario;
+}
+
+using ScarceAirtimeOrderingTest = StorageLossOrderingTest;
+
+TEST_P(ScarceAirtimeOrderingTest, RelayThatRepeatsItsOwnNoticeAnswers) {
+  simulate_seeds(make_scarce_airtime_scenario(4, 0.002), 40);
+  EXPECT_EQ(ordering_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Protocols, ScarceAirtimeOrderingTest, testing::Values("ridgeline"));
+
+TEST(ExpectedFailureOrderingTest, HolderWithTheSmallestAirtimeBudgetAnswersDespiteFlags) {
+  expect_known_violation(make_scarce_airtime_scenario(6, 0.0012), "ridgeline", Check::ordering,
+                         200);
 }
 
 // 118 radios restart with their storage, while half of the frames are lost or corrupted.

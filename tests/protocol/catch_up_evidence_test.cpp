@@ -15,11 +15,16 @@ constexpr Track old_track{600, 600};
 /// After the release of last known positions at 116 s, and before the catch-up's timeout.
 constexpr int check_uptime_s = 130;
 
-/// Radio 0, which boots at `boot_s` without recent storage and hears each uplink of `neighbor`.
+/// Radio 0, which boots at `boot_s`, by default with empty storage, and hears each uplink of
+/// `neighbor`.
 class CatchUpEvidenceTest : public testing::Test {
  protected:
-  explicit CatchUpEvidenceTest(std::uint32_t radio_count = 400)
+  explicit CatchUpEvidenceTest(std::uint32_t radio_count = 400, const Track& stored_track = {})
       : provisioning(harness::make_provisioning(radio_count)) {
+    if (stored_track.confirmed_time_s != no_time) {
+      store_subject_track(stored_track);
+      state.view.load_storage();
+    }
     state.clock.update({.unix_time_s = harness::incident_start_unix_s + boot_s + uptime_s,
                         .local_time_us = get_local_time_us(),
                         .position = {},
@@ -27,6 +32,26 @@ class CatchUpEvidenceTest : public testing::Test {
     catch_up.restart_timers(get_local_time_us());
   }
 
+  /// Writes `track` as an earlier boot would have. The first sync of a boot writes nothing.
+  void store_subject_track(const Track& track) {
+    RadioState earlier{provisioning, resolve_settings(provisioning, {}), platform};
+    earlier.view.load_storage();
+    earlier.table.merge_anchor(subject, track);
+    for (int sync_count = 0; sync_count < 2; ++sync_count) {
+      earlier.view.start_commit();
+      earlier.view.finish_commit(platform.complete_sync());
+    }
+  }
+  void send_queries() {
+    for (int query_count = 0; query_count < 10; ++query_count) {
+      state.start_digest(state.neighborhood.get_cycle());
+      state.digest.needs.append({.subject = subject,
+                                 .kind = NeedKind::last_known,
+                                 .held_time_s = catch_up.get_query_time_s(subject)});
+      catch_up.record_query(true);
+      run_cycle();
+    }
+  }
   [[nodiscard]] LocalTimeUs get_local_time_us() const { return uptime_s * microseconds_per_second; }
   void run_cycle() {
     const int cycle_s = state.context.schedule.get_cycle_s();
@@ -70,14 +95,7 @@ TEST_F(CatchUpEvidenceTest, EqualAnchorUnderOverloadCountsOnlyWithUnansweredQuer
   EXPECT_TRUE(state.view.is_recovered(control_subject));
   EXPECT_FALSE(state.view.is_recovered(subject));
 
-  for (int query_count = 0; query_count < 10; ++query_count) {
-    state.start_digest(state.neighborhood.get_cycle());
-    state.digest.needs.append({.subject = subject,
-                               .kind = NeedKind::last_known,
-                               .held_time_s = catch_up.get_query_time_s(subject)});
-    catch_up.record_query(true);
-    run_cycle();
-  }
+  send_queries();
   EXPECT_TRUE(state.view.is_recovered(subject));
 }
 
@@ -94,6 +112,34 @@ TEST_F(CatchUpEvidenceTest, OffersThatAreNeverDeliveredWithholdALateTrackOnlyUnt
   run_with_offers(1000);
   EXPECT_FALSE(state.view.is_recovered(subject));
   run_with_offers(1310);
+  EXPECT_TRUE(state.view.is_recovered(subject));
+}
+
+TEST_F(CatchUpEvidenceTest, LossyRadioWaitsForItsSteadyNeighbor) {
+  ASSERT_TRUE(state.table.merge_anchor(subject, old_track));
+  const int shard_count = state.context.schedule.get_shard_count();
+  while (uptime_s < check_uptime_s) {
+    run_cycle();
+    // Every second uplink of 100 other radios is lost.
+    const Cycle cycle = state.neighborhood.get_cycle();
+    for (RadioId sender = 10; cycle % (2 * shard_count) == 0 && sender < 110; ++sender) {
+      state.neighborhood.record_uplink(sender, cycle, -60, {});
+    }
+  }
+  ASSERT_TRUE(state.neighborhood.is_lossy());
+  EXPECT_FALSE(state.view.is_recovered(subject));
+}
+
+class RecentStorageEvidenceTest : public CatchUpEvidenceTest {
+ protected:
+  RecentStorageEvidenceTest() : CatchUpEvidenceTest(400, {boot_s - 60, boot_s - 60}) {}
+};
+
+TEST_F(RecentStorageEvidenceTest, TrackIsWithheldUntilItHasBeenQueried) {
+  ASSERT_FALSE(state.view.may_have_lost_storage());
+  run_until(check_uptime_s);
+  EXPECT_FALSE(state.view.is_recovered(subject));
+  send_queries();
   EXPECT_TRUE(state.view.is_recovered(subject));
 }
 

@@ -89,6 +89,18 @@ TEST_P(FinalPositionTest, ReachesAnObserverThatRestartedInACrewThatReturns) {
   expect_final_position();
 }
 
+TEST_P(FinalPositionTest, ReachesARestartedObserverWithANearlyEmptyBattery) {
+  start_partition(1);
+  mesh.run_until(100);
+  mesh.crash_radio(observer);
+  mesh.boot_radio(observer);
+  crash_subject();
+  for (RadioId radio = 0; radio < subject; ++radio) {
+    mesh.get_radio(radio).platform.battery_share = 0.008;
+  }
+  expect_final_position();
+}
+
 INSTANTIATE_TEST_SUITE_P(ProtocolsAndSeeds, FinalPositionTest,
                          testing::Combine(testing::Bool(), testing::Range(1, 11)));
 
