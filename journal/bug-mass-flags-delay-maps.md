@@ -14,7 +14,14 @@ with flags lost their storage, thousands of flags were late.
 | At the first fix, every listener handed each notice to the relays, which also flooded each final version | Among many notices, bitmaps deliver first raises, and only table frames repair their versions |
 | Three attempts were too few at 62% loss, once near repairs no longer reached far radios (seed 185) | Six attempts: 0 of 300 channel seeds fail, against 4 of 100 |
 
-**Failed attempts.** Low power alone left 7,000 to 600,000 violations. Not relaying the versions of any notice made 10 of 308 clears late (seed 12).
+| case: 400 radios, seeds 1 to 6, a transmit lead of 5 ms | 013f003 | now |
+|---|---|---|
+| `slotted`, 317 flags at 5 s, 135 s: `rebuild` violations | 222,000 to 317,000 (seeds 4 to 6) | 374 to 2,068 |
+| Default, 399 flags and a storage loss: late flags | 0 to 8,133 | 0 |
+
+The second column lacks other changes to the mesh too. 81be83c had 10 to 147 violations in the first case, so part of that regression remains.
+
+**Failed attempts.** Letting any overheard bitmap suppress the own one left 2,001 flags late (`IncompleteBitmapDoesNotSuppressThatOfTheHolder`). Low power alone left 7,000 to 600,000 violations. Not relaying the versions of any notice made 10 of 308 clears late (seed 12).
 
 **A regression, found by a model as tester.** A bitmap states only the least version. If the subject had lost its storage and died, and the full notice's
 holder left, an older clear removed the flag. Up to 100 notices now travel in full again (`EachOf100RaisesArrivesWithItsLineage`, which failed before).

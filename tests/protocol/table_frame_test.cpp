@@ -265,6 +265,19 @@ TEST(TableCrowdTest, SoleHolderPassesOnAllFirstRaisesWithin60Seconds) {
   }
 }
 
+TEST(TableCrowdTest, IncompleteBitmapDoesNotSuppressThatOfTheHolder) {
+  TestMesh mesh(make_provisioning(200));
+  start_without_gnss(mesh);
+  make_sole_holder(mesh, 1, {500, true, 0, 0, 0, false, true});
+  FlagFrameCodec codec(make_provisioning(200));
+  TableMessage incomplete;
+  incomplete.first_raise_bitmap.resize(25);
+  mesh.deliver_frame(0, 0, seal_table_frame(codec, incomplete), -100);
+  mesh.run_until(10);
+  const AirFrame first_frame = find_table_frames(mesh, 0).at(0);
+  EXPECT_EQ(codec.open_table_message(first_frame.payload).value().first_raise_bitmap.size(), 25U);
+}
+
 TEST(TableCrowdTest, BitmapChangesNoHeldNoticeAndTheNewerOnesPrevail) {
   TestMesh mesh(make_provisioning(122));
   start_without_gnss(mesh);

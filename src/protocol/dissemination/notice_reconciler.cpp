@@ -228,6 +228,8 @@ void NoticeReconciler::compare_buckets(const TableMessage& message, Repair& repa
     const Notice& held = table_.get_notice(subject).notice;
     if (is_set ? held.time_s > 0 && !held.is_raised : held.is_first_raise) {
       repair.is_unsent[subject] = true;
+      // Else the incomplete bitmaps of others would keep suppressing this radio's.
+      repair.is_bitmap_due |= !is_set;
     }
   });
   if (bucket_count == 0 && !is_small) {
