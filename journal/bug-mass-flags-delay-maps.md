@@ -27,4 +27,8 @@ The second column lacks other changes to the mesh too. 81be83c had 10 to 147 vio
 holder left, an older clear removed the flag. Up to 100 notices now travel in full again (`EachOf100RaisesArrivesWithItsLineage`, which failed before).
 Above that the fault remains (`ExpectedFailureBitmapTest`), because full notices made thousands of flags late.
 
+**A regression that is open.** Over 350 clears at once now leave 16 to 175 entries late, against 0 to 2 on 013f003 (seeds 32000025 and 32000362, three channel
+seeds each; `HundredsOfClearsReachAllMapsWithin120Seconds`). Near repairs at full power remove nearly all of them, but exceed the energy share and bring back 5,000
+to 8,600 `rebuild` violations. Three attempts left 8 to 200, no bitmaps 3 to 78, and a third of the spacing at full power 1 to 80.
+
 **Tests.** `SoleHolderPassesOnAllFirstRaisesWithin60Seconds`, `BitmapChangesNoHeldNoticeAndTheNewerOnesPrevail`.

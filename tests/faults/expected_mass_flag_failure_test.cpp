@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "fuzz/random_scenario.hpp"
 #include "simulator/simulation.hpp"
 
 namespace ridgeline {
@@ -26,6 +27,19 @@ TEST(ExpectedFailureMassFlagTest, SlottedFloodBuildsAllMapsAfter400FlagsBeforeTh
   const Report report = run_simulation(scenario, Protocol("slotted"), options);
   const std::uint64_t rebuild_count = report.violations.get_count(Check::rebuild);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
+}
+
+/// In both scenarios, over 350 radios raise their flags and then clear them together.
+TEST(ExpectedFailureMassFlagTest, HundredsOfClearsReachAllMapsWithin120Seconds) {
+  SimulationOptions options;
+  options.thread_count = 1;
+  std::uint64_t late_count = 0;
+  for (const std::uint64_t seed : {32'000'025, 32'000'362}) {
+    const Report report =
+        run_simulation(draw_scenario(seed), Protocol(default_protocol_name), options);
+    late_count += report.violations.get_count(Check::emergency);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
 }
 
 }  // namespace
