@@ -13,4 +13,13 @@ comparison, so it also asks when a subject falls silent. Both wait for the end o
 
 **Test.** `FinalPositionTest`. In the tester's simulations the position arrives 6 to 52 s after the return.
 
-**Cost.** A few queries per event, and none while no subject is silent.
+**Cost.** No query is sent while no subject is silent. With `slotted`, all 400 radios at first queried when 40 restarted, and one of six seeds of each restart scenario
+then missed `rebuild`. About eight radios per neighborhood now do. Bytes per radio per minute with `slotted`, on seeds 9001 to 9006:
+
+| scenario | before | all query | eight query |
+|---|---|---|---|
+| `restart-kept` | 199 | 239 | 200 |
+| `restart-old` | 200 | 266 | 254 |
+| `restart-empty` | 201 | 262 | 258 |
+
+The remaining increase is not traced, and the first column also precedes other fixes.

@@ -15,6 +15,9 @@ constexpr int small_listening_s = 20;
 /// Much earlier answers would be outdated at the release, so the queries are repeated.
 constexpr int repeat_s = 65;
 constexpr int min_query_s = 20;
+/// About this many radios of a neighborhood query when a subject's silence changes. The others
+/// overhear them, or get the answer from the relays.
+constexpr int querier_count = 8;
 
 }  // namespace
 
@@ -40,15 +43,25 @@ bool Recovery::is_withheld(RadioId subject) const {
 }
 
 void Recovery::record_silence_changes(Cycle cycle) {
+  const auto is_heard = [&](const NeighborEntry& neighbor) {
+    return cycle - neighbor.heard_cycle <= request_depth * context_.schedule.get_shard_count();
+  };
+  const auto draw_querier = [&] {
+    const auto neighbor_count = std::ranges::count_if(neighbors_.get_entries(), is_heard);
+    return neighbor_count < querier_count ||
+           context_.draw_index(1 + static_cast<int>(neighbor_count)) < querier_count;
+  };
+  bool has_new_silence = false;
   silence_.start_cycle(cycle, [&](RadioId subject, bool is_silent) {
-    is_comparison_due_ |= is_silent;
+    has_new_silence |= is_silent;
     // A neighbor that resumes may come from another partition.
     const NeighborEntry& neighbor = neighbors_[subject];
-    if (is_complete_ && !is_silent && !neighbor.is_recovering &&
-        cycle - neighbor.heard_cycle <= request_depth * context_.schedule.get_shard_count()) {
+    if (is_complete_ && !is_silent && !neighbor.is_recovering && is_heard(neighbor) &&
+        draw_querier()) {
       witnesses_.record_offer(subject);
     }
   });
+  is_comparison_due_ |= has_new_silence && draw_querier();
   // No later step reveals that a subject's final report was missed.
   if (is_complete_ && std::exchange(is_comparison_due_, false)) {
     witnesses_.record_nearest_offer();
