@@ -1,27 +1,17 @@
 #include <gtest/gtest.h>
 
-#include <algorithm>
 #include <filesystem>
 #include <string>
-#include <vector>
 
+#include "faults/fault_scenario.hpp"
 #include "fuzz/fault_search.hpp"
 #include "simulator/simulation.hpp"
 
 namespace ridgeline {
 namespace {
 
-std::vector<std::filesystem::path> list_scenario_paths() {
-  const std::filesystem::directory_iterator entries(RIDGELINE_FAULT_SCENARIO_DIRECTORY);
-  std::vector<std::filesystem::path> paths(begin(entries), end(entries));
-  std::sort(paths.begin(), paths.end());
-  return paths;
-}
-
 std::string get_test_name(const testing::TestParamInfo<std::filesystem::path>& info) {
-  std::string name = info.param.stem();
-  std::replace(name.begin(), name.end(), '-', '_');
-  return name;
+  return get_scenario_name(info.param);
 }
 
 class FaultScenarioTest : public testing::TestWithParam<std::filesystem::path> {};
