@@ -16,4 +16,5 @@ raises was rejected on paper, because joining it again changes it.
 found the endless replacement, and now passes 2,000 seeds.
 
 **Cost, and what is open.** A clear of only one of the raises no longer lasts if the subject has restarted since. The lineage is a constant, so a
-second such merge in one incident can lose to the clear of the first: `ExpectedFailureLineageTest`.
+second such merge in one incident can lose to the clear of the first: `ExpectedFailureLineageTest`. Another model, as tester, showed that a clear of the merged raise yields to
+either original after a restart (`ClearOfAMergedRaiseEndsTheRaiseOfItsOwnBoot`). The fix stays, because a lost raise is worse than one that returns.

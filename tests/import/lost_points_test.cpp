@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "import/import_support.hpp"
 
 namespace ridgeline {
@@ -89,16 +91,30 @@ TEST(ImportTimes, KeepsEveryPointAcrossABackwardStepOfTheClock) {
   }
 }
 
+/// Returns the summary of 800 points, of which those from 300 to `end_index` are `error_s` off.
+std::string import_temporary_error(int error_s, int end_index) {
+  std::string points;
+  for (int index = 0; index < 800; ++index) {
+    points += format_point(index, index + (index >= 300 && index < end_index ? error_s : 0));
+  }
+  return import_points(points).summary;
+}
+
 TEST(ImportTimes, KeepsTheTimesAroundATemporaryClockError) {
   for (const int error_s : {-100, 100}) {
     for (const int end_index : {330, 350, 380, 520}) {
-      std::string points;
-      for (int index = 0; index < 800; ++index) {
-        points += format_point(index, index + (index >= 300 && index < end_index ? error_s : 0));
-      }
-      EXPECT_THAT(import_points(points).summary, HasSubstr("over 799 s from 2027-08-14T00:00:00Z"))
+      EXPECT_THAT(import_temporary_error(error_s, end_index),
+                  HasSubstr("over 799 s from 2027-08-14T00:00:00Z"))
           << error_s << ' ' << end_index;
     }
+  }
+}
+
+TEST(ExpectedFailureImportTest, KeepsTheTimesAroundAClockErrorOfHalfTheRecording) {
+  for (const int error_s : {-100, 100}) {
+    const std::string summary = import_temporary_error(error_s, 700);
+    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summary, HasSubstr("over 799 s from 2027-08-14T00:00:00Z")),
+                            "summary");
   }
 }
 

@@ -87,6 +87,24 @@ TEST_F(ExpectedFailureFlagTest, FirstAnnouncementReplacesAnOlderClearDespiteASlo
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 5), "count_maps_with_flag");
 }
 
+TEST_F(ExpectedFailureFlagTest, ClearOfAMergedRaiseEndsTheRaiseOfItsOwnBoot) {
+  start_mesh_without_gnss();
+  request_flags_until_echoed({true, false, true});
+  start_partition();
+  restart_empty_without_gnss(neighbor);
+  restart_empty_without_gnss(subject);
+  request_flags_until_echoed({true});
+  mesh.crash_radio(neighbor);
+  mesh.filter_frame = {};
+  run_for(60);
+  request_flags_until_echoed({false});
+  ASSERT_FALSE(mesh.get_entry(0, subject).has_emergency);
+  restart_radio(subject, 1);
+  mesh.boot_radio(neighbor);
+  run_for(120);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
+}
+
 TEST(ExpectedFailureLineageTest, MergedRaiseReplacesTheClearOfAnEarlierMergedRaise) {
   const core::Notice clear{1, false, 5, core::merged_lineage, core::merged_lineage_root};
   const core::Notice later_raise =
