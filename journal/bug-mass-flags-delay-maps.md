@@ -32,3 +32,6 @@ seeds each; `HundredsOfClearsReachAllMapsWithin120Seconds`). Near repairs at ful
 to 8,600 `rebuild` violations. Three attempts left 8 to 200, no bitmaps 3 to 78, and a third of the spacing at full power 1 to 80.
 
 **Tests.** `SoleHolderPassesOnAllFirstRaisesWithin60Seconds`, `BitmapChangesNoHeldNoticeAndTheNewerOnesPrevail`.
+
+**Open.** A model, as tester, raised 40 flags among 60 real radios, half of them without GNSS time. All maps had them after 122 and 142 s, against 40 s
+before bitmaps were limited to over 100 notices. That limit prevents a lost raise, so it stays.
