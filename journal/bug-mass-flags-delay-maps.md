@@ -34,4 +34,6 @@ to 8,600 `rebuild` violations. Three attempts left 8 to 200, no bitmaps 3 to 78,
 **Tests.** `SoleHolderPassesOnAllFirstRaisesWithin60Seconds`, `BitmapChangesNoHeldNoticeAndTheNewerOnesPrevail`.
 
 **Open.** A model, as tester, raised 40 flags among 60 real radios, half of them without GNSS time. All maps had them after 122 and 142 s, against 40 s
-before bitmaps were limited to over 100 notices. That limit prevents a lost raise, so it stays.
+before bitmaps were limited to over 100 notices. That limit prevents a lost raise, so it stays. In the simulator, the slowest flag of each of
+20 seeds takes 90 to 192 s, against 40 to 83 s on 013f003 (`FortyRaisesCrossCrewsWithoutGnss*`). Replying to near radios at full power gave 60 to 154 s.
+Omitting the longer spacing after a near sender gave 71 to 116 s, but has not been judged among 400 radios, which that spacing protects.
