@@ -23,3 +23,7 @@ then missed `rebuild`. About eight radios per neighborhood now do. Bytes per rad
 | `restart-empty` | 201 | 262 | 258 |
 
 The remaining increase is not traced, and the first column also precedes other fixes.
+
+Over ridges, where many subjects are out of reach, the default protocol pays most. On seed 502 at a 5 ms lead, the hour of `ridges-c` went from 497 B at e92e69d
+to 925 B at 866fe83, and its median foot radius from 228 to 394 m. That range has this fix and three others. At d232639, `ridges-a`, `-b` and `-c` cost 828, 674 and 866 B,
+against 503, 413 and 497 B at 013f003, with median radii of 1,007, 90 and 972 m against 492, 75 and 228 m. No promise is broken in these runs.
