@@ -105,9 +105,12 @@ void CotSender::resolve_destination() {
   }
   lookup_ = start_detached_task([address = destination_.address] {
     asio::io_context io_context;
-    return asio::ip::tcp::resolver(io_context)
-        .resolve(address.host, std::to_string(address.port),
-                 asio::ip::resolver_base::numeric_service);
+    // An exception would format its message with a static error category.
+    LookupResult result;
+    result.entries = asio::ip::tcp::resolver(io_context)
+                         .resolve(address.host, std::to_string(address.port),
+                                  asio::ip::resolver_base::numeric_service, result.error);
+    return result;
   });
   wait_for_addresses();
 }
@@ -119,11 +122,10 @@ void CotSender::wait_for_addresses() {
       wait_for_addresses();
       return;
     }
-    try {
-      const asio::ip::tcp::resolver::results_type results = lookup_.get();
-      addresses_.assign(results.begin(), results.end());
-    } catch (const asio::system_error& error) {
-      report_result(error.code());
+    if (const LookupResult result = lookup_.get(); result.error) {
+      report_result(result.error);
+    } else {
+      addresses_.assign(result.entries.begin(), result.entries.end());
     }
     if (attempt_count_ == 0) {
       open_socket();

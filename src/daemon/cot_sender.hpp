@@ -39,6 +39,11 @@ class CotSender {
   ~CotSender();
 
  private:
+  struct LookupResult {
+    asio::ip::tcp::resolver::results_type entries;
+    asio::error_code error;
+  };
+
   /// Replaces the scheduled call of `handle_period`.
   void schedule_period(std::chrono::milliseconds delay);
   void handle_period();
@@ -64,7 +69,7 @@ class CotSender {
   asio::ip::udp::socket datagram_socket_{io_context_};
   asio::steady_timer lookup_timer_{io_context_};
   /// Valid while a name lookup is in progress.
-  std::future<asio::ip::tcp::resolver::results_type> lookup_;
+  std::future<LookupResult> lookup_;
   std::vector<asio::ip::tcp::endpoint> addresses_;
   /// Each attempt starts with the next of `addresses_`.
   std::size_t attempt_count_ = 0;

@@ -8,7 +8,8 @@
 namespace ridgeline {
 
 /// Calls `function` on a thread that nobody joins, so a call that blocks cannot delay the exit.
-/// `function` must own all data that it uses, and must not log.
+/// `function` can still run during the exit. It must own all data that it uses, and must not call
+/// an object with a static destructor, such as the logger or one of Asio's error categories.
 template <typename Function>
 auto start_detached_task(Function function) {
   std::packaged_task task(std::move(function));

@@ -1,6 +1,10 @@
 #include <httplib.h>
 #include <netdb.h>
 
+#include <cstdlib>
+#include <filesystem>
+#include <iterator>
+
 #include "daemon/cot_sender.hpp"
 #include "daemon/fixtures.hpp"
 #include "daemon/http_server.hpp"
@@ -11,6 +15,21 @@ std::atomic<bool> should_fail_accept = false;
 constexpr std::string_view dual_stack_name = "dual-stack..invalid";
 constexpr std::string_view slow_name = "slow..invalid";
 std::atomic<bool> is_lookup_blocked = false;
+/// Not 0 if a blocked lookup ends during the exit: the number of threads without that lookup.
+std::ptrdiff_t thread_count_after_lookup = 0;
+
+std::ptrdiff_t count_threads() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {});
+}
+
+/// Runs after the destructors of all static objects.
+[[gnu::destructor]] void finish_blocked_lookup() {
+  if (thread_count_after_lookup != 0 &&
+      !(is_lookup_blocked.exchange(false) &&
+        ridgeline::wait_until([] { return count_threads() <= thread_count_after_lookup; }))) {
+    std::_Exit(EXIT_FAILURE);
+  }
+}
 
 }  // namespace
 
@@ -51,6 +70,12 @@ class NetworkFaultTest : public testing::Test {
   IncidentInfo incident = make_incident();
   FakeRadio radio;
   TemporaryDirectory directory;
+
+  void destroy_sender_during_lookup() {
+    const CotSender sender({{true, {std::string(slow_name), 8087}}, std::chrono::seconds(30)},
+                           incident, {}, directory.get_path(), radio);
+    ASSERT_TRUE(wait_until([] { return is_lookup_blocked.load(); }));
+  }
 };
 
 TEST_F(NetworkFaultTest, HttpContinuesAfterAFailedAccept) {
@@ -74,12 +99,18 @@ TEST_F(NetworkFaultTest, ANameWithAnIpv6AddressReachesAnIpv4Server) {
 }
 
 TEST_F(NetworkFaultTest, ANameLookupDoesNotDelayTheExit) {
-  {
-    const CotSender sender({{true, {std::string(slow_name), 8087}}, std::chrono::seconds(30)},
-                           incident, {}, directory.get_path(), radio);
-    ASSERT_TRUE(wait_until([] { return is_lookup_blocked.load(); }));
-  }
+  destroy_sender_during_lookup();
   EXPECT_TRUE(is_lookup_blocked.exchange(false));
+}
+
+TEST_F(NetworkFaultTest, ANameLookupThatFailsDuringTheExitKeepsTheExitStatus) {
+  EXPECT_EXIT(
+      {
+        thread_count_after_lookup = count_threads();
+        destroy_sender_during_lookup();
+        std::exit(EXIT_SUCCESS);
+      },
+      testing::ExitedWithCode(EXIT_SUCCESS), "");
 }
 
 }  // namespace
