@@ -12,6 +12,5 @@
 - **Follow-up:** Another model found that the first fix shifted correct times if the clock later recovered. A forward step of
   equal size now limits the shift to the points between the two (`KeepsTheTimesAroundATemporaryClockError`).
 - **Follow-up:** A third model found that an ordinary gap then counted as that forward step. The position must not advance across
-  it. A logger's pause passes that test too, so the reading that shifts fewer points wins (`TakesNoGapOrDistantPauseForAForwardClockStep`).
-- **Open:** That rule shifts the correct points around a long temporary error, whose points equal those of a permanent step and a pause
-  (`ExpectedFailureImportTest`). A fourth model found that the case had been shortened in the test.
+  it (`TakesNoGapOrOtherPauseForAForwardClockStep`). See also [long errors](bug-import-shifted-correct-times.md) and
+  [large steps](bug-import-swapped-parts-after-clock-step.md).

@@ -5,6 +5,11 @@
 #include <algorithm>
 #include <cmath>
 #include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "import/timestamp.hpp"
 
 namespace ridgeline {
 namespace {
@@ -31,48 +36,48 @@ double get_median_interval_s(const Run& run) {
   return get_median(std::move(intervals_s));
 }
 
-/// Returns the median distance from the points of `run` within the time span of `other` to where
-/// `other` is at their time. A point within a gap of `other` counts as 0.
+/// Returns the median distance from the points of `run` to where `other` is at their time, or 0 if
+/// `other` covers none of their times.
 double get_simultaneous_distance_m(const Run& run, const Run& other) {
   const double max_offset_s = 3 * get_median_interval_s(other);
   std::vector<double> distances_m;
   for (const RecordedPoint* point : run) {
     const auto match = std::ranges::lower_bound(other, get_time_s(point), {}, get_time_s);
-    if (match != other.end() && get_time_s(point) >= get_time_s(other.front())) {
-      distances_m.push_back(get_time_s(*match) - get_time_s(point) <= max_offset_s
-                                ? get_geodesic_distance_m(point->position, (*match)->position)
-                                : 0);
+    if (match != other.end() && get_time_s(point) >= get_time_s(other.front()) &&
+        get_time_s(*match) - get_time_s(point) <= max_offset_s) {
+      distances_m.push_back(get_geodesic_distance_m(point->position, (*match)->position));
     }
   }
   return get_median(std::move(distances_m));
 }
 
-/// Returns the size of the clock step between two runs, or 0 unless `later` starts where `earlier`
-/// ends, and they are at different places at equal times. Otherwise they are unsorted or repeated.
-double find_step_s(const Run& earlier, const Run& later) {
-  if (std::min(earlier.size(), later.size()) <= max_outlier_run_length) {
-    return 0;
-  }
-  const double junction_m =
-      get_geodesic_distance_m(earlier.back()->position, later.front()->position);
-  const bool is_step =
-      std::min(get_simultaneous_distance_m(earlier, later),
-               get_simultaneous_distance_m(later, earlier)) > 2 * junction_m + noise_m;
-  return is_step ? get_time_s(earlier.back()) + get_median_interval_s(earlier) -
-                       get_time_s(later.front())
-                 : 0;
+/// Returns the distance at the point where the runs first meet if they are sorted by time.
+double get_sorted_junction_m(const Run& earlier, const Run& later) {
+  const bool is_later_first = get_time_s(later.front()) < get_time_s(earlier.front());
+  const Run& first = is_later_first ? later : earlier;
+  const RecordedPoint* start = (is_later_first ? earlier : later).front();
+  const auto next = std::ranges::upper_bound(first, get_time_s(start), {}, get_time_s);
+  return get_geodesic_distance_m(next[-1]->position, start->position);
+}
+
+/// Returns the distance from `run[index - 1]` to `run[index]`, or 0 if either does not exist.
+double get_step_m(const Run& run, std::size_t index) {
+  return index == 0 || index == run.size()
+             ? 0
+             : get_geodesic_distance_m(run[index - 1]->position, run[index]->position);
+}
+
+/// True if `distance_m` is clearly more than `reference_m`.
+bool is_farther(double distance_m, double reference_m) {
+  return distance_m > 2 * reference_m + noise_m;
 }
 
 /// True if the time steps forward by about `step_s` before `run[index]`, but the position does not.
 bool is_forward_step(const Run& run, std::size_t index, double step_s, double interval_s) {
-  const auto get_step_m = [&](std::size_t end) {
-    return end == 0 || end == run.size()
-               ? 0
-               : get_geodesic_distance_m(run[end - 1]->position, run[end]->position);
-  };
   const double excess_s = get_time_s(run[index]) - get_time_s(run[index - 1]) - interval_s;
   return std::abs(excess_s - step_s) <= std::min(2 * interval_s + step_s / 100, step_s / 2) &&
-         get_step_m(index) <= 2 * std::max(get_step_m(index - 1), get_step_m(index + 1)) + noise_m;
+         !is_farther(get_step_m(run, index),
+                     std::max(get_step_m(run, index - 1), get_step_m(run, index + 1)));
 }
 
 void shift_points(std::span<RecordedPoint* const> points, double offset_s) {
@@ -81,23 +86,74 @@ void shift_points(std::span<RecordedPoint* const> points, double offset_s) {
   }
 }
 
-/// If a forward step cancels the backward one between the runs, only the points between the two
-/// steps have wrong times. Corrects those, and returns whether there are any. A logger's pause
-/// looks like such a step, so they must be fewer than the points of either run.
+/// Shifts the points between the backward step that separates the runs and the nearest forward
+/// step that cancels it. Returns false if there is no such step.
 bool correct_temporary_error(const Run& earlier, const Run& later, double step_s) {
+  const double overlap_s = get_time_s(earlier.back()) - get_time_s(later.front());
+  // Returns 0 unless the step before `run[index]` cancels. Any other result keeps the order.
+  const auto get_shift_s = [&](const Run& run, std::size_t index, double interval_s) {
+    const double gap_s = get_time_s(run[index]) - get_time_s(run[index - 1]);
+    return gap_s > overlap_s && is_forward_step(run, index, step_s, interval_s)
+               ? std::min(step_s, (overlap_s + gap_s) / 2)
+               : 0;
+  };
   const double earlier_interval_s = get_median_interval_s(earlier);
   const double later_interval_s = get_median_interval_s(later);
-  for (std::size_t count = 1; count < std::min(earlier.size(), later.size()); ++count) {
-    if (is_forward_step(later, count, step_s, later_interval_s)) {
-      shift_points(std::span(later).first(count), step_s);
+  for (std::size_t count = 1; count < std::max(earlier.size(), later.size()); ++count) {
+    if (const double shift_s =
+            count < later.size() ? get_shift_s(later, count, later_interval_s) : 0;
+        shift_s > 0) {
+      shift_points(std::span(later).first(count), shift_s);
       return true;
     }
-    if (is_forward_step(earlier, earlier.size() - count, step_s, earlier_interval_s)) {
-      shift_points(std::span(earlier).last(count), -step_s);
+    if (const double shift_s = count < earlier.size() ? get_shift_s(earlier, earlier.size() - count,
+                                                                    earlier_interval_s)
+                                                      : 0;
+        shift_s > 0) {
+      shift_points(std::span(earlier).last(count), -shift_s);
       return true;
     }
   }
   return false;
+}
+
+/// Handles the backward step between two runs, and appends what is ambiguous to `changes`. Returns
+/// by how much the clock of `later` stays behind that of `earlier`.
+double resolve_backward_step(const Run& earlier, const Run& later,
+                             std::vector<std::string>& changes) {
+  if (std::min(earlier.size(), later.size()) <= max_outlier_run_length) {
+    return 0;
+  }
+  const double interval_s = get_median_interval_s(earlier);
+  const double step_s = get_time_s(earlier.back()) + interval_s - get_time_s(later.front());
+  const double junction_m =
+      get_geodesic_distance_m(earlier.back()->position, later.front()->position);
+  const bool is_continuous =
+      step_s > max_outlier_run_length * interval_s &&
+      !is_farther(junction_m,
+                  std::max(get_step_m(earlier, earlier.size() - 1), get_step_m(later, 1)));
+  // True if the positions fit the order of the file better than the order of the times.
+  const bool is_contradictory =
+      is_farther(std::min(get_simultaneous_distance_m(earlier, later),
+                          get_simultaneous_distance_m(later, earlier)),
+                 junction_m) ||
+      (is_continuous && is_farther(get_sorted_junction_m(earlier, later), junction_m));
+  if (!is_contradictory && !is_continuous) {
+    return 0;
+  }
+  const auto add_ambiguity = [&, time_s = get_time_s(earlier.back())](std::string_view causes) {
+    changes.push_back(fmt::format("ambiguous: the time steps back by {:.0f} s after {}; {}", step_s,
+                                  format_timestamp(time_s), causes));
+  };
+  if (correct_temporary_error(earlier, later, step_s)) {
+    add_ambiguity(
+        "an equal step forward is either the same clock error (assumed) or a pause of the logger");
+    return 0;
+  }
+  add_ambiguity(is_contradictory
+                    ? "the clock is wrong either in the shorter part (assumed) or in the longer one"
+                    : "either the order of the points is wrong (assumed) or the clock");
+  return is_contradictory ? step_s : 0;
 }
 
 /// `runs[index]` is `offsets_s[index]` behind the clock of the first.
@@ -109,34 +165,52 @@ void shift_runs(std::span<const Run> runs, std::span<const double> offsets_s) {
   }
 }
 
+/// Appends one line to `changes` for each range of `points` with the same nonzero shift.
+/// `recorded_times_s` runs parallel to `points`.
+void describe_shifts(std::span<RecordedPoint* const> points,
+                     std::span<const double> recorded_times_s, std::vector<std::string>& changes) {
+  constexpr double rounding_s = 1e-3;
+  const auto get_shift_s = [&](std::size_t index) {
+    return get_time_s(points[index]) - recorded_times_s[index];
+  };
+  for (std::size_t start = 0, end = 0; start < points.size(); start = end) {
+    while (end < points.size() && std::abs(get_shift_s(end) - get_shift_s(start)) < rounding_s) {
+      ++end;
+    }
+    if (std::abs(get_shift_s(start)) >= rounding_s) {
+      changes.push_back(fmt::format("points recorded from {} to {} shifted by {:+.0f} s: {}",
+                                    format_timestamp(recorded_times_s[start]),
+                                    format_timestamp(recorded_times_s[end - 1]), get_shift_s(start),
+                                    end - start));
+    }
+  }
+}
+
 }  // namespace
 
 void remove_clock_steps(Recording& recording) {
   std::vector<Run> runs;
+  std::vector<RecordedPoint*> timed_points;
+  std::vector<double> recorded_times_s;
   for (RecordedPoint& point : recording.points) {
     if (point.time_s) {
       if (runs.empty() || *point.time_s < get_time_s(runs.back().back())) {
         runs.emplace_back();
       }
       runs.back().push_back(&point);
+      timed_points.push_back(&point);
+      recorded_times_s.push_back(*point.time_s);
     }
   }
   std::vector<double> offsets_s = {0};
   for (std::size_t index = 1; index < runs.size(); ++index) {
-    const double step_s = find_step_s(runs[index - 1], runs[index]);
-    offsets_s.push_back(offsets_s.back());
-    if (step_s > 0 && correct_temporary_error(runs[index - 1], runs[index], step_s)) {
-      recording.changes.push_back(
-          fmt::format("a temporary clock error of {:.0f} s is corrected", step_s));
-    } else if (step_s > 0) {
-      offsets_s.back() += step_s;
-      recording.changes.push_back(fmt::format(
-          "the clock steps back by {:.0f} s; the times of the shorter part are shifted", step_s));
-    }
+    offsets_s.push_back(offsets_s.back() +
+                        resolve_backward_step(runs[index - 1], runs[index], recording.changes));
   }
   if (offsets_s.back() > 0) {
     shift_runs(runs, offsets_s);
   }
+  describe_shifts(timed_points, recorded_times_s, recording.changes);
 }
 
 }  // namespace ridgeline

@@ -4,8 +4,10 @@
 
 namespace ridgeline {
 
-/// Removes each lasting backward step of the logger's clock, such as the end of daylight saving
-/// time, by shifting times. The longest part between steps keeps its times.
+/// Removes backward steps of the logger's clock by shifting times. If a forward step cancels one,
+/// the points between the two are shifted. Otherwise, if sorting by time would make the carrier
+/// jump, the longest part keeps its times. No recording proves either choice, so `changes` names
+/// each step and each shift.
 void remove_clock_steps(Recording& recording);
 
 }  // namespace ridgeline

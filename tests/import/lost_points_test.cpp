@@ -1,11 +1,10 @@
-#include <gtest/gtest-spi.h>
-
 #include "import/import_support.hpp"
 
 namespace ridgeline {
 namespace {
 
 using testing::HasSubstr;
+using testing::Not;
 
 std::string format_walk(int start_s, int end_s) {
   std::string text;
@@ -64,7 +63,7 @@ TEST(ImportFile, KeepsAllPointsAfterADocumentTypeWithDeclarations) {
   EXPECT_THAT(import_texts({"<!DOCTYPE gpx [<!ENTITY a 'b'>]>" +
                             format_file(format_track(format_walk(0, 10)))})
                   .summary,
-              testing::AllOf(HasSubstr("10 points"), testing::Not(HasSubstr("interrupted"))));
+              testing::AllOf(HasSubstr("10 points"), Not(HasSubstr("interrupted"))));
 }
 
 TEST(ImportFile, ReportsAnotherSyntaxErrorAfterAnInterruptionWithItsLine) {
@@ -78,56 +77,111 @@ TEST(ImportFile, ReportsAnotherSyntaxErrorAfterAnInterruptionWithItsLine) {
 }
 
 TEST(ImportTimes, KeepsEveryPointAcrossABackwardStepOfTheClock) {
-  for (const int step_s : {18, 300}) {
+  for (const int step_s : {18, 300, 3600, 43'200}) {
     for (const int step_index : {100, 700}) {
       std::string points;
       for (int index = 0; index < 800; ++index) {
-        points += format_point(index, 1000 + index - (index < step_index ? 0 : step_s));
+        points += format_point(index, 50'000 + index - (index < step_index ? 0 : step_s));
       }
       const std::string summary = import_points(points).summary;
       EXPECT_THAT(summary, HasSubstr("800 points over 799 s"));
-      EXPECT_THAT(summary, HasSubstr("steps back by " + std::to_string(step_s) + " s"));
+      EXPECT_THAT(summary,
+                  HasSubstr(fmt::format("ambiguous: the time steps back by {} s", step_s)));
+      EXPECT_THAT(summary,
+                  HasSubstr("wrong either in the shorter part (assumed) or in the longer"));
+      EXPECT_THAT(summary, HasSubstr(fmt::format("shifted by {:+} s: 100\n",
+                                                 step_index == 100 ? -step_s : step_s)));
     }
   }
 }
 
-/// Returns the summary of 800 points, of which those from 300 to `end_index` are `error_s` off.
-std::string import_temporary_error(int error_s, int end_index) {
+/// Imports a walk of 800 s at 1 m/s whose points from 300 to `end_index` are `error_s` off.
+ImportResult import_temporary_error(int error_s, int end_index) {
   std::string points;
   for (int index = 0; index < 800; ++index) {
-    points += format_point(index, index + (index >= 300 && index < end_index ? error_s : 0));
+    points += format_point(index, 7200 + index + (index >= 300 && index < end_index ? error_s : 0));
   }
-  return import_points(points).summary;
+  return import_points(points);
 }
 
 TEST(ImportTimes, KeepsTheTimesAroundATemporaryClockError) {
-  for (const int error_s : {-100, 100}) {
-    for (const int end_index : {330, 350, 380, 520}) {
-      EXPECT_THAT(import_temporary_error(error_s, end_index),
-                  HasSubstr("over 799 s from 2027-08-14T00:00:00Z"))
-          << error_s << ' ' << end_index;
+  for (const int error_s : {-3600, -100, 100, 3600}) {
+    for (const int end_index : {310, 330, 350, 380, 520, 700, 790}) {
+      const ImportResult result = import_temporary_error(error_s, end_index);
+      SCOPED_TRACE(result.summary);
+      EXPECT_THAT(result.summary, HasSubstr("800 points over 799 s from 2027-08-14T02:00:00Z"));
+      for (int time_s = 0; time_s < 800; time_s += 50) {
+        EXPECT_NEAR(get_progress_m(result, time_s), time_s, 0.1);
+      }
     }
   }
 }
 
-TEST(ExpectedFailureImportTest, KeepsTheTimesAroundAClockErrorOfHalfTheRecording) {
-  for (const int error_s : {-100, 100}) {
-    const std::string summary = import_temporary_error(error_s, 700);
-    EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summary, HasSubstr("over 799 s from 2027-08-14T00:00:00Z")),
-                            "summary");
+TEST(ImportTimes, NamesBothCausesOfStepsThatCancelAndTheShiftedPoints) {
+  // These points are also those of a clock that is 100 s ahead at first, and a pause of 100 s.
+  EXPECT_THAT(
+      import_temporary_error(-100, 700).summary,
+      HasSubstr(
+          "  ambiguous: the time steps back by 100 s after 2027-08-14T02:04:59Z; an "
+          "equal step forward is either the same clock error (assumed) or a pause of the logger\n"
+          "  points recorded from 2027-08-14T02:03:20Z to 2027-08-14T02:09:59Z "
+          "shifted by +100 s: 400\n"));
+}
+
+TEST(ImportTimes, KeepsTheTimesOfRoundTripsInDescendingOrder) {
+  // These points are also those of two consecutive round trips with a clock step between them.
+  std::string points;
+  for (const int start_s : {7200, 3600}) {
+    for (int index = 0; index < 400; ++index) {
+      points += format_point(std::min(index, 400 - index), start_s + index);
+    }
+  }
+  const std::string summary = import_points(points).summary;
+  EXPECT_THAT(summary, HasSubstr("800 points over 3999 s"));
+  EXPECT_THAT(summary, HasSubstr("ambiguous: the time steps back by 4000 s after "
+                                 "2027-08-14T02:06:39Z; either the order of the points is wrong"));
+  EXPECT_THAT(summary, Not(HasSubstr("shifted")));
+}
+
+TEST(ImportTimes, KeepsEveryPointOfAShortClockErrorThatEndsInAGap) {
+  std::string points = format_walk(0, 300);
+  for (int index = 300; index < 330; ++index) {
+    points += format_point(index, index - 100);
+  }
+  const std::string summary = import_points(points + format_walk(380, 800)).summary;
+  EXPECT_THAT(summary, HasSubstr("750 points"));
+  EXPECT_THAT(summary, HasSubstr("ambiguous: the time steps back by 100 s"));
+}
+
+TEST(ImportTimes, KeepsEveryPointIfAForwardStepIsSlightlyShorterThanTheBackwardOne) {
+  for (const int forward_step_s : {3570, 3599}) {
+    std::string points = format_walk(7000, 7300);
+    for (int time_s = 7300; time_s < 7800; ++time_s) {
+      points += format_point(time_s, time_s - 3600 + (time_s < 7400 ? 0 : forward_step_s));
+    }
+    EXPECT_THAT(import_points(points).summary, HasSubstr("800 points")) << forward_step_s;
   }
 }
 
-TEST(ImportTimes, TakesNoGapOrDistantPauseForAForwardClockStep) {
+TEST(ImportTimes, TakesNoGapOrOtherPauseForAForwardClockStep) {
   // The first 200 points are 30 s ahead. The walker continues during the gap, but not the pause.
-  for (const auto& [gap_index, gap_m] : {std::pair{300, 30}, {700, 0}}) {
+  for (const auto& [gap_s, gap_m] : {std::pair{30, 30}, {40, 0}}) {
     std::string points;
     for (int index = 0; index < 800; ++index) {
-      points += format_point(index + (index < gap_index ? 0 : gap_m),
-                             index + (index < 200 || index >= gap_index ? 30 : 0));
+      points += index < 300 ? format_point(index, index + (index < 200 ? 30 : 0))
+                            : format_point(index + gap_m, index + gap_s);
     }
-    EXPECT_THAT(import_points(points).summary, HasSubstr("over 829 s from 2027-08-14T00:00:00Z"))
-        << gap_index;
+    EXPECT_THAT(import_points(points).summary,
+                HasSubstr(fmt::format("over {} s from 2027-08-14T00:00:00Z", 799 + gap_s)));
+  }
+}
+
+TEST(ImportTimes, ReportsNoAmbiguityForRepeatedOrUnsortedPoints) {
+  for (const std::string& points :
+       {format_walk(0, 500) + format_walk(300, 800), format_walk(400, 800) + format_walk(0, 400),
+        format_walk(0, 400) + format_walk(401, 402) + format_walk(400, 401) +
+            format_walk(402, 800)}) {
+    EXPECT_THAT(import_points(points).summary, Not(HasSubstr("ambiguous")));
   }
 }
 
