@@ -229,11 +229,20 @@ std::optional<Position> CotEncoder::merge_with_history(std::size_t radio_id, Map
   return raise->position;
 }
 
+bool CotEncoder::is_flag_raised(const ViewSnapshot& view, std::size_t radio_id) const {
+  const MapEntry& entry = view.entries[radio_id];
+  const auto record = history_.alerts.find(radio_id);
+  const bool has_later_clear = record != history_.alerts.end() &&
+                               record->second.state != CotAlertRecord::State::raised &&
+                               record->second.flag_version > entry.flag_version;
+  return entry.has_emergency && !(has_later_clear && view.restored_raises.contains(radio_id));
+}
+
 std::vector<bool> CotEncoder::list_flags(const ViewSnapshot& view) const {
   std::vector<bool> flags;
   for (const MapEntry& entry : view.entries) {
     const auto record = history_.alerts.find(flags.size());
-    flags.push_back(entry.has_emergency ||
+    flags.push_back(is_flag_raised(view, flags.size()) ||
                     (record != history_.alerts.end() && is_lost_raise(record->second, entry)));
   }
   return flags;
@@ -260,14 +269,15 @@ void CotEncoder::observe_view(const ViewSnapshot& view) {
   }
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     const MapEntry& entry = view.entries[radio_id];
+    const bool is_raised = is_flag_raised(view, radio_id);
     CotAlertRecord* raise = find_record(radio_id, CotAlertRecord::State::raised);
     // Even without a position, an earlier process may have sent the located alert.
-    if (entry.has_emergency || raise != nullptr) {
+    if (is_raised || raise != nullptr) {
       alert_states_.at(radio_id).located = AlertState::raised;
     }
-    if (entry.has_emergency && raise == nullptr) {
+    if (is_raised && raise == nullptr) {
       history_.alerts[radio_id] = {CotAlertRecord::State::raised, entry.flag_version};
-    } else if (entry.has_emergency) {
+    } else if (is_raised) {
       raise->flag_version = std::max(raise->flag_version, entry.flag_version);
     }
   }
@@ -289,6 +299,7 @@ std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
   std::vector<std::string> precautionary_cancellations;
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     MapEntry entry = view.entries[radio_id];
+    entry.has_emergency = is_flag_raised(view, radio_id);
     const std::optional<Position> alert_position =
         merge_with_history(radio_id, entry, view.host_unix_time_us / microseconds_per_second);
     Subject subject{incident_, radio_id, entry, view.host_unix_time_us / 1000, history_.uid_prefix};

@@ -49,6 +49,9 @@ class CotEncoder {
   /// raise. Returns the point of its located alert, if it has one.
   std::optional<Position> merge_with_history(std::size_t radio_id, MapEntry& entry,
                                              std::int64_t now_unix_s);
+  /// True if the flag of `radio_id` is raised in `view`, unless that is a restored raise whose
+  /// clear `history_` holds.
+  [[nodiscard]] bool is_flag_raised(const ViewSnapshot& view, std::size_t radio_id) const;
   /// Continues the events of the last boot, at the first view.
   void resume_history(const ViewSnapshot& view);
   /// True if `entry` holds a clear that may follow an alert which `history_` lacks.

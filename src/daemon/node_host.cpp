@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "daemon/incident_info.hpp"
+#include "link/field_codec.hpp"
 
 namespace ridgeline {
 namespace {
@@ -28,6 +29,8 @@ constexpr std::int64_t max_shutdown_delay_us = 2 * microseconds_per_second;
 /// It waits this long for the request's echo, which leaves time to repeat a lost announcement.
 constexpr std::int64_t max_echo_wait_us = 20 * microseconds_per_second;
 constexpr std::chrono::milliseconds shutdown_poll_interval{10};
+/// A radio has compared its stored flags with its neighbors this long after its first frame.
+constexpr std::int64_t flag_comparison_timeout_us = 60 * microseconds_per_second;
 
 std::uint64_t read_entropy() {
   std::uint64_t value = 0;
@@ -35,6 +38,13 @@ std::uint64_t read_entropy() {
     throw std::system_error(errno, std::generic_category(), "getentropy");
   }
   return value;
+}
+
+std::uint32_t derive_key_id(const IncidentKey& key) {
+  const DerivedKey digest = derive_key(key, "ridgeline key id");
+  std::uint32_t key_id = 0;
+  FieldReader(digest).read(key_id);
+  return key_id;
 }
 
 /// The node refuses such a sample itself; this only names the cause for the health report.
@@ -76,9 +86,13 @@ NodeHost::NodeHost(asio::io_context& io_context, const Options& options, StateSt
             }),
       timeout_timer_(io_context),
       status_timer_(io_context),
-      boot_id_(read_entropy()) {
+      boot_id_(read_entropy()),
+      key_id_(derive_key_id(options.provisioning.key)) {
   node_ = create_node(options_.provisioning, *this);
-  dispatch_event([this](LocalTimeUs now_us) { node_->handle_boot(now_us); });
+  dispatch_event([this](LocalTimeUs now_us) {
+    node_->handle_boot(now_us);
+    record_restored_raises(now_us);
+  });
 }
 
 NodeHost::~NodeHost() { sync_thread_.join(); }
@@ -104,6 +118,7 @@ ViewSnapshot NodeHost::get_view() {
   ViewSnapshot view;
   view.observer = options_.provisioning.radio_id;
   view.boot_id = boot_id_;
+  view.key_id = key_id_;
   view.entries.resize(options_.provisioning.radio_count);
   const std::scoped_lock lock(mutex_);
   view.host_unix_time_us = std::chrono::duration_cast<std::chrono::microseconds>(
@@ -116,7 +131,32 @@ ViewSnapshot NodeHost::get_view() {
   view.raise_count = raise_count_;
   node_->get_view(view.uptime_us, view.entries);
   add_unshown_positions(view);
+  add_restored_raises(view);
   return view;
+}
+
+void NodeHost::record_restored_raises(LocalTimeUs now_us) {
+  std::vector<MapEntry> entries(options_.provisioning.radio_count);
+  node_->get_view(now_us, entries);
+  for (std::size_t subject = 0; subject < entries.size(); ++subject) {
+    if (entries[subject].has_emergency) {
+      restored_raise_versions_[subject] = entries[subject].flag_version;
+    }
+  }
+}
+
+void NodeHost::add_restored_raises(ViewSnapshot& view) const {
+  if (first_frame_time_us_ &&
+      view.uptime_us - *first_frame_time_us_ >= flag_comparison_timeout_us) {
+    return;
+  }
+  for (const auto& [subject, version] : restored_raise_versions_) {
+    const MapEntry& entry = view.entries[subject];
+    const bool is_requested_again = subject == view.observer && raise_count_ > 0;
+    if (entry.has_emergency && entry.flag_version == version && !is_requested_again) {
+      view.restored_raises.insert(subject);
+    }
+  }
 }
 
 void NodeHost::add_unshown_positions(ViewSnapshot& view) const {
@@ -440,6 +480,7 @@ void NodeHost::handle_frame(LocalTimeUs now_us, const FrameDelivery& delivery) {
     return;
   }
   ++statistics_.received_frame_count;
+  first_frame_time_us_ = first_frame_time_us_.value_or(now_us);
   node_->handle_frame(now_us, {start_us, delivery.payload, delivery.rssi_dbm});
 }
 

@@ -60,6 +60,9 @@ void append_entry_json(std::string& json, const IncidentInfo& incident, const Vi
   if (entry.flag_version != 0) {
     fmt::format_to(output, FMT_COMPILE(R"(,"emergency_version":{})"), entry.flag_version);
   }
+  if (view.restored_raises.contains(radio_id)) {
+    json += R"(,"is_emergency_restored":true)";
+  }
   if (view.withheld_positions.contains(radio_id)) {
     json += R"(,"is_position_withheld":true)";
   }
@@ -211,9 +214,9 @@ std::string format_incident_json(const IncidentInfo& incident) {
 std::string format_view_json(const IncidentInfo& incident, const ViewSnapshot& view) {
   std::string json = fmt::format(
       R"({{"version":{},"observer":{},"boot_id":"{:016x}","uptime_ms":{},"host_unix_ms":{},)"
-      R"("own_status":{},"entries":[)",
+      R"("key_id":"{:08x}","own_status":{},"entries":[)",
       api_version, view.observer, view.boot_id, view.uptime_us / 1000,
-      view.host_unix_time_us / 1000, make_status_json(view).dump());
+      view.host_unix_time_us / 1000, view.key_id, make_status_json(view).dump());
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     json += radio_id == 0 ? "" : ",";
     append_entry_json(json, incident, view, radio_id);

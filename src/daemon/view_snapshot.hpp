@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -35,6 +36,12 @@ struct ViewSnapshot {
   /// By subject, the positions of `unknown` entries that the radio holds but may not show yet. Not
   /// part of the binary encoding.
   std::map<std::size_t, Position> withheld_positions{};
+  /// The subjects whose raise is the one loaded at the boot, while the radio has yet to compare it
+  /// with its neighbors. Not part of the binary encoding.
+  std::set<std::size_t> restored_raises{};
+  /// Derived from the key. Flag versions under different keys have no order. Not part of the binary
+  /// encoding.
+  std::uint32_t key_id = 0;
 };
 
 /// The entries of version 1 lack `flag_version`.

@@ -70,6 +70,44 @@ describe("the page of a radio process in a mesh", { concurrency: 6 }, () => {
     assert.match(newPageRow, /Catching up/);
   });
 
+  test("old storage revives no emergency whose clear the page has shown", async (context) => {
+    const { mesh, page } = await openMesh(context, { radioCount: 2 });
+    await mesh.setEmergency(1, true);
+    await waitForEmergency(page, 1);
+    const oldState = mesh.readState(0);
+    await mesh.setEmergency(1, false);
+    await page.locator("#emergency-banner").waitFor({ state: "hidden" });
+    await mesh.killRadio(1);
+    await mesh.killRadio(0);
+    await mesh.startRadio(0, oldState);
+    await waitForRefresh(page);
+    assert.equal((await mesh.getView(0)).entries[1].emergency, true);
+    assert.equal(await page.isVisible("#emergency-banner"), false);
+    await mesh.startRadio(1, null);
+    await mesh.setEmergency(1, true);
+    await waitForEmergency(page, 1);
+  });
+
+  test("after a change of the key, any clear ends a raise from before it", async (context) => {
+    const { mesh, page } = await openMesh(context, { radioCount: 2 });
+    // Gives the raise the version that a GNSS time 3,000 s ahead would give it.
+    const { key_id: oldKeyId } = await mesh.getView(0);
+    await page.route("**/api/view", async (route) => {
+      const view = await mesh.getView(0).catch(() => undefined);
+      if (view?.entries[1].emergency && view.key_id === oldKeyId) {
+        view.entries[1].emergency_version += 3000 * 2 ** 17;
+      }
+      await (view ? route.fulfill({ json: view }) : route.abort()).catch(() => {});
+    });
+    await mesh.setEmergency(1, true);
+    await waitForEmergency(page, 1);
+    await mesh.replaceKey();
+    await waitForRefresh(page);
+    assert.equal(await page.isVisible("#emergency-banner"), true);
+    await mesh.setEmergency(1, false);
+    await page.locator("#emergency-banner").waitFor({ state: "hidden" });
+  });
+
   test("an entry that turns stale on the page is at its last confirmation", async (context) => {
     const tracks = ["0,0,0,0,0", "0,1,0,0,1", "300,1,1350,0,1"];
     const { mesh, page } = await openMesh(context, { radioCount: 2, tracks });

@@ -358,6 +358,31 @@ TEST_F(CotRestartTest, ARestoredFileDoesNotMoveAnAlertBack) {
   EXPECT_THAT(alert_latitudes, testing::Contains(located_alert));
 }
 
+TEST_F(CotRestartTest, ARestoredRaiseWithARecordedClearSendsAnAlertOnlyOnceItIsConfirmed) {
+  for (const std::uint64_t version : {1U, 2U}) {
+    set_flag(version);
+    run_sender();
+  }
+  set_flag(1);
+  view.restored_raises = {2};
+  run_sender();
+  run_sender();
+  EXPECT_THAT(alert_latitudes, IsEmpty());
+  view.restored_raises.clear();
+  run_sender();
+  EXPECT_THAT(alert_latitudes, ElementsAre(located_alert));
+}
+
+TEST_F(CotRestartTest, ARestoredRaiseWithoutALaterClearSendsAnAlert) {
+  view.restored_raises = {2};
+  for (const std::uint64_t version : {1U, 2U, 3U, 1U}) {
+    alert_latitudes.clear();
+    set_flag(version);
+    run_sender();
+    EXPECT_EQ(alert_latitudes.size(), version % 2) << "version=" << version;
+  }
+}
+
 TEST_F(CotRestartTest, OnlyAFileOfALaterVersionPreventsTheStart) {
   set_flag(1);
   run_sender();
@@ -383,11 +408,16 @@ TEST_F(ExpectedFailureCotTest, AnOldClearCancelsNoAlertOfWhichEveryRecordIsLost)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alert_latitudes.size(), 1U), "alert_latitudes");
 }
 
-TEST_F(ExpectedFailureCotTest, AStoredRaiseWhoseClearWasNotStoredSendsNoAlert) {
-  for (const std::uint64_t version : {1U, 2U, 1U}) {
-    set_flag(version);
-    run_sender();
-  }
+TEST_F(ExpectedFailureCotTest, AStoredRaiseWhoseClearIsInNeitherFileSendsNoAlert) {
+  set_flag(1);
+  run_sender();
+  save_backup();
+  set_flag(2);
+  run_sender();
+  restore_backup();
+  set_flag(1);
+  view.restored_raises = {2};
+  run_sender();
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(alert_latitudes, IsEmpty()), "alert_latitudes");
 }
 
@@ -395,6 +425,15 @@ TEST_F(ExpectedFailureCotTest, ASenderThatHasLostItsHistoryAddsNoSecondAlert) {
   set_flag(1);
   run_sender();
   std::filesystem::remove(path);
+  view.entries[2].status = EntryStatus::unknown;
+  run_sender();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alert_latitudes.size(), 1U), "alert_latitudes");
+}
+
+TEST_F(ExpectedFailureCotTest, ASenderThatWasDownForAMinuteAddsNoSecondAlert) {
+  set_flag(1);
+  run_sender();
+  view.host_unix_time_us += 61 * microseconds_per_second;
   view.entries[2].status = EntryStatus::unknown;
   run_sender();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alert_latitudes.size(), 1U), "alert_latitudes");

@@ -26,6 +26,13 @@ class MockNode : public Node {
   LocalTimeUs timeout_us = no_timeout;
 };
 
+/// Radios 1 and 2 have a raise, and radio 3 has a clear.
+void fill_stored_flags(LocalTimeUs /*now_us*/, std::span<MapEntry> entries) {
+  entries[1].has_emergency = entries[2].has_emergency = true;
+  entries[1].flag_version = entries[2].flag_version = 3;
+  entries[3].flag_version = 2;
+}
+
 /// Hosts a mock node as radio 5, and plays its medium on the test's thread.
 class NodeHostTest : public testing::Test {
  public:
@@ -45,6 +52,7 @@ class NodeHostTest : public testing::Test {
   std::unique_ptr<Node> create_mock_node(Platform& host_platform) {
     auto mock_node = std::make_unique<testing::StrictMock<MockNode>>();
     EXPECT_CALL(*mock_node, handle_boot);
+    EXPECT_CALL(*mock_node, get_view).WillOnce(fill_stored_flags).RetiresOnSaturation();
     node = mock_node.get();
     platform = &host_platform;
     return mock_node;
@@ -294,6 +302,15 @@ TEST_F(NodeHostTest, ReportsASyncOnlyAfterTheFileHasTheData) {
     EXPECT_THROW(platform->write_storage(0, {}), std::logic_error);
   });
   run_until([&] { return !host.get_statistics().sync_start_us; });
+}
+
+TEST_F(NodeHostTest, OnlyAnUnchangedRaiseFromTheBootCountsAsRestored) {
+  EXPECT_CALL(*node, get_view).WillOnce([](LocalTimeUs now_us, std::span<MapEntry> entries) {
+    fill_stored_flags(now_us, entries);
+    entries[2].flag_version = 5;
+    entries[3] = entries[4] = entries[1];
+  });
+  EXPECT_THAT(host.get_view().restored_raises, testing::ElementsAre(1));
 }
 
 TEST_F(NodeHostTest, AViewCarriesTheTimeThatTheNodeWasGiven) {

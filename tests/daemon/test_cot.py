@@ -231,6 +231,34 @@ def test_restart_adds_no_second_alert(
             assert alert.find("point").get("lon") == expected.find("point").get("lon")
 
 
+@pytest.mark.parametrize("protocol", ["ridgeline", "slotted"])
+def test_old_state_file_revives_no_cancelled_alert(
+    incident: Incident, listener: socket.socket, protocol: str
+) -> None:
+    send_located_alert(incident, listener, protocol=protocol)
+    state_path = incident.get_state_path(0)
+    old_state = state_path.read_bytes()
+    sender = start_sender(incident, listener, protocol=protocol)
+    subject = incident.start_radio(2, protocol=protocol)
+    subject.send_request("/api/emergency", "DELETE")
+    wait_until(lambda: "cancelled" in state_path.with_name("cot-alerts.json").read_text())
+    subject.kill_process()
+    sender.kill_process()
+    state_path.write_bytes(old_state)
+
+    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("127.0.0.1", 0))
+        receiver.settimeout(60)
+        url = "udp://{}:{}".format(*receiver.getsockname())
+        sender = incident.start_radio(0, cot=url, cot_period_s=1, protocol=protocol)
+        assert sender.get_entry(2)["is_emergency_restored"]
+        for _ in range(10):
+            assert ElementTree.fromstring(receiver.recv(65_536)).get("type") != ALERT
+        # A neighbor that lacks the clear confirms the raise, which may be a new one.
+        incident.start_radio(1, protocol=protocol)
+        wait_until(lambda: ElementTree.fromstring(receiver.recv(65_536)).get("type") == ALERT, 240)
+
+
 def create_key(incident: Incident, name: str) -> Path:
     subprocess.run([PROGRAM, "keygen", incident.directory / name], check=True)
     return incident.directory / name

@@ -16,12 +16,14 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * @property {"unknown"} status
  * @property {boolean} emergency
  * @property {number} [emergency_version]
+ * @property {boolean} [is_emergency_restored]
  * @property {boolean} [is_position_withheld]
  *
  * @typedef {object} KnownEntry
  * @property {"live" | "stale" | "recovered"} status
  * @property {boolean} emergency
  * @property {number} [emergency_version]
+ * @property {boolean} [is_emergency_restored]
  * @property {number} east_m
  * @property {number} north_m
  * @property {number} latitude_deg
@@ -45,6 +47,7 @@ import { sleep, stopwatch } from "./stopwatch.js";
  *
  * @typedef {object} View
  * @property {string} boot_id
+ * @property {string} key_id
  * @property {number} uptime_ms
  * @property {OwnStatus} own_status
  * @property {(KnownEntry | UnknownEntry)[]} entries

@@ -45,6 +45,7 @@ export class OwnRequest {
   #echoedClear;
   /** A view that was requested before this time may predate the last clear. */
   #clearTimeMs = 0;
+  #keyId = "";
 
   get isRaised() {
     return this.#status?.is_emergency_requested ?? false;
@@ -80,8 +81,13 @@ export class OwnRequest {
    * @param {number} observer
    * @param {number} timeMs When `view` was requested.
    */
-  applyView({ boot_id: bootId, own_status: status, entries }, observer, timeMs) {
+  applyView({ boot_id: bootId, key_id: keyId, own_status: status, entries }, observer, timeMs) {
     if (timeMs < this.#clearTimeMs) return;
+    if (keyId !== this.#keyId) {
+      // Every request under a new key is later than those under the old one.
+      for (const request of [this.#raise, this.#echoedClear]) if (request) request.version = 0;
+      this.#keyId = keyId;
+    }
     const version = entries[observer].emergency_version ?? 0;
     const counter = this.#attempt?.counter;
     const hasNewRaise =

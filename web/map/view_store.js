@@ -5,32 +5,38 @@ import { getReachCm } from "./reach.js";
  * @typedef {import("../common/entry_marker.js").Entry &
  *     {coordinates?: import("../common/geodesy.js").GeodeticPosition,
  *     isPositionWithheld?: boolean}} MapEntry
- * @typedef {{version: number, bootId: string}} Raise
- * @typedef {{reported: KnownEntry, bootId: string, requestTimeMs: number, responseTimeMs: number}} Report
+ * @typedef {{isRaised: boolean, version: number, bootId: string}} Flag
+ * @typedef {{reported: KnownEntry, bootId: string, keyId: string, requestTimeMs: number, responseTimeMs: number}} Report
  */
 
 /** Two boots of a radio state the age of one confirmation to within this. */
 const AGE_TOLERANCE_MS = 2000;
 
 /**
- * Returns the raise that stands after a view of boot `bootId` with the entry `reported`. A radio
- * that lost storage can report an older clear, or none.
- * @param {Raise | undefined} raise
+ * Returns the flag that stands after a view of boot `bootId` with the entry `reported`. A radio
+ * that lost storage can report an older flag, or none. A new raise can have a low version too.
+ * @param {Flag | undefined} held
  * @param {import("./api.js").View["entries"][number]} reported
  * @param {string} bootId
  */
-function mergeFlag(raise, { emergency, emergency_version: version = 0 }, bootId) {
-  if (emergency) return raise && raise.version > version ? raise : { version, bootId };
-  return raise?.bootId === bootId || version > (raise?.version ?? 0) ? undefined : raise;
+function mergeFlag(held, reported, bootId) {
+  const next = { isRaised: reported.emergency, version: reported.emergency_version ?? 0, bootId };
+  if (!held || next.version > held.version) return next;
+  if (!next.isRaised) return held.isRaised && held.bootId === bootId ? next : held;
+  const isOutdated =
+    next.version < held.version && (held.isRaised || reported.is_emergency_restored);
+  return isOutdated ? held : next;
 }
 
 /**
- * True if `next` replaces `held`. Only a last known position of a later boot can be older.
+ * True if `next` replaces `held`. Only a last known position of a later boot with the same key can be
+ * older.
  * @param {Report} next
  * @param {Report} held
  */
 function isNewerReport(next, held) {
   if (next.reported.status !== "recovered" || next.bootId === held.bootId) return true;
+  if (next.keyId !== held.keyId) return true;
   const [nextFixTimeS, heldFixTimeS] = [next, held].map(
     ({ reported }) => (reported.fix ?? reported.last_known)?.time_s ?? 0,
   );
@@ -72,7 +78,8 @@ function extrapolateEntry(incident, reported, elapsedMs, isLowerBound) {
 /** Holds the newest entry that the radio reported for each person, and ages it. */
 export class ViewStore {
   #incident;
-  /** @type {{raise?: Raise, known?: Report, isPositionWithheld?: boolean}[]} */
+  #keyId = "";
+  /** @type {{flag?: Flag, known?: Report, isPositionWithheld?: boolean}[]} */
   #records;
 
   /** @param {import("./api.js").Incident} incident */
@@ -89,19 +96,22 @@ export class ViewStore {
    *     however long its response was delayed.
    * @param {number} responseTimeMs
    */
-  applyView({ boot_id: bootId, entries }, requestTimeMs, responseTimeMs) {
+  applyView({ boot_id: bootId, key_id: keyId, entries }, requestTimeMs, responseTimeMs) {
     entries.forEach((reported, radio) => {
       const record = this.#records[radio];
+      // Every request under a new key is later than those under the old one.
+      if (record.flag && keyId !== this.#keyId) record.flag.version = 0;
       // `OwnRequest` reports the loss of this radio's own raise.
-      const heldRaise = radio === this.#incident.observer ? undefined : record.raise;
-      record.raise = mergeFlag(heldRaise, reported, bootId);
+      const heldFlag = radio === this.#incident.observer ? undefined : record.flag;
+      record.flag = mergeFlag(heldFlag, reported, bootId);
       if (reported.status === "unknown") {
         record.isPositionWithheld = reported.is_position_withheld;
         return;
       }
-      const report = { reported, bootId, requestTimeMs, responseTimeMs };
+      const report = { reported, bootId, keyId, requestTimeMs, responseTimeMs };
       if (!record.known || isNewerReport(report, record.known)) record.known = report;
     });
+    this.#keyId = keyId;
   }
 
   /**
@@ -111,8 +121,8 @@ export class ViewStore {
    * @returns {MapEntry[]}
    */
   getEntries(timeMs, gapEndMs) {
-    return this.#records.map(({ raise, known, isPositionWithheld }, radio) => {
-      const hasEmergency = raise !== undefined;
+    return this.#records.map(({ flag, known, isPositionWithheld }, radio) => {
+      const hasEmergency = flag?.isRaised ?? false;
       const person = this.#incident.roster[radio];
       if (!known) {
         return {

@@ -25,6 +25,8 @@ export class Mesh {
   #host = `127.1.${Math.floor(Math.random() * 256)}.${1 + Math.floor(Math.random() * 254)}`;
   #directory;
   #options;
+  #mediumCommand;
+  #medium;
 
   /** `tracks` has the rows of tracks.csv. By default, the radios stand 100 m apart. */
   static async start(context, { radioCount, tables = "", tracks = undefined }) {
@@ -41,18 +43,31 @@ export class Mesh {
     const { port } = probe.address();
     await once(probe.close(), "close");
     const options = `scenario.toml --key-file incident.key --transmit-lead-ms 50 --incident-start ${Math.floor(Date.now() / 1000)}`;
-    const medium = spawn(
-      "setpriv",
-      ["--pdeathsig=KILL", EXECUTABLE, ...`medium ${options} --port ${port}`.split(" ")],
-      { cwd: mesh.#directory, stdio: "ignore" },
-    );
+    mesh.#mediumCommand = `medium ${options} --port ${port}`;
+    mesh.#startMedium();
     context.after(() => {
-      for (const child of [medium, ...mesh.radios.map((radio) => radio.child)])
+      for (const child of [mesh.#medium, ...mesh.radios.map((radio) => radio.child)])
         child.kill("SIGKILL");
     });
     mesh.#options = `${options} --radio-count ${radioCount} --medium 127.0.0.1:${port}`;
     for (const radio of ids) await mesh.startRadio(radio);
     return mesh;
+  }
+
+  #startMedium() {
+    const command = ["--pdeathsig=KILL", EXECUTABLE, ...this.#mediumCommand.split(" ")];
+    this.#medium = spawn("setpriv", command, { cwd: this.#directory, stdio: "ignore" });
+  }
+
+  /** Restarts the medium and all radios with a new key and without their state. */
+  async replaceKey() {
+    for (const radio of this.radios.keys()) await this.killRadio(radio);
+    this.#medium.kill("SIGKILL");
+    await once(this.#medium, "exit");
+    rmSync(join(this.#directory, "incident.key"));
+    runRidgeline(this.#directory, "keygen incident.key");
+    this.#startMedium();
+    for (const radio of this.radios.keys()) await this.startRadio(radio, null);
   }
 
   /** A restart keeps the address. `state` replaces the state file, and `null` removes it. */
