@@ -17,6 +17,8 @@ void VisibilityTracker::add_view(const ObserverView& view) {
   Map& map = maps_[view.observer];
   const std::size_t person_count = people_.size();
   map.has_view = true;
+  map.has_live_entry =
+      std::ranges::find(view.entries, EntryStatus::live, &MapEntry::status) != view.entries.end();
   map.missing_people.assign(get_word_count(person_count), 0);
   for (std::size_t subject = 0; subject < person_count; ++subject) {
     if (view.entries[subject].status != EntryStatus::live && subject != view.observer) {
@@ -42,7 +44,7 @@ void VisibilityTracker::end_second() {
   };
   const std::optional<RadioId> post = world_.setup.command_post;
   const auto is_missing_at_post = [&](std::size_t radio) {
-    return post && maps_[*post].has_view && radio < people_.size() &&
+    return post && maps_[*post].has_view && maps_[*post].has_live_entry && radio < people_.size() &&
            test_bit(maps_[*post].missing_people, radio);
   };
   ViewCounts all{0, std::vector<std::uint32_t>(people_.size())};

@@ -33,6 +33,8 @@ class VisibilityTracker {
 
   struct Map {
     bool has_view = false;
+    /// False if this second's view shows nobody as live, not even its observer, as without GNSS.
+    bool has_live_entry = false;
     /// The other people that this second's view does not show as live.
     RadioSet missing_people;
     /// All views of this map so far.

@@ -56,6 +56,17 @@ TEST(VisibilityTest, MapsOfAnIslandDoNotCountAgainstTheOtherPeople) {
                              testing::Each(testing::Field(&CutOffPerson::radio, testing::Lt(3)))));
 }
 
+TEST(VisibilityTest, ACommandPostWithoutGnssIsTheOnlyOneCutOff) {
+  ScoringSetup setup = make_scripted_setup(5, 600);
+  setup.command_post = 0;
+  ScriptedIncident incident(setup);
+  incident.run_until(200, [](RadioId observer, RadioId subject, MapEntry& entry) {
+    entry = observer == 0 || subject == 0 ? MapEntry{} : entry;
+  });
+  EXPECT_THAT(incident.get_report().everyone.cut_off_people,
+              testing::ElementsAre(testing::Field(&CutOffPerson::radio, 0)));
+}
+
 TEST(VisibilityTest, FlagThatAMapKeptFromAnEarlierRaiseIsNotADelivery) {
   ScriptedIncident incident(3);
   const auto edit_entry = [&](RadioId observer, RadioId subject, MapEntry& entry) {
