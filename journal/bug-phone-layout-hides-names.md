@@ -7,5 +7,5 @@
 - **Test:** The last two tests in tests/browser/map_phone.test.js.
 
 Another model showed that six characters turned crew 112 into crew 12, so the suffix now keeps a whole number. With seven
-emergencies and a card, the list had no height. Beside a card, a short screen now shows three emergencies instead of five, and a row
-of the list ("seven emergencies, a card and a row fit together").
+emergencies and a card, the list had no height. A first fix showed three emergencies beside a card, and so broke the promise of five. Now the
+empty search field and the tabs yield their space ("five of seven emergencies, a card and a row fit together").

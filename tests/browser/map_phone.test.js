@@ -105,7 +105,7 @@ for (const { viewport, minMapHeight } of LAYOUTS) {
   });
 }
 
-test("seven emergencies, a card and a row fit together at 375 x 553", async (context) => {
+test("five of seven emergencies, a card and a row fit together at 375 x 553", async (context) => {
   const entries = createCrewEntries(Array.from({ length: 7 }, (_, index) => 30 * index));
   const { page } = await openMap(context, entries);
   assert.equal(await countVisible(page, "#emergencies .person"), 5);
@@ -113,7 +113,9 @@ test("seven emergencies, a card and a row fit together at 375 x 553", async (con
   await assertRowCount(page, 1);
   await assertMapAndCardVisible(page, 160);
   await page.locator("#emergency-banner").evaluate((banner) => (banner.scrollTop = 0));
-  assert.equal(await countVisible(page, "#emergencies .person"), 3);
+  assert.equal(await countVisible(page, "#emergencies .person"), 5);
+  await page.tap("#details-close");
+  assert.equal(await countVisible(page, "#search"), 1);
 });
 
 test("one tap zooms out", async (context) => {
