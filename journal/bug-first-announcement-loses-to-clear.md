@@ -6,7 +6,7 @@
 
 **Cause.** A raise is marked as provisional when its sync ends, and the announcement left before that.
 
-**Fix.** That announcement waits 0.1 s. After a slower sync, it is still the second announcement that counts. Marking the raise at once
+**Fix.** That announcement waits 0.1 s. A slower sync is followed by [a second one](bug-raise-lost-after-slow-or-failed-syncs.md). Marking the raise at once
 [undid later clears](bug-flags-after-storage-loss.md).
 
 **Test.** `FirstAnnouncementOfAProvisionalRaiseReplacesAnOlderClear`, which failed before with both protocols.

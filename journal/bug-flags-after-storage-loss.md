@@ -33,7 +33,7 @@ The first version had three faults:
 | A raise and a clear with empty storage, no time and no neighbor, then a restart; or a clear that only a radio without time and notices echoed | A provisional clear, and a raise with a later time and another root | The clear is a restored copy from before a storage loss and the raise |
 | A raise returns from a holder that never had a time | A provisional raise without a bound, and a clear with another root | The raise followed the clear and a storage loss |
 | A clear under a shared time that was ahead, a storage loss, a raise | A raise, and a clear with a later time, on radios that know of no correction | The clear followed the raise |
-| Storage misses the provisional raises of two boots, and the subject dies after another | A provisional raise, and a clear whose series began at a higher generation | The clear was made two boots after the raise |
+| A restored copy lacks the provisional raises of two boots, and the subject dies after another. [Write errors alone](bug-raise-lost-after-slow-or-failed-syncs.md) no longer cause this | A provisional raise, and a clear whose series began at a higher generation | The clear was made two boots after the raise |
 
 The opposite choice loses an emergency in rows 2 to 4, and undoes clears with intact storage in the last two. Those two depend on the
 format: a lineage in every raise, and a list of all ancestors in every clear, would settle them. The first cost 58% more control bytes, and

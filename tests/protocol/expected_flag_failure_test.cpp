@@ -38,16 +38,15 @@ TEST_F(ExpectedFailureFlagTest, RaiseAndClearWithoutStorageTimeAndNeighborsSurvi
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
 }
 
-TEST_F(ExpectedFailureFlagTest, ProvisionalRaiseReplacesAClearOfTwoBootsThatStorageMissed) {
+TEST_F(ExpectedFailureFlagTest, ProvisionalRaiseReplacesAClearOfTwoBootsThatABackupLacks) {
   start_mesh_without_gnss();
   request_flags_until_echoed({true, false});
-  subject_radio.platform.is_sync_failing = true;
+  const Bytes old_storage = subject_radio.platform.get_durable_storage();
   for (int boot_index = 0; boot_index < 2; ++boot_index) {
     restart_radio(subject, 1);
-    run_for(60);
     request_flags_until_echoed({true, false});
   }
-  raise_flag_in_partition_and_crash(std::nullopt);
+  raise_flag_in_partition_and_crash(old_storage);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 5), "count_maps_with_flag");
 }
 
@@ -73,43 +72,13 @@ TEST_F(ExpectedFailureFlagTest, ClearEchoedWithoutNoticesAndTimeSurvivesARestart
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
 }
 
-TEST_F(ExpectedFailureFlagTest, FirstAnnouncementReplacesAnOlderClearDespiteASlowSync) {
-  raise_flag_after_warm_up();
-  set_flag_and_expect_delivery(false, 45);
-  restart_empty_without_gnss(subject);
-  run_for(0.2);
-  subject_radio.sync_duration_us = 500'000;
-  mesh.set_emergency(subject, true);
-  run_for(0.9);
-  ASSERT_TRUE(mesh.get_status(subject).is_emergency_acknowledged);
-  mesh.crash_radio(subject);
-  run_for(60);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 5), "count_maps_with_flag");
-}
-
-TEST_F(ExpectedFailureFlagTest, ClearOfAMergedRaiseEndsTheRaiseOfItsOwnBoot) {
-  start_mesh_without_gnss();
-  request_flags_until_echoed({true, false, true});
-  start_partition();
-  restart_empty_without_gnss(neighbor);
-  restart_empty_without_gnss(subject);
-  request_flags_until_echoed({true});
-  mesh.crash_radio(neighbor);
-  mesh.filter_frame = {};
-  run_for(60);
-  request_flags_until_echoed({false});
-  ASSERT_FALSE(mesh.get_entry(0, subject).has_emergency);
-  restart_radio(subject, 1);
-  mesh.boot_radio(neighbor);
-  run_for(120);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
-}
-
-TEST(ExpectedFailureLineageTest, MergedRaiseReplacesTheClearOfAnEarlierMergedRaise) {
-  const core::Notice clear{1, false, 5, core::merged_lineage, core::merged_lineage_root};
-  const core::Notice later_raise =
-      core::join_notices({1, true, 0, 0x7'0101, 7, true}, {1, true, 0, 0x8'0101, 8, true});
-  const bool is_raised = core::join_notices(clear, later_raise).is_raised;
+/// The subject has lost its storage twice, and a radio still holds the first merge.
+TEST(ExpectedFailureLineageTest, RaiseSurvivesAnOlderMergedRaiseAndThenItsClear) {
+  const core::Notice merged =
+      core::join_notices({1, true, 0, 0x5'0101, 5, true}, {1, true, 2, 0x6'0101, 6, true});
+  const core::Notice clear{1, false, 3, merged.lineage, merged.lineage_root};
+  const core::Notice joined = core::join_notices(merged, {1, true, 0, 0x7'0101, 7, true});
+  const bool is_raised = core::join_notices(joined, clear).is_raised;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_raised), "is_raised");
 }
 

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/emergency_fixture.hpp"
+#include "protocol/state/notice.hpp"
 
 namespace ridgeline::harness {
 namespace {
@@ -327,7 +328,85 @@ TEST_P(NoticeReconciliationTest, StoredReportDoesNotUndoAClearMadeBeforeTheFirst
   EXPECT_FALSE(mesh.get_status(subject).is_emergency_requested);
 }
 
+TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesAClearOfTwoBootsThatStorageMissed) {
+  start_mesh_without_gnss();
+  request_flags_until_echoed({true, false});
+  subject_radio.platform.is_sync_failing = true;
+  for (int boot_index = 0; boot_index < 2; ++boot_index) {
+    restart_radio(subject, 1);
+    run_for(60);
+    request_flags_until_echoed({true, false});
+  }
+  raise_flag_in_partition_and_crash(std::nullopt);
+  EXPECT_EQ(count_maps_with_flag(), 5);
+}
+
+TEST_P(NoticeReconciliationTest, FirstAnnouncementReplacesAnOlderClearDespiteASlowSync) {
+  raise_flag_after_warm_up();
+  set_flag_and_expect_delivery(false, 45);
+  restart_empty_without_gnss(subject);
+  run_for(0.2);
+  subject_radio.sync_duration_us = 500'000;
+  mesh.set_emergency(subject, true);
+  run_for(0.9);
+  ASSERT_TRUE(mesh.get_status(subject).is_emergency_acknowledged);
+  mesh.crash_radio(subject);
+  run_for(60);
+  EXPECT_EQ(count_maps_with_flag(), 5);
+}
+
+TEST_P(NoticeReconciliationTest, ClearOfAMergedRaiseEndsTheRaiseOfItsOwnBoot) {
+  start_mesh_without_gnss();
+  request_flags_until_echoed({true, false, true});
+  start_partition();
+  restart_empty_without_gnss(neighbor);
+  restart_empty_without_gnss(subject);
+  request_flags_until_echoed({true});
+  mesh.crash_radio(neighbor);
+  mesh.filter_frame = {};
+  run_for(60);
+  request_flags_until_echoed({false});
+  ASSERT_FALSE(mesh.get_entry(0, subject).has_emergency);
+  restart_radio(subject, 1);
+  mesh.boot_radio(neighbor);
+  run_for(120);
+  EXPECT_EQ(count_maps_with_flag(), 0);
+}
+
+TEST_P(NoticeReconciliationTest,
+       EchoDuringASlowSyncAcknowledgesOnlyARaiseThatReplacesAnOlderClear) {
+  start_mesh_without_gnss();
+  request_flags_until_echoed({true, false});
+  start_partition();
+  restart_empty_without_gnss(neighbor);
+  restart_empty_without_gnss(subject);
+  run_for(5);
+  subject_radio.sync_duration_us = 10'000'000;
+  run_for(0.05);
+  request_flag_until_echoed(true);
+  mesh.crash_radio(subject);
+  mesh.filter_frame = {};
+  run_for(60);
+  expect_flag_on_all_maps_for(100);
+}
+
 INSTANTIATE_TEST_SUITE_P(Protocols, NoticeReconciliationTest, testing::Bool());
+
+TEST(LineageTest, MergedRaiseReplacesTheClearOfAnEarlierMergedRaise) {
+  core::Notice clear =
+      core::join_notices({1, true, 0, 0x5'0101, 5, true}, {1, true, 0, 0x6'0101, 6, true});
+  clear = {1, false, 5, clear.lineage, clear.lineage_root};
+  const core::Notice later_raise =
+      core::join_notices({1, true, 0, 0x7'0101, 7, true}, {1, true, 0, 0x8'0101, 8, true});
+  EXPECT_TRUE(core::join_notices(clear, later_raise).is_raised);
+}
+
+/// The earlier raise has the higher clock value, from a history that storage has lost.
+TEST(LineageTest, RaiseSurvivesItsOwnAncestorAndThenThatOnesClear) {
+  const core::Notice joined =
+      core::join_notices({900, true, 0, 0x5'0101, 5, true}, {1, true, 2, 0x6'0202, 5, true});
+  EXPECT_TRUE(core::join_notices(joined, {900, false, 1, 0x5'0101, 5}).is_raised);
+}
 
 TEST(LongShiftTest, EachRequestCrossesThreeHopsWithoutGnssWithin30Seconds) {
   Provisioning provisioning = make_provisioning(4);

@@ -14,7 +14,8 @@ constexpr LocalTimeUs max_announcement_interval_us = 12 * microseconds_per_secon
 /// announces this many times more rarely.
 constexpr int slotted_interval_factor = 3;
 
-/// An older clear replaces a provisional raise that is sent before its sync has ended.
+/// An older clear replaces a provisional raise that is sent before its sync has ended. So its first
+/// announcement waits this long, and a slower sync is polled at this interval for a second one.
 constexpr LocalTimeUs sync_wait_us = 100'000;
 
 constexpr LocalTimeUs echo_window_us = 1'500'000;
@@ -50,7 +51,8 @@ void FlagExchange::announce_request(LocalTimeUs now_us) {
   // A request can leave the notice as it was, and still needs its own echo.
   announced_notice_ = {};
   track_own_notice();
-  announcement_us_ = now_us + (own_.is_raise_unmarked() ? sync_wait_us : 0);
+  announcement_us_ = now_us + (own_.is_mark_pending() ? sync_wait_us : 0);
+  sync_poll_us_ = no_timeout;
   skipped_count_ = max_skipped_count;
   update_next_timeout();
 }
@@ -103,8 +105,8 @@ void FlagExchange::update_next_timeout() {
   for (const Echo& echo : echoes_) {
     next_timeout_us_ = std::min(next_timeout_us_, echo.due_us);
   }
-  next_timeout_us_ =
-      std::min(attempt_ ? attempt_->retry_us : next_timeout_us_, reconciler_.get_next_timeout());
+  next_timeout_us_ = std::min({attempt_ ? attempt_->retry_us : next_timeout_us_, sync_poll_us_,
+                               reconciler_.get_next_timeout()});
 }
 
 bool FlagExchange::receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
@@ -190,6 +192,7 @@ std::optional<FlagMessage> FlagExchange::take_announcement(LocalTimeUs now_us) {
     return std::nullopt;
   }
   skipped_count_ = 0;
+  sync_poll_us_ = own_.is_mark_pending() ? now_us + sync_wait_us : no_timeout;
   return FlagMessage{FlagMessageKind::announcement, context_.get_own_id(), announced_notice_,
                      challenge_.value_or(0)};
 }
@@ -210,6 +213,11 @@ std::optional<FlagMessage> FlagExchange::take_echo(LocalTimeUs now_us,
 }
 
 void FlagExchange::handle_timeout(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s) {
+  if (now_us >= sync_poll_us_ && own_.is_mark_pending()) {
+    sync_poll_us_ = now_us + sync_wait_us;
+  } else if (now_us >= sync_poll_us_) {
+    announce_request(now_us);
+  }
   if (!attempt_) {
     std::optional<FlagMessage> message = take_announcement(now_us);
     message = message ? message : take_echo(now_us, now_s);

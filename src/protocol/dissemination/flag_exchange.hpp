@@ -85,6 +85,8 @@ class FlagExchange {
   std::optional<std::uint32_t> challenge_;
   LocalTimeUs announcement_us_ = no_timeout;
   LocalTimeUs announcement_interval_us_ = 0;
+  /// Set after the announcement of a raise whose sync had not ended.
+  LocalTimeUs sync_poll_us_ = no_timeout;
   int skipped_count_ = 0;
 
   /// It never grows beyond its initial capacity.

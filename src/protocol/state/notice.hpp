@@ -14,12 +14,11 @@ inline constexpr IncidentTimeS max_notice_time_s = (1 << 30) - 1;
 inline constexpr IncidentTimeS max_verified_time_s = (1 << 22) - 1;
 /// A lineage is `series * generation_count + generation`. The generation counts the provisional
 /// raises with one `lineage_root`, and saturates. Each boot starts a series, which is
-/// `random * generation_count + first_generation`.
+/// `random * generation_count + first_generation`. It follows all lower generations.
 inline constexpr std::uint32_t generation_count = 256;
 inline constexpr std::uint32_t last_generation = generation_count - 1;
-/// Identifies a raise that stands for several concurrent ones. No boot draws its series.
-inline constexpr std::uint32_t merged_lineage = 1;
-inline constexpr std::uint16_t merged_lineage_root = UINT16_MAX;
+/// Set in the `lineage_root` of a raise that also stands for a concurrent one, and inherited.
+inline constexpr std::uint16_t merged_root_bit = 0x8000;
 
 /// A subject's emergency flag. `time_s` and `sequence` are a hybrid logical clock.
 struct Notice {
@@ -47,9 +46,15 @@ struct Notice {
 
   [[nodiscard]] std::uint32_t get_series() const { return lineage / generation_count; }
   [[nodiscard]] std::uint32_t get_generation() const { return lineage % generation_count; }
+  /// True if the roots are the same, or only this one has `merged_root_bit`.
+  [[nodiscard]] bool has_root_of(const Notice& other) const {
+    return lineage_root == other.lineage_root ||
+           lineage_root == (other.lineage_root | merged_root_bit);
+  }
   /// True if the lineages prove that this notice follows the last provisional raise of `other`.
   [[nodiscard]] bool is_descendant_of(const Notice& other) const {
-    return other.lineage != 0 && get_series() == other.get_series() && lineage >= other.lineage;
+    return other.lineage != 0 && has_root_of(other) && get_series() == other.get_series() &&
+           lineage >= other.lineage;
   }
   /// True if `other` is a provisional raise, and neither the lineages nor the times show that it
   /// precedes this notice. Their clock values then do not order the two requests.
@@ -57,7 +62,7 @@ struct Notice {
     const std::uint32_t first_generation =
         std::min(get_series() % generation_count, get_generation());
     const bool may_be_descendant =
-        lineage_root == other.lineage_root &&
+        has_root_of(other) &&
         (lineage == other.lineage || is_descendant_of(other) ||
          first_generation > other.get_generation() || first_generation == last_generation);
     const bool is_later = other.latest_time_s > 0 && time_s > other.latest_time_s;
@@ -95,8 +100,8 @@ inline constexpr Notice unordered_clear_notice{1, false};
 
 /// Returns the newer of two notices of one subject. If the other is a provisional raise, and they
 /// are concurrent, either request can be the later one. That raise then takes the newer clock
-/// value, and wins the tie. Two such raises get `merged_lineage`, so the clear of one does not end
-/// both.
+/// value, and wins the tie. Of two such raises, the newer gets `merged_root_bit`, so that only a
+/// clear made with knowledge of the merge ends both.
 inline Notice join_notices(const Notice& first, const Notice& second) {
   const bool is_second_newer =
       second.is_newer_than(first) || (second == first && first.latest_time_s == 0);
@@ -109,14 +114,12 @@ inline Notice join_notices(const Notice& first, const Notice& second) {
     return newer;
   }
   if (newer.is_provisional_raise) {
-    if (!older.is_concurrent_with(newer)) {
-      return newer;
-    }
-    older.lineage = merged_lineage;
-    older.lineage_root = merged_lineage_root;
-    older.latest_time_s = std::min(newer.latest_time_s, older.latest_time_s) > 0
+    newer.lineage_root |= merged_root_bit;
+    newer.latest_time_s = std::min(newer.latest_time_s, older.latest_time_s) > 0
                               ? std::max(newer.latest_time_s, older.latest_time_s)
                               : 0;
+    newer.is_first_raise = false;
+    return newer;
   }
   older.is_first_raise = false;
   older.time_s = newer.time_s;

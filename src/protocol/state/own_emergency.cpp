@@ -43,16 +43,20 @@ bool OwnEmergency::handle_request(bool is_raised, std::optional<IncidentTimeS> n
 
 void OwnEmergency::advance_lineage(Notice& notice) {
   if (notice.lineage_root == 0) {
-    notice.lineage_root = static_cast<std::uint16_t>(1 + context_.draw_index(UINT16_MAX));
+    notice.lineage_root = static_cast<std::uint16_t>(1 + context_.draw_index(merged_root_bit - 1));
     notice.lineage = 0;
   }
   const std::uint32_t generation = std::min(notice.get_generation() + 1, last_generation);
   const bool continues_series =
       boot_lineage_ != 0 && notice.lineage == boot_lineage_ && generation > notice.get_generation();
+  // A later boot can issue any generation above the durable one again.
+  const std::uint32_t durable_generation =
+      notice.has_root_of(durable_notice_) ? durable_notice_.get_generation() : 0;
+  const std::uint32_t first_generation = std::min(generation, durable_generation + 1);
   const std::uint32_t series =
       continues_series
           ? notice.get_series()
-          : (1 + context_.draw_index(random_series_count)) * generation_count + generation;
+          : (1 + context_.draw_index(random_series_count)) * generation_count + first_generation;
   notice.lineage = boot_lineage_ = series * generation_count + generation;
 }
 
@@ -71,14 +75,15 @@ void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
     if (rival.is_raised != request_.is_raised) {
       delivery_ = std::min(delivery_, EmergencyDelivery::sent);
     }
-    // A provisional raise keeps its identity unless it is merged. Another request takes a lineage
-    // that it lacks.
-    const bool is_merged = rival.is_provisional_raise && rival.lineage == merged_lineage;
+    // A provisional raise keeps its identity. Another request takes a lineage that it lacks.
     Notice previous = rival;
-    if ((request_.is_raised && get_notice_state().is_provisional && !is_merged) ||
+    if ((request_.is_raised && get_notice_state().is_provisional) ||
         (get_notice().lineage_root != 0 && !get_notice().is_concurrent_with(rival))) {
       previous.lineage = get_notice().lineage;
       previous.lineage_root = get_notice().lineage_root;
+      if (rival.is_provisional_raise && previous.lineage_root != 0) {
+        previous.lineage_root |= rival.lineage_root & merged_root_bit;
+      }
     }
     issue_notice(previous, rival.time_s);
     return;
@@ -88,7 +93,8 @@ void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
     request_ = acknowledged_ = {0, joined.is_raised, joined.get_version()};
     delivery_ = EmergencyDelivery::sent;
   }
-  if (!is_fresh || notice.time_s == 0 || get_notice() != notice) {
+  // An older clear would replace an unmarked raise on the radio that has echoed it.
+  if (!is_fresh || notice.time_s == 0 || get_notice() != notice || is_mark_pending()) {
     return;
   }
   echoed_notice_ = get_notice();
@@ -103,8 +109,9 @@ bool OwnEmergency::needs_echo() const {
 
 bool OwnEmergency::should_supersede(const Notice& notice) const {
   const NoticeState& own = table_.get_notice(context_.get_own_id());
-  const bool is_same_version =
-      notice.get_version() == own.notice.get_version() && notice.lineage == own.notice.lineage;
+  const bool is_same_version = notice.get_version() == own.notice.get_version() &&
+                               notice.lineage == own.notice.lineage &&
+                               own.notice.has_root_of(notice);
   if (is_same_version || (notice == first_raise_notice && own.notice.is_raised) ||
       std::tie(notice.time_s, notice.sequence) < std::tie(own.notice.time_s, own.notice.sequence)) {
     return false;
@@ -137,14 +144,14 @@ void OwnEmergency::issue_notice(const Notice& previous, IncidentTimeS min_time_s
   notice.lineage_root = previous.lineage_root;
   const bool was_marked =
       get_notice().is_provisional_raise && notice.get_series() == get_notice().get_series();
-  notice.is_provisional_raise = notice.is_raised && get_notice_state().is_provisional &&
-                                (was_marked || notice.lineage == merged_lineage);
+  notice.is_provisional_raise = notice.is_raised && get_notice_state().is_provisional && was_marked;
   notice.is_first_raise = is_first_raise_;
   table_.merge_notice(context_.get_own_id(), notice);
   request_.version = notice.get_version();
 }
 
 void OwnEmergency::set_durable_notice(const Notice& notice) {
+  durable_notice_ = notice;
   // `is_provisional_raise` may differ, because it is set only after the sync of its request.
   if (notice.is_raised != request_.is_raised || notice.get_version() != request_.version) {
     acknowledged_ = {no_request_number, notice.is_raised, notice.get_version()};
@@ -171,6 +178,7 @@ void OwnEmergency::record_transmission() {
 }
 
 void OwnEmergency::record_sync_start() {
+  syncing_notice_ = get_notice();
   syncing_ = needs_echo() ? std::nullopt : std::optional(request_);
 }
 
@@ -178,6 +186,9 @@ void OwnEmergency::record_sync_result(bool is_durable) {
   const std::optional<Request> synced = std::exchange(syncing_, std::nullopt);
   if (synced && has_request() && synced->number == request_.number) {
     mark_provisional_raise();
+  }
+  if (is_durable && synced) {
+    durable_notice_ = syncing_notice_;
   }
   if (is_durable && synced && synced->version > acknowledged_.version) {
     acknowledged_ = *synced;

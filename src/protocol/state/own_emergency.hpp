@@ -47,8 +47,8 @@ class OwnEmergency {
   }
   /// True if another radio has stated the current notice.
   [[nodiscard]] bool is_notice_echoed() const { return echoed_notice_ == get_notice(); }
-  /// True for a raise that `mark_provisional_raise` has yet to mark.
-  [[nodiscard]] bool is_raise_unmarked() const;
+  /// True for a raise of this boot that `mark_provisional_raise` has yet to mark.
+  [[nodiscard]] bool is_mark_pending() const { return has_request() && is_raise_unmarked(); }
   /// True if the last request is a raise of this boot, and no earlier request is known.
   [[nodiscard]] bool is_first_raise() const { return is_first_raise_; }
   /// Sets the flag fields to those of the last request that is synced or echoed.
@@ -66,6 +66,7 @@ class OwnEmergency {
   };
 
   [[nodiscard]] bool has_request() const { return request_.number > 0; }
+  [[nodiscard]] bool is_raise_unmarked() const;
   /// True for a clear that a sync does not acknowledge, because any raise would replace it after a
   /// restart.
   [[nodiscard]] bool needs_echo() const;
@@ -86,6 +87,8 @@ class OwnEmergency {
   EmergencyDelivery delivery_ = EmergencyDelivery::none;
   bool is_first_raise_ = false;
   Notice echoed_notice_;
+  Notice syncing_notice_;
+  Notice durable_notice_;
   /// The lineage of the last provisional raise since the boot, or 0. A stored series is never
   /// continued: storage may have missed later generations, whose clears other radios still hold.
   std::uint32_t boot_lineage_ = 0;
