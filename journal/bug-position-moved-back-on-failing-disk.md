@@ -11,13 +11,10 @@ showed the older stored ones.
 knows that from the status change times of `state.bin` and its directory, whose hash each sync records in the modification time of `unsynced`. That needs
 no free block, and stays valid when the disk turns read-only.
 
-**Test.** `StorageFaultTest.SecondRestartAfterAFullDiskShowsNoOlderPosition`, `StateStoreFaultTest.*Original*`.
+**Test.** `StorageFaultTest.SecondRestartAfterAReadOnlyDiskShowsNoOlderPosition`, `StateStoreFaultTest.*Original*`.
 
-**Cost.** After a restart on a failing disk, subjects with a stored track do not become live, just as they turn stale without a
-restart. With a backup or an interrupted sync, those that have moved stay unknown (`ExpectedFailureStorageTest`).
-
-**No rule keeps both.** If the disk works again at the second restart, that boot reads the same bytes as after an ordinary long
-shutdown, where it must show them. Withholding stored tracks only while syncs fail misses that case, and hides silent people.
+**Cost.** Subjects with a stored track did not become live. [bug-map-frozen-after-restart-on-failing-disk.md](bug-map-frozen-after-restart-on-failing-disk.md)
+limits this rule to disks that accept no marker.
 
 **Regressions,** found by a model, as tester. The first marker was the file's time itself, which `cp -r` reproduced within one timer tick. A
 directory that was moved back counted as original, as did a recent backup after one sync. The own record now marks a backup until the

@@ -68,6 +68,12 @@ class NodeHost final : public RadioService, private Platform {
   void start_sync() override;
   bool may_have_unsynced_writes() override { return store_.has_loaded_unsynced_writes(); }
   bool has_original_storage() override { return store_.has_loaded_original_file(); }
+  void store_outdated_marker(const OutdatedMarker& marker) override {
+    store_.get_outdated_marker_file().store_marker(marker);
+  }
+  OutdatedMarker get_outdated_marker() override {
+    return store_.get_outdated_marker_file().get_marker();
+  }
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
   void record_emergency_transmission() override { has_event_sent_request_ = true; }

@@ -119,7 +119,7 @@ std::error_code write_bytes(const FileDescriptor& file, std::span<const std::uin
 
 StateStore::StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
                        std::string_view protocol_name, std::span<const SettingValue> parameters)
-    : path_(directory / file_name) {
+    : path_(directory / file_name), outdated_marker_file_(directory) {
   std::error_code error = lock_directory();
   if (error == std::errc::operation_would_block) {
     throw InputError(fmt::format(

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "daemon/file_descriptor.hpp"
+#include "daemon/outdated_marker_file.hpp"
 #include "protocol/core.hpp"
 
 namespace ridgeline {
@@ -49,6 +50,8 @@ class StateStore {
   /// Records the status of the file and the directory for that. Each sync does so; call it if the
   /// directory may have changed since the last one. Requires that no sync is in progress.
   void update_marker_time() const;
+  /// Usable during a sync.
+  OutdatedMarkerFile& get_outdated_marker_file() { return outdated_marker_file_; }
 
  private:
   struct ByteRange {
@@ -73,6 +76,7 @@ class StateStore {
 
   std::filesystem::path path_;
   FileDescriptor directory_;
+  OutdatedMarkerFile outdated_marker_file_;
   FileDescriptor file_;
   /// The file's status after this process last read or wrote it.
   struct stat file_status_ {};

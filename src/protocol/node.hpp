@@ -60,6 +60,15 @@ struct ReceivedFrame {
   float rssi_dbm = 0;
 };
 
+/// Selects the stored tracks of which a radio may have shown newer ones without a sync.
+struct OutdatedMarker {
+  /// Only records up to this commit. 0 selects none.
+  std::uint32_t max_commit_number = 0;
+  /// Only tracks that were last confirmed at or after this time.
+  IncidentTimeS min_time_s = 0;
+  friend bool operator==(const OutdatedMarker&, const OutdatedMarker&) = default;
+};
+
 /// Services that a host gives to one node. No method calls back into the node.
 class Platform {
  public:
@@ -93,6 +102,12 @@ class Platform {
   /// True if, at the boot, the host knows that storage is as the last boot left it, and no backup.
   /// A backup counts as original once a sync has made a write to it durable.
   virtual bool has_original_storage() { return false; }
+  /// Starts to replace the marker, which the host keeps outside the storage for later boots. The
+  /// node calls it while syncs fail or hang, and repeats it until `get_outdated_marker` has the
+  /// value. Without that, subjects with a stored track do not become live until a sync succeeds.
+  virtual void store_outdated_marker(const OutdatedMarker& /*marker*/) {}
+  /// Returns the marker that the next boot would read.
+  virtual OutdatedMarker get_outdated_marker() { return {}; }
 
   /// Appends to the radio's own log, before the report is transmitted: its sample at
   /// `confirmed_time_s` is `fix`, or is within the error bound of the prediction from `fix`.

@@ -2,7 +2,7 @@
 
 import os
 
-from conftest import wait_until
+from conftest import Radio, wait_until
 
 
 def test_radio_starts_sends_its_flag_and_stops_while_its_disk_hangs(incident):
@@ -15,6 +15,18 @@ def test_radio_starts_sends_its_flag_and_stops_while_its_disk_hangs(incident):
     wait_until(lambda: "a sync has taken more than 5 s" in subject.get_json("/health")["problems"])
     subject.process.terminate()
     assert subject.process.wait(timeout=60) == 0
+
+
+def test_stored_subject_becomes_live_after_a_restart_on_a_full_disk(incident):
+    observer = incident.start_radio(0)
+    incident.start_radio(1)
+    observer.wait_for_live_entry(1)
+    observer.kill_process()
+    observer = Radio(["prlimit", "--fsize=0", *incident.get_arguments(0)])
+    incident.radios.append(observer)
+    observer.wait_for_live_entry(1)
+    assert "the last sync failed: File too large" in observer.get_json("/health")["problems"]
+    assert len(list(incident.get_state_path(0).parent.glob("outdated-*"))) == 1
 
 
 def test_exit_records_a_change_of_the_state_directory(incident):

@@ -24,16 +24,24 @@ class StorageFaultTest : public ParameterizedMeshTest<bool> {
     disk.has_write_cache = false;
   }
 
-  /// Requires that the subject is shown at `end_s`, and never with a fix before `last_fix_s`. The
-  /// scorer would also require live entries; see `ExpectedFailureStorageTest`.
-  void expect_no_older_position(double end_s) {
-    observer_radio.is_rebuild_checked = false;
+  /// Requires that the subject is never shown with a fix before `last_fix_s`, and has `status` at
+  /// `end_s`.
+  void expect_no_older_position(double end_s, EntryStatus status) {
     mesh.run_until(end_s, [&] {
       if (const MapEntry entry = get_subject_entry(); entry.status != EntryStatus::unknown) {
         ASSERT_GE(entry.fix_time_s, std::exchange(last_fix_s, entry.fix_time_s));
       }
     });
-    EXPECT_NE(get_subject_entry().status, EntryStatus::unknown);
+    EXPECT_EQ(get_subject_entry().status, status) << "end_s=" << end_s;
+  }
+
+  /// Shows the subject as live on a full disk, and then stops the observer.
+  void lose_shown_tracks() {
+    disk.is_sync_failing = true;
+    restart_radio(observer, 0);
+    expect_no_older_position(mesh.get_time_s() + 180, EntryStatus::live);
+    mesh.crash_radio(observer);
+    mesh.record_event(observer, RadioEvent::storage_lost);
   }
 
   IncidentTimeS last_fix_s = 0;
@@ -75,18 +83,14 @@ TEST_P(StorageFaultTest, RestartShowsNoUnsyncedTrack) {
   EXPECT_GT(get_subject_entry().fix_time_s, durable_fix_s);
 }
 
-TEST_P(StorageFaultTest, InterruptedSyncHidesATrackOnlyUntilOneSucceeds) {
+TEST_P(StorageFaultTest, InterruptedSyncHidesNoTrackOfARadioWithNeighbors) {
   warm_up_mesh();
   disk.is_sync_failing = true;
   mesh.run_until(150);
   mesh.crash_radio(subject);
   mesh.run_until(160);
-  last_fix_s = get_subject_entry().fix_time_s;
   restart_process();
-  observer_radio.is_rebuild_checked = false;
   mesh.run_until(280);
-  disk.is_sync_failing = false;
-  expect_no_older_position(283);
   EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
 }
 
@@ -94,17 +98,17 @@ TEST_P(StorageFaultTest, NoEntryVanishesInARestartOnAFullDisk) {
   warm_up_mesh();
   disk.is_sync_failing = true;
   mesh.run_until(135);
-  last_fix_s = get_subject_entry().fix_time_s;
   restart_radio(observer, 0);
-  expect_no_older_position(255);
+  mesh.run_until(255);
+  EXPECT_NE(get_subject_entry().status, EntryStatus::unknown);
 }
 
 TEST_P(StorageFaultTest, NoEntryVanishesInARestartOnADiskThatHangs) {
   warm_up_mesh();
   observer_radio.sync_duration_us = 1000 * microseconds_per_second;
-  last_fix_s = get_subject_entry().fix_time_s;
   restart_radio(observer, 0);
-  expect_no_older_position(240);
+  mesh.run_until(240);
+  EXPECT_NE(get_subject_entry().status, EntryStatus::unknown);
 }
 
 TEST_P(StorageFaultTest, RadioThatHasStoredNothingShowsItsNeighborsLastKnownPosition) {
@@ -180,15 +184,92 @@ TEST_P(StorageFaultTest, LossOfOnePageLeavesACopyOfEachRecord) {
 
 TEST_P(StorageFaultTest, SecondRestartAfterAFullDiskShowsNoOlderPosition) {
   warm_up_mesh();
-  for (const bool is_still_failing : {true, false}) {
+  lose_shown_tracks();
+  mesh.crash_radio(subject);
+  observer_radio.is_isolated = true;
+  for (const bool is_still_failing : {true, false, false}) {
+    disk.is_sync_failing = is_still_failing;
+    mesh.boot_radio(observer);
+    expect_no_older_position(mesh.get_time_s() + 125, EntryStatus::unknown);
+    mesh.crash_radio(observer);
+  }
+  observer_radio.is_isolated = false;
+  mesh.boot_radio(observer);
+  expect_no_older_position(mesh.get_time_s() + 120, EntryStatus::recovered);
+  observer_radio.is_isolated = true;
+  restart_radio(observer, 0);
+  expect_no_older_position(mesh.get_time_s() + 120, EntryStatus::recovered);
+}
+
+TEST_P(StorageFaultTest, SecondRestartAfterAFullDiskKeepsASubjectThatWasAlreadySilent) {
+  warm_up_mesh();
+  mesh.crash_radio(neighbor);
+  mesh.run_until(180);
+  lose_shown_tracks();
+  observer_radio.is_isolated = true;
+  mesh.boot_radio(observer);
+  expect_no_older_position(mesh.get_time_s() + 120, EntryStatus::unknown);
+  EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered);
+}
+
+TEST_P(StorageFaultTest, LaterMarkerKeepsTheOutdatedTracksOfAnEarlierOne) {
+  warm_up_mesh();
+  lose_shown_tracks();
+  // A working disk stores radio 1 again, while the subject is out of reach.
+  mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
+    return (frame.sender <= 1) == (receiver <= 1);
+  };
+  // The scorer does not know of the filter.
+  observer_radio.is_view_checked = mesh.get_radio(1).is_view_checked = false;
+  restart_radio(1, 0, Bytes{});
+  for (const bool is_failing : {false, true, true}) {
+    disk.is_sync_failing = is_failing;
+    mesh.boot_radio(observer);
+    expect_no_older_position(mesh.get_time_s() + 125, EntryStatus::unknown);
+    EXPECT_EQ(mesh.get_entry(observer, 1).status, EntryStatus::live);
+    mesh.crash_radio(observer);
+  }
+}
+
+TEST_P(StorageFaultTest, MarkerSelectsNoRecordOfNewStorage) {
+  warm_up_mesh();
+  lose_shown_tracks();
+  disk.is_sync_failing = false;
+  mesh.boot_radio(observer, Bytes{});
+  expect_no_older_position(mesh.get_time_s() + 60, EntryStatus::live);
+  observer_radio.is_isolated = true;
+  restart_radio(observer, 0);
+  expect_no_older_position(mesh.get_time_s() + 120, EntryStatus::recovered);
+}
+
+TEST_P(StorageFaultTest, PowerLossAfterAnInterruptedSyncShowsNoOlderPosition) {
+  warm_up_mesh();
+  disk.is_sync_failing = true;
+  mesh.run_until(170);
+  mesh.crash_radio(subject);
+  mesh.run_until(180);
+  disk.has_write_cache = true;
+  restart_radio(observer, 0);
+  expect_no_older_position(300, EntryStatus::recovered);
+  disk.has_write_cache = false;
+  observer_radio.is_isolated = true;
+  mesh.record_event(observer, RadioEvent::storage_lost);
+  restart_radio(observer, 0);
+  expect_no_older_position(425, EntryStatus::unknown);
+}
+
+TEST_P(StorageFaultTest, SecondRestartAfterAReadOnlyDiskShowsNoOlderPosition) {
+  warm_up_mesh();
+  for (const bool is_still_read_only : {true, false}) {
     observer_radio.is_isolated = false;
-    disk.is_sync_failing = true;
+    disk.is_read_only = true;
     restart_radio(observer, 0);
-    expect_no_older_position(mesh.get_time_s() + 180);
+    // For `rebuild`, which is due at 120 s, see `ExpectedFailureStorageTest`.
+    expect_no_older_position(mesh.get_time_s() + 119, EntryStatus::recovered);
     observer_radio.is_isolated = true;
     restart_radio(observer, 0);
-    disk.is_sync_failing = is_still_failing;
-    expect_no_older_position(mesh.get_time_s() + 125);
+    disk.is_read_only = is_still_read_only;
+    expect_no_older_position(mesh.get_time_s() + 125, EntryStatus::recovered);
   }
 }
 
@@ -196,18 +277,18 @@ TEST_P(StorageFaultTest, RecentBackupStandsInForNoTrackAfterASecondRestart) {
   warm_up_mesh();
   const Bytes backup = disk.get_durable_storage();
   mesh.run_until(200);
-  observer_radio.is_rebuild_checked = false;
-  const IncidentTimeS fix_time_s = get_subject_entry().fix_time_s;
+  last_fix_s = get_subject_entry().fix_time_s;
   observer_radio.is_isolated = true;
   restart_radio(observer, 0, backup);
   mesh.set_emergency(observer, true);
   mesh.run_until(203);
   observer_radio.is_isolated = false;
-  disk.is_sync_failing = true;
+  disk.is_read_only = true;
   restart_radio(observer, 0);
-  mesh.run_until(340);
-  const MapEntry entry = get_subject_entry();
-  EXPECT_TRUE(entry.status == EntryStatus::unknown || entry.fix_time_s >= fix_time_s);
+  // The catch-up has ended by then, and `rebuild` is not yet due.
+  expect_no_older_position(322, EntryStatus::unknown);
+  disk.is_read_only = false;
+  expect_no_older_position(340, EntryStatus::live);
 }
 
 TEST_P(StorageFaultTest, SlowSyncsShowNoTrackThatARestartLoses) {
@@ -247,31 +328,41 @@ TEST_P(StorageFaultTest, OverdueSyncThatFailsFreezesNoTrack) {
 
 enum class StorageState : std::uint8_t { original, backup, unsynced };
 
-/// Returns the status of a moving neighbor, 150 s after a restart on a full disk.
-EntryStatus get_status_on_full_disk(StorageState state) {
+/// Returns the status of a moving neighbor, 120 s after a restart on a full or read-only disk.
+EntryStatus get_status_on_failing_disk(StorageState state, bool is_slotted, bool is_read_only) {
   TestMesh mesh(make_provisioning(2));
+  mesh.settings = {{"slotted_flood", is_slotted ? 1.0 : 0.0}};
   mesh.get_radio(1).track = make_patrol_track({50, 0}, 1000);
   MemoryPlatform& disk = mesh.get_radio(0).platform;
   mesh.run_until(warm_up_s);
   disk.is_sync_failing = true;
+  disk.is_read_only = is_read_only;
   mesh.run_until(150);
   disk.has_write_cache = state == StorageState::unsynced;
   mesh.crash_radio(0);
   mesh.boot_radio(
       0, state == StorageState::backup ? std::optional(disk.get_durable_storage()) : std::nullopt);
-  mesh.run_until(300);
+  mesh.run_until(270);
   EXPECT_EQ(mesh.get_entry(1, 0).status, EntryStatus::live);
   return mesh.get_entry(0, 1).status;
 }
 
-TEST(ExpectedFailureStorageTest, MapIsLiveAfterARestartOnAFullDisk) {
-  const EntryStatus status = get_status_on_full_disk(StorageState::original);
+TEST_P(StorageFaultTest, MapIsLiveAfterARestartOnAFullDisk) {
+  for (const StorageState state :
+       {StorageState::original, StorageState::backup, StorageState::unsynced}) {
+    EXPECT_EQ(get_status_on_failing_disk(state, GetParam(), false), EntryStatus::live)
+        << "state=" << static_cast<int>(state);
+  }
+}
+
+TEST(ExpectedFailureStorageTest, MapIsLiveAfterARestartOnAReadOnlyDisk) {
+  const EntryStatus status = get_status_on_failing_disk(StorageState::original, false, true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, EntryStatus::live), "status");
 }
 
-TEST(ExpectedFailureStorageTest, BackupOrInterruptedSyncOnAFullDiskHidesNoPosition) {
+TEST(ExpectedFailureStorageTest, BackupOrInterruptedSyncOnAReadOnlyDiskHidesNoPosition) {
   for (const StorageState state : {StorageState::backup, StorageState::unsynced}) {
-    const EntryStatus status = get_status_on_full_disk(state);
+    const EntryStatus status = get_status_on_failing_disk(state, false, true);
     EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, EntryStatus::unknown), "status");
   }
 }

@@ -59,7 +59,10 @@ void TrackStore::scan_records() {
     write_copy_[subject] = first_number > second_number;
     loaded_commit_number_ = std::max({loaded_commit_number_, first_number, second_number});
   }
-  commit_number_ = std::max(loaded_commit_number_, migration_commit_number) + 1;
+  // The marker outlives storage that is deleted or restored, and must select no later write.
+  commit_number_ = std::max({loaded_commit_number_, migration_commit_number,
+                             context_.platform.get_outdated_marker().max_commit_number}) +
+                   1;
 }
 
 void TrackStore::migrate_records() {
@@ -89,6 +92,30 @@ StoredRecord TrackStore::load_durable_record(RadioId subject) const {
                                record.commit_number > migration_commit_number &&
                                context_.platform.may_have_unsynced_writes();
   return may_be_unsynced ? read_copy(subject, write_copy_[subject]) : record;
+}
+
+StoredRecord TrackStore::load_written_record(RadioId subject) const {
+  const StoredRecord record = read_copy(subject, write_copy_[subject]);
+  return record.commit_number == commit_number_ ? record : StoredRecord{};
+}
+
+bool TrackStore::is_outdated(const StoredRecord& record) const {
+  const OutdatedMarker marker = context_.platform.get_outdated_marker();
+  return record.commit_number <= marker.max_commit_number &&
+         record.track.confirmed_time_s >= marker.min_time_s;
+}
+
+bool TrackStore::mark_outdated(IncidentTimeS min_time_s) {
+  OutdatedMarker marker{commit_number_ - 1, min_time_s};
+  for (RadioId subject = 0; subject < static_cast<RadioId>(write_copy_.size()); ++subject) {
+    if (const StoredRecord record = load_record(subject); is_outdated(record)) {
+      marker.min_time_s = std::min(marker.min_time_s, record.track.confirmed_time_s);
+    }
+  }
+  if (context_.platform.get_outdated_marker() != marker) {
+    context_.platform.store_outdated_marker(marker);
+  }
+  return context_.platform.get_outdated_marker() == marker;
 }
 
 bool TrackStore::has_damaged_copy(RadioId subject) const {

@@ -28,12 +28,16 @@ class TrackStore {
   [[nodiscard]] StoredRecord load_record(RadioId subject) const;
   /// Like `load_record`, but without an earlier boot's last commit if that may not be durable.
   [[nodiscard]] StoredRecord load_durable_record(RadioId subject) const;
-  /// Returns the copy that `write_record` replaces: its last write, until `mark_durable`.
-  [[nodiscard]] StoredRecord load_written_record(RadioId subject) const {
-    return read_copy(subject, write_copy_[subject]);
-  }
+  /// Returns the subject's last write since the last successful sync, or an empty record.
+  [[nodiscard]] StoredRecord load_written_record(RadioId subject) const;
   /// True if a copy is invalid although it was written. It may have been the newer one.
   [[nodiscard]] bool has_damaged_copy(RadioId subject) const;
+
+  /// True if a newer track than that of `record` may have been shown.
+  [[nodiscard]] bool is_outdated(const StoredRecord& record) const;
+  /// Asks the host for a marker that selects the stored tracks from `min_time_s` on. Returns true
+  /// once it has one.
+  bool mark_outdated(IncidentTimeS min_time_s);
 
   /// Sets the `commit_number` itself.
   void write_record(RadioId subject, StoredRecord record);

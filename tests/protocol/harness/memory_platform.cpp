@@ -62,7 +62,8 @@ void MemoryPlatform::count_refusal(Refusal reason, std::uint32_t count) {
 }
 
 bool MemoryPlatform::complete_sync() {
-  if (!is_sync_failing) {
+  const bool is_durable = !is_sync_failing && !is_read_only;
+  if (is_durable) {
     for (const Write& write : pending_writes_) {
       write_image(durable_storage_, write.offset, write.bytes);
       has_original_storage_ = true;
@@ -70,7 +71,7 @@ bool MemoryPlatform::complete_sync() {
   }
   pending_writes_.clear();
   is_sync_pending_ = false;
-  return !is_sync_failing;
+  return is_durable;
 }
 
 void MemoryPlatform::lose_power(bool is_torn) {

@@ -33,6 +33,10 @@ class MemoryPlatform : public Platform {
   void start_sync() override;
   bool may_have_unsynced_writes() override { return has_write_cache; }
   bool has_original_storage() override { return has_original_storage_; }
+  void store_outdated_marker(const OutdatedMarker& marker) override {
+    outdated_marker_ = is_read_only ? outdated_marker_ : marker;
+  }
+  OutdatedMarker get_outdated_marker() override { return outdated_marker_; }
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
   core::ViewCache* get_view_cache() override { return view_cache; }
@@ -64,6 +68,8 @@ class MemoryPlatform : public Platform {
   core::ViewCache* view_cache = nullptr;
   /// While true, each sync fails and drops its writes, as on a full disk.
   bool is_sync_failing = false;
+  /// While true, each sync fails, and `store_outdated_marker` has no effect either.
+  bool is_read_only = false;
   /// While true, unsynced writes stay readable after `lose_power`, as when only a process ends.
   bool has_write_cache = false;
 
@@ -79,6 +85,7 @@ class MemoryPlatform : public Platform {
   std::vector<Write> pending_writes_;
   std::vector<Report> reports_;
   std::array<std::uint64_t, refusal_names.size()> refusal_counts_{};
+  OutdatedMarker outdated_marker_;
   bool is_listening_ = false;
   bool is_sync_pending_ = false;
   bool has_original_storage_ = false;

@@ -205,9 +205,7 @@ std::string TestMesh::format_violations() {
   std::string text;
   for (const auto& examples : std::span(tally.violations.examples).first(promise_count)) {
     for (const Violation& violation : examples) {
-      const bool is_exempt =
-          violation.check == Check::rebuild && !get_radio(violation.observer).is_rebuild_checked;
-      text += is_exempt ? "" : format_violation(violation, seed_) + "\n";
+      text += format_violation(violation, seed_) + "\n";
     }
   }
   return text;

@@ -52,8 +52,6 @@ struct TestRadio {
   bool is_isolated = false;
   /// False excludes this radio's own map from the promise checks.
   bool is_view_checked = true;
-  /// False excludes it only from the promise `rebuild`.
-  bool is_rebuild_checked = true;
   std::int64_t sync_duration_us = 5'000;
   MemoryPlatform platform;
 
