@@ -128,6 +128,23 @@ test("an emergency shows without a position and during a search", async (context
   ]);
 });
 
+test("a page that opens during several emergencies lists the newest first", async (context) => {
+  const versions = [0, 3, 7, 5, 0];
+  const map = await openMap(
+    context,
+    ENTRIES.map((entry, index) => ({
+      ...entry,
+      emergency: versions[index] > 0,
+      emergency_version: versions[index],
+    })),
+  );
+  assert.deepEqual(await map.page.locator("#emergencies .row-name").allInnerTexts(), [
+    "Lookout",
+    "Sawyer",
+    "Muñoz",
+  ]);
+});
+
 test("a person under an emergency symbol has no label that could be taken for it", async (context) => {
   const covered = createEntry({ east_m: 401, north_m: -400 });
   const map = await openMap(context, [

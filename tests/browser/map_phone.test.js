@@ -240,7 +240,7 @@ test("no control covers the label of an emergency", async (context) => {
 });
 
 test("long names in the banner keep their ends", async (context) => {
-  const names = ["#11", "#12", "112 #13", "E-41 #14"].map(
+  const names = ["#11", "#12", "112 #13", "E-41 #14", "A Squad #1", "B Squad #1"].map(
     (suffix) => `Sugar Pine Interagency Hotshot Crew ${suffix}`,
   );
   const crewRadio = await startRadio(names.map((name) => ({ name, crew: "", role: "" })));
@@ -250,5 +250,12 @@ test("long names in the banner keep their ends", async (context) => {
   const suffixes = await map.page
     .locator("#emergencies .person")
     .evaluateAll((rows) => rows.map((row) => getComputedStyle(row, "::after").content));
-  assert.deepEqual(suffixes, ['"ew #11"', '"ew #12"', '"112 #13"', '"E-41 #14"']);
+  assert.deepEqual(suffixes, [
+    '"ew #11"',
+    '"ew #12"',
+    '"112 #13"',
+    '"E-41 #14"',
+    '"uad #1 (radio 4)"',
+    '"uad #1 (radio 5)"',
+  ]);
 });

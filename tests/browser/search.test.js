@@ -70,3 +70,23 @@ test("a crew's number precedes a member's number in another crew", () => {
   assert.deepEqual(findNames(people, "crew 2"), ["Crew 2 #10"]);
   assert.deepEqual(findNames(people, "pine crew 2"), ["Sugar Pine Crew #2"]);
 });
+
+test("a letter after a number distinguishes crews", () => {
+  const people = [
+    { name: "Ada", crew: "Crew 12" },
+    { name: "Baker", crew: "Crew 12A" },
+    { name: "Adams", crew: "Crew 12-B" },
+    { name: "O'Brien", crew: "Crew 13A" },
+  ];
+  const expectedNames = {
+    "crew 12": ["Ada"],
+    "crew 12a": ["Baker"],
+    "12b": ["Adams"],
+    "crew 12 baker": ["Baker"],
+    "crew 13": ["O'Brien"],
+    "13 o'brien": ["O'Brien"],
+  };
+  for (const [query, names] of Object.entries(expectedNames)) {
+    assert.deepEqual(findNames(people, query), names, query);
+  }
+});

@@ -30,13 +30,26 @@ function getNameSuffix(name) {
   return name.slice(cutNumber?.index ?? startIndex);
 }
 
-/** Members of a crew differ only at the end of their names, so a truncated name keeps that. */
+/**
+ * Members of a crew differ only at the end of their names, so a truncated name keeps that. Names
+ * that may differ only in their hidden middle also get the radio's number.
+ */
 function showNameSuffixes() {
-  for (const name of getElement("emergencies").querySelectorAll(".row-name")) {
-    if (name.scrollWidth > name.clientWidth) {
-      name.parentElement?.setAttribute("data-suffix", getNameSuffix(name.textContent ?? ""));
+  const rows = [...getElement("emergencies").querySelectorAll(".row-name")].map((element) => {
+    const name = element.textContent ?? "";
+    const suffix = getNameSuffix(name);
+    const isTruncated = element.scrollWidth > element.clientWidth;
+    return { button: element.parentElement, suffix, ends: name.slice(0, 6) + suffix, isTruncated };
+  });
+  for (const { button, suffix, ends, isTruncated } of rows) {
+    if (isTruncated) {
+      const isAmbiguous = rows.some((row) => row.button !== button && row.ends === ends);
+      button?.setAttribute(
+        "data-suffix",
+        isAmbiguous ? `${suffix} (radio ${button.dataset.radio})` : suffix,
+      );
     } else {
-      name.parentElement?.removeAttribute("data-suffix");
+      button?.removeAttribute("data-suffix");
     }
   }
 }
@@ -68,6 +81,8 @@ export class EmergencyPanel {
   showEntries(entries) {
     const listed = new Set(this.#radios);
     const added = entries.filter((entry) => entry.hasEmergency && !listed.has(entry.person.radio));
+    // A version starts with the time of its request.
+    added.sort((first, second) => second.flagVersion - first.flagVersion);
     const retained = this.#radios
       .map((radio) => entries[radio])
       .filter((entry) => entry.hasEmergency);

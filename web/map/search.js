@@ -2,7 +2,8 @@
 
 /**
  * A run of words and the numbers that follow it. "Crew 12 #3" is one phrase.
- * @typedef {{words: string[], numbers: number[]}} Phrase
+ * `letter` is the single letter after the last number, as in "Crew 12A", or empty.
+ * @typedef {{words: string[], numbers: number[], letter: string}} Phrase
  */
 
 /**
@@ -47,7 +48,8 @@ function parsePhrases(text) {
   for (const [token, digits] of normalizeText(text).matchAll(/(\d+)|[^\d\s\p{P}\p{Cf}]+/gu)) {
     let phrase = phrases.at(-1);
     if (!phrase || (!digits && phrase.numbers.length > 0)) {
-      phrase = { words: [], numbers: [] };
+      if (phrase && /^\p{L}$/u.test(token)) phrase.letter = token;
+      phrase = { words: [], numbers: [], letter: "" };
       phrases.push(phrase);
     }
     if (digits) phrase.numbers.push(Number(digits));
@@ -89,7 +91,8 @@ export class SearchIndex {
   /**
    * Returns the radios that match every word and number of `query`. A number matches only a whole
    * number, so "engine 1" excludes "Engine 12". A crew's number precedes a number in another field,
-   * so "crew 2" excludes "Pine Crew #2" if there is a Crew 2.
+   * so "crew 2" excludes "Pine Crew #2" if there is a Crew 2. Likewise, "crew 12a" and "crew 12"
+   * exclude each other's crew.
    * @param {string} query
    */
   findRadios(query) {
@@ -98,13 +101,24 @@ export class SearchIndex {
       ({ phrases }) =>
         predicates.length > 0 && predicates.every((predicate) => phrases.some(predicate)),
     );
-    for (const { words, numbers } of parsePhrases(query)) {
+    /** @type {(field: "phrases" | "crewPhrases", predicate: (phrase: Phrase) => boolean) => void} */
+    const preferMatches = (field, predicate) => {
+      const preferred = matches.filter((record) => record[field].some(predicate));
+      if (preferred.length > 0) matches = preferred;
+    };
+    for (const { words, numbers, letter } of parsePhrases(query)) {
       const label = words.at(-1);
+      if (letter) {
+        preferMatches(
+          "phrases",
+          (phrase) => phrase.letter === letter && phrase.numbers.at(-1) === numbers.at(-1),
+        );
+      }
       if (label === undefined || numbers.length === 0) continue;
-      const members = matches.filter(({ crewPhrases }) =>
-        crewPhrases.some((phrase) => hasPrefix(phrase, label) && phrase.numbers[0] === numbers[0]),
-      );
-      if (members.length > 0) matches = members;
+      const isCrew = (/** @type {Phrase} */ phrase) =>
+        hasPrefix(phrase, label) && phrase.numbers[0] === numbers[0];
+      preferMatches("crewPhrases", isCrew);
+      preferMatches("crewPhrases", (phrase) => isCrew(phrase) && phrase.letter === letter);
     }
     return new Set(matches.map(({ radio }) => radio));
   }

@@ -4,7 +4,7 @@ import { getReachCm } from "./reach.js";
 /**
  * @typedef {import("../common/entry_marker.js").Entry &
  *     {coordinates?: import("../common/geodesy.js").GeodeticPosition,
- *     isPositionWithheld?: boolean}} MapEntry
+ *     isPositionWithheld?: boolean, flagVersion: number}} MapEntry
  * @typedef {{isRaised: boolean, version: number, bootId: string}} Flag
  * @typedef {{reported: KnownEntry, bootId: string, keyId: string, requestTimeMs: number, responseTimeMs: number}} Report
  */
@@ -123,11 +123,13 @@ export class ViewStore {
   getEntries(timeMs, gapEndMs) {
     return this.#records.map(({ flag, known, isPositionWithheld }, radio) => {
       const hasEmergency = flag?.isRaised ?? false;
+      const flagVersion = flag?.version ?? 0;
       const person = this.#incident.roster[radio];
       if (!known) {
         return {
           person,
           hasEmergency,
+          flagVersion,
           status: "unknown",
           ageS: 0,
           radiusM: 0,
@@ -139,6 +141,7 @@ export class ViewStore {
       return {
         person,
         hasEmergency,
+        flagVersion,
         isAboard: reported.motion.aboard,
         ...extrapolateEntry(
           this.#incident,
