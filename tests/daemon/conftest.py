@@ -4,6 +4,7 @@ import hmac
 import http.client
 import json
 import os
+import random
 import select
 import socket
 import struct
@@ -36,6 +37,14 @@ def wait_until(get_value, timeout_s=120):
         assert time.monotonic() < deadline_s, f"no true result within timeout_s={timeout_s}"
         time.sleep(0.05)
     return value
+
+
+def open_udp_receiver() -> socket.socket:
+    """Return a socket that gets no datagrams from other tests to a port that they have closed."""
+    receiver = socket.socket(type=socket.SOCK_DGRAM)
+    receiver.bind((f"127.2.{random.randrange(256)}.{random.randrange(1, 255)}", 0))
+    receiver.settimeout(120)
+    return receiver
 
 
 class FakeMedium(threading.Thread):

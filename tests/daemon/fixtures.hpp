@@ -3,9 +3,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <asio/ip/address_v4.hpp>
 #include <atomic>
 #include <chrono>
 #include <functional>
+#include <random>
 #include <string>
 #include <thread>
 
@@ -30,6 +32,12 @@ inline constexpr std::int64_t test_start_unix_s = 1'818'223'200;
     std::this_thread::sleep_for(std::chrono::milliseconds(2));
   }
   return true;
+}
+
+/// Returns a random loopback address. Other tests send datagrams to closed ports of 127.0.0.1, and
+/// the kernel can reassign those ports.
+inline asio::ip::address_v4 make_private_loopback_address() {
+  return asio::ip::address_v4(0x7F'02'00'01U + std::random_device()() % 0xFFFEU);
 }
 
 inline IncidentInfo make_incident() {

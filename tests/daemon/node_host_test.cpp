@@ -120,14 +120,15 @@ class NodeHostTest : public testing::Test {
   Provisioning provisioning = make_test_provisioning();
   DatagramCodec codec{provisioning.key};
   asio::io_context io_context;
-  asio::ip::udp::socket medium{io_context, {asio::ip::address_v4::loopback(), 0}};
+  asio::ip::udp::socket medium{io_context, {make_private_loopback_address(), 0}};
   asio::ip::udp::endpoint radio_endpoint;
   StateStore store{directory.get_path(), provisioning, "mock"};
   MockNode* node = nullptr;
   Platform* platform = nullptr;
   NodeHost host{
       io_context,
-      {provisioning, {"127.0.0.1", medium.local_endpoint().port()}},
+      {provisioning,
+       {medium.local_endpoint().address().to_string(), medium.local_endpoint().port()}},
       store,
       [this](const Provisioning&, Platform& services) { return create_mock_node(services); }};
   RadioStatus status;

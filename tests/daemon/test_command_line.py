@@ -6,7 +6,7 @@ import subprocess
 import urllib.request
 
 import pytest
-from conftest import MARKUP_NAME, wait_until
+from conftest import MARKUP_NAME, open_udp_receiver, wait_until
 
 
 def run_to_failure(arguments):
@@ -72,14 +72,12 @@ def test_radio_number_serves_one_process_on_a_medium_even_a_paused_one(incident)
 
 
 def test_silent_medium_is_logged(incident):
-    with socket.socket(type=socket.SOCK_DGRAM) as silent_medium:
-        silent_medium.bind(("127.0.0.1", 0))
-        silent_medium.settimeout(60)
-        address = f"127.0.0.1:{silent_medium.getsockname()[1]}"
+    with open_udp_receiver() as silent_medium:
+        address = "{}:{}".format(*silent_medium.getsockname())
         radio = incident.start_radio(0, medium=address)
-        # One status a second, and one more when the radio starts listening.
-        for _ in range(8):
-            silent_medium.recv(1500)
+        wait_until(lambda: radio.get_metric("uptime_seconds") > 15)
+        radio.process.terminate()
+        assert radio.process.wait(timeout=60) == 0
     assert radio.kill_process().count(f"no reply from the medium at {address}") == 1
 
 

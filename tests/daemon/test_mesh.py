@@ -2,12 +2,11 @@
 
 import resource
 import signal
-import socket
 import time
 from xml.etree import ElementTree
 
 import pytest
-from conftest import MARKUP_NAME, wait_until
+from conftest import MARKUP_NAME, open_udp_receiver, wait_until
 
 
 def test_age_counts_through_a_pause(incident):
@@ -74,10 +73,7 @@ def test_full_disk_without_state_shows_reports_since_the_boot(incident):
 
 
 def test_emergency_reaches_json_geojson_and_tak_and_survives_a_kill(incident):
-    with socket.socket(type=socket.SOCK_DGRAM) as tak:
-        tak.bind(("127.0.0.1", 0))
-        tak.settimeout(120)
-
+    with open_udp_receiver() as tak:
         def wait_for_event(event_type):
             def receive_event():
                 event = ElementTree.fromstring(tak.recv(1500))
@@ -86,7 +82,7 @@ def test_emergency_reaches_json_geojson_and_tak_and_survives_a_kill(incident):
 
             return wait_until(receive_event)[0]
 
-        url = f"udp://127.0.0.1:{tak.getsockname()[1]}"
+        url = "udp://{}:{}".format(*tak.getsockname())
         observer = incident.start_radio(0, cot=url, cot_period_s=1)
         subject = incident.start_radio(1)
         assert subject.send_request("/api/emergency", "PUT")[0] == 202

@@ -1,8 +1,8 @@
 import { spawn } from "node:child_process";
-import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { EXECUTABLE, createDirectory, runRidgeline, startServer } from "./ridgeline.js";
 
@@ -25,8 +25,9 @@ export class Mesh {
   #host = `127.1.${Math.floor(Math.random() * 256)}.${1 + Math.floor(Math.random() * 254)}`;
   #directory;
   #options;
-  #mediumCommand;
+  #radioCount;
   #medium;
+  #mediumAddress;
 
   /** `tracks` has the rows of tracks.csv. By default, the radios stand 100 m apart. */
   static async start(context, { radioCount, tables = "", tracks = undefined }) {
@@ -38,25 +39,32 @@ export class Mesh {
       "tracks.csv": `time_s,radio,east_m,north_m,aboard\n${rows.join("\n")}\n`,
     });
     runRidgeline(mesh.#directory, "keygen incident.key");
-    const probe = createSocket("udp4").bind(0, "127.0.0.1");
-    await once(probe, "listening");
-    const { port } = probe.address();
-    await once(probe.close(), "close");
-    const options = `scenario.toml --key-file incident.key --transmit-lead-ms 50 --incident-start ${Math.floor(Date.now() / 1000)}`;
-    mesh.#mediumCommand = `medium ${options} --port ${port}`;
-    mesh.#startMedium();
+    mesh.#options = `scenario.toml --key-file incident.key --transmit-lead-ms 50 --incident-start ${Math.floor(Date.now() / 1000)}`;
+    mesh.#radioCount = radioCount;
     context.after(() => {
       for (const child of [mesh.#medium, ...mesh.radios.map((radio) => radio.child)])
         child.kill("SIGKILL");
     });
-    mesh.#options = `${options} --radio-count ${radioCount} --medium 127.0.0.1:${port}`;
+    await mesh.#startMedium();
     for (const radio of ids) await mesh.startRadio(radio);
     return mesh;
   }
 
-  #startMedium() {
-    const command = ["--pdeathsig=KILL", EXECUTABLE, ...this.#mediumCommand.split(" ")];
-    this.#medium = spawn("setpriv", command, { cwd: this.#directory, stdio: "ignore" });
+  async #startMedium() {
+    const command = [
+      "--pdeathsig=KILL",
+      EXECUTABLE,
+      ...`medium ${this.#options} --port 0`.split(" "),
+    ];
+    this.#medium = spawn("setpriv", command, {
+      cwd: this.#directory,
+      stdio: ["ignore", "ignore", "pipe"],
+    });
+    for await (const line of createInterface({ input: this.#medium.stderr })) {
+      this.#mediumAddress = /--medium (\S+)/.exec(line)?.[1];
+      if (this.#mediumAddress) return this.#medium.stderr.resume();
+    }
+    throw new Error("ridgeline medium logged no address");
   }
 
   /** Restarts the medium and all radios with a new key and without their state. */
@@ -66,7 +74,7 @@ export class Mesh {
     await once(this.#medium, "exit");
     rmSync(join(this.#directory, "incident.key"));
     runRidgeline(this.#directory, "keygen incident.key");
-    this.#startMedium();
+    await this.#startMedium();
     for (const radio of this.radios.keys()) await this.startRadio(radio, null);
   }
 
@@ -77,7 +85,8 @@ export class Mesh {
     const address = this.radios[radio] ? new URL(this.radios[radio].url).host : `${this.#host}:0`;
     this.radios[radio] = await startServer(
       this.#directory,
-      `radio ${this.#options} --id ${radio} --state-directory state${radio} --http ${address}`,
+      `radio ${this.#options} --radio-count ${this.#radioCount} --medium ${this.#mediumAddress} ` +
+        `--id ${radio} --state-directory state${radio} --http ${address}`,
       "KILL",
     );
   }
