@@ -26,9 +26,30 @@ A half-close is a read receipt that any server gives: it closes its side after t
 window has shrunk by more than two views, and then for each view while the server stays slow
 (`test_slow_server_without_pongs_gets_one_view_per_connection`).
 
-**The first backlog remains** (`test_slow_server_without_pongs_gets_no_backlog`). Linux advertised a constant 64 KiB until 52 KB
-were unread, so a reader at a third of the output rate fell up to 84 s behind once. Half-closing every connection would prevent
-that, but would end the output to any server that accepts only one connection.
+That left a first backlog, since Linux advertised a constant 64 KiB until 52 KB were unread. Half-closing every connection would end the output to a
+server that accepts only one, such as `nc -l`. By its source, FreeTAKServer would also stall all its clients for 4 s each time. So `CotProbe` first tries a
+half-close on a second connection. If the server closes that within 2 s, every connection is drained after 5.5 s
+(`test_server_without_pongs_gets_no_view_before_it_has_read_the_last_six`, `test_server_that_accepts_one_connection_keeps_it`).
+
+Five radios, a period of 1 s, 240 s, and a reader at a third of the output rate:
+
+| server | worst lateness before | after |
+|---|---|---|
+| Serves connections concurrently | 84 s | 7 s |
+| Serves one at a time | 82 s | 84 s |
+| Closes its own direction | 141 s | 141 s |
+
+The cost is a new connection every 6 s for a fast server without pongs, and one probe per connection otherwise, which stalls FreeTAKServer once. The
+mock of K11 c accepts exactly two connections, so it now takes the probe for the restarted sender.
+
+**Still open** (`test_slow_server_without_pongs_gets_no_backlog`), with no fix possible:
+
+- A server that serves one connection at a time sends the same segments as one that accepts only one, until the sender ends its output. For the second, that
+  ends all output.
+- A server that has closed its own direction can give no receipt, and below 52 KB a slow one sends the same segments as a fast one.
+
+At its exit, the sender also skipped the last view if a pong or a drain was pending. It now opens a new connection for it
+(`test_shutdown_sends_a_raise_to_a_server_that_owes_a_pong`).
 
 One pong, such as a forwarded one, made the sender wait for the next without a limit. It now reconnects after 120 s
 (`test_one_forwarded_pong_does_not_stop_the_views`).

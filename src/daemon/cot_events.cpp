@@ -188,13 +188,13 @@ CotEncoder::CotEncoder(const IncidentInfo& incident, std::uint32_t validity_ms, 
       history_(std::move(history)),
       alert_states_(incident.roster.size()) {}
 
-std::string CotEncoder::encode_ping(const ViewSnapshot& view) const {
+std::string CotEncoder::encode_ping(const ViewSnapshot& view, std::string_view uid_suffix) const {
   const MapEntry unknown_entry{};
   const Subject subject{incident_, view.observer, unknown_entry, view.host_unix_time_us / 1000,
                         history_.uid_prefix};
   pugi::xml_document document;
-  const pugi::xml_node detail =
-      append_event(document, subject, subject.get_uid() + "-ping", "t-x-c-t", stale_age_ms);
+  const pugi::xml_node detail = append_event(
+      document, subject, subject.get_uid().append(uid_suffix), "t-x-c-t", stale_age_ms);
   append_element(detail, "contact", {{"callsign", "Ridgeline"}});
   return serialize_xml(document, pugi::format_raw);
 }

@@ -28,7 +28,8 @@ class CotEncoder {
   std::vector<std::string> encode_view(const ViewSnapshot& view);
   /// Returns the first event of a TCP connection. It holds no roster text, so it fits in the 1 KiB
   /// that FreeTAKServer reads to identify a client.
-  [[nodiscard]] std::string encode_ping(const ViewSnapshot& view) const;
+  [[nodiscard]] std::string encode_ping(const ViewSnapshot& view,
+                                        std::string_view uid_suffix = "-ping") const;
   /// Returns the flags that the events of `view` would state, by radio.
   [[nodiscard]] std::vector<bool> list_flags(const ViewSnapshot& view) const;
   [[nodiscard]] const CotHistory& get_history() const { return history_; }

@@ -20,8 +20,8 @@ constexpr int max_busy_period_count = 3;
 constexpr std::chrono::milliseconds lookup_poll_interval{20};
 /// Allows for a new connection and its `first_view_delay`.
 constexpr std::chrono::seconds last_view_timeout{3};
-/// FreeTAKServer must read a connection's ping before other events arrive.
-constexpr std::chrono::milliseconds first_view_delay{1000};
+/// A server that has answered no ping after this much output gets a `CotProbe`.
+constexpr std::size_t probe_output_bytes = 8192;
 /// A server that has neither answered a ping nor closed a drained connection by then may never do
 /// so.
 constexpr std::chrono::seconds read_timeout{120};
@@ -68,6 +68,11 @@ CotSender::~CotSender() {
   io_context_.stop();
   thread_.join();
   if (encoder_.list_flags(radio_.get_view()) != written_flags_) {
+    earliest_view_time_ = {};
+    if (stream_ && (stream_->is_pong_pending() || stream_->is_draining())) {
+      // There is no time to wait for a slow server, so the view takes a new connection.
+      busy_period_count_ = max_busy_period_count;
+    }
     schedule_period({});
     io_context_.restart();
     io_context_.run_for(last_view_timeout);
@@ -92,7 +97,7 @@ void CotSender::handle_period() {
   } else {
     encoder_.observe_view(radio_.get_view());
     resolve_destination();
-    open_socket();
+    reopen_socket();
   }
   history_store_.save(encoder_.get_history());
   schedule_period(period_);
@@ -145,10 +150,9 @@ void CotSender::open_socket() {
     const ViewSnapshot view = radio_.get_view();
     busy_period_count_ = 0;
     stream_ = std::make_shared<CotStream>(
-        io_context_,
-        CotStream::Handlers{std::bind_front(&CotSender::report_result, this),
-                            [this] { schedule_period(std::min(period_, first_view_delay)); },
-                            std::bind_front(&CotSender::handle_drain, this)});
+        io_context_, CotStream::Handlers{std::bind_front(&CotSender::report_result, this),
+                                         std::bind_front(&CotSender::handle_connection, this),
+                                         std::bind_front(&CotSender::handle_drain, this)});
     stream_->connect_socket(addresses, encoder_.encode_ping(view));
     return;
   }
@@ -228,7 +232,7 @@ void CotSender::send_to_stream() {
       is_server_slow_ = !(is_server_slow_ && has_read_timed_out);
     }
     stream_->close_socket(asio::error::timed_out);
-    open_socket();
+    reopen_socket();
   } else if (stream_->is_pong_pending() && stream_->is_output_acknowledged() &&
              busy_period_count_ % max_busy_period_count == 0) {
     // The server may have dropped the ping or its pong.
@@ -247,13 +251,39 @@ void CotSender::write_view(const ViewSnapshot& view) {
   has_unconfirmed_flags_ =
       have_flags_changed || (has_unconfirmed_flags_ && !stream_->is_output_read());
   replacement_count_ = have_flags_changed ? 0 : replacement_count_;
+  const std::size_t acknowledged_bytes = stream_->get_written_bytes();
   stream_->write_events(encoder_.encode_view(view), encoder_.encode_ping(view));
-  if (is_server_slow_ && stream_->can_drain()) {
+  if (!stream_->can_drain()) {
+    return;
+  }
+  // Without pongs, only the server's close shows that it has read a view.
+  const bool is_drain_safe = has_drained_promptly_ || (probe_ && probe_->has_succeeded());
+  if (is_server_slow_ || (is_drain_safe && stream_->is_receipt_due())) {
     stream_->drain_output();
+  } else if (!is_drain_safe && !probe_ && acknowledged_bytes >= probe_output_bytes) {
+    // FreeTAKServer keeps one connection per uid.
+    probe_.emplace(io_context_, stream_->get_endpoint(), encoder_.encode_ping(view, "-probe"));
   }
 }
 
+void CotSender::reopen_socket() {
+  probe_.reset();
+  has_drained_promptly_ = false;
+  earliest_view_time_ = {};
+  open_socket();
+}
+
+void CotSender::handle_connection() {
+  const auto remaining_time = std::chrono::ceil<std::chrono::milliseconds>(
+      earliest_view_time_ - std::chrono::steady_clock::now());
+  schedule_period(std::max(std::min(period_, CotStream::first_view_delay), remaining_time));
+}
+
 void CotSender::handle_drain() {
+  has_drained_promptly_ = has_drained_promptly_ || stream_->has_drained_promptly();
+  if (busy_period_count_ == 0) {
+    earliest_view_time_ = period_timer_.expiry();
+  }
   is_server_slow_ = busy_period_count_ > 0;
   has_unconfirmed_flags_ = false;
   open_socket();

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "daemon/cot_events.hpp"
+#include "daemon/cot_probe.hpp"
 #include "daemon/cot_stream.hpp"
 #include "daemon/network_address.hpp"
 #include "daemon/radio_service.hpp"
@@ -55,7 +56,10 @@ class CotSender {
   void send_burst(std::size_t event_index);
   void send_to_stream();
   void write_view(const ViewSnapshot& view);
+  void handle_connection();
   void handle_drain();
+  /// Opens a socket after a failure, when another server may have taken the address.
+  void reopen_socket();
   void report_result(const asio::error_code& error);
 
   const CotDestination destination_;
@@ -74,6 +78,12 @@ class CotSender {
   /// Each attempt starts with the next of `addresses_`.
   std::size_t attempt_count_ = 0;
   std::shared_ptr<CotStream> stream_;
+  /// At most one between two failures, since a server may leave it in its accept queue.
+  std::optional<CotProbe> probe_;
+  /// True if the server has promptly closed a drained stream since the last failure.
+  bool has_drained_promptly_ = false;
+  /// A stream that replaces a drained one continues its periods.
+  std::chrono::steady_clock::time_point earliest_view_time_;
   int busy_period_count_ = 0;
   /// True if the last stream took over a period to drain. The next one then carries only one view.
   bool is_server_slow_ = false;

@@ -16,6 +16,8 @@ constexpr std::size_t max_input_byte_count = 16'384;
 constexpr std::chrono::milliseconds min_ping_interval{5500};
 /// A receive window is rounded, and also pays for the kernel's overhead per segment.
 constexpr std::size_t window_tolerance_bytes = 4096;
+/// FreeTAKServer stalls all its clients for at least 4 s at the end of one's input.
+constexpr std::chrono::seconds max_prompt_drain_duration{2};
 
 }  // namespace
 
@@ -23,22 +25,23 @@ void CotStream::connect_socket(const std::vector<asio::ip::tcp::endpoint>& endpo
                                std::string ping) {
   first_ping_ = std::move(ping);
   output_.push_back(first_ping_);
-  asio::async_connect(
-      socket_, endpoints,
-      [this, self = shared_from_this()](const asio::error_code& error,
-                                        const asio::ip::tcp::endpoint& /*endpoint*/) {
-        if (error) {
-          close_socket(error);
-          return;
-        }
-        // Queued events must not arrive after those of the next connection.
-        asio::error_code ignored_error;
-        socket_.set_option(asio::socket_base::linger(true, 0), ignored_error);
-        socket_.set_option(asio::ip::tcp::no_delay(true), ignored_error);
-        wait_for_pong();
-        write_next_event();
-        handlers_.handle_connection();
-      });
+  asio::async_connect(socket_, endpoints,
+                      [this, self = shared_from_this()](const asio::error_code& error,
+                                                        const asio::ip::tcp::endpoint& endpoint) {
+                        if (error || is_closed_) {
+                          close_socket(error);
+                          return;
+                        }
+                        endpoint_ = endpoint;
+                        connection_time_ = std::chrono::steady_clock::now();
+                        // Queued events must not arrive after those of the next connection.
+                        asio::error_code ignored_error;
+                        socket_.set_option(asio::socket_base::linger(true, 0), ignored_error);
+                        socket_.set_option(asio::ip::tcp::no_delay(true), ignored_error);
+                        wait_for_pong();
+                        write_next_event();
+                        handlers_.handle_connection();
+                      });
 }
 
 void CotStream::write_events(std::vector<std::string> events, std::string ping) {
@@ -47,6 +50,7 @@ void CotStream::write_events(std::vector<std::string> events, std::string ping) 
     last_write_bytes_ += event.size();
     output_.push_back(std::move(event));
   }
+  written_bytes_ += last_write_bytes_;
   is_output_read_ = false;
   if (pong_time_ && std::chrono::steady_clock::now() - *pong_time_ >= min_ping_interval) {
     output_.push_back(std::move(ping));
@@ -56,7 +60,7 @@ void CotStream::write_events(std::vector<std::string> events, std::string ping) 
 }
 
 void CotStream::drain_output() {
-  is_draining_ = true;
+  drain_time_ = std::chrono::steady_clock::now();
   if (output_.empty()) {
     write_next_event();
   }
@@ -67,7 +71,7 @@ void CotStream::write_next_event() {
     return;
   }
   if (output_.empty()) {
-    if (is_draining_) {
+    if (is_draining()) {
       asio::error_code ignored_error;
       socket_.shutdown(asio::socket_base::shutdown_send, ignored_error);
     }
@@ -114,7 +118,9 @@ void CotStream::handle_input_end() {
   if (is_closed_) {
     return;
   }
-  if (is_draining_) {
+  if (drain_time_) {
+    has_drained_promptly_ =
+        std::chrono::steady_clock::now() - *drain_time_ <= max_prompt_drain_duration;
     close_socket({});
     handlers_.handle_drain();
     return;
@@ -130,6 +136,10 @@ void CotStream::handle_input_end() {
   if (output_.empty()) {
     write_events({first_ping_}, {});
   }
+}
+
+bool CotStream::is_receipt_due() const {
+  return std::chrono::steady_clock::now() - connection_time_ >= min_ping_interval;
 }
 
 bool CotStream::detect_backlog() {

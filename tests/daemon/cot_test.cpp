@@ -299,8 +299,11 @@ TEST_F(CotRestartTest, AnOldRecordNeitherMovesNorCancelsTheAlertOfAnotherSender)
 
 TEST_F(CotRestartTest, AfterAChangeOfTheKeyAnAlertMovesToTheNewUidAndAnyClearCancelsIt) {
   key_prefix = "ridgeline.ffffffff";
-  set_flag(1001);
-  run_sender();
+  // A raise in the first view of a new history would count as one of an earlier release.
+  for (const std::uint64_t version : {999U, 1000U, 1001U}) {
+    set_flag(version);
+    run_sender();
+  }
   key_prefix = uid_prefix;
   set_flag(0);
   run_sender();
@@ -450,14 +453,30 @@ class CotSenderTest : public testing::Test {
  public:
   CotSender start_sender(bool is_tcp, std::uint16_t port, std::chrono::milliseconds period,
                          RadioService& service) const {
-    return {{{is_tcp, {"127.0.0.1", port}}, period}, incident, {1}, directory.get_path(), service};
+    return {{{is_tcp, {loopback.to_string(), port}}, period},
+            incident,
+            {1},
+            directory.get_path(),
+            service};
+  }
+
+  /// Returns false unless the non-blocking `acceptor` has a connection other than a probe.
+  static bool accept_stream(asio::ip::tcp::acceptor& acceptor, asio::ip::tcp::socket& stream) {
+    for (asio::error_code error; !acceptor.accept(stream, error); stream.close()) {
+      std::string text(1024, '\0');
+      text.resize(stream.receive(asio::buffer(text), asio::socket_base::message_peek, error));
+      if (text.find("-probe") == std::string::npos) {
+        return true;
+      }
+    }
+    return false;
   }
 
   IncidentInfo incident = make_incident();
   FakeRadio radio;
   TemporaryDirectory directory;
   asio::io_context io_context;
-  asio::ip::address loopback = asio::ip::address_v4::loopback();
+  asio::ip::address loopback = make_private_loopback_address();
 };
 
 TEST_F(CotSenderTest, SendsOneDatagramPerEventAcrossBursts) {
@@ -516,10 +535,7 @@ TEST_F(CotSenderTest, ReconnectsAndStartsEachConnectionWithAWholeEvent) {
       start_sender(true, acceptor.local_endpoint().port(), std::chrono::milliseconds(200), radio);
   for (int connection_index = 0; connection_index < 2; ++connection_index) {
     asio::ip::tcp::socket stream(io_context);
-    ASSERT_TRUE(wait_until([&] {
-      asio::error_code error;
-      return !acceptor.accept(stream, error);
-    }));
+    ASSERT_TRUE(wait_until([&] { return accept_stream(acceptor, stream); }));
     std::string text;
     text.resize(asio::read_until(stream, asio::dynamic_buffer(text), "</event>"));
     EXPECT_EQ(select_value(text, "event/@uid"), "ridgeline.0766aa01-1818223200-0-ping");
@@ -554,15 +570,14 @@ TEST_F(CotSenderTest, AStalledReaderKeepsItsConnectionAndGetsNoBacklog) {
 
   // The view after the first one was taken when the stall had ended.
   std::string text;
-  asio::error_code error;
   for (int event_index = 0; event_index < 401; ++event_index) {
     text.erase(0, asio::read_until(stream, asio::dynamic_buffer(text), "</event>"));
   }
   text.resize(asio::read_until(stream, asio::dynamic_buffer(text), "</event>"));
   EXPECT_GE(select_value(text, "event/@time"), stall_end_time);
   acceptor.non_blocking(true);
-  const asio::ip::tcp::socket second_stream = acceptor.accept(error);
-  EXPECT_EQ(error, asio::error::would_block);
+  asio::ip::tcp::socket second_stream(io_context);
+  EXPECT_FALSE(accept_stream(acceptor, second_stream));
 }
 
 TEST_F(CotSenderTest, AnUnreachablePeerIsResetAndItsQueuedEventsAreDiscarded) {
@@ -578,7 +593,7 @@ TEST_F(CotSenderTest, AnUnreachablePeerIsResetAndItsQueuedEventsAreDiscarded) {
   acceptor.non_blocking(true);
   asio::ip::tcp::socket next_stream(io_context);
   asio::error_code error;
-  ASSERT_TRUE(wait_until([&] { return !acceptor.accept(next_stream, error); }));
+  ASSERT_TRUE(wait_until([&] { return accept_stream(acceptor, next_stream); }));
 
   const std::size_t received_byte_count = stream.available();
   ASSERT_EQ(

@@ -7,19 +7,38 @@ import struct
 import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from xml.etree import ElementTree
 
 import pytest
-from conftest import PROGRAM, Incident, Radio, wait_until
+from conftest import PROGRAM, Incident, Radio, open_udp_receiver, wait_until
 
 ALERT, PING, POSITION = "b-a-o-tbl", "t-x-c-t", "a-f-G-U-C"
 PONG = b"<event version='2.0' uid='takPong' type='t-x-c-t-r'/>"
 
 
+class StreamListener(socket.socket):
+    """Accepts the connections that carry views. Unless `answers_probe`, it resets each probe."""
+
+    answers_probe = False
+
+    def accept(self) -> tuple[socket.socket, object]:
+        while True:
+            connection, address = super().accept()
+            connection.settimeout(60)
+            if b"-probe" not in connection.recv(1024, socket.MSG_PEEK):
+                return connection, address
+            with connection:
+                while self.answers_probe and connection.recv(1024):
+                    pass
+
+
 @pytest.fixture
-def listener() -> Iterator[socket.socket]:
-    with socket.create_server(("127.0.0.1", 0)) as server:
+def listener() -> Iterator[StreamListener]:
+    with StreamListener() as server:
+        server.bind(("127.0.0.1", 0))
+        server.listen()
         server.settimeout(60)
         yield server
 
@@ -75,7 +94,9 @@ def test_emergency_replaces_a_stalled_connection(
 
 def test_first_view_does_not_wait_for_a_period(incident: Incident, listener: socket.socket) -> None:
     url = "tcp://{}:{}".format(*listener.getsockname())
-    incident.start_radio(0, cot=url, cot_period_s=30).send_request("/api/emergency", "PUT")
+    radio = incident.start_radio(0, cot=url, cot_period_s=30)
+    radio.send_request("/api/emergency", "PUT")
+    wait_until(lambda: radio.get_entry(0)["emergency"])
     listener.accept()[0].close()
     with listener.accept()[0] as connection:
         accept_time_s = time.monotonic()
@@ -107,9 +128,7 @@ def test_slow_server_without_pongs_gets_one_view_per_connection(
 ) -> None:
     def count_views_after_output_end() -> int:
         connection = listener.accept()[0]
-        poller = select.poll()
-        poller.register(connection, select.POLLRDHUP)
-        assert poller.poll(200_000), "the sender has not ended its output"
+        wait_until(lambda: has_output_ended(connection), 200)
         time.sleep(2)
         with connection, connection.makefile("rb") as stream:
             return stream.read().count(POSITION.encode())
@@ -123,6 +142,61 @@ def test_slow_server_without_pongs_gets_one_view_per_connection(
     assert count_views_after_output_end() > 1
     assert count_views_after_output_end() == 1
     wait_until(has_several_views)
+
+
+def has_output_ended(connection: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(connection, select.POLLRDHUP)
+    return bool(poller.poll(0))
+
+
+def test_server_without_pongs_gets_no_view_before_it_has_read_the_last_six(
+    incident: Incident, listener: StreamListener
+) -> None:
+    def accept_after_probe() -> socket.socket | None:
+        """Return the successor of a drained stream, or `None` if the probe was closed too late."""
+        with listener.accept()[0] as connection:
+            listener.settimeout(30)
+            with ThreadPoolExecutor() as executor:
+                successor = executor.submit(listener.accept)
+                with contextlib.suppress(TimeoutError):
+                    while not successor.done() and connection.recv(65_536):
+                        pass
+                    if not successor.done():
+                        connection.close()
+                    return successor.result()[0]
+        return None
+
+    listener.answers_probe = True
+    start_sender(incident, listener).send_request("/api/emergency", "PUT")
+    with wait_until(accept_after_probe) as connection:
+        wait_until(lambda: has_output_ended(connection))
+        assert 0 < connection.recv(1 << 20).count(ALERT.encode()) <= 6
+
+
+def test_server_that_accepts_one_connection_keeps_it(
+    incident: Incident, listener: socket.socket
+) -> None:
+    start_sender(incident, listener).send_request("/api/emergency", "PUT")
+    with listener.accept()[0] as connection:
+        for _ in range(40):
+            read_event(connection, ALERT)
+
+
+def test_shutdown_sends_a_raise_to_a_server_that_owes_a_pong(
+    incident: Incident, listener: socket.socket
+) -> None:
+    incident.start_radio(1)
+    url = "tcp://{}:{}".format(*listener.getsockname())
+    radio = incident.start_radio(0, cot=url, cot_period_s=30)
+    with listener.accept()[0] as connection:
+        read_event(connection, PING)
+        connection.sendall(PONG)
+        read_event(connection, PING)
+        radio.send_request("/api/emergency", "PUT")
+        radio.process.terminate()
+        with listener.accept()[0] as next_connection:
+            read_event(next_connection, ALERT)
 
 
 def test_each_event_has_its_own_segment(incident: Incident, listener: socket.socket) -> None:
@@ -246,9 +320,7 @@ def test_old_state_file_revives_no_cancelled_alert(
     sender.kill_process()
     state_path.write_bytes(old_state)
 
-    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
-        receiver.bind(("127.0.0.1", 0))
-        receiver.settimeout(60)
+    with open_udp_receiver() as receiver:
         url = "udp://{}:{}".format(*receiver.getsockname())
         sender = incident.start_radio(0, cot=url, cot_period_s=1, protocol=protocol)
         assert sender.get_entry(2)["is_emergency_restored"]
@@ -286,9 +358,7 @@ def test_incidents_that_differ_only_in_key_have_distinct_uids(
 
 def test_shutdown_sends_a_raise_from_the_last_period(incident: Incident) -> None:
     incident.start_radio(1)
-    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
-        receiver.bind(("127.0.0.1", 0))
-        receiver.settimeout(10)
+    with open_udp_receiver() as receiver:
         radio = incident.start_radio(
             0, cot="udp://{}:{}".format(*receiver.getsockname()), cot_period_s=30)
         wait_until(incident.get_state_path(0).with_name("cot-alerts.json").exists, 30)
@@ -322,13 +392,16 @@ def test_unread_alert_does_not_outlast_a_restart(
 
 @pytest.mark.xfail(strict=True, raises=SurplusEventError,
                    reason="TCP does not state how much of a receive buffer is unread")
-def test_slow_server_without_pongs_gets_no_backlog(
-    incident: Incident, listener: socket.socket
+@pytest.mark.parametrize("is_half_closed", [False, True])
+def test_slow_server_that_fails_the_probe_gets_no_backlog(
+    incident: Incident, listener: socket.socket, is_half_closed: bool
 ) -> None:
     start_sender(incident, listener).send_request("/api/emergency", "PUT")
     with listener.accept()[0] as connection:
+        if is_half_closed:
+            connection.shutdown(socket.SHUT_WR)
         read_event(connection, ALERT)
         for _ in range(50):
             time.sleep(1)
-            if connection.recv(65_536, socket.MSG_PEEK).count(ALERT.encode()) > 3:
+            if connection.recv(65_536, socket.MSG_PEEK).count(ALERT.encode()) > 20:
                 raise SurplusEventError
