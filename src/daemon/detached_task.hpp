@@ -2,6 +2,8 @@
 
 #include <chrono>
 #include <future>
+#include <memory>
+#include <system_error>
 #include <thread>
 #include <utility>
 
@@ -9,12 +11,18 @@ namespace ridgeline {
 
 /// Calls `function` on a thread that nobody joins, so a call that blocks cannot delay the exit.
 /// `function` can still run during the exit. It must own all data that it uses, and must not call
-/// an object with a static destructor, such as the logger or one of Asio's error categories.
+/// an object with a static destructor, such as the logger or one of Asio's error categories. If no
+/// thread can be created, as at a process limit, it runs on the calling thread.
 template <typename Function>
 auto start_detached_task(Function function) {
-  std::packaged_task task(std::move(function));
-  auto result = task.get_future();
-  std::thread(std::move(task)).detach();
+  const auto task =
+      std::make_shared<std::packaged_task<decltype(function())()>>(std::move(function));
+  auto result = task->get_future();
+  try {
+    std::thread([task] { (*task)(); }).detach();
+  } catch (const std::system_error& /*error*/) {
+    (*task)();
+  }
   return result;
 }
 
