@@ -184,7 +184,9 @@ void HttpServer::bind_socket() {
 
 void HttpServer::handle_request(const httplib::Request& request, httplib::Response& response) {
   const std::string host = get_header(request, "Host");
-  if (!is_allowed_host(host, options_.host_names)) {
+  // HTTP/1.0 needs no `Host`, and a browser always sends one.
+  const bool needs_host = request.version != "HTTP/1.0" || request.has_header("Host");
+  if (needs_host && !is_allowed_host(host, options_.host_names)) {
     set_error(response, 403, fmt::format("host '{}' is not allowed; see --http-host", host));
   } else if (is_cross_origin(request)) {
     set_error(response, 403, "cross-origin requests are not allowed");
@@ -238,14 +240,18 @@ void HttpServer::serve_events(const httplib::Request& request, httplib::Response
   }
   response.status = 200;
   // The library writes only the headers.
-  response.set_chunked_content_provider(
-      "text/event-stream",
-      [](std::size_t /*offset*/, httplib::DataSink& /*sink*/) { return false; });
+  const auto skip_body = [](std::size_t /*offset*/, httplib::DataSink& /*sink*/) { return false; };
+  const bool is_chunked = request.version != "HTTP/1.0";
+  if (is_chunked) {
+    response.set_chunked_content_provider("text/event-stream", skip_body);
+  } else {
+    response.set_content_provider("text/event-stream", skip_body);
+  }
   if (request.method == "GET") {
-    current_response_.get_next_chunk = [this] {
+    current_response_.get_next_chunk = [this, is_chunked] {
       const std::string event =
           "event: view\ndata: " + format_view_json(incident_, radio_.get_view()) + "\n\n";
-      return fmt::format("{:x}\r\n{}\r\n", event.size(), event);
+      return is_chunked ? fmt::format("{:x}\r\n{}\r\n", event.size(), event) : event;
     };
   }
 }

@@ -231,6 +231,18 @@ def test_bad_request_gets_a_json_error(
     assert not get_own_status(radio, "is_emergency_requested")
 
 
+def test_http_1_0_needs_no_host_and_gets_no_chunks(incident: Incident) -> None:
+    radio = incident.start_radio(0)
+    assert read_response(open_connection(radio, b"GET /api/view HTTP/1.0\r\n\r\n"))[0] == 200
+    for request in b"GET / HTTP/1.1\r\n\r\n", b"GET / HTTP/1.0\r\nHost: other.example\r\n\r\n":
+        assert read_response(open_connection(radio, request))[0] == 403
+    request = b"GET /api/events HTTP/1.0\r\nHost: localhost\r\n\r\n"
+    with open_connection(radio, request) as connection, connection.makefile("rb") as stream:
+        head = b"".join(iter(stream.readline, b"\r\n"))
+        assert b"Transfer-Encoding" not in head and b"Content-Length" not in head
+        assert [stream.readline() for _ in range(4)][::3] == [b"event: view\n"] * 2
+
+
 def test_long_range_header_needs_no_large_stack(incident: Incident) -> None:
     radio = Radio(["prlimit", f"--stack={2 << 20}", "--core=0", *incident.get_arguments(0)])
     incident.radios.append(radio)
