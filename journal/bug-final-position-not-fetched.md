@@ -3,7 +3,7 @@
 **Found by** a model as tester, on real processes, with both protocols and without any storage loss.
 
 **Symptom.** An observer was cut off or paused while a person walked on, raised their flag and died. After its return it showed the emergency at the earlier position, or without
-one, although its neighbors held the final one. With `slotted`, the same happened to a radio that restarted within a crew that was cut off. The scorer has no check for it.
+one, although its neighbors held the final one. With `slotted`, the same happened to a radio that restarted within a crew that was cut off. The scorer [had no check](bug-scorer-missed-outdated-positions.md) for it.
 
 **Cause.** Queries for last known positions skipped each subject that had reported since the observer's boot, and other requests reach back only three rounds. With `slotted`, a radio
 that ran since the incident's start never queried, and four witnesses that had answered kept their places for good.

@@ -76,6 +76,13 @@ std::vector<SearchFailure> find_failures(const Report& report) {
                                  report.seed, entries.first_pair.first, entries.first_pair.second,
                                  entries.count)});
   }
+  if (const UnrecoveredEntries& entries = report.recovery.outdated; entries.count > 0) {
+    failures.push_back(
+        {"outdated", fmt::format("outdated: seed={} observer={} subject={}: a silent subject's "
+                                 "position stayed older than a neighbor's for 120 s (count={})",
+                                 report.seed, entries.first_pair.first, entries.first_pair.second,
+                                 entries.count)});
+  }
   return failures;
 }
 

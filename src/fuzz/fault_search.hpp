@@ -16,13 +16,13 @@ namespace ridgeline {
 using ScenarioRunner = std::function<Report(const Scenario&)>;
 
 struct SearchFailure {
-  /// One of `check_names`, `recovery` or `exception`.
+  /// One of `check_names`, `recovery`, `outdated` or `exception`.
   std::string kind;
   std::string description;
 };
 
-/// Returns one failure for each check that fired, and one for unrecovered entries in the last
-/// minute.
+/// Returns one failure for each check that fired, one for unrecovered entries in the last minute,
+/// and one for outdated entries.
 std::vector<SearchFailure> find_failures(const Report& report);
 
 struct SeedResult {

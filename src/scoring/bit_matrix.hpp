@@ -3,6 +3,7 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -54,5 +55,16 @@ class BitMatrix {
   std::size_t row_word_count_;
   std::vector<std::uint64_t> words_;
 };
+
+/// Returns the lowest index that is set in both. They must have the same size.
+inline std::optional<std::size_t> find_common_bit(std::span<const std::uint64_t> first,
+                                                  std::span<const std::uint64_t> second) {
+  for (std::size_t word = 0; word < first.size(); ++word) {
+    if (const std::uint64_t common = first[word] & second[word]; common != 0) {
+      return word * bits_per_word + static_cast<std::size_t>(std::countr_zero(common));
+    }
+  }
+  return std::nullopt;
+}
 
 }  // namespace ridgeline

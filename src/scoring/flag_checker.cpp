@@ -2,23 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <optional>
 #include <string>
 #include <utility>
 
 namespace ridgeline {
-namespace {
-
-std::optional<std::size_t> find_common_radio(const RadioSet& first, const RadioSet& second) {
-  for (std::size_t word = 0; word < first.size(); ++word) {
-    if (const std::uint64_t common = first[word] & second[word]; common != 0) {
-      return word * bits_per_word + static_cast<std::size_t>(std::countr_zero(common));
-    }
-  }
-  return std::nullopt;
-}
-
-}  // namespace
 
 void FlagChecker::apply_event(std::int64_t time_us, RadioId radio, RadioEvent event) {
   if (event == RadioEvent::emergency_raise || event == RadioEvent::emergency_clear) {
@@ -92,7 +79,7 @@ void FlagChecker::check_neighbors(Tally& tally) {
       if (neighbors[observer].empty()) {
         neighbors[observer] = world_.connectivity.get_constant_neighbors(observer, settling_s + 1);
       }
-      if (const auto holder = find_common_radio(neighbors[observer], holders)) {
+      if (const auto holder = find_common_bit(neighbors[observer], holders)) {
         shown.is_reported = true;
         tally.violations.add_violation(
             {world_.get_time_us(), observer, subject, Check::emergency, {}}, [&] {

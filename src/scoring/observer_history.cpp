@@ -16,6 +16,7 @@ void reset_for_boot(ObserverHistory& history, std::int64_t time_us) {
   for (PairHistory& pair : history.pairs) {
     pair.is_live = pair.was_shown_since_boot = pair.was_live_since_boot = false;
   }
+  history.lost_neighbor_times_s.clear();
   history.is_vanished_check_pending = time_us > 0;
   history.recovery_timers = {{time_us > 0 ? &Tally::restart_s : &Tally::cold_start_s, no_time_s,
                               get_next_second(time_us) + settling_s}};
@@ -77,12 +78,16 @@ IncidentTimeS ObserverHistory::get_held_time_s(RadioId subject) const {
                                       : pairs[subject].newest_shown_s;
 }
 
-IncidentTimeS ObserverHistory::get_offered_time_s(RadioId subject, IncidentTimeS now_s) const {
-  constexpr IncidentTimeS transfer_time_s = 30;
-  const PairHistory& pair = pairs[subject];
-  return pair.is_live && now_s - pair.status_change_s < transfer_time_s
-             ? held_before_live_s[subject]
-             : get_held_time_s(subject);
+IncidentTimeS ObserverHistory::get_offered_time_s(const NeighborQuery& query,
+                                                  IncidentTimeS now_s) const {
+  constexpr IncidentTimeS max_lookback_s = 30;
+  const PairHistory& pair = pairs[query.subject];
+  const IncidentTimeS live_s = pair.is_live ? now_s - pair.status_change_s : max_lookback_s;
+  // Two views of one second do not show whether the entry turned live before the other's release.
+  const IncidentTimeS held_s = live_s > 0 ? get_held_time_s(query.subject) : no_time_s;
+  return query.includes_time(held_s) || live_s >= max_lookback_s
+             ? held_s
+             : held_before_live_s[query.subject];
 }
 
 void ObserverHistory::update_recovery_timers(const World& world, RadioId observer,
@@ -128,6 +133,19 @@ void ObserverHistory::tally_open_intervals(IncidentTimeS time_s, Tally& tally) c
   }
 }
 
+void record_storage_loss(const World& world, RadioId radio, std::span<ObserverHistory> histories) {
+  for (RadioId observer = 0; observer < world.get_radio_count(); ++observer) {
+    if (observer == radio || !test_bit(world.lasting_neighbors[observer], radio)) {
+      continue;
+    }
+    std::vector<IncidentTimeS>& times_s = histories[observer].lost_neighbor_times_s;
+    times_s.resize(world.get_radio_count(), no_time_s);
+    for (RadioId subject = 0; subject < world.get_radio_count(); ++subject) {
+      times_s[subject] = std::max(times_s[subject], histories[radio].get_held_time_s(subject));
+    }
+  }
+}
+
 void resolve_neighbor_queries(const World& world, RadioId observer,
                               std::span<ObserverHistory> histories, Tally& tally) {
   std::vector<NeighborQuery>& queries = histories[observer].neighbor_queries;
@@ -137,11 +155,12 @@ void resolve_neighbor_queries(const World& world, RadioId observer,
   const std::vector<RadioId> neighbors = world.get_connected_neighbors(observer);
   for (const NeighborQuery& query : queries) {
     const auto holder = std::find_if(neighbors.begin(), neighbors.end(), [&](RadioId neighbor) {
-      const IncidentTimeS held_s =
-          histories[neighbor].get_offered_time_s(query.subject, world.time_s);
-      return held_s != no_time_s && held_s >= query.min_time_s && held_s <= query.max_time_s;
+      return query.includes_time(histories[neighbor].get_offered_time_s(query, world.time_s));
     });
-    if (holder == neighbors.end()) {
+    const std::vector<IncidentTimeS>& lost_times_s = histories[observer].lost_neighbor_times_s;
+    const bool has_lost_holder = query.check == Check::ordering && !lost_times_s.empty() &&
+                                 query.includes_time(lost_times_s[query.subject]);
+    if (holder == neighbors.end() && !has_lost_holder) {
       tally.recovered_regression_count += query.check == Check::ordering ? 1 : 0;
       continue;
     }
@@ -152,8 +171,13 @@ void resolve_neighbor_queries(const World& world, RadioId observer,
                   ? "status=unknown after a restart"
                   : fmt::format("last_known time_s={} is older than time_s={} shown before",
                                 query.shown_time_s, query.min_time_s);
+          if (holder == neighbors.end()) {
+            return fmt::format(
+                "{}, although a connected neighbor held time_s={} until it lost its storage", shown,
+                lost_times_s[query.subject]);
+          }
           return fmt::format("{}, although connected neighbor={} holds time_s={}", shown, *holder,
-                             histories[*holder].get_offered_time_s(query.subject, world.time_s));
+                             histories[*holder].get_offered_time_s(query, world.time_s));
         });
   }
   queries.clear();

@@ -39,6 +39,10 @@ struct NeighborQuery {
   IncidentTimeS max_time_s = 0;
   /// The time of the last known position that the observer shows, for `ordering`.
   IncidentTimeS shown_time_s = 0;
+
+  [[nodiscard]] bool includes_time(IncidentTimeS time_s) const {
+    return time_s != no_time_s && time_s >= min_time_s && time_s <= max_time_s;
+  }
 };
 
 /// Measures the time until one observer shows all scored subjects as live.
@@ -58,9 +62,10 @@ struct ObserverHistory {
                    Tally& tally);
   /// Returns the newest time shown for `subject`, unless storage was lost since.
   [[nodiscard]] IncidentTimeS get_held_time_s(RadioId subject) const;
-  /// Returns the time that a neighbor could have fetched from this observer by `now_s`. An entry
-  /// that turned live only moments ago counts with its earlier position.
-  [[nodiscard]] IncidentTimeS get_offered_time_s(RadioId subject, IncidentTimeS now_s) const;
+  /// Returns the time that this observer held before `now_s`. If `query` excludes that and the
+  /// entry turned live within 30 s, returns the time that it held until then.
+  [[nodiscard]] IncidentTimeS get_offered_time_s(const NeighborQuery& query,
+                                                 IncidentTimeS now_s) const;
   /// Ends the timers whose observer shows all of `scored_subjects` as live.
   void update_recovery_timers(const World& world, RadioId observer,
                               std::span<const std::uint64_t> scored_subjects, Tally& tally);
@@ -71,6 +76,9 @@ struct ObserverHistory {
   std::vector<PairHistory> pairs;
   /// Indexed by subject: `get_held_time_s` just before the entry last turned live.
   std::vector<IncidentTimeS> held_before_live_s;
+  /// Empty, or indexed by subject: the newest time that a connected neighbor held when it lost its
+  /// storage, since this observer's boot.
+  std::vector<IncidentTimeS> lost_neighbor_times_s;
   /// The newest last known position since an excused regression, by subject.
   std::map<RadioId, IncidentTimeS> regressed_times_s;
   /// Raised by this second's view, and answered once all views are in.
@@ -78,6 +86,10 @@ struct ObserverHistory {
   std::vector<RecoveryTimer> recovery_timers;
   bool is_vanished_check_pending = false;
 };
+
+/// Updates `lost_neighbor_times_s` of the neighbors of `radio`. Call before its `storage_lost`
+/// event.
+void record_storage_loss(const World& world, RadioId radio, std::span<ObserverHistory> histories);
 
 /// Answers and clears the `neighbor_queries` of `observer`.
 void resolve_neighbor_queries(const World& world, RadioId observer,

@@ -232,9 +232,12 @@ Report build_report(const ScoringSetup& setup, const Tally& tally) {
   report.recovered_regressions = tally.recovered_regression_count;
   report.accuracy = build_accuracy(tally, totals.entries);
   report.contract = build_contract(report, setup);
-  report.recovery = {summarize_durations(tally.cold_start_s), summarize_durations(tally.restart_s),
+  report.recovery = {summarize_durations(tally.cold_start_s),
+                     summarize_durations(tally.restart_s),
                      summarize_durations(tally.partition_heal_s),
-                     summarize_durations(tally.connected_stale_s), tally.unrecovered.count};
+                     summarize_durations(tally.connected_stale_s),
+                     tally.unrecovered.count,
+                     tally.outdated};
   report.emergency_latency = summarize_durations(tally.emergency_latency_s);
   report.limit_faults = summarize_limit_faults(tally);
   for (const RadioTally& radio : tally.radios) {

@@ -49,6 +49,7 @@ struct Recovery {
   DurationSummary connected_stale;
   /// Scored entries, one per second, that had not been live for 120 s.
   std::uint64_t unrecovered_entry_count = 0;
+  UnrecoveredEntries outdated;
 };
 
 struct LimitFaultSummary {

@@ -14,6 +14,7 @@
 #include "scoring/budget_checks.hpp"
 #include "scoring/command_post_tracker.hpp"
 #include "scoring/emergency_tracker.hpp"
+#include "scoring/final_position_checker.hpp"
 #include "scoring/flag_checker.hpp"
 #include "scoring/flag_reach_tracker.hpp"
 #include "scoring/observer_history.hpp"
@@ -145,6 +146,7 @@ struct Scorer::State {
   std::vector<std::vector<SentFrame>> pending_frames;
   EmergencyTracker emergencies;
   FlagChecker flags{world};
+  FinalPositionChecker final_positions{world};
   VisibilityTracker visibility;
   FlagReachTracker flag_reach;
   std::optional<CommandPostTracker> command_post;
@@ -164,6 +166,9 @@ void Scorer::record_event(std::int64_t time_us, RadioId radio, RadioEvent event)
     state.histories.at(observer).apply_event(time_us, event, state.world.statuses[observer],
                                              state.total);
   };
+  if (event == RadioEvent::storage_lost) {
+    record_storage_loss(state.world, radio, state.histories);
+  }
   if (event != RadioEvent::partition_heal) {
     notify_observer(radio);
   } else if (std::exchange(state.last_heal_us, time_us) != time_us) {
@@ -214,6 +219,7 @@ void Scorer::begin_second(GroundTruth truth) {
   const std::span<const double> battery_shares = truth.battery_shares;
   const std::optional<LinksInRange> links_in_range = std::move(truth.links_in_range);
   state.world.begin_second(std::move(truth));
+  state.final_positions.update_silent_subjects();
   if (state.command_post) {
     state.command_post->begin_second(battery_shares, links_in_range);
   }
@@ -240,6 +246,7 @@ void Scorer::check_view(const ObserverView& view) {
   history.update_recovery_timers(state.world, view.observer, scored_subjects, thread.tally);
   state.visibility.add_view(view);
   state.flag_reach.add_view(view);
+  state.final_positions.add_view(view);
   if (view.observer == state.setup.command_post) {
     state.command_post->add_view(view);
   }
@@ -256,6 +263,7 @@ void Scorer::end_second() {
     resolve_neighbor_queries(state.world, observer, state.histories, state.total);
   }
   state.flags.check_neighbors(state.total);
+  state.final_positions.check_neighbors(state.total);
   state.emergencies.end_second(state.world.get_time_us());
   state.visibility.end_second();
   if (state.command_post) {

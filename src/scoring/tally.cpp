@@ -62,6 +62,7 @@ void merge_tally(Tally& total, const Tally& other) {
   total.relayed_bytes += other.relayed_bytes;
   total.recovered_regression_count += other.recovered_regression_count;
   total.unrecovered.add_entries(other.unrecovered);
+  total.outdated.add_entries(other.outdated);
   merge_value(total.foot, other.foot);
   merge_value(total.aboard, other.aboard);
   for (const auto histogram :

@@ -33,7 +33,7 @@ struct ClassTally {
   Histogram radius_cm;
 };
 
-/// Scored entries, one per second, that were not live at any time in the last 120 s.
+/// A count of entries that had not caught up with the truth after 120 s.
 struct UnrecoveredEntries {
   std::uint64_t count = 0;
   /// The lowest observer and subject among them.
@@ -110,7 +110,10 @@ struct Tally {
   std::uint64_t frame_count = 0;
   std::uint64_t relayed_bytes = 0;
   std::uint64_t recovered_regression_count = 0;
+  /// Scored entries, one per second, that were not live at any time in the last 120 s.
   UnrecoveredEntries unrecovered;
+  /// Positions of silent subjects that stayed older than a neighbor's for 120 s, once each.
+  UnrecoveredEntries outdated;
   ClassTally foot;
   ClassTally aboard;
   /// Scored entries, in tenths of a second, rounded up.

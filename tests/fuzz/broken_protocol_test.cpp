@@ -90,7 +90,7 @@ TEST(BrokenProtocolTest, StorageThatKeepsOnlyTheFirstFixFails) {
       entry.age_ms += 600'000;
     }
   };
-  EXPECT_THAT(find_failure_kinds(defect), ElementsAre("ordering"));
+  EXPECT_THAT(find_failure_kinds(defect), ElementsAre("ordering", "outdated"));
 }
 
 TEST(BrokenProtocolTest, AgeFromTheReceptionTimeFails) {
@@ -111,7 +111,7 @@ TEST(BrokenProtocolTest, EvictionOfStaleEntriesFails) {
   const auto defect = [](MapEntry& entry, MapEntry&) {
     entry.status = entry.status == EntryStatus::stale ? EntryStatus::unknown : entry.status;
   };
-  EXPECT_THAT(find_failure_kinds(defect), ElementsAre("staleness"));
+  EXPECT_THAT(find_failure_kinds(defect), ElementsAre("staleness", "outdated"));
 }
 
 TEST(BrokenProtocolTest, MapThatIsNeverLiveFails) {
@@ -136,6 +136,23 @@ TEST(BrokenProtocolTest, DeadRadioThatIsForgottenAtARestartFails) {
     entry.status = entry.status == EntryStatus::recovered ? EntryStatus::unknown : entry.status;
   };
   EXPECT_THAT(find_failure_kinds(defect), ElementsAre("vanished"));
+}
+
+TEST(BrokenProtocolTest, StaleEntryThatTakesNoLaterPositionFails) {
+  const auto defect = [](MapEntry& entry, MapEntry& stale_entry) {
+    if (entry.status == EntryStatus::stale && stale_entry.status == EntryStatus::stale) {
+      const auto delay_s =
+          static_cast<std::uint32_t>(entry.estimate_time_s - stale_entry.estimate_time_s);
+      stale_entry.age_ms = entry.age_ms + 1000 * delay_s;
+      entry = stale_entry;
+    }
+    stale_entry = entry;
+  };
+  Scenario scenario = make_scenario();
+  scenario.faults = {make_fault(FaultKind::partition, 1, 100, 200),
+                     make_fault(FaultKind::crash, 5, 200, 1000)};
+  EXPECT_THAT(find_failure_kinds(keep_entry, scenario), IsEmpty());
+  EXPECT_THAT(find_failure_kinds(defect, scenario), ElementsAre("outdated"));
 }
 
 TEST(BrokenProtocolTest, EmergencyFlagThatIsShownOnlyOnceFails) {

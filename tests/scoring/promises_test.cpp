@@ -243,6 +243,29 @@ TEST_F(PromiseTest, NeighborThatJustTurnedLiveCountsWithItsEarlierPosition) {
   }
 }
 
+TEST_F(PromiseTest, NeighborThatTurnedLiveASecondEarlierHoldsTheNewerPosition) {
+  get_incident().restart_radio(0, true);
+  get_incident().restart_radio(2, true);
+  edit_next_second(hide_entry);
+  show_next_second(190, EntryStatus::recovered);
+  expect_violations({{"ordering", 1}});
+}
+
+TEST_F(PromiseTest, NeighborThatLosesItsStorageDuringTheCatchUpHeldTheNewerPosition) {
+  ScriptedIncident& incident = get_incident();
+  incident.apply_event(1, RadioEvent::crash);
+  incident.restart_radio(0, true);
+  incident.run_editing_pair(300, hide_entry);
+  incident.apply_event(2, RadioEvent::crash);
+  incident.apply_event(2, RadioEvent::storage_lost);
+  show_next_second(190, EntryStatus::recovered);
+  expect_violations({{"ordering", 1}});
+
+  incident.restart_radio(0, true);
+  show_next_second(180, EntryStatus::recovered);
+  expect_violations({{"ordering", 1}});
+}
+
 TEST_F(PromiseTest, LiveAgeMustBeBelowSixtySeconds) {
   edit_next_second([](MapEntry& entry) { entry.age_ms = 59'999; });
   expect_violations({});
