@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <ctime>
+#include <iterator>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -93,6 +94,18 @@ void add_medium_command(CLI::App& app) {
           throw CLI::ValidationError("expected RADIO LAST_RUNNING_S BATTERY_SHARE");
         }
         options->host.medium.checkpoints[radio] = checkpoint;
+      });
+  command.add_option("--selection")
+      ->take_all()
+      ->group("")
+      ->each([options](const std::string& text) {
+        std::istringstream stream(text);
+        std::uint32_t fault_index = 0;
+        if (!(stream >> fault_index)) {
+          throw CLI::ValidationError("expected FAULT_INDEX [RADIO ...]");
+        }
+        options->host.medium.fault_selections[fault_index] = {
+            std::istream_iterator<RadioId>(stream), std::istream_iterator<RadioId>()};
       });
   command.callback([options] { run_medium_command(*options); });
 }

@@ -49,6 +49,7 @@ struct EarlierRun {
   std::optional<std::int64_t> incident_start_unix_s;
   std::optional<IncidentTimeS> last_recorded_s;
   RadioCheckpoints checkpoints;
+  FaultSelections fault_selections;
 };
 
 /// A run replaces or deletes these paths. It creates them only after its join is durable, so
@@ -85,7 +86,7 @@ EarlierRun find_earlier_run(const Deployment& deployment, const fs::path& work_d
   history.check_protocol(deployment.protocol_name);
   return {history.incident_start_unix_s,
           host.seconds.empty() ? std::nullopt : std::optional(host.seconds.rbegin()->first),
-          host.checkpoints};
+          host.checkpoints, history.fault_selections};
 }
 
 /// Carries out the medium's records, and stores them with the views that the radios serve.
@@ -107,7 +108,7 @@ class Launcher {
       read_evidence_spool(get_spool_path(), *incident_start_unix_s_, sink_);
       record_file_.sync_to_disk();
     }
-    const FileDescriptor records = start_medium(earlier_run.checkpoints);
+    const FileDescriptor records = start_medium(earlier_run);
     while (!InterruptGuard::has_interrupt && !has_ended_ && !has_restored_records_) {
       pollfd request = {records.get(), POLLIN, 0};
       if (poll(&request, 1, interrupt_check_period_ms) > 0) {
@@ -145,16 +146,19 @@ class Launcher {
     return get_record_directory(settings_.work_directory) / "medium.spool";
   }
 
-  FileDescriptor start_medium(const RadioCheckpoints& checkpoints) {
+  FileDescriptor start_medium(const EarlierRun& earlier_run) {
     std::vector<std::string> command = settings_.medium_command;
     command.insert(command.end(),
                    {"--port", "0", "--emit-records", "--spool", get_spool_path().string()});
     if (incident_start_unix_s_) {
       command.insert(command.end(), {"--incident-start", std::to_string(*incident_start_unix_s_)});
     }
-    for (const auto& [radio, checkpoint] : checkpoints) {
+    for (const auto& [radio, checkpoint] : earlier_run.checkpoints) {
       command.push_back(fmt::format("--checkpoint={} {} {}", radio, checkpoint.last_running_s,
                                     checkpoint.battery_share));
+    }
+    for (const auto& [fault_index, radios] : earlier_run.fault_selections) {
+      command.push_back(fmt::format("--selection={} {}", fault_index, fmt::join(radios, " ")));
     }
     Pipe pipe = create_pipe();
     fcntl(pipe.write_end.get(), F_SETPIPE_SZ, pipe_capacity_bytes);

@@ -13,7 +13,7 @@ namespace ridgeline {
 
 struct LaunchSettings {
   /// Starts this host's medium. The launcher appends `--port`, `--emit-records`, `--spool` and,
-  /// after a restart, `--incident-start` and `--checkpoint`.
+  /// after a restart, `--incident-start`, `--checkpoint` and `--selection`.
   std::vector<std::string> medium_command;
   /// Starts a radio. The launcher appends the options that differ between radios and runs.
   std::vector<std::string> radio_command;

@@ -113,6 +113,9 @@ class MediumService final : public MediumIo {
       update_checkpoints(checkpoints_, *second);
       total_counters_.add_counters(counters_);
       second->counters = std::exchange(counters_, {});
+    } else if (const auto* selection = std::get_if<FaultSelection>(&record)) {
+      fault_selections_[selection->fault_index].insert(selection->radio_ids.begin(),
+                                                       selection->radio_ids.end());
     }
     sink_(std::move(record));
   }
@@ -286,7 +289,7 @@ class MediumService final : public MediumIo {
     sink_(HostJoin{now_us - timebase.origin_us, deployment_.digest, deployment_.host_index,
                    timebase, radio_port});
     channel_.emplace(scenario_, deployment_, to_microseconds(settings_.transmit_lead_ms / 1000),
-                     *this, counters_, checkpoints_);
+                     *this, counters_, checkpoints_, fault_selections_);
   }
 
   std::string describe_join_failure() {
@@ -321,6 +324,7 @@ class MediumService final : public MediumIo {
   MediumCounters counters_;
   MediumCounters total_counters_;
   RadioCheckpoints checkpoints_ = settings_.checkpoints;
+  FaultSelections fault_selections_ = settings_.fault_selections;
   /// Exists exactly while the host has a timebase.
   std::optional<RealTimeChannel> channel_;
   HostTimeUs start_time_us_ = get_host_time_us();

@@ -24,6 +24,7 @@ struct MediumSettings {
   double join_timeout_s = default_join_timeout_s;
   /// Not empty if this host has already taken part in the run.
   RadioCheckpoints checkpoints;
+  FaultSelections fault_selections;
 };
 
 /// Runs one host's medium until the scenario ends, or until SIGINT or SIGTERM, and returns its

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <cstdint>
 #include <map>
+#include <set>
 
 #include "cluster/records.hpp"
 
@@ -14,6 +16,8 @@ struct RadioCheckpoint {
   double battery_share = 1;
 };
 using RadioCheckpoints = std::map<RadioId, RadioCheckpoint>;
+/// The radios that `busiest` faults have selected, by fault index.
+using FaultSelections = std::map<std::uint32_t, std::set<RadioId>>;
 
 /// The result does not depend on the order of the calls.
 inline void update_checkpoints(RadioCheckpoints& checkpoints, const HostSecond& second) {

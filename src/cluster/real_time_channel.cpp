@@ -25,7 +25,8 @@ std::vector<RadioId> list_all_radios(const Scenario& scenario) {
 
 RealTimeChannel::RealTimeChannel(const Scenario& scenario, const Deployment& deployment,
                                  std::int64_t transmit_lead_us, MediumIo& io,
-                                 MediumCounters& counters, const RadioCheckpoints& checkpoints)
+                                 MediumCounters& counters, const RadioCheckpoints& checkpoints,
+                                 const FaultSelections& fault_selections)
     : scenario_(scenario),
       deployment_(deployment),
       turnaround_us_(get_turnaround_us(scenario.radio)),
@@ -36,9 +37,15 @@ RealTimeChannel::RealTimeChannel(const Scenario& scenario, const Deployment& dep
       timeline_(scenario),
       channel_(scenario, list_all_radios(scenario)),
       last_end_us_(scenario.get_radio_count()) {
+  for (const auto& [fault_index, radios] : fault_selections) {
+    timeline_.get_faults().set_selection(fault_index, {radios.begin(), radios.end()});
+  }
   std::vector<TrueTimeUs> emergency_change_times_us(scenario.get_radio_count(), -1);
   while (timeline_.get_next_time_us() < get_scenario_time() && !has_ended()) {
     const FaultStep step = timeline_.apply_next_step().value_or(FaultStep{});
+    if (!step.changes.empty() && !fault_selections.contains(step.fault_index)) {
+      record_selection(step);
+    }
     for (const ConditionChange& change : step.changes) {
       if (change.before.has_emergency != change.after.has_emergency) {
         emergency_change_times_us[change.radio] = step.time_us;
@@ -414,13 +421,29 @@ void RealTimeChannel::answer_next_query() {
   io_.send_to_radio(query.radio_id, CarrierReply{query.radio_id, query.end_time_us, is_busy});
 }
 
+std::vector<RadioId> RealTimeChannel::list_local_radios(const FaultStep& step) const {
+  std::vector<RadioId> radios;
+  for (const ConditionChange& change : step.changes) {
+    if (deployment_.get_host_of(change.radio) == deployment_.host_index) {
+      radios.push_back(change.radio);
+    }
+  }
+  return radios;
+}
+
+void RealTimeChannel::record_selection(const FaultStep& step) {
+  if (step.phase == FaultPhase::begin &&
+      scenario_.faults[step.fault_index].selection == RadioSelection::busiest) {
+    io_.emit_record(
+        FaultSelection{static_cast<std::uint32_t>(step.fault_index), list_local_radios(step)});
+  }
+}
+
 void RealTimeChannel::apply_fault_step(const FaultStep& step) {
   const auto fault_index = static_cast<std::uint32_t>(step.fault_index);
   RadioChanges process_changes{step.time_us, {}};
-  std::vector<RadioId> selected_radios;
   for (const ConditionChange& change : step.changes) {
     if (LocalRadio* radio = find_local_radio(change.radio)) {
-      selected_radios.push_back(change.radio);
       apply_condition_change(*radio, change);
       for (const RadioEvent event : list_radio_events(scenario_, step, change)) {
         if (is_process_event(event)) {
@@ -430,11 +453,9 @@ void RealTimeChannel::apply_fault_step(const FaultStep& step) {
     }
   }
   if (step.phase == FaultPhase::save_storage) {
-    io_.emit_record(StorageSnapshotRequest{fault_index, std::move(selected_radios)});
-  } else if (step.phase == FaultPhase::begin &&
-             scenario_.faults[fault_index].selection == RadioSelection::busiest) {
-    io_.emit_record(FaultSelection{fault_index, std::move(selected_radios)});
+    io_.emit_record(StorageSnapshotRequest{fault_index, list_local_radios(step)});
   }
+  record_selection(step);
   if (!process_changes.changes.empty()) {
     io_.emit_record(std::move(process_changes));
   }

@@ -44,10 +44,11 @@ class MediumIo {
 class RealTimeChannel {
  public:
   /// Skips to the present, and emits a boot for each local radio that is not crashed then.
-  /// All references but `checkpoints` must outlive this object.
+  /// All references but `checkpoints` and `fault_selections` must outlive this object.
   RealTimeChannel(const Scenario& scenario, const Deployment& deployment,
                   std::int64_t transmit_lead_us, MediumIo& io, MediumCounters& counters,
-                  const RadioCheckpoints& checkpoints = {});
+                  const RadioCheckpoints& checkpoints = {},
+                  const FaultSelections& fault_selections = {});
 
   /// Returns the reply, unless the status is outdated or not from a local radio that may run.
   std::optional<MediumStatus> handle_radio_status(const RadioStatus& status);
@@ -113,6 +114,9 @@ class RealTimeChannel {
   std::vector<FrameDelivery> decide_receptions(const CompletedFrame& completed);
   void deliver_next_frame();
   void answer_next_query();
+  [[nodiscard]] std::vector<RadioId> list_local_radios(const FaultStep& step) const;
+  /// Emits a `FaultSelection` if `step` begins a `busiest` fault.
+  void record_selection(const FaultStep& step);
   void apply_fault_step(const FaultStep& step);
   void apply_condition_change(LocalRadio& radio, const ConditionChange& change);
   void send_emergency_input(LocalRadio& radio);

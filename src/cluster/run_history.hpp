@@ -58,8 +58,7 @@ struct RunHistory {
   std::vector<ReportLogEntry> reports;
   /// In time order, without duplicates.
   std::vector<EmergencyLogEntry> emergencies;
-  /// By fault index, for `busiest` faults.
-  std::map<std::uint32_t, std::set<RadioId>> fault_selections;
+  FaultSelections fault_selections;
   std::vector<ProcessEnd> process_ends;
   MediumCounters counters;
   std::int64_t largest_clock_difference_us = 0;

@@ -123,7 +123,9 @@ std::vector<RadioId> FaultTracker::select_radios(const PendingStep& step) const 
     return select_first(shuffle_radios(*scenario_, step.fault_index), fault.selection_count);
   }
   if (fault.selection == RadioSelection::busiest && step.phase == FaultPhase::begin) {
-    return select_first(rank_by_sent_bytes(step.time_us), fault.selection_count);
+    return fixed_selections_.contains(step.fault_index)
+               ? fixed_selections_.at(step.fault_index)
+               : select_first(rank_by_sent_bytes(step.time_us), fault.selection_count);
   }
   return list_all_radios(*scenario_);
 }

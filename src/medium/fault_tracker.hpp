@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "medium/time.hpp"
@@ -70,6 +71,10 @@ class FaultTracker {
   /// Crashes the radio for the rest of the run when `battery_share` first is 0.
   std::optional<FaultStep> apply_battery_share(TrueTimeUs time_us, RadioId radio,
                                                double battery_share);
+  /// Replaces the selection of a `busiest` fault that has yet to begin. `radios` must ascend.
+  void set_selection(std::size_t fault_index, std::vector<RadioId> radios) {
+    fixed_selections_[fault_index] = std::move(radios);
+  }
   /// Records a frame for `busiest` selections, in order of start time.
   void record_frame(RadioId sender, TrueTimeUs start_us, std::size_t payload_bytes);
 
@@ -99,6 +104,7 @@ class FaultTracker {
   std::deque<RecentFrame> recent_frames_;
   /// By fault index.
   std::vector<std::vector<RadioId>> selections_;
+  std::map<std::size_t, std::vector<RadioId>> fixed_selections_;
   /// Fault indices by radio.
   std::vector<std::vector<std::size_t>> active_faults_;
   std::vector<std::vector<std::size_t>> lifts_;

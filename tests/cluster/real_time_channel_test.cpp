@@ -25,7 +25,7 @@ class RealTimeChannelTest : public testing::Test, public MediumIo {
   void emit_record(Record record) override { records.push_back(std::move(record)); }
 
   void start_channel() {
-    channel.emplace(scenario, deployment, 5000, *this, counters, checkpoints);
+    channel.emplace(scenario, deployment, 5000, *this, counters, checkpoints, fault_selections);
     for (const RadioId radio : {0, 2}) {
       channel->handle_radio_status(
           {.radio_id = radio, .boot_time_us = origin_us, .http_port = 80, .is_listening = true});
@@ -87,6 +87,7 @@ class RealTimeChannelTest : public testing::Test, public MediumIo {
   TrueTimeUs now_us = -1000;
   MediumCounters counters;
   RadioCheckpoints checkpoints;
+  FaultSelections fault_selections;
   std::optional<RealTimeChannel> channel;
   std::vector<LinkMessage> radio_messages;
   std::vector<PeerPayload> peer_payloads;
@@ -122,6 +123,24 @@ TEST_F(RealTimeChannelTest, RejoinSendsOnlyTheEmergencyInputsThatARadioHasMissed
   advance_to(36'000'000);
   EXPECT_THAT(select_all<EmergencyInput>(radio_messages),
               ElementsAre(testing::FieldsAre(2, false)));
+}
+
+TEST_F(RealTimeChannelTest, RejoinKeepsARecordedBusiestSelectionAndRecordsANewOne) {
+  for (const FaultKind kind : {FaultKind::crash, FaultKind::gnss_jump}) {
+    Fault& fault = scenario.faults.emplace_back();
+    fault.kind = kind;
+    fault.selection = RadioSelection::busiest;
+    fault.selection_count = 1;
+    fault.at_s = 5;
+    fault.duration_s = 90;
+  }
+  fault_selections[0] = {2};
+  now_us = 35'500'000;
+  start_channel();
+  EXPECT_THAT(select_all<RadioChanges>(records).at(0).changes,
+              ElementsAre(testing::FieldsAre(0, RadioEvent::boot, 0)));
+  EXPECT_THAT(select_all<FaultSelection>(records),
+              ElementsAre(testing::FieldsAre(1, ElementsAre(0))));
 }
 
 TEST_F(RealTimeChannelTest, RejoinKeepsTheBatteryShare) {

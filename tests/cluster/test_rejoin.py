@@ -61,6 +61,28 @@ def test_first_host_without_its_disk_resumes_with_its_checkpoints(incident):
     assert incident.find_processes("--checkpoint=0 ")
 
 
+def test_rejoin_keeps_the_radio_that_a_busiest_fault_selected(incident):
+    # Radio 0 is not running at first, so it has the least traffic.
+    incident.write_scenario(duration_s=600, faults=[
+        {"kind": "crash", "at_s": 0, "duration_s": 9.9, "radios": [0]},
+        {"kind": "gnss_jump", "at_s": 10, "busiest": 1, "east_m": 300, "north_m": 0}])
+    arguments = "--work-directory=run", "--protocol=flood", "--transmit-lead-ms=200"
+
+    def get_recorded_s():
+        incident.run_command(*arguments, "--score-only", "--report=report.json")
+        has_report = (incident.directory / "report.json").exists()
+        return incident.read_report()["duration_s"] if has_report else 0
+
+    for _ in range(2):
+        command = incident.start_command(*arguments)
+        read_map_address(command)
+        end_s = get_recorded_s() + 12
+        wait_until(lambda: get_recorded_s() >= end_s)
+        kill_command(command)
+        wait_until(lambda: not incident.find_processes())
+    assert incident.read_report()["violations"]["authenticity"] == 0
+
+
 def test_medium_waits_for_its_peers_although_the_run_has_ended_by_its_wall_clock(incident):
     hosts = ",".join(f"127.0.0.1:{port}" for port in find_free_ports(2))
     exit_status, output = finish_command(incident.start_command(
