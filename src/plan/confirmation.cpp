@@ -46,6 +46,7 @@ void simulate_run(const Plan& plan, const Protocol& protocol, std::uint32_t thre
   const Report report = run_simulation(scenario, protocol, options);
   run.connected_share = report.scored_share * second_count / scorable_s;
   run.live_share = report.everyone.live_share;
+  run.connected_live_share = report.accuracy.live_share;
   run.cut_off_count = report.everyone.cut_off_people.size();
   run.undelivered_flag_count = report.everyone.undelivered_flags.size();
   for (const DivisionVisibility& division : report.command_post.value().divisions) {

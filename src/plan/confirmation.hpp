@@ -32,6 +32,8 @@ struct ConfirmationRun {
   double connected_share = 0;
   /// Over all pairs of people, connected or not.
   double live_share = 0;
+  /// Over the scored pairs only. NaN if there are none.
+  double connected_live_share = 1;
   /// The live share on the command post's map, in the order of `Plan::divisions`.
   std::vector<double> division_live_shares{};
   /// The names of the checks that failed.

@@ -52,6 +52,7 @@ std::string describe_verdict(const Plan& plan, std::span<const ConfirmationRun> 
   std::set<std::string_view> causes;
   for (const ConfirmationRun& run : runs) {
     const bool is_connected = run.connected_share >= min_confirmed_live_share;
+    const bool has_protocol_gaps = run.connected_live_share < min_confirmed_live_share;
     if (!run.violation_keys.empty()) {
       causes.insert(
           "A promise was violated: `ridgeline simulate` with that seed lists the entries.");
@@ -66,10 +67,15 @@ std::string describe_verdict(const Plan& plan, std::span<const ConfirmationRun> 
           "Too few pairs were connected: raise --margin-db or --target-share, lower --max-hops, or "
           "check the faults.");
     }
-    if (!run.has_enough_live_entries() && (is_connected || run.live_share < run.connected_share)) {
+    if (!run.has_enough_live_entries() && has_protocol_gaps) {
       causes.insert(
           "Connected radios were not live: the cause is the protocol or the channel's capacity, "
           "not the terrain.");
+    }
+    if (!run.has_enough_live_entries() && is_connected && !has_protocol_gaps) {
+      causes.insert(
+          "Some people were not live often enough: `ridgeline simulate` with that seed gives the "
+          "causes of each division's gaps.");
     }
   }
   return fmt::format("NOT CONFIRMED: each run must keep the promises and live shares of {}.\n{}\n",

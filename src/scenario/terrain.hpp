@@ -43,7 +43,7 @@ struct ElevationGrid {
 
 /// Resamples `grid` to at most `max_map_grid_side` cells on a side.
 ElevationGrid make_map_grid(const ElevationGrid& grid);
-/// Writes an ESRI ASCII grid in the incident's coordinates.
+/// Writes an ESRI ASCII grid in the incident's coordinates. Extrapolated cells get no data.
 void write_elevation_grid(const ElevationGrid& grid, std::ostream& stream);
 
 }  // namespace ridgeline

@@ -27,6 +27,18 @@ TEST_F(GridFile, RefusesATrackFarFromAnyDataAndMarksFilledCells) {
   EXPECT_THAT([&] { load_grid(); }, throws_input_error("where the grid has no data within 250 m"));
 }
 
+TEST_F(GridFile, CopyOfAScenarioKeepsTheCellsWithoutData) {
+  const GDALDatasetUniquePtr raster = make_raster({});
+  raster->GetRasterBand(1)->SetNoDataValue(-32768);
+  fill_western_columns(*raster, 20, -32768);
+  save_raster(*raster);
+  const Scenario original = load_scenario(write_scenario_file());
+  const Scenario copy = load_scenario(write_scenario(original, directory.get_path() / "copy"));
+  EXPECT_THAT(original.terrain.grid->outline_flags, testing::Contains(0));
+  EXPECT_EQ(copy.terrain.grid->outline_flags, original.terrain.grid->outline_flags);
+  EXPECT_EQ(copy.terrain.grid->elevations_m, original.terrain.grid->elevations_m);
+}
+
 TEST_F(GridFile, ReadsACoastButRefusesAnUndeclaredNoDataValue) {
   const GDALDatasetUniquePtr raster = make_raster({});
   for (int column_count = 20; column_count > 0; --column_count) {
