@@ -3,7 +3,8 @@ include(CMakePackageConfigHelpers)
 
 install(TARGETS ridgeline ridgeline-read-geodata)
 install(DIRECTORY scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/ridgeline)
-install(DIRECTORY docs examples/embed DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY examples/embed DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(FILES README.md CHANGELOG.md LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR})
 
 set(public_headers core.hpp node.hpp provisioning.hpp reach.hpp types.hpp)

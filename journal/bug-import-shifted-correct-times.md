@@ -1,6 +1,6 @@
 # `import` shifted correct times around a long clock error, and dropped the points of a short one
 
-- **Found by:** A model, as tester. The short case showed when the test began to count points.
+- **Found by:** A model, as tester. Another found the short case.
 - **Symptom:** With a clock that was 100 s off for 400 of 800 points, up to 785 rows were 140 m off. With 30 such points, all 30 were dropped.
 - **Cause:** A forward step cancelled a backward one only if few points lay between them. Points within the gap that a short error
   leaves counted as agreeing with the other part, so no step was recognized.

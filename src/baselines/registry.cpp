@@ -163,7 +163,9 @@ std::vector<SettingValue> Protocol::list_stored_parameters(const Provisioning& p
 
 void Protocol::check_scenario(const Scenario& scenario, std::int64_t transmit_lead_us) const {
   const auto check_radio = [&](std::size_t radio) {
-    Provisioning provisioning = make_provisioning(scenario, static_cast<RadioId>(radio), {}, 0);
+    constexpr IncidentKey placeholder_key{1};
+    Provisioning provisioning =
+        make_provisioning(scenario, static_cast<RadioId>(radio), placeholder_key, 0);
     set_transmit_lead(provisioning, transmit_lead_us);
     check_provisioning(provisioning, scenario.gnss_error.first_fix_s);
   };

@@ -1,8 +1,7 @@
-#include <fmt/format.h>
-
 #include <CLI/CLI.hpp>
 #include <cstdio>
 #include <exception>
+#include <iostream>
 #include <regex>
 #include <stdexcept>
 #include <string>
@@ -19,6 +18,11 @@ std::string redact_keys(const std::string& message) {
   // The lookahead keeps the names of directories and of files with an extension.
   return std::regex_replace(message, std::regex(R"([0-9a-fA-F]{32,64}(?![\w/-]|\.\w))"),
                             "[redacted]");
+}
+
+/// Does not throw if standard error is unwritable, unlike `fmt::print`.
+void print_error(const std::exception& error) {
+  std::cerr << "error: " + redact_keys(error.what()) + '\n';
 }
 
 int run_command_line(int argc, char** argv) {
@@ -61,10 +65,10 @@ int main(int argc, char** argv) {
   try {
     return ridgeline::run_command_line(argc, argv);
   } catch (const ridgeline::InputError& error) {
-    fmt::print(stderr, "error: {}\n", ridgeline::redact_keys(error.what()));
+    ridgeline::print_error(error);
     return ridgeline::exit_bad_input;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}\n", ridgeline::redact_keys(error.what()));
+    ridgeline::print_error(error);
     return ridgeline::exit_failure;
   }
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <csignal>
 #include <map>
 #include <memory>
 #include <optional>
@@ -180,7 +181,11 @@ void add_radio_command(CLI::App& app, int& /*exit_status*/) {
   add_identity_options(command, *options);
   add_input_options(command, *options);
   add_output_options(command, *options);
-  command.callback([options] { run_radio(make_configuration(*options)); });
+  command.callback([options] {
+    // A log pipe without a reader must not stop the radio.
+    std::signal(SIGPIPE, SIG_IGN);
+    run_radio(make_configuration(*options));
+  });
 }
 
 }  // namespace ridgeline

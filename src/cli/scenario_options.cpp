@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <iostream>
+
 namespace ridgeline {
 
 std::vector<std::string> ScenarioOptions::get_overrides() const {
@@ -34,7 +36,8 @@ Scenario load_scenario(const ScenarioOptions& options) {
 
 void print_warnings(const std::vector<std::string>& warnings) {
   for (const std::string& warning : warnings) {
-    fmt::print(stderr, "warning: {}\n", warning);
+    // `fmt::print` would throw if standard error is unwritable.
+    std::cerr << "warning: " + warning + '\n';
   }
 }
 

@@ -3,7 +3,9 @@
 import os
 import resource
 import signal
+import socket
 import subprocess
+import time
 
 import pytest
 
@@ -124,3 +126,28 @@ def test_failed_write_to_standard_output_gives_exit_status_3(run_command, tmp_pa
 def test_fuzz_checks_its_output_directory_first(run_command):
     result = run_command("fuzz --first-seed=3 --seed-count=1 --output=tracks.csv")
     assert (result.returncode, result.stdout) == (2, "") and "Not a directory" in result.stderr
+
+
+def test_bad_input_has_status_2_if_standard_error_is_closed(tmp_path):
+    result = subprocess.run([os.environ["RIDGELINE"], "simulate", "absent.toml"], cwd=tmp_path,
+                            preexec_fn=lambda: os.close(2), timeout=120)
+    assert result.returncode == 2
+
+
+def test_radio_with_a_warning_starts_if_its_log_pipe_has_no_reader(run_command, tmp_path):
+    (tmp_path / "roster.csv").write_text("radio,name\n0,Ana\n1,Bo\n,Cy\n")
+    assert "warning: " in run_command("simulate input.toml").stderr
+    assert run_command("keygen key").returncode == 0
+    reader, writer = os.pipe()
+    os.close(reader)
+    with socket.socket(type=socket.SOCK_DGRAM) as medium, open(writer, "w") as log:
+        medium.bind(("127.0.0.1", 0))
+        with subprocess.Popen(
+                [os.environ["RIDGELINE"], "radio", "input.toml", "--id=0", "--radio-count=2",
+                 f"--incident-start={int(time.time())}", "--key-file=key",
+                 "--state-directory=state", "--http=127.0.0.1:0",
+                 f"--medium=127.0.0.1:{medium.getsockname()[1]}"],
+                cwd=tmp_path, stdout=subprocess.PIPE, stderr=log, text=True) as radio:
+            line = radio.stdout.readline()
+            radio.kill()
+    assert line.startswith("listening on")

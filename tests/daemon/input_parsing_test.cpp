@@ -71,14 +71,17 @@ TEST(CotUrlTest, NeedsASchemeAndAPort) {
 }
 
 TEST(IncidentStartTest, AcceptsUnixSecondsAndZonedTimes) {
-  for (const char* text : {"1818223200", "2027-08-14T06:00:00Z", "2027-08-13T23:00:00-07:00"}) {
+  for (const char* text : {"1818223200", "2027-08-14T06:00:00Z", "2027-08-13T23:00:00-07:00",
+                           "2027-08-14T06:00:00.000Z", "2027-08-13T23:00-07:00",
+                           "2027-08-14T11:30:00+0530", "2027-08-13T23:00:00-07"}) {
     EXPECT_EQ(parse_unix_time_s(text), test_start_unix_s) << text;
   }
+  EXPECT_EQ(parse_unix_time_s("2027-08-14T05:29:09-00:30"), test_start_unix_s - 51);
 }
 
 TEST(IncidentStartTest, RefusesTimesThatRadiosCouldReadDifferently) {
   for (const char* text : {"2027-08-14T06:00:00", "2027-08-14", "2027-02-30T06:00:00Z", "now", "",
-                           "1818223200000", "2027-08-14T06:00:00Zx"}) {
+                           "1818223200000", "2027-08-14T06:00:00Zx", "2027-08-14T06:00:00.500Z"}) {
     EXPECT_THAT([&] { parse_unix_time_s(text); }, throws_input_error("with a zone")) << text;
   }
 }

@@ -28,7 +28,7 @@ check_prefix() {
   "$prefix/bin/ridgeline" generate "$prefix/share/ridgeline/scenarios/terrain.toml" \
     --output "$prefix/terrain"
 
-  cmake -S "$prefix/share/doc/ridgeline/embed" -B "$prefix/example" -G Ninja \
+  cmake -S "$prefix/share/doc/ridgeline/examples/embed" -B "$prefix/example" -G Ninja \
     -DCMAKE_PREFIX_PATH="$prefix" --log-level=WARNING
   cmake --build "$prefix/example"
   "$prefix/example/two_radios"

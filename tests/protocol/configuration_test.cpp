@@ -50,6 +50,8 @@ TEST(ConfigurationTest, InvalidProvisioningIsNamed) {
               HasSubstr("bitrate_bps"));
   EXPECT_THAT(find_error([](Provisioning& p) { p.radio.power_level_count = 9; }),
               HasSubstr("tx_power_dbm"));
+  EXPECT_THAT(find_error([](Provisioning& p) { p.key = {}; }), HasSubstr("key is all zeros"));
+  EXPECT_THAT(find_error([](Provisioning& p) { p.budget.airtime = 0; }), HasSubstr("airtime"));
 }
 
 TEST(ConfigurationTest, UnknownOrOutOfRangeSettingIsRefused) {

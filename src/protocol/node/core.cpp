@@ -34,6 +34,12 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
       radio.power_level_count > max_power_level_count) {
     return "radio.bitrate_bps must be positive, and radio.tx_power_dbm must have 1 to 8 values";
   }
+  if (provisioning.key == IncidentKey{}) {
+    return "the key is all zeros; use one from `ridgeline keygen`";
+  }
+  if (!(provisioning.budget.airtime > 0)) {
+    return "budget.airtime must be positive";
+  }
   if (const std::string_view error = core::find_setting_error(settings); !error.empty()) {
     return error;
   }

@@ -1,0 +1,8 @@
+# `--incident-start` refused valid ISO 8601 times
+
+- **Found by:** A model, as tester.
+- **Symptom:** `06:00:00.000Z`, as in the radio's own exports, `06:00-07:00` and `06:00:00-0700` were refused as not ISO 8601.
+- **Cause:** Only two forms were parsed.
+- **Fix:** Seconds, a fraction of zero, and the colon and minutes of the offset are optional.
+- **Test:** `IncidentStartTest`.
+- **Cost:** None.
