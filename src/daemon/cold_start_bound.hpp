@@ -8,26 +8,36 @@
 namespace ridgeline {
 
 /// A receiver's first fixes after a cold start can be hundreds of meters off and still look steady.
-/// A cold start is a first fix that follows several reports without one.
+/// A cold start is a search for satellites before the first fix, or before the first one after a
+/// possible restart of the receiver.
 class ColdStartBound {
  public:
-  void record_missing_fix() { missing_fix_count_ += first_fix_us_ ? 0 : 1; }
-  void record_fix(HostTimeUs time_us) { first_fix_us_ = first_fix_us_.value_or(time_us); }
+  /// Call when gpsd adds, removes or identifies a device.
+  void record_possible_restart();
+  /// Call for each report of the receiver, before `record_missing_fix` or `record_fix`.
+  void record_report(HostTimeUs time_us);
+  void record_sky_view(HostTimeUs time_us);
+  void record_missing_fix();
+  void record_fix(HostTimeUs time_us);
   /// Returns the least error bound for a fix at `time_us`, or 0.
-  [[nodiscard]] double get_accuracy_m(HostTimeUs time_us) const {
-    const bool is_settling = missing_fix_count_ >= min_missing_fix_count &&
-                             time_us - first_fix_us_.value_or(time_us) < duration_us;
-    return is_settling ? accuracy_m : 0;
-  }
+  [[nodiscard]] double get_accuracy_m(HostTimeUs time_us) const;
 
  private:
-  /// gpsd makes fewer reports than this while it identifies a receiver that has a fix.
-  static constexpr std::int64_t min_missing_fix_count = 5;
-  /// The recorded cold start was 517 m off for 29 s.
-  static constexpr double accuracy_m = 550;
-  static constexpr std::int64_t duration_us = 60'000'000;
+  /// The receiver's output from a possible restart until its next fix.
+  struct Startup {
+    std::int64_t missing_fix_count = 0;
+    /// That of the first sky view since the last report.
+    std::optional<HostTimeUs> first_sky_view_us;
+    bool is_cold = false;
+  };
 
-  std::int64_t missing_fix_count_ = 0;
+  void record_output(HostTimeUs time_us);
+
+  /// Applies while `is_starting_`.
+  Startup startup_;
+  bool is_starting_ = true;
+  std::optional<HostTimeUs> last_output_us_;
+  /// The first fix of the last cold start.
   std::optional<HostTimeUs> first_fix_us_;
 };
 

@@ -165,8 +165,14 @@ void GpsdClient::read_reports(gps_data_t& session, const std::stop_token& stop_t
     const std::string_view line = text.substr(0, text.find('\n'));
     if (!line.starts_with('{')) {
       invalid_fixes_.add_sentence(line);
+      nmea_solutions_.add_sentence(line);
+      datum_.add_sentence(line);
       ubx_solutions_.add_packet(line);
       continue;
+    }
+    // Also matches DEVICES. libgps sets no flag for the removal of a device.
+    if (line.starts_with(R"({"class":"DEVICE)")) {
+      cold_start_.record_possible_restart();
     }
     if (!devices_.add_message(line)) {
       continue;
@@ -177,13 +183,25 @@ void GpsdClient::read_reports(gps_data_t& session, const std::stop_token& stop_t
            convert_to_microseconds(session.pps.clock) - measure_wall_clock_offset_us()});
     } else if ((session.set & MODE_SET) != 0) {
       report_time_us = get_host_time_us();
+      cold_start_.record_report(report_time_us);
       handle_report(session, idle_time_us);
+    } else if ((session.set & SATELLITE_SET) != 0) {
+      cold_start_.record_sky_view(get_host_time_us());
     }
   }
 }
 
 void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_arrival_us) {
-  const gps_fix_t& fix = session.fix;
+  gps_fix_t fix = session.fix;
+  // Without a sentence that has a date, the time and the position of an epoch are in two reports.
+  if (fix.time.tv_sec > 0 && fix.time.tv_sec <= std::numeric_limits<std::uint32_t>::max()) {
+    last_report_time_ = fix.time;
+  } else if (nmea_solutions_
+                 .find_status({fix.latitude, fix.longitude},
+                              convert_to_microseconds(last_report_time_))
+                 .is_current) {
+    fix.time = last_report_time_;
+  }
   if (!has_gnss_fix(fix)) {
     cold_start_.record_missing_fix();
     report_error("the receiver has no GNSS fix in three dimensions" + devices_.format_remedy(),
@@ -201,7 +219,20 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
                  false);
     return;
   }
-  if (const std::string error = devices_.find_error(); !error.empty()) {
+  const NmeaSolutions::Status nmea_status =
+      status == UbxSolutions::Status::current
+          ? NmeaSolutions::Status{}
+          : nmea_solutions_.find_status(report.position, report.unix_time_us);
+  if (nmea_status.is_two_dimensional) {
+    cold_start_.record_missing_fix();
+    report_error(
+        fmt::format("the receiver has no GNSS fix in three dimensions: it uses {} satellites",
+                    nmea_status.used_satellite_count),
+        false);
+    return;
+  }
+  if (const std::string error = devices_.find_error(nmea_status.used_satellite_count);
+      !error.empty()) {
     report_error(error, true);
     return;
   }
@@ -210,12 +241,21 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
   if (report_unix_s == last_report_unix_s_) {
     return;
   }
-  if (status == UbxSolutions::Status::outdated) {
+  if (status == UbxSolutions::Status::outdated || nmea_status.is_outdated) {
     // A later report of this second usually has the new position.
     handlers_.handle_error("gpsd repeats the position of an earlier second", false);
     return;
   }
   cold_start_.record_fix(report.latest_arrival_us);
+  datum_.add_report(report_unix_s, std::data(fix.datum));
+  const std::optional<double> datum_offset_m = datum_.find_offset_m();
+  if (!datum_offset_m) {
+    report_error(
+        fmt::format("the receiver states the datum {:?}; set it to WGS 84", datum_.get_name()),
+        true);
+    return;
+  }
+  report.position_spread_m += *datum_offset_m;
   report.min_accuracy_m = cold_start_.get_accuracy_m(report.latest_arrival_us);
   const auto result = convert_gpsd_report(settings_, report, last_pulse_);
   if (const auto* sample = std::get_if<GnssDelivery>(&result)) {

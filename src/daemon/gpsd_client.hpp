@@ -1,5 +1,6 @@
 #pragma once
 
+#include <ctime>
 #include <functional>
 #include <optional>
 #include <stop_token>
@@ -11,7 +12,9 @@
 #include "daemon/gpsd_devices.hpp"
 #include "daemon/invalid_fixes.hpp"
 #include "daemon/network_address.hpp"
+#include "daemon/nmea_solutions.hpp"
 #include "daemon/pulse_filter.hpp"
+#include "daemon/receiver_datum.hpp"
 #include "daemon/ubx_solutions.hpp"
 
 struct gps_data_t;
@@ -43,11 +46,15 @@ class GpsdClient {
   const Handlers handlers_;
   GpsdDevices devices_;
   InvalidFixes invalid_fixes_;
+  NmeaSolutions nmea_solutions_;
+  ReceiverDatum datum_;
   UbxSolutions ubx_solutions_;
   ColdStartBound cold_start_;
   PulseFilter pulse_filter_;
   std::optional<GnssDelivery> pending_sample_;
   std::optional<GpsdPulse> last_pulse_;
+  /// That of the last report with a time, or 0.
+  timespec last_report_time_{};
   std::optional<std::int64_t> last_report_unix_s_;
   std::optional<HostTimeUs> last_warning_time_us_;
   std::jthread thread_;

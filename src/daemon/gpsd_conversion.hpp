@@ -39,7 +39,8 @@ struct GpsdReport {
   std::int64_t wall_clock_offset_us = 0;
   /// The least error bound of this report.
   double min_accuracy_m = 0;
-  /// The distance to another position of the report, which may be the right one.
+  /// The distance to another position that may be the right one: the report's other, or that in
+  /// WGS 84.
   double position_spread_m = 0;
 };
 

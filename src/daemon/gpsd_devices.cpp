@@ -163,6 +163,10 @@ void GpsdDevices::add_sky_view(Device& device, const nlohmann::json& sky) const 
     device.marks_used_satellites = device.marks_used_satellites || *used_count > 0;
     const auto visible_count =
         count_satellites(sky, "nSat", [](const nlohmann::json&) { return true; });
+    device.lists_satellites = device.lists_satellites || visible_count > 0 || *used_count > 0;
+    if (!device.lists_satellites) {
+      return;
+    }
     const bool may_use_unmarked =
         !device.marks_used_satellites && visible_count >= min_used_satellite_count;
     device.used_satellite_count = may_use_unmarked ? visible_count : used_count;
@@ -172,13 +176,14 @@ void GpsdDevices::add_sky_view(Device& device, const nlohmann::json& sky) const 
   }
 }
 
-std::string GpsdDevices::find_error() const {
+std::string GpsdDevices::find_error(int stated_satellite_count) const {
   const std::optional<std::string> path = find_receiver_path();
   if (!path || !devices_.contains(*path)) {
     return "gpsd has or had several receivers" + format_remedy();
   }
   if (const auto count = devices_.at(*path).used_satellite_count;
-      count && *count < min_used_satellite_count) {
+      count &&
+      std::max<std::ptrdiff_t>(*count, stated_satellite_count) < min_used_satellite_count) {
     return fmt::format("the receiver has no GNSS fix: it uses {} satellites", *count);
   }
   return is_selection_final(*path) ? "" : "waiting for reports of gpsd's other devices";

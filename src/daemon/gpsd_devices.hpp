@@ -25,8 +25,9 @@ class GpsdDevices {
   void reset_selection();
   /// Records one line of gpsd's JSON protocol. Returns false if it is from another receiver.
   bool add_message(std::string_view line);
-  /// Returns why the receiver's positions are unusable, or an empty string.
-  [[nodiscard]] std::string find_error() const;
+  /// Returns why the receiver's positions are unusable, or an empty string. A sky view can omit
+  /// satellites, so `stated_satellite_count` from the receiver's own sentences counts too.
+  [[nodiscard]] std::string find_error(int stated_satellite_count = 0) const;
   /// Returns advice that lists the devices with positions, if any of them is not the receiver.
   [[nodiscard]] std::string format_remedy() const;
 
@@ -34,9 +35,10 @@ class GpsdDevices {
   struct Device {
     std::size_t report_count = 0;
     bool has_pulse = false;
+    /// gpsd lists no satellites for some binary protocols.
+    bool lists_satellites = false;
     /// An NMEA receiver without GSA sentences never marks a satellite as used.
     bool marks_used_satellites = false;
-    /// An upper bound.
     std::optional<std::ptrdiff_t> used_satellite_count;
     /// That of the last report, if it had a 3D fix.
     std::optional<GeodeticPosition> position;

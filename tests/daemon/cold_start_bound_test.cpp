@@ -17,5 +17,62 @@ TEST(ColdStartBoundTest, AppliesForAMinuteAfterTheFirstFixOnly) {
   }
 }
 
+constexpr HostTimeUs second_us = 1'000'000;
+
+/// Records one report a second from `start_s`: `missing_count` without a fix, and then a fix.
+/// Returns the bound for that fix.
+double record_search(ColdStartBound& bound, int start_s, int missing_count) {
+  for (int index = 0; index < missing_count; ++index) {
+    bound.record_report((start_s + index) * second_us);
+    bound.record_missing_fix();
+  }
+  const HostTimeUs fix_us = (start_s + missing_count) * second_us;
+  bound.record_report(fix_us);
+  bound.record_fix(fix_us);
+  return bound.get_accuracy_m(fix_us);
+}
+
+TEST(ColdStartBoundTest, AppliesAgainAfterASilenceOrADeviceChange) {
+  ColdStartBound bound;
+  EXPECT_EQ(record_search(bound, 0, 0), 0);
+  EXPECT_EQ(record_search(bound, 1, 30), 0);
+  EXPECT_EQ(record_search(bound, 50, 4), 0);
+  EXPECT_GT(record_search(bound, 70, 5), 517);
+  EXPECT_EQ(record_search(bound, 76, 70), 0);
+  bound.record_possible_restart();
+  EXPECT_GT(record_search(bound, 147, 5), 517);
+}
+
+TEST(ColdStartBoundTest, AReconnectEndsNeitherTheSearchNorTheMinute) {
+  ColdStartBound bound;
+  for (int index = 0; index < 5; ++index) {
+    bound.record_missing_fix();
+    bound.record_possible_restart();
+  }
+  EXPECT_GT(record_search(bound, 0, 0), 517);
+  bound.record_possible_restart();
+  EXPECT_GT(record_search(bound, 30, 0), 517);
+  EXPECT_EQ(bound.get_accuracy_m(60 * second_us), 0);
+}
+
+TEST(ColdStartBoundTest, SkyViewsWithoutReportsAreASearch) {
+  for (const int duration_s : {2, 5}) {
+    ColdStartBound bound;
+    for (int index = 0; index <= 10; ++index) {
+      bound.record_sky_view(duration_s * second_us * index / 10);
+    }
+    EXPECT_EQ(record_search(bound, duration_s, 0) > 517, duration_s == 5);
+  }
+}
+
+TEST(ColdStartBoundTest, AReceiverWithALongCycleDoesNotStartCold) {
+  ColdStartBound bound;
+  for (int time_s = 0; time_s < 100; time_s += 10) {
+    bound.record_sky_view(time_s * second_us);
+    EXPECT_EQ(record_search(bound, time_s, 0), 0);
+    bound.record_sky_view(time_s * second_us);
+  }
+}
+
 }  // namespace
 }  // namespace ridgeline

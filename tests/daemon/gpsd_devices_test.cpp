@@ -33,6 +33,23 @@ TEST(GpsdDevicesTest, RefusesPositionsWithoutUsedSatellites) {
   EXPECT_THAT(devices.find_error(), HasSubstr("0 satellites"));
 }
 
+TEST(GpsdDevicesTest, TheReceiversOwnCountOutweighsAPartialSkyView) {
+  GpsdDevices devices = make_devices_with_one_receiver();
+  devices.add_message(R"({"class":"SKY","device":"/dev/a","nSat":6,"uSat":2})");
+  EXPECT_THAT(devices.find_error(2), HasSubstr("2 satellites"));
+  EXPECT_EQ(devices.find_error(6), "");
+}
+
+TEST(GpsdDevicesTest, EmptySkyViewsCountOnlyOnceTheReceiverHasListedASatellite) {
+  constexpr std::string_view empty_view = R"({"class":"SKY","device":"/dev/a","nSat":0,"uSat":0})";
+  GpsdDevices devices = make_devices_with_one_receiver();
+  devices.add_message(empty_view);
+  EXPECT_EQ(devices.find_error(), "");
+  devices.add_message(R"({"class":"SKY","device":"/dev/a","nSat":8,"uSat":0})");
+  devices.add_message(empty_view);
+  EXPECT_THAT(devices.find_error(), HasSubstr("0 satellites"));
+}
+
 TEST(GpsdDevicesTest, IgnoresALaterReceiverAndAcceptsAPulseDevice) {
   GpsdDevices devices = make_devices_with_one_receiver();
   EXPECT_FALSE(devices.add_message(second_report));

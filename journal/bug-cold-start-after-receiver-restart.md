@@ -1,0 +1,17 @@
+# A cold start was not covered after a restart of the receiver, or without reports
+
+Found by a model, as tester of the connectors, with gpsd 3.22.
+
+**Symptom.** After the receiver was plugged in again, the person was live, 520 m off with a radius of 84 m. A receiver that sends only GSV before its
+first fix got no bound either.
+
+**Cause.** Only the process's first fix could be a cold start, and only reports without a fix showed the search.
+
+**Fix.** A new connection, a change of gpsd's devices, or 2.5 s without output is a possible restart; the last covers a power loss on a serial line.
+Sky views without a report for 4 s are a search too.
+
+**Test.** `ColdStartBoundTest`, `test_cold_start_after_a_restart_of_the_receiver_is_covered`, `test_cold_start_with_only_sky_views_is_covered`.
+
+**Cost.** A radius of about 600 m for a minute after any outage that has both such an event and a search, also if the receiver did not restart.
+
+**Not covered.** A restart with less than 2.5 s of silence equals an ordinary outage. A receiver that sends nothing before its first fix equals one that had a fix.

@@ -1,0 +1,59 @@
+#include "daemon/cold_start_bound.hpp"
+
+#include <utility>
+
+namespace ridgeline {
+namespace {
+
+/// gpsd makes fewer reports than this while it identifies a receiver that has a fix.
+constexpr std::int64_t min_missing_fix_count = 5;
+/// A receiver that has a fix does not send only sky views for this long.
+constexpr std::int64_t min_search_duration_us = 4'000'000;
+/// gpsd does not notice a power loss on a serial line. Some receivers have a cycle of 2 s.
+constexpr std::int64_t min_restart_silence_us = 2'500'000;
+/// The recorded cold start was 517 m off for 29 s.
+constexpr double accuracy_m = 550;
+constexpr std::int64_t duration_us = 60'000'000;
+
+}  // namespace
+
+void ColdStartBound::record_possible_restart() {
+  if (!std::exchange(is_starting_, true)) {
+    startup_ = {};
+  }
+}
+
+void ColdStartBound::record_report(HostTimeUs time_us) {
+  record_output(time_us);
+  startup_.first_sky_view_us.reset();
+}
+
+void ColdStartBound::record_sky_view(HostTimeUs time_us) {
+  record_output(time_us);
+  const HostTimeUs first_us = startup_.first_sky_view_us.value_or(time_us);
+  startup_.first_sky_view_us = first_us;
+  startup_.is_cold = startup_.is_cold || time_us - first_us >= min_search_duration_us;
+}
+
+void ColdStartBound::record_missing_fix() {
+  startup_.is_cold = startup_.is_cold || ++startup_.missing_fix_count >= min_missing_fix_count;
+}
+
+void ColdStartBound::record_fix(HostTimeUs time_us) {
+  if (std::exchange(is_starting_, false) && startup_.is_cold) {
+    first_fix_us_ = time_us;
+  }
+}
+
+double ColdStartBound::get_accuracy_m(HostTimeUs time_us) const {
+  return first_fix_us_ && time_us - *first_fix_us_ < duration_us ? accuracy_m : 0;
+}
+
+void ColdStartBound::record_output(HostTimeUs time_us) {
+  if (time_us - last_output_us_.value_or(time_us) >= min_restart_silence_us) {
+    record_possible_restart();
+  }
+  last_output_us_ = time_us;
+}
+
+}  // namespace ridgeline
