@@ -40,10 +40,8 @@ void FlagChecker::check_view(const ObserverView& view,
       shown = {is_raised, false, shown.change_count + 1};
       if (shown.change_count > history.request_count && history.request_count > 0) {
         shown.change_count -= 2;
-        if (!history.has_lost_storage) {
-          add_violation(is_raised ? "the entry shows a flag again after it has shown its clear"
-                                  : "the entry has lost a flag that was not cleared");
-        }
+        add_violation(is_raised ? "the entry shows a flag again after it has shown its clear"
+                                : "the entry has lost a flag that was not cleared");
       }
     }
     shown.first_view_s = shown.first_view_s == no_time_s ? world_.time_s : shown.first_view_s;

@@ -41,7 +41,7 @@ class FlagChecker {
     bool is_raised = false;
     std::uint32_t request_count = 0;
     std::int64_t request_us = 0;
-    /// The subject may have lost requests, or the means to order them.
+    /// The subject may have lost a request before another radio heard it.
     bool has_lost_storage = false;
     bool has_crashed_since_request = false;
   };

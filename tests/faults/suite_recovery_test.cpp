@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <span>
 #include <string>
 
 #include "faults/suite_case.hpp"
@@ -32,6 +33,25 @@ TEST(BlackoutTest, RadiosDoNotVolunteerWhileNoFrameArrives) {
   // The blackout lasts from 390 s to 420 s.
   EXPECT_LT(report.minutes.at(7).relay_count, 2 * report.minutes.at(5).relay_count);
 }
+
+using TrafficRecoveryTest = testing::TestWithParam<std::string>;
+
+TEST_P(TrafficRecoveryTest, TrafficIsWithin20PercentFromFiveMinutesAfterABlackout) {
+  const auto get_late_bytes = [](const std::string& fault_override) {
+    const Report report =
+        simulate_suite_case("blackout.toml", {"duration_s=1320", fault_override}, GetParam());
+    // The blackout ends with minute 6.
+    double bytes = 0;
+    for (const MinuteReport& minute : std::span(report.minutes).subspan(12)) {
+      bytes += minute.bytes_per_radio_minute;
+    }
+    return bytes;
+  };
+  const double traffic_ratio = get_late_bytes("fault.0.loss=1") / get_late_bytes("fault=[]");
+  EXPECT_LE(traffic_ratio, 1.2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Protocols, TrafficRecoveryTest, testing::Values("ridgeline", "slotted"));
 
 }  // namespace
 }  // namespace ridgeline

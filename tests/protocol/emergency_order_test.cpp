@@ -13,7 +13,7 @@ namespace ridgeline::harness {
 namespace {
 
 /// Applies random requests and faults to one radio of three, and models whether its last request
-/// is an acknowledged raise that the mesh must keep.
+/// is an acknowledged raise or clear that the mesh must keep.
 class RandomHistory {
  public:
   explicit RandomHistory(std::uint64_t seed)
@@ -45,6 +45,21 @@ class RandomHistory {
     restart_subject(draw_index(4) == 0);
   }
 
+  /// Clears the flag with working storage, and restarts with that storage. Returns whether the
+  /// mesh must keep the clear.
+  bool clear_before_restart() {
+    get_platform().is_sync_failing = false;
+    request_flag(false);
+    run_for(std::array{3.0, 45.0}.at(draw_index(2)));
+    const NodeStatus status = mesh_.get_status(subject);
+    // `ExpectedFailureFlagTest` has the other clears after a storage loss.
+    is_clear_acknowledged_ = has_replaced_storage_ ? has_peer_gnss_ && status.emergency_delivery ==
+                                                                           EmergencyDelivery::echoed
+                                                   : status.is_emergency_acknowledged;
+    restart_subject(false);
+    return is_clear_acknowledged_;
+  }
+
   /// Ends the partitions and GNSS outages, and checks all maps.
   void expect_convergence() {
     for (RadioId radio = 0; radio < mesh_.get_radio_count(); ++radio) {
@@ -54,7 +69,9 @@ class RandomHistory {
     run_for(180);
     for (RadioId radio = 0; radio < mesh_.get_radio_count(); ++radio) {
       const bool has_emergency = mesh_.get_entry(radio, subject).has_emergency;
-      if (is_raise_acknowledged_ || boot_request_) {
+      if (is_clear_acknowledged_) {
+        EXPECT_FALSE(has_emergency) << "radio=" << radio << log_;
+      } else if (is_raise_acknowledged_ || boot_request_) {
         EXPECT_EQ(has_emergency, boot_request_.value_or(true)) << "radio=" << radio << log_;
       }
     }
@@ -108,6 +125,7 @@ class RandomHistory {
 
   /// A raise that storage has lost must survive only if a radio with GNSS time has echoed it.
   void restart_subject(bool is_storage_replaced) {
+    has_replaced_storage_ |= is_storage_replaced;
     is_raise_stored_ = is_raise_stored_ && !is_storage_replaced;
     is_raise_acknowledged_ = is_raise_stored_ || (is_raise_echoed_ && has_peer_gnss_);
     boot_request_.reset();
@@ -144,6 +162,8 @@ class RandomHistory {
   /// The flag of the last request, if it was made since the boot.
   std::optional<bool> boot_request_;
   bool is_raise_acknowledged_ = false;
+  bool has_replaced_storage_ = false;
+  bool is_clear_acknowledged_ = false;
   bool is_raise_stored_ = false;
   bool is_raise_echoed_ = false;
   std::string log_;
@@ -159,6 +179,18 @@ TEST(EmergencyOrderTest, AcknowledgedRaiseIsNeverUndoneInRandomHistories) {
     }
     history.expect_convergence();
   }
+}
+
+TEST(EmergencyOrderTest, AcknowledgedClearSurvivesARestartInRandomHistories) {
+  int acknowledged_count = 0;
+  for (std::uint64_t seed = 1; seed <= 400 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    RandomHistory history(seed);
+    history.run_steps(10 + static_cast<int>(seed % 40));
+    acknowledged_count += history.clear_before_restart() ? 1 : 0;
+    history.expect_convergence();
+  }
+  EXPECT_GT(acknowledged_count, 100);
 }
 
 }  // namespace

@@ -50,6 +50,13 @@ TEST_F(FlagCheckerTest, DelayedRequestsInTheirOrderAreRight) {
   EXPECT_EQ(show_flag_until(400, {0, 1, 2}), 0);
 }
 
+TEST_F(FlagCheckerTest, FlagThatReturnsAfterAStorageLossOfItsSubjectIsWrong) {
+  incident.apply_event(1, RadioEvent::emergency_clear);
+  EXPECT_EQ(show_flag_until(210, {}), 0);
+  incident.restart_radio(1, true);
+  EXPECT_EQ(show_flag_until(220, {0}), 1);
+}
+
 TEST_F(FlagCheckerTest, UndoneFlagOfADeadRadioIsWrong) {
   incident.apply_event(1, RadioEvent::crash);
   EXPECT_EQ(show_flag_until(201, {2}), 1);
