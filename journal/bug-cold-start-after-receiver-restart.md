@@ -8,9 +8,9 @@ first fix got no bound either.
 **Cause.** Only the process's first fix could be a cold start, and only reports without a fix showed the search.
 
 **Fix.** A new connection, a change of gpsd's devices, or 2.5 s without output is a possible restart; the last covers a power loss on a serial line.
-Sky views without a report for 4 s are a search too.
+Sentences without a report for 4 s are a search too. Counting sky views failed: gpsd makes none of a GSV without satellites.
 
-**Test.** `ColdStartBoundTest`, `test_cold_start_after_a_restart_of_the_receiver_is_covered`, `test_cold_start_with_only_sky_views_is_covered`.
+**Test.** `ColdStartBoundTest`, `test_cold_start_after_a_restart_of_the_receiver_is_covered`, `test_cold_start_with_only_gsv_sentences_is_covered`.
 
 **Cost.** A radius of about 600 m for a minute after any outage that has both such an event and a search, also if the receiver did not restart.
 

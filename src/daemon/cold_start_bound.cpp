@@ -7,7 +7,7 @@ namespace {
 
 /// gpsd makes fewer reports than this while it identifies a receiver that has a fix.
 constexpr std::int64_t min_missing_fix_count = 5;
-/// A receiver that has a fix does not send only sky views for this long.
+/// A receiver that has a fix does not send sentences without a report for this long.
 constexpr std::int64_t min_search_duration_us = 4'000'000;
 /// gpsd does not notice a power loss on a serial line. Some receivers have a cycle of 2 s.
 constexpr std::int64_t min_restart_silence_us = 2'500'000;
@@ -24,14 +24,14 @@ void ColdStartBound::record_possible_restart() {
 }
 
 void ColdStartBound::record_report(HostTimeUs time_us) {
-  record_output(time_us);
-  startup_.first_sky_view_us.reset();
+  detect_silence(last_report_us_, time_us);
+  startup_.first_sentence_us.reset();
 }
 
-void ColdStartBound::record_sky_view(HostTimeUs time_us) {
-  record_output(time_us);
-  const HostTimeUs first_us = startup_.first_sky_view_us.value_or(time_us);
-  startup_.first_sky_view_us = first_us;
+void ColdStartBound::record_sentence(HostTimeUs time_us) {
+  detect_silence(last_sentence_us_, time_us);
+  const HostTimeUs first_us = startup_.first_sentence_us.value_or(time_us);
+  startup_.first_sentence_us = first_us;
   startup_.is_cold = startup_.is_cold || time_us - first_us >= min_search_duration_us;
 }
 
@@ -49,11 +49,11 @@ double ColdStartBound::get_accuracy_m(HostTimeUs time_us) const {
   return first_fix_us_ && time_us - *first_fix_us_ < duration_us ? accuracy_m : 0;
 }
 
-void ColdStartBound::record_output(HostTimeUs time_us) {
-  if (time_us - last_output_us_.value_or(time_us) >= min_restart_silence_us) {
+void ColdStartBound::detect_silence(std::optional<HostTimeUs>& last_time_us, HostTimeUs time_us) {
+  if (time_us - last_time_us.value_or(time_us) >= min_restart_silence_us) {
     record_possible_restart();
   }
-  last_output_us_ = time_us;
+  last_time_us = time_us;
 }
 
 }  // namespace ridgeline

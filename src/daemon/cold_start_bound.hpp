@@ -16,7 +16,9 @@ class ColdStartBound {
   void record_possible_restart();
   /// Call for each report of the receiver, before `record_missing_fix` or `record_fix`.
   void record_report(HostTimeUs time_us);
-  void record_sky_view(HostTimeUs time_us);
+  /// Call for each sentence or packet of any device. gpsd makes no report of a search with only
+  /// GSV, and no sky view of a GSV without satellites.
+  void record_sentence(HostTimeUs time_us);
   void record_missing_fix();
   void record_fix(HostTimeUs time_us);
   /// Returns the least error bound for a fix at `time_us`, or 0.
@@ -26,17 +28,19 @@ class ColdStartBound {
   /// The receiver's output from a possible restart until its next fix.
   struct Startup {
     std::int64_t missing_fix_count = 0;
-    /// That of the first sky view since the last report.
-    std::optional<HostTimeUs> first_sky_view_us;
+    /// That of the first sentence since the last report.
+    std::optional<HostTimeUs> first_sentence_us;
     bool is_cold = false;
   };
 
-  void record_output(HostTimeUs time_us);
+  /// Sets `last_time_us` to `time_us`, and records a long interval as a possible restart.
+  void detect_silence(std::optional<HostTimeUs>& last_time_us, HostTimeUs time_us);
 
   /// Applies while `is_starting_`.
   Startup startup_;
   bool is_starting_ = true;
-  std::optional<HostTimeUs> last_output_us_;
+  std::optional<HostTimeUs> last_report_us_;
+  std::optional<HostTimeUs> last_sentence_us_;
   /// The first fix of the last cold start.
   std::optional<HostTimeUs> first_fix_us_;
 };

@@ -167,6 +167,7 @@ void GpsdClient::read_reports(gps_data_t& session, const std::stop_token& stop_t
       invalid_fixes_.add_sentence(line);
       nmea_solutions_.add_sentence(line);
       datum_.add_sentence(line);
+      cold_start_.record_sentence(get_host_time_us());
       ubx_solutions_.add_packet(line);
       continue;
     }
@@ -185,8 +186,6 @@ void GpsdClient::read_reports(gps_data_t& session, const std::stop_token& stop_t
       report_time_us = get_host_time_us();
       cold_start_.record_report(report_time_us);
       handle_report(session, idle_time_us);
-    } else if ((session.set & SATELLITE_SET) != 0) {
-      cold_start_.record_sky_view(get_host_time_us());
     }
   }
 }

@@ -55,22 +55,34 @@ TEST(ColdStartBoundTest, AReconnectEndsNeitherTheSearchNorTheMinute) {
   EXPECT_EQ(bound.get_accuracy_m(60 * second_us), 0);
 }
 
-TEST(ColdStartBoundTest, SkyViewsWithoutReportsAreASearch) {
+TEST(ColdStartBoundTest, SentencesWithoutReportsAreASearch) {
   for (const int duration_s : {2, 5}) {
     ColdStartBound bound;
     for (int index = 0; index <= 10; ++index) {
-      bound.record_sky_view(duration_s * second_us * index / 10);
+      bound.record_sentence(duration_s * second_us * index / 10);
     }
     EXPECT_EQ(record_search(bound, duration_s, 0) > 517, duration_s == 5);
+  }
+}
+
+TEST(ColdStartBoundTest, SentencesWithoutReportsAreAColdStartOnlyAfterASilence) {
+  for (const int resume_s : {1, 4}) {
+    ColdStartBound bound;
+    bound.record_sentence(0);
+    EXPECT_EQ(record_search(bound, 0, 0), 0);
+    for (int time_s = resume_s; time_s <= 30; ++time_s) {
+      bound.record_sentence(time_s * second_us);
+    }
+    EXPECT_EQ(record_search(bound, 30, 0) > 517, resume_s == 4);
   }
 }
 
 TEST(ColdStartBoundTest, AReceiverWithALongCycleDoesNotStartCold) {
   ColdStartBound bound;
   for (int time_s = 0; time_s < 100; time_s += 10) {
-    bound.record_sky_view(time_s * second_us);
+    bound.record_sentence(time_s * second_us);
     EXPECT_EQ(record_search(bound, time_s, 0), 0);
-    bound.record_sky_view(time_s * second_us);
+    bound.record_sentence(time_s * second_us);
   }
 }
 

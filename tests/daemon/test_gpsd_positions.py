@@ -119,11 +119,10 @@ def test_cold_start_after_a_restart_of_the_receiver_is_covered(incident, gpsd, h
     assert wait_for_own_entry(radio, gpsd.send_fix)["radius_m"] > 517
 
 
-def test_cold_start_with_only_sky_views_is_covered(incident, gpsd):
+def test_cold_start_with_only_gsv_sentences_is_covered(incident, gpsd):
     radio = start_radio(incident, gpsd)
-    for _ in range(8):
-        gpsd.send_object({"class": "SKY", "device": "mock",
-                          "satellites": [{"PRN": 1, "used": False}] * 4})
+    for _ in range(10):
+        send_sentence(gpsd, "GPGSV,1,1,00")
         time.sleep(1)
     assert wait_for_own_entry(radio, gpsd.send_fix)["radius_m"] > 517
 
