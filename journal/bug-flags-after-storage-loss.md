@@ -40,3 +40,10 @@ format: a lineage in every raise, and a list of all ancestors in every clear, wo
 the second has no bound, while a flag frame has 32 bytes and no spare field. Neither was built.
 
 For K1, acknowledging only on an echo would remove the word but not the loss, and the contract lets a sync acknowledge.
+
+## Seeds of the fault search
+
+| seed | trace |
+|---|---|
+| 30006131, 30000128 | K1: every copy of the last raise is destroyed. An earlier raise of that subject reappears for a moment, so the scorer expects the flag again |
+| 30005125 | Row 4: a radio that crashed before its first fix returns with the raise. The subject supersedes it within seconds |

@@ -23,17 +23,8 @@ The second column lacks other changes to the mesh too. 81be83c had 10 to 147 vio
 
 **Failed attempts.** Letting any overheard bitmap suppress the own one left 2,001 flags late (`IncompleteBitmapDoesNotSuppressThatOfTheHolder`). Low power alone left 7,000 to 600,000 violations. Not relaying the versions of any notice made 10 of 308 clears late (seed 12).
 
-**A regression, found by a model as tester.** A bitmap states only the least version. If the subject had lost its storage and died, and the full notice's
-holder left, an older clear removed the flag. Up to 100 notices now travel in full again (`EachOf100RaisesArrivesWithItsLineage`, which failed before).
-Above that the fault remains (`ExpectedFailureBitmapTest`), because full notices made thousands of flags late.
+**Regressions.** The bitmaps [lost raises](bug-bitmap-raise-lost-to-older-clear.md), and were removed. Real low power made mass clears and dozens of
+raises without GNSS time [late](bug-flag-repair-was-slow.md). For the clears, near repairs at full power exceeded the energy share and brought back 5,000
+to 8,600 `rebuild` violations. Three attempts left 8 to 200 entries late, no bitmaps 3 to 78, and a third of the spacing at full power 1 to 80.
 
-**A regression that is open.** Over 350 clears at once now leave 16 to 175 entries late, against 0 to 2 on 013f003 (seeds 32000025 and 32000362, three channel
-seeds each; `HundredsOfClearsReachAllMapsWithin120Seconds`). Near repairs at full power remove nearly all of them, but exceed the energy share and bring back 5,000
-to 8,600 `rebuild` violations. Three attempts left 8 to 200, no bitmaps 3 to 78, and a third of the spacing at full power 1 to 80.
-
-**Tests.** `SoleHolderPassesOnAllFirstRaisesWithin60Seconds`, `BitmapChangesNoHeldNoticeAndTheNewerOnesPrevail`.
-
-**Open.** A model, as tester, raised 40 flags among 60 real radios, half of them without GNSS time. All maps had them after 122 and 142 s, against 40 s
-before bitmaps were limited to over 100 notices. That limit prevents a lost raise, so it stays. In the simulator, the slowest flag of each of
-20 seeds takes 90 to 192 s, against 40 to 83 s on 013f003 (`FortyRaisesCrossCrewsWithoutGnss*`). Replying to near radios at full power gave 60 to 154 s.
-Omitting the longer spacing after a near sender gave 71 to 116 s, but has not been judged among 400 radios, which that spacing protects.
+**Test.** `SoleHolderPassesOnAllFirstRaisesWithin60Seconds`.

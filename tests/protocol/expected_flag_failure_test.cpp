@@ -72,6 +72,31 @@ TEST_F(ExpectedFailureFlagTest, ClearEchoedWithoutNoticesAndTimeSurvivesARestart
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
 }
 
+TEST_F(ExpectedFailureFlagTest, RaiseKnownOnlyFromATrackReplacesAnOlderClear) {
+  core::FlagFrameCodec codec(subject_radio.provisioning);
+  mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
+    return receiver != observer ||
+           (!codec.open_message(frame.payload) && !codec.open_table_message(frame.payload));
+  };
+  mesh.run_until(0);
+  mesh.get_radio(observer).is_isolated = true;
+  mesh.set_emergency(subject, true);
+  run_for(60);
+  mesh.get_radio(observer).is_isolated = false;
+  while (!get_subject_entry().has_emergency) {
+    ASSERT_LT(mesh.get_time_s(), 180);
+    run_for(0.1);
+  }
+  mesh.get_radio(observer).is_isolated = true;
+  run_for(5);
+  const core::Notice clear{1, false, 1, 0x8'0101, 8};
+  mesh.deliver_frame(observer, mesh.get_time_us(),
+                     codec.seal_message({core::FlagMessageKind::echo, subject, clear}, 1));
+  run_for(5);
+  const bool has_emergency = get_subject_entry().has_emergency;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_emergency), "has_emergency");
+}
+
 /// The subject has lost its storage twice, and a radio still holds the first merge.
 TEST(ExpectedFailureLineageTest, RaiseSurvivesAnOlderMergedRaiseAndThenItsClear) {
   const core::Notice merged =
@@ -117,29 +142,6 @@ TEST_F(ExpectedFailureFlagTest, IsolatedRadioWithOldStorageShowsNoClearedFlag) {
   run_for(10);
   const bool has_emergency = mesh.get_entry(subject, subject).has_emergency;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_emergency), "has_emergency");
-}
-
-TEST(ExpectedFailureMassFlagTest, SoleHolderPassesOn600RepeatedRaisesWithin120Seconds) {
-  const Provisioning provisioning = make_provisioning(602);
-  TestMesh mesh(provisioning);
-  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
-    mesh.get_radio(radio).filter_sample = [](const GnssSample&) { return std::nullopt; };
-  }
-  mesh.run_until(0);
-  core::FlagFrameCodec codec(provisioning);
-  for (RadioId radio = 2; radio < mesh.get_radio_count(); ++radio) {
-    mesh.crash_radio(radio);
-    const core::FlagMessage message{
-        core::FlagMessageKind::echo, radio, {30'000, true, 0, 0x1'2302, 9}};
-    mesh.deliver_frame(0, 0, codec.seal_message(message, radio));
-  }
-  mesh.run_until(120);
-  const auto count_flags = [&](RadioId radio) {
-    return std::ranges::count(mesh.get_view(radio), true, &MapEntry::has_emergency);
-  };
-  ASSERT_EQ(count_flags(0), 600);
-  ASSERT_GT(count_flags(1), 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_flags(1), 600), "count_flags");
 }
 
 }  // namespace

@@ -1,5 +1,4 @@
 // The codec of table frames, and the bounds on their traffic and energy.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -44,10 +43,7 @@ TableMessage draw_table_message(std::mt19937_64& random, std::uint32_t radio_cou
     }
     message.notices.append({static_cast<RadioId>(random() % radio_count), notice});
   }
-  for (std::size_t count = random() % 40; count > 0; --count) {
-    message.first_raise_bitmap.append(static_cast<std::uint8_t>(random()));
-    message.bitmap_start = static_cast<RadioId>(random() % radio_count);
-  }
+  message.has_slots = random() % 2 == 0;
   return message;
 }
 
@@ -252,33 +248,35 @@ TEST(TableCrowdTest, RepairsForANeighborThatKeepsLosingItsStorageUseAQuarterOfTh
   }
 }
 
-TEST(TableCrowdTest, SoleHolderPassesOnAllFirstRaisesWithin60Seconds) {
-  for (const auto& [radio_count, payload_bytes] : {std::pair(602, 255), {2000, 255}, {120, 32}}) {
-    Provisioning provisioning = make_provisioning(radio_count);
-    provisioning.radio.max_payload_bytes = payload_bytes;
-    TestMesh mesh(provisioning);
-    start_without_gnss(mesh);
-    make_sole_holder(mesh, 2, {30'000, true, 0, 0x10101, 9, false, true});
-    mesh.run_until(60);
-    EXPECT_EQ(std::ranges::count(mesh.get_view(1), true, &MapEntry::has_emergency),
-              radio_count - 2);
-  }
-}
-
-TEST(TableCrowdTest, IncompleteBitmapDoesNotSuppressThatOfTheHolder) {
-  TestMesh mesh(make_provisioning(200));
+/// Returns the number of flags that the only neighbor of their sole holder has after `duration_s`.
+std::ptrdiff_t count_passed_flags(RadioId radio_count, std::uint32_t payload_bytes,
+                                  const core::Notice& notice, double duration_s) {
+  Provisioning provisioning = make_provisioning(radio_count);
+  provisioning.radio.max_payload_bytes = payload_bytes;
+  TestMesh mesh(provisioning);
   start_without_gnss(mesh);
-  make_sole_holder(mesh, 1, {500, true, 0, 0, 0, false, true});
-  FlagFrameCodec codec(make_provisioning(200));
-  TableMessage incomplete;
-  incomplete.first_raise_bitmap.resize(25);
-  mesh.deliver_frame(0, 0, seal_table_frame(codec, incomplete), -100);
-  mesh.run_until(10);
-  const AirFrame first_frame = find_table_frames(mesh, 0).at(0);
-  EXPECT_EQ(codec.open_table_message(first_frame.payload).value().first_raise_bitmap.size(), 25U);
+  make_sole_holder(mesh, 2, notice);
+  mesh.run_until(duration_s);
+  return std::ranges::count(mesh.get_view(1), true, &MapEntry::has_emergency);
 }
 
-TEST(TableCrowdTest, BitmapChangesNoHeldNoticeAndTheNewerOnesPrevail) {
+TEST(TableCrowdTest, SoleHolderPassesOnAllFirstRaisesWithin60Seconds) {
+  const core::Notice notice{30'000, true, 0, 0x10101, 9, false, true};
+  EXPECT_EQ(count_passed_flags(602, 255, notice, 60), 600);
+  EXPECT_EQ(count_passed_flags(120, 32, notice, 60), 118);
+  EXPECT_EQ(count_passed_flags(2000, 255, {30'000, true, 0, 0, 0, false, true}, 60), 1998);
+}
+
+/// The random bits of these lineages alone take 8,000 bytes, over half of a minute's airtime.
+TEST(TableCrowdTest, SoleHolderPassesOn2000RaisesWithLineagesWithin120Seconds) {
+  EXPECT_EQ(count_passed_flags(2000, 255, {30'000, true, 0, 0x10101, 9, false, true}, 120), 1998);
+}
+
+TEST(TableCrowdTest, SoleHolderPassesOn600RepeatedRaisesWithin120Seconds) {
+  EXPECT_EQ(count_passed_flags(602, 255, {30'000, true, 0, 0x1'2302, 9}, 120), 600);
+}
+
+TEST(TableCrowdTest, NewerOfEachOf120PairsOfNoticesPrevails) {
   TestMesh mesh(make_provisioning(122));
   start_without_gnss(mesh);
   make_sole_holder(mesh, 2, {500, true, 0, 0, 0, false, true});
@@ -314,14 +312,10 @@ bool check_raise_after_older_clear(RadioId flag_count) {
   return mesh.get_entry(1, subject).has_emergency;
 }
 
-TEST(TableCrowdTest, EachOf100RaisesArrivesWithItsLineage) {
-  EXPECT_TRUE(check_raise_after_older_clear(8));
-  EXPECT_TRUE(check_raise_after_older_clear(100));
-}
-
-TEST(ExpectedFailureBitmapTest, EachOf300RaisesArrivesWithItsLineage) {
-  const bool has_emergency = check_raise_after_older_clear(300);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_emergency), "has_emergency");
+TEST(TableCrowdTest, EachOf300RaisesArrivesWithItsLineage) {
+  for (const RadioId flag_count : {8, 100, 300}) {
+    EXPECT_TRUE(check_raise_after_older_clear(flag_count)) << "flag_count=" << flag_count;
+  }
 }
 
 TEST(TableCrowdTest, LongestNoticeIsPassedOnWithTheLeastPayload) {

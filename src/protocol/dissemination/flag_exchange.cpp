@@ -142,13 +142,9 @@ void FlagExchange::receive_other_message(LocalTimeUs now_us, const FlagMessage& 
   const Notice previous = held.notice;
   const bool has_changed = table_.merge_notice(message.subject, message.notice);
   if ((has_changed || message.kind != FlagMessageKind::announcement) &&
-      table_.is_urgent_difference(previous, message.notice)) {
-    const bool has_slots = link_.has_slots(now_us);
-    // Many handovers at the first fix would displace the reports.
-    if (has_slots || !table_.is_in_bitmap(held.notice)) {
-      held.handover_count = max_handover_count;
-    }
-    if (!has_slots) {
+      previous != message.notice) {
+    held.handover_count = max_handover_count;
+    if (!link_.has_slots(now_us)) {
       reconciler_.forward_notice(now_us, message.subject);
     }
   }

@@ -27,7 +27,7 @@ void NoticeQueue::merge_notice(const NoticeEntry& entry, bool is_from_relay) {
   if (is_from_relay && table_.is_notice_deferrable(entry.subject)) {
     state.queued_count = 0;
   }
-  if (table_.is_urgent_difference(state.notice, entry.notice)) {
+  if (state.notice != entry.notice) {
     state.handover_count = std::max<int>(state.handover_count, is_from_relay ? 1 : 0);
   } else if (is_from_relay) {
     state.handover_count = 0;

@@ -33,13 +33,17 @@ constexpr LocalTimeUs version_settling_us = 20 * microseconds_per_second;
 constexpr LocalTimeUs version_interval_us = 60 * microseconds_per_second;
 constexpr int max_version_repair_count = 16;
 /// Among many notices, any mismatch starts a comparison with the near radios this often.
-constexpr LocalTimeUs near_comparison_interval_us = 8 * microseconds_per_second;
+constexpr LocalTimeUs near_comparison_interval_us = 20 * microseconds_per_second;
 
 /// A repair frame postpones the others at its power by this many times its airtime. Slotted frames
-/// destroy most distant ones, so radios with slots rely on the spacing after a near sender.
+/// destroy most distant ones, so radios with slots rely on the spacing after a near sender, unless
+/// a neighbor without slots needs the repair.
 constexpr int low_power_spacing = 50;
 constexpr int full_power_spacing = 30;
 constexpr int near_sender_spacing = 300;
+/// A radio without slots continues a repair at low power after this many airtimes of the longest
+/// frame, which keeps it within the default airtime budget.
+constexpr int backlog_spacing = 14;
 /// Listeners with a near peer leave most repairs at full power to the relays.
 constexpr int listener_spacing_factor = 2;
 constexpr int listener_delay_factor = 4;
@@ -47,10 +51,6 @@ constexpr LocalTimeUs near_peer_timeout_us = 60 * microseconds_per_second;
 /// Longer frames collide too often with those of radios that cannot hear the sender.
 constexpr std::size_t max_table_frame_bytes = 160;
 constexpr std::size_t buckets_per_byte = 4;
-constexpr std::size_t bits_per_byte = 8;
-/// The bytes of a frame with a bitmap, without that, and the typical size of a notice.
-constexpr std::size_t bitmap_overhead_bytes = 24;
-constexpr std::size_t notice_bytes = 4;
 constexpr std::uint8_t full_bucket_mask = bucket_hash_count - 1;
 /// The low power is at least this far below full power, and reaches a near radio with a margin.
 constexpr double near_reduction_db = 20;
@@ -70,10 +70,12 @@ double get_allowed_power_mw(const Context& context) {
                   spare_power_share * get_spare_power_mw(context.provisioning, context.settings));
 }
 
-LocalTimeUs get_max_repair_debt_us(const Context& context) {
+/// Repairs at full power leave a tenth of the burst to the far cheaper ones at low power.
+LocalTimeUs get_max_repair_debt_us(const Context& context, bool is_low_power) {
   const double energy_nj = min_repair_burst_us * get_transmit_power_mw(context.provisioning, 0);
-  return std::max(max_energy_debt_us,
-                  static_cast<LocalTimeUs>(energy_nj / get_allowed_power_mw(context)));
+  const LocalTimeUs debt_us = std::max(
+      max_energy_debt_us, static_cast<LocalTimeUs>(energy_nj / get_allowed_power_mw(context)));
+  return is_low_power ? debt_us : debt_us - debt_us / 10;
 }
 
 std::uint16_t salt_hash(std::uint64_t hash, std::uint64_t nonce) {
@@ -88,15 +90,15 @@ std::uint8_t get_bucket_mask(const TableMessage& message, RadioId subject, Radio
                                                                   : full_bucket_mask;
 }
 
-/// Calls `visit` with each subject that the bitmap of `message` covers, and its bit.
-template <typename Visit>
-void visit_bitmap(const TableMessage& message, RadioId radio_count, Visit visit) {
-  const std::size_t bit_count = std::min<std::size_t>(
-      bits_per_byte * message.first_raise_bitmap.size(), radio_count - message.bitmap_start);
-  for (std::size_t bit = 0; bit < bit_count; ++bit) {
-    visit(static_cast<RadioId>(message.bitmap_start + bit),
-          (message.first_raise_bitmap[bit / bits_per_byte] >> (bit % bits_per_byte) & 1U) != 0);
+/// A hash misses one difference in `bucket_hash_count`. So if over two thirds of the hashes differ,
+/// probably all buckets do.
+bool do_all_buckets_differ(const TableMessage& first, const TableMessage& second) {
+  const std::size_t bucket_count = first.bucket_hashes.size();
+  std::size_t different_count = 0;
+  for (std::size_t bucket = 0; bucket < bucket_count; ++bucket) {
+    different_count += first.bucket_hashes[bucket] != second.bucket_hashes[bucket] ? 1 : 0;
   }
+  return 3 * different_count > 2 * bucket_count;
 }
 
 std::uint8_t find_near_power_index(const RadioParameters& radio) {
@@ -157,13 +159,16 @@ void NoticeReconciler::forward_notice(LocalTimeUs now_us, RadioId subject) {
 
 void NoticeReconciler::start_repair(LocalTimeUs now_us, int attempt_count, Repair& repair) const {
   repair.remaining_attempt_count = std::max(repair.remaining_attempt_count, attempt_count);
-  if (repair.due_us == no_timeout) {
+  if (repair.due_us == no_timeout || (!repair.is_notice_scheduled && repair.has_unsent_notice())) {
+    const LocalTimeUs previous_due_us = repair.due_us;
     schedule_repair(now_us, repair);
+    repair.due_us = std::min(repair.due_us, previous_due_us);
   }
 }
 
 void NoticeReconciler::schedule_repair(LocalTimeUs now_us, Repair& repair) const {
   const bool has_notice = repair.has_unsent_notice();
+  repair.is_notice_scheduled = has_notice;
   if (!has_notice && repair.remaining_attempt_count == 0) {
     repair.due_us = no_timeout;
     repair.mismatch.reset();
@@ -181,7 +186,8 @@ void NoticeReconciler::schedule_repair(LocalTimeUs now_us, Repair& repair) const
 void NoticeReconciler::postpone_repair(LocalTimeUs now_us, std::size_t payload_bytes, bool is_near,
                                        Repair& repair) const {
   int factor = &repair == &near_ ? low_power_spacing : full_power_spacing;
-  if (&repair == &far_ && is_near && link_.has_slots(now_us)) {
+  if (&repair == &far_ && is_near && link_.has_slots(now_us) &&
+      now_us > slotless_mismatch_expiry_us_) {
     factor = near_sender_spacing;
   }
   factor *= &repair == &far_ && !has_repair_priority_ ? listener_spacing_factor : 1;
@@ -224,28 +230,23 @@ void NoticeReconciler::fill_hashes(TableMessage& message) const {
 void NoticeReconciler::compare_buckets(const TableMessage& message, Repair& repair) const {
   const std::size_t bucket_count = message.bucket_hashes.size();
   const bool is_small = is_table_small();
-  visit_bitmap(message, table_.get_size(), [&](RadioId subject, bool is_set) {
-    const Notice& held = table_.get_notice(subject).notice;
-    if (is_set ? held.time_s > 0 && !held.is_raised : held.is_first_raise) {
-      repair.is_unsent[subject] = true;
-      // Else the incomplete bitmaps of others would keep suppressing this radio's.
-      repair.is_bitmap_due |= !is_set;
-    }
-  });
   if (bucket_count == 0 && !is_small) {
     return;
   }
   TableMessage own{.nonce = message.nonce, .is_flags_only = message.is_flags_only};
   own.bucket_hashes.resize(bucket_count);
   fill_hashes(own);
+  const bool is_each_unsent =
+      is_small || (get_bucket_mask(message, 0, table_.get_size()) == full_bucket_mask &&
+                   do_all_buckets_differ(own, message));
   int remaining_count = own.table_hash.flags == message.table_hash.flags ? max_version_repair_count
                                                                          : table_.get_size();
   for (int offset = 0; remaining_count > 0 && offset < table_.get_size(); ++offset) {
     const auto subject = static_cast<RadioId>((message.nonce / 2 + offset) % table_.get_size());
     if (table_.get_notice(subject).notice.time_s > 0 &&
-        (is_small || ((own.bucket_hashes[subject % bucket_count] ^
-                       message.bucket_hashes[subject % bucket_count]) &
-                      get_bucket_mask(message, subject, table_.get_size())) != 0)) {
+        (is_each_unsent || ((own.bucket_hashes[subject % bucket_count] ^
+                             message.bucket_hashes[subject % bucket_count]) &
+                            get_bucket_mask(message, subject, table_.get_size())) != 0)) {
       repair.is_unsent[subject] = true;
       --remaining_count;
     }
@@ -263,51 +264,6 @@ bool NoticeReconciler::merge_notice(const NoticeEntry& entry) {
   const bool has_changed = state.notice.is_raised != previous.notice.is_raised;
   state.queued_count = has_changed ? 1 : previous.queued_count;
   return has_changed;
-}
-
-bool NoticeReconciler::merge_bitmap(const TableMessage& message) {
-  bool has_news = false;
-  visit_bitmap(message, table_.get_size(), [&](RadioId subject, bool is_set) {
-    if (is_set && subject == context_.get_own_id() && own_.get_notice().time_s == 0) {
-      own_.receive_notice(first_raise_notice, false);
-    }
-    has_news = (is_set && table_.merge_first_raise(subject)) || has_news;
-  });
-  return has_news;
-}
-
-void NoticeReconciler::fill_bitmap(const Repair& repair, std::size_t max_bytes,
-                                   TableMessage& message) const {
-  const std::size_t radio_count = table_.get_size();
-  const std::size_t window_size =
-      bits_per_byte * std::min(max_bytes, decltype(message.first_raise_bitmap)::capacity);
-  const auto unsent = std::find(repair.is_unsent.begin(), repair.is_unsent.end(), true);
-  const bool is_comparison = unsent == repair.is_unsent.end();
-  const std::size_t covered_subject =
-      is_comparison ? message.nonce % radio_count : unsent - repair.is_unsent.begin();
-  const std::size_t start = covered_subject / window_size * window_size;
-  const std::size_t bit_count = std::min(window_size, radio_count - start);
-  decltype(message.first_raise_bitmap) bitmap{};
-  bitmap.resize((bit_count + bits_per_byte - 1) / bits_per_byte);
-  std::size_t raise_count = 0;
-  for (std::size_t bit = 0; bit < bit_count; ++bit) {
-    if (table_.is_in_bitmap(table_.get_notice(static_cast<RadioId>(start + bit)).notice)) {
-      bitmap[bit / bits_per_byte] |= 1U << (bit % bits_per_byte);
-      raise_count += is_comparison || repair.is_unsent[start + bit] ? 1 : 0;
-    }
-  }
-  if (raise_count * notice_bytes >= bitmap.size()) {
-    message.first_raise_bitmap = bitmap;
-    message.bitmap_start = static_cast<RadioId>(start);
-  }
-}
-
-void NoticeReconciler::dequeue_first_raises(const TableMessage& message, Repair& repair) const {
-  visit_bitmap(message, table_.get_size(), [&](RadioId subject, bool is_set) {
-    if (is_set && table_.is_in_bitmap(table_.get_notice(subject).notice)) {
-      repair.is_unsent[subject] = false;
-    }
-  });
 }
 
 bool NoticeReconciler::is_sender_near(float rssi_dbm) const {
@@ -337,13 +293,32 @@ void NoticeReconciler::record_mismatch(LocalTimeUs now_us, const TableMessage& m
   if (has_other_flags || !has_flag_mismatch(repair)) {
     repair.mismatch = {message.nonce, message.table_hash};
   }
-  const int version_attempt_count = is_table_small() || message.bucket_hashes.size() == 0 ? 1 : 0;
-  start_repair(now_us, has_other_flags ? max_attempt_count : version_attempt_count, repair);
   if (has_other_flags && near_.power_index > 0 && !is_table_small() &&
       now_us > near_.quiet_until_us + near_comparison_interval_us) {
     start_repair(now_us, 1, near_);
   }
+  // Comparisons in answer to one another would disturb the slots and the distant repairs.
+  const bool is_near_exchange =
+      message.power_index > 0 && !is_table_small() && link_.has_slots(now_us);
+  const int flag_attempt_count = is_near_exchange ? 0 : max_attempt_count;
+  const int version_attempt_count = is_table_small() || message.bucket_hashes.size() == 0 ? 1 : 0;
+  start_repair(now_us, has_other_flags ? flag_attempt_count : version_attempt_count, repair);
+  if (has_other_flags && !message.has_slots && &repair == &far_) {
+    slotless_mismatch_expiry_us_ = now_us + near_peer_timeout_us;
+  }
   has_heard_mismatch_ = true;
+}
+
+void NoticeReconciler::record_match(LocalTimeUs now_us, const TableMessage& message,
+                                    Repair& repair) const {
+  // A neighbor with the same table has made this attempt, but its summary is no comparison.
+  if (repair.remaining_attempt_count > 0 &&
+      (message.bucket_hashes.size() > 0 || !has_flag_mismatch(repair))) {
+    --repair.remaining_attempt_count;
+    if (!repair.has_unsent_notice()) {
+      schedule_repair(now_us, repair);
+    }
+  }
 }
 
 bool NoticeReconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
@@ -364,9 +339,9 @@ bool NoticeReconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& fr
                    get_airtime_us(context_.provisioning.radio, summary_bytes);
     summary_us_ = std::min(summary_us_, latest_summary_us_);
   }
-  const bool has_bitmap = message->first_raise_bitmap.size() > 0;
-  if (has_bitmap || message->notices.size() + message->bucket_hashes.size() > 0) {
-    overheard.is_bitmap_due = !has_bitmap;
+  // Comparisons from neighbors that cannot hear each other would postpone their answer for ever.
+  if (message->notices.size() > 0 ||
+      (message->bucket_hashes.size() > 0 && !overheard.has_unsent_notice())) {
     postpone_repair(now_us, frame.payload.size(), is_near, overheard);
   }
 
@@ -374,10 +349,6 @@ bool NoticeReconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& fr
   for (const NoticeEntry& entry : message->notices) {
     has_news = merge_notice(entry) || has_news;
   }
-  has_news = merge_bitmap(*message) || has_news;
-  dequeue_first_raises(*message, overheard);
-  near_.is_bitmap_due |= has_news;
-  far_.is_bitmap_due |= has_news;
   const bool is_mismatch = check_mismatch(now_us, *message);
   if (is_mismatch) {
     compare_buckets(*message, reply);
@@ -390,12 +361,8 @@ bool NoticeReconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& fr
   }
   if (is_mismatch) {
     record_mismatch(now_us, *message, reply);
-  } else if (overheard.remaining_attempt_count > 0) {
-    // A neighbor with the same table has made this attempt.
-    --overheard.remaining_attempt_count;
-    if (!overheard.has_unsent_notice()) {
-      schedule_repair(now_us, overheard);
-    }
+  } else {
+    record_match(now_us, *message, overheard);
   }
   if (has_news && may_be_bridge_) {
     start_repair(now_us, max_attempt_count, far_);
@@ -403,16 +370,11 @@ bool NoticeReconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& fr
   return true;
 }
 
-NoticeReconciler::SentFrame NoticeReconciler::build_frame(Repair* repair,
+NoticeReconciler::SentFrame NoticeReconciler::build_frame(LocalTimeUs now_us, Repair* repair,
                                                           std::span<std::uint8_t> buffer) {
   const bool is_repair = repair != nullptr;
   TableMessage message{context_.platform.get_random(), get_power_index(repair)};
-  if (is_repair && repair->is_bitmap_due &&
-      (has_flag_mismatch(*repair) || !has_mismatch(*repair))) {
-    fill_bitmap(*repair, buffer.size() - bitmap_overhead_bytes, message);
-    dequeue_first_raises(message, *repair);
-  }
-  const bool has_bitmap = message.first_raise_bitmap.size() > 0;
+  message.has_slots = link_.has_slots(now_us);
   for (int offset = 0; is_repair && offset < table_.get_size(); ++offset) {
     const auto subject = static_cast<RadioId>((repair->next_subject + offset) % table_.get_size());
     if (repair->is_unsent[subject]) {
@@ -421,8 +383,11 @@ NoticeReconciler::SentFrame NoticeReconciler::build_frame(Repair* repair,
   }
   fill_hashes(message);
   std::size_t size = codec_.seal_table_message(message, {});
+  // Hashes beside the notices save a round, which takes long at full power.
+  const bool adds_hashes = repair == &far_ && has_flag_mismatch(far_) &&
+                           size + 4 + table_.get_size() / (2 * buckets_per_byte) < buffer.size();
   if (is_repair && has_mismatch(*repair) &&
-      ((message.notices.size() == 0 && !has_bitmap) || is_table_small()) &&
+      (message.notices.size() == 0 || is_table_small() || adds_hashes) &&
       size + 2 < buffer.size()) {
     message.is_flags_only = has_flag_mismatch(*repair);
     message.bucket_hashes.resize(std::min<std::size_t>(
@@ -434,7 +399,7 @@ NoticeReconciler::SentFrame NoticeReconciler::build_frame(Repair* repair,
     size = codec_.seal_table_message(message, {});
   }
   while (size > buffer.size()) {
-    if (message.notices.size() == 1 && message.bucket_hashes.size() == 0 && !has_bitmap) {
+    if (message.notices.size() == 1 && message.bucket_hashes.size() == 0) {
       // The least payload holds a long notice only in a flag frame.
       const NoticeEntry& entry = *message.notices.begin();
       std::ranges::copy(
@@ -443,13 +408,12 @@ NoticeReconciler::SentFrame NoticeReconciler::build_frame(Repair* repair,
       return {0, flag_frame_bytes, 1, repair};
     }
     message.bucket_hashes = {};
-    message.notices.resize(std::min(
-        message.notices.size(),
-        std::max<std::size_t>(has_bitmap ? 0 : 1, message.notices.size() * buffer.size() / size)));
+    message.notices.resize(
+        std::min(message.notices.size(),
+                 std::max<std::size_t>(1, message.notices.size() * buffer.size() / size)));
     size = codec_.seal_table_message(message, {});
   }
-  return {0, codec_.seal_table_message(message, buffer), message.notices.size(), repair,
-          has_bitmap};
+  return {0, codec_.seal_table_message(message, buffer), message.notices.size(), repair};
 }
 
 void NoticeReconciler::handle_timeout(LocalTimeUs now_us) {
@@ -464,7 +428,7 @@ void NoticeReconciler::handle_timeout(LocalTimeUs now_us) {
     return;
   }
   const LocalTimeUs max_debt_us =
-      repair != nullptr ? get_max_repair_debt_us(context_) : max_energy_debt_us;
+      repair != nullptr ? get_max_repair_debt_us(context_, repair == &near_) : max_energy_debt_us;
   const LocalTimeUs wait_us = std::max(energy_repaid_us_ - max_debt_us - now_us,
                                        link_.draw_unslotted_wait_us(now_us, repair == nullptr));
   if (wait_us > 0) {
@@ -479,7 +443,7 @@ void NoticeReconciler::handle_timeout(LocalTimeUs now_us) {
     return;
   }
   std::array<std::uint8_t, max_table_frame_bytes> buffer{};
-  SentFrame sent = build_frame(repair, std::span(buffer).first(capacity));
+  SentFrame sent = build_frame(now_us, repair, std::span(buffer).first(capacity));
   const std::optional<UnslottedFrame> frame =
       link_.send_unslotted(now_us, std::span(buffer).first(sent.payload_bytes),
                            deferral_count_ < max_deferral_count, get_power_index(repair));
@@ -525,7 +489,6 @@ void NoticeReconciler::record_sent(const SentFrame& frame) {
     return;
   }
   Repair& repair = *frame.repair;
-  repair.is_bitmap_due = !frame.has_bitmap;
   std::size_t count = 0;
   for (int offset = 0; count < frame.notice_count && offset < table_.get_size(); ++offset) {
     count += repair.is_unsent[repair.next_subject] ? 1 : 0;
@@ -537,6 +500,12 @@ void NoticeReconciler::record_sent(const SentFrame& frame) {
   }
   postpone_repair(frame.start_us, frame.payload_bytes, true, repair);
   schedule_repair(frame.start_us, repair);
+  if (&repair == &near_ && repair.is_notice_scheduled && !link_.has_slots(frame.start_us)) {
+    const std::size_t max_bytes =
+        std::min<std::size_t>(provisioning.radio.max_payload_bytes, max_table_frame_bytes);
+    repair.due_us =
+        frame.start_us + backlog_spacing * get_airtime_us(provisioning.radio, max_bytes);
+  }
 }
 
 }  // namespace ridgeline::core

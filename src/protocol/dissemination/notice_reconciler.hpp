@@ -55,9 +55,8 @@ class NoticeReconciler {
     LocalTimeUs due_us = no_timeout;
     /// The end of the idle time that the last frames at this power require.
     LocalTimeUs quiet_until_us = 0;
-    /// False if the last repair frame had a bitmap. A bitmap replaces no clear, so frames with full
-    /// notices must alternate with it.
-    bool is_bitmap_due = true;
+    /// `due_us` is the earlier time of a frame with notices, not that of a comparison.
+    bool is_notice_scheduled = false;
     /// The nonce and `table_hash` of the last frame that differed from this radio's table.
     std::optional<std::pair<std::uint64_t, TableHash>> mismatch = std::nullopt;
   };
@@ -67,7 +66,6 @@ class NoticeReconciler {
     std::size_t notice_count = 0;
     /// Null for a summary.
     Repair* repair = nullptr;
-    bool has_bitmap = false;
   };
 
   /// `repair` is null for a summary, which has full power.
@@ -76,15 +74,10 @@ class NoticeReconciler {
   }
   /// Returns true if another radio's flag has changed.
   bool merge_notice(const NoticeEntry& entry);
-  /// Returns true if the bitmap of `message` has changed another radio's flag.
-  bool merge_bitmap(const TableMessage& message);
-  /// Adds a bitmap of at most `max_bytes`, unless the notices that it stands for are shorter.
-  void fill_bitmap(const Repair& repair, std::size_t max_bytes, TableMessage& message) const;
-  /// Removes the first raises that the bitmap of `message` states from the unsent notices.
-  void dequeue_first_raises(const TableMessage& message, Repair& repair) const;
   /// True if `message` differs from the table, and that is to be repaired now.
   bool check_mismatch(LocalTimeUs now_us, const TableMessage& message);
   void record_mismatch(LocalTimeUs now_us, const TableMessage& message, Repair& repair);
+  void record_match(LocalTimeUs now_us, const TableMessage& message, Repair& repair) const;
   /// True if the radio sends all its notices after any mismatch.
   [[nodiscard]] bool is_table_small() const { return !table_.has_many_notices(); }
   /// True if the low power reaches the sender of a frame at full power with `rssi_dbm`.
@@ -103,7 +96,7 @@ class NoticeReconciler {
   void schedule_repair(LocalTimeUs now_us, Repair& repair) const;
   void schedule_summary(LocalTimeUs now_us);
   /// Returns a frame without `start_us`.
-  SentFrame build_frame(Repair* repair, std::span<std::uint8_t> buffer);
+  SentFrame build_frame(LocalTimeUs now_us, Repair* repair, std::span<std::uint8_t> buffer);
   void record_sent(const SentFrame& frame);
 
   const Context& context_;
@@ -122,6 +115,8 @@ class NoticeReconciler {
   /// It may be a bridge, or has no near peer and so depends on frames at full power.
   bool has_repair_priority_ = true;
   LocalTimeUs near_peer_expiry_us_ = 0;
+  /// Until then, a distant neighbor that no relay serves is known to show other flags.
+  LocalTimeUs slotless_mismatch_expiry_us_ = 0;
   bool has_heard_mismatch_ = false;
   bool has_stored_notices_ = false;
 

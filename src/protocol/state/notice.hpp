@@ -92,7 +92,7 @@ struct Notice {
   }
 };
 
-/// The least version of a subject's first raise, which reports and table frames state with one bit.
+/// The least version of a subject's first raise, which its reports state with one bit.
 /// The full notice of that raise and those of all later requests are newer.
 inline constexpr Notice first_raise_notice{.time_s = 1, .is_raised = true, .is_first_raise = true};
 /// A clear by a subject that knows neither the time nor an earlier notice. Every raise is newer.

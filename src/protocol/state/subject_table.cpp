@@ -112,8 +112,6 @@ bool SubjectTable::merge_notice(RadioId subject, const Notice& notice) {
     }
     return false;
   }
-  state.is_version_update = state.notice.is_first_raise && joined.is_first_raise &&
-                            (state.queued_count == 0 || state.is_version_update);
   state.queued_count = joined.is_raised && state.notice.is_raised
                            ? std::max<std::uint8_t>(state.queued_count, 1)
                            : 2;
@@ -169,18 +167,11 @@ void SubjectTable::apply_logged_steps(RadioId subject) {
 void SubjectTable::set_track(RadioId subject, const Track& track) {
   subjects_[subject].track = track;
   mark_changed(subject);
-  if (track.attributes.has_emergency) {
-    merge_first_raise(subject);
+  if (track.attributes.has_emergency && notices_[subject].notice.time_s == 0 &&
+      subject != context_.get_own_id()) {
+    merge_notice(subject, first_raise_notice);
+    notices_[subject].queued_count = 0;
   }
-}
-
-bool SubjectTable::merge_first_raise(RadioId subject) {
-  if (notices_[subject].notice.time_s > 0 || subject == context_.get_own_id()) {
-    return false;
-  }
-  merge_notice(subject, first_raise_notice);
-  notices_[subject].queued_count = 0;
-  return true;
 }
 
 void SubjectTable::mark_changed(RadioId subject) {

@@ -76,9 +76,6 @@ struct Subject {
 inline constexpr std::uint8_t max_handover_count = 3;
 /// Among more notices, table frames repair versions slowly.
 inline constexpr int max_small_notice_count = 6;
-/// A raise from a bitmap loses to any clear until its full notice arrives, so bitmaps are used only
-/// among more notices than table frames can carry in time.
-inline constexpr int max_notice_count_without_bitmap = 100;
 
 struct NoticeState {
   Notice notice;
@@ -89,8 +86,6 @@ struct NoticeState {
   std::uint8_t handover_count = 0;
   /// See `StoredRecord::is_provisional`.
   bool is_provisional = false;
-  /// Its last change kept a first raise that this radio had already passed on.
-  bool is_version_update = false;
   /// The last cycle in which a sent or received frame carried it.
   Cycle frame_cycle = never;
 };
@@ -118,8 +113,6 @@ class SubjectTable {
   bool merge_renewal(RadioId subject, const Renewal& renewal);
   /// The only way to change a notice; see `join_notices`. Returns true if it has changed.
   bool merge_notice(RadioId subject, const Notice& notice);
-  /// Gives another radio `first_raise_notice` if it has no notice, and then returns true.
-  bool merge_first_raise(RadioId subject);
   /// Sets each missing `Notice::latest_time_s` to `now_s`, which must be verified.
   void bound_provisional_raises(IncidentTimeS now_s);
 
@@ -174,21 +167,12 @@ class SubjectTable {
 
   NoticeState& get_notice(RadioId subject) { return notices_[subject]; }
   [[nodiscard]] const NoticeState& get_notice(RadioId subject) const { return notices_[subject]; }
-  /// True if relays leave the notice to table frames: a version update among many notices, or a
-  /// raise that the subject's track states, and whose lineage makes it too long to flood as well.
+  /// True if relays leave the notice to table frames: a raise that the subject's track states, and
+  /// whose lineage makes it too long to flood as well.
   [[nodiscard]] bool is_notice_deferrable(RadioId subject) const {
-    const NoticeState& state = notices_[subject];
-    return (state.is_version_update && is_in_bitmap(state.notice)) ||
-           (state.notice.is_first_raise && state.notice.lineage != 0 &&
-            subjects_[subject].track.attributes.has_emergency);
-  }
-  /// True if `notice` is a first raise among so many notices that bitmaps deliver it.
-  [[nodiscard]] bool is_in_bitmap(const Notice& notice) const {
-    return notice.is_first_raise && notice_count_ > max_notice_count_without_bitmap;
-  }
-  /// True if a radio that holds only one of two notices of a subject is to be corrected at once.
-  [[nodiscard]] bool is_urgent_difference(const Notice& first, const Notice& second) const {
-    return first != second && !(is_in_bitmap(first) && is_in_bitmap(second));
+    const Notice& notice = notices_[subject].notice;
+    return notice.is_first_raise && notice.lineage != 0 &&
+           subjects_[subject].track.attributes.has_emergency;
   }
   [[nodiscard]] bool has_many_notices() const { return notice_count_ > max_small_notice_count; }
   [[nodiscard]] bool has_notices() const { return notice_count_ > 0; }

@@ -285,7 +285,7 @@ class DigestCodec {
 
   void code_notice_entry(NoticeEntry& entry) {
     const IncidentTimeS latest_s = schedule_.get_report_time_s(cycle_ + 1);
-    code_notice(coder_, latest_s, entry.notice,
+    code_notice(coder_, notice_model_, latest_s, entry.notice,
                 [&](IncidentTimeS& time_s) { code_time(notice_age_, latest_s, time_s); });
   }
 
@@ -340,6 +340,7 @@ class DigestCodec {
   NumberModel fix_age_ = NumberModel::centered_on(0);
   NumberModel renewal_age_ = NumberModel::centered_on(1);
   NumberModel claim_age_ = NumberModel::centered_on(1);
+  NoticeModel notice_model_;
   NumberModel notice_age_ = NumberModel::centered_on(3);
   NumberModel need_symbol_model_ = NumberModel::centered_on(2);
   BitModel is_off_schedule_{63, 1};

@@ -25,27 +25,29 @@ void code_table_message(Coder& coder, std::uint32_t radio_count, TableMessage& m
   code_index(coder, UINT16_MAX + 1, message.table_hash.flags);
   code_index(coder, UINT8_MAX + 1, message.table_hash.notices);
   coder.code_flag(2, message.is_flags_only);
+  coder.code_flag(2, message.has_slots);
   code_index(coder, max_power_level_count, message.power_index);
   code_list(coder, message.bucket_hashes,
             [&](std::uint8_t& hash) { code_index(coder, bucket_hash_count, hash); });
-  bool has_bitmap = message.first_raise_bitmap.size() > 0;
-  coder.code_flag(16, has_bitmap);
-  if (has_bitmap) {
-    code_index(coder, radio_count, message.bitmap_start);
-    code_list(coder, message.first_raise_bitmap,
-              [&](std::uint8_t& byte) { code_index(coder, UINT8_MAX + 1, byte); });
-  }
-  NumberModel gap_model = NumberModel::centered_on(4);
-  NumberModel time_model = NumberModel::centered_on(12);
+  NumberModel gap_model = NumberModel::centered_on(1);
+  BitModel has_time_model;
+  TimeSeriesModel time_model;
+  NoticeModel notice_model;
   std::uint32_t next_subject = 0;
   code_list(coder, message.notices, [&](NoticeEntry& entry) {
     std::uint32_t gap = (entry.subject + radio_count - next_subject) % radio_count;
     code_number(coder, gap_model, gap);
     entry.subject = static_cast<RadioId>((next_subject + gap) % radio_count);
     next_subject = entry.subject + 1U;
-    code_notice(coder, max_notice_time_s, entry.notice, [&](IncidentTimeS& time_s) {
-      code_number(coder, time_model, time_s);
-      time_s = require(coder, time_s > 0 && time_s <= max_notice_time_s) ? time_s : 0;
+    code_notice(coder, notice_model, max_notice_time_s, entry.notice, [&](IncidentTimeS& time_s) {
+      // A subject that knows no time issues the time 1, which would break the series.
+      bool has_time = time_s != 1;
+      coder.code_bit(has_time_model, has_time);
+      if (has_time) {
+        code_series_time(coder, time_model, max_notice_time_s, time_s);
+      } else {
+        time_s = 1;
+      }
     });
   });
 }

@@ -58,10 +58,9 @@ struct TableMessage {
   /// Entry `k` is below `bucket_hash_count`, and covers the subjects congruent to `k` modulo the
   /// size.
   InlineList<std::uint8_t, 255> bucket_hashes{};
-  InlineList<NoticeEntry, 47> notices{};
-  /// Bit `k` states `first_raise_notice` for subject `bitmap_start + k`.
-  InlineList<std::uint8_t, 128> first_raise_bitmap{};
-  RadioId bitmap_start = 0;
+  InlineList<NoticeEntry, 127> notices{};
+  /// If false, no relay delivers notices to the sender.
+  bool has_slots = false;
   friend bool operator==(const TableMessage&, const TableMessage&) = default;
 };
 
