@@ -9,6 +9,7 @@ Deployment HostOptions::make_deployment(const Scenario& loaded_scenario) const {
   Deployment deployment =
       ridgeline::make_deployment(loaded_scenario, scenario.get_overrides(), hosts, host_index);
   deployment.protocol_name = protocol_name;
+  deployment.transmit_lead_ms = medium.transmit_lead_ms;
   return deployment;
 }
 

@@ -70,8 +70,8 @@ std::vector<RadioId> Deployment::list_radios(HostIndex host, std::size_t radio_c
 }
 
 std::string Deployment::get_label(std::string_view purpose) const {
-  return fmt::format("ridgeline {} version {} {:016x} {:016x} {}", purpose, record_version, digest,
-                     data_digest, protocol_name);
+  return fmt::format("ridgeline {} version {} {:016x} {:016x} {} {}", purpose, record_version,
+                     digest, data_digest, protocol_name, transmit_lead_ms);
 }
 
 Deployment make_deployment(const Scenario& scenario, const std::vector<std::string>& overrides,

@@ -26,13 +26,15 @@ struct Deployment {
   /// Equal on hosts that have the same tracks and elevation grid.
   std::uint64_t data_digest = 0;
   std::string protocol_name{};
+  double transmit_lead_ms = 0;
 
   [[nodiscard]] HostIndex get_host_count() const {
     return hosts.empty() ? 1 : static_cast<HostIndex>(hosts.size());
   }
   [[nodiscard]] HostIndex get_host_of(RadioId radio) const { return radio % get_host_count(); }
   [[nodiscard]] std::vector<RadioId> list_radios(HostIndex host, std::size_t radio_count) const;
-  /// Returns a key derivation label that differs between scenarios, protocols and record versions.
+  /// Returns a key derivation label that differs between scenarios, protocols, transmit leads and
+  /// record versions.
   [[nodiscard]] std::string get_label(std::string_view purpose) const;
 };
 

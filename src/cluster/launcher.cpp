@@ -19,6 +19,7 @@
 #include "cluster/record_replicator.hpp"
 #include "cluster/run_history.hpp"
 #include "cluster/view_poller.hpp"
+#include "link/datagram.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/scenario_copy.hpp"
 #include "scenario/text_file.hpp"
@@ -87,6 +88,21 @@ EarlierRun find_earlier_run(const Deployment& deployment, const fs::path& work_d
   return {history.incident_start_unix_s,
           host.seconds.empty() ? std::nullopt : std::optional(host.seconds.rbegin()->first),
           host.checkpoints, history.fault_selections};
+}
+
+/// Stores a fingerprint of `key` for a new run. Throws `InputError` if `earlier_run` has another,
+/// because each radio would refuse its state and count as failed.
+void bind_run_to_key(const IncidentKey& key, const EarlierRun& earlier_run,
+                     const fs::path& work_directory) {
+  const fs::path path = get_record_directory(work_directory) / "key.fingerprint";
+  const std::string fingerprint =
+      fmt::format("{:02x}\n", fmt::join(derive_key(key, "ridgeline run fingerprint"), ""));
+  if (!earlier_run.incident_start_unix_s || !fs::exists(path)) {
+    write_text_file(path, [&](std::ostream& stream) { stream << fingerprint; });
+  } else if (read_binary_file(path, /*max_size_mib=*/1) != fingerprint) {
+    throw InputError(fmt::format("{} holds a run with another key: repeat its --key-file",
+                                 work_directory.string()));
+  }
 }
 
 /// Carries out the medium's records, and stores them with the views that the radios serve.
@@ -364,6 +380,7 @@ bool run_host(const Scenario& scenario, const Deployment& deployment,
   fs::create_directories(settings.work_directory / "logs");
   const FileDescriptor lock = lock_directory(settings.work_directory);
   EarlierRun earlier_run = find_earlier_run(deployment, settings.work_directory);
+  bind_run_to_key(deployment.key, earlier_run, settings.work_directory);
   write_scenario_copy(scenario, get_scenario_copy_path(settings.work_directory));
   const std::string file_name = make_record_file_name(deployment.host_index);
   DurableFile record_file(record_directory / file_name);

@@ -301,7 +301,7 @@ class MediumService final : public MediumIo {
     }
     return fmt::format(
         "no common timebase after {} s. Hosts that did not answer: [{}]. {} datagrams were refused "
-        "because of another key, release, scenario, protocol or host count",
+        "because of another key, release, scenario, protocol, transmit lead or host count",
         settings_.join_timeout_s, fmt::join(silent_hosts, ", "),
         counters_.get_drop_count(TransportDrop::foreign_datagram));
   }

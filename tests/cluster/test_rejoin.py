@@ -83,6 +83,27 @@ def test_rejoin_keeps_the_radio_that_a_busiest_fault_selected(incident):
     assert incident.read_report()["violations"]["authenticity"] == 0
 
 
+def test_rejoin_with_another_key_is_refused_and_leaves_the_run_intact(incident):
+    arguments = "--work-directory=run", "--key-file=incident.key"
+    command = incident.start_command(*arguments)
+    read_map_address(command)
+    kill_command(command)
+    wait_until(lambda: not incident.find_processes())
+    exit_status, output = incident.run_command(arguments[0])
+    assert exit_status == 2 and "holds a run with another key" in output
+    read_map_address(incident.start_command(*arguments))
+
+
+def test_hosts_with_different_transmit_leads_do_not_start(incident):
+    ports = find_free_ports(2)
+    hosts = ",".join(f"127.0.0.1:{port}" for port in ports)
+    incident.start_host(ports, 0)
+    exit_status, output = incident.run_command(
+        f"--hosts={hosts}", "--host-index=1", "--key-file=incident.key", "--transmit-lead-ms=30",
+        "--join-timeout-s=10")
+    assert exit_status == 2 and "did not answer" in output
+
+
 def test_medium_waits_for_its_peers_although_the_run_has_ended_by_its_wall_clock(incident):
     hosts = ",".join(f"127.0.0.1:{port}" for port in find_free_ports(2))
     exit_status, output = finish_command(incident.start_command(
