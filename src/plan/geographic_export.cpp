@@ -2,8 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <span>
+#include <vector>
 
 #include "xml/xml.hpp"
 
@@ -21,6 +24,27 @@ Json make_feature(const char* geometry_type, const Json& coordinates, const Json
   return {{"type", "Feature"},
           {"geometry", {{"type", geometry_type}, {"coordinates", coordinates}}},
           {"properties", properties}};
+}
+
+/// Returns one ring, or two if the rectangle with these `corners` crosses 180 degrees.
+std::vector<Json> cut_at_antimeridian(std::span<const GeodeticPosition> corners) {
+  std::vector<Json> rings;
+  const double start_deg = corners.front().longitude_deg;
+  for (const double shift_deg : {0, -360, 360}) {
+    Json ring = Json::array();
+    bool is_visible = false;
+    for (const GeodeticPosition corner : corners) {
+      const double longitude_deg =
+          start_deg + std::remainder(corner.longitude_deg - start_deg, 360) + shift_deg;
+      is_visible |= std::abs(longitude_deg) < 180;
+      ring.push_back(
+          convert_position({corner.latitude_deg, std::clamp(longitude_deg, -180.0, 180.0)}));
+    }
+    if (is_visible) {
+      rings.push_back(std::move(ring));
+    }
+  }
+  return rings;
 }
 
 std::string format_collection(const Json& features) {
@@ -69,12 +93,14 @@ std::string format_dead_zones_geojson(const Plan& plan) {
   const LocalProjection projection(plan.scenario.origin);
   Json features = Json::array();
   for (const auto& [low, high] : plan.list_rectangles(Coverage::dead_zone)) {
-    Json ring = Json::array();
+    std::vector<GeodeticPosition> corners;
     for (const Vector2 corner_m :
          {low, Vector2{high.east, low.north}, high, Vector2{low.east, high.north}, low}) {
-      ring.push_back(convert_position(projection.to_geodetic(corner_m)));
+      corners.push_back(projection.to_geodetic(corner_m));
     }
-    features.push_back(make_feature("Polygon", Json::array({ring}), {{"name", "Dead zone"}}));
+    for (const Json& ring : cut_at_antimeridian(corners)) {
+      features.push_back(make_feature("Polygon", Json::array({ring}), {{"name", "Dead zone"}}));
+    }
   }
   return format_collection(features);
 }

@@ -143,6 +143,14 @@ TEST(ImportTimes, RefusesATimestampWithoutSeconds) {
   }
 }
 
+TEST(ImportTimes, KeepsThePointOfALeapSecond) {
+  const std::string points =
+      format_point({0, 0}, "2016-12-31T23:59:59Z") + format_point({1, 0}, "2016-12-31T23:59:60Z") +
+      format_point({2, 0}, "2017-01-01T00:00:00Z") + format_point({3, 0}, "2017-01-01T00:00:01Z");
+  EXPECT_THAT(import_points(points).summary, HasSubstr("4 points over 2 s"));
+  EXPECT_FALSE(parse_timestamp("2016-12-31T23:59:61Z"));
+}
+
 TEST(ImportFile, KeepsTheCompletePointsAtEveryTruncationOffset) {
   const std::string two_points = "<gpx><trk><trkseg>" + format_point(0, 0) + format_point(10, 10);
   const std::string three_points = two_points + format_point(20, 30);

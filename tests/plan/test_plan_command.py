@@ -61,6 +61,14 @@ def test_missed_target_has_status_1_and_maps_the_dead_zone(run_plan, tmp_path):
     assert max(longitudes) == pytest.approx(-120.9878, abs=0.0001)
 
 
+def test_dead_zones_are_cut_at_the_antimeridian(run_plan, tmp_path):
+    run_plan("--max-repeaters=0", "--seed-count=0", "--set=origin.longitude_deg=179.999")
+    zones = json.loads((tmp_path / "plan/dead-zones.geojson").read_text())["features"]
+    rings = [[point[0] for point in zone["geometry"]["coordinates"][0]] for zone in zones]
+    assert all(0 < max(ring) - min(ring) < 0.1 for ring in rings)
+    assert (min(map(min, rings)), max(map(max, rings))) == (-180, 180)
+
+
 @pytest.mark.parametrize("argument, message", [
     ("--battery-wh=1", 'repeater "proposed": budget: battery_wh = 1 '),
     ("--duration-s=100", "too short"),
