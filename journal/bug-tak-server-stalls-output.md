@@ -42,7 +42,7 @@ Five radios, a period of 1 s, 240 s, and a reader at a third of the output rate:
 The cost is a new connection every 6 s for a fast server without pongs, and one probe per connection otherwise, which stalls FreeTAKServer once. The
 mock of K11 c accepts exactly two connections, so it now takes the probe for the restarted sender.
 
-**Still open** (`test_slow_server_without_pongs_gets_no_backlog`), with no fix possible:
+**Still open** (`test_slow_server_that_fails_the_probe_gets_no_backlog`), with no fix possible:
 
 - A server that serves one connection at a time sends the same segments as one that accepts only one, until the sender ends its output. For the second, that
   ends all output.
