@@ -26,6 +26,7 @@ struct RadioOptions {
   std::uint32_t radio_count = 0;
   std::string incident_start;
   std::filesystem::path key_path;
+  std::optional<std::filesystem::path> previous_key_path;
   std::filesystem::path state_directory;
   std::string medium;
   std::string protocol_name{default_protocol_name};
@@ -76,6 +77,14 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
                             .roster = scenario.roster,
                             .terrain = scenario.terrain.grid};
   configuration.state_directory = options.state_directory;
+  if (options.previous_key_path) {
+    const std::span<const SettingValue> settings = configuration.protocol.get_settings();
+    configuration.key_change = {read_key_file(*options.previous_key_path),
+                                {settings.begin(), settings.end()}};
+    if (configuration.key_change->previous_key == configuration.provisioning.key) {
+      throw InputError("--previous-key-file and --key-file hold the same key");
+    }
+  }
   configuration.medium = parse_remote_address(options.medium);
   configuration.http = {parse_network_address(options.http), options.http_host_names};
   if (options.gpsd) {
@@ -103,6 +112,10 @@ void add_identity_options(CLI::App& command, RadioOptions& options) {
   command.add_option("--key-file", options.key_path, "Output of `ridgeline keygen`")
       ->type_name("FILE")
       ->required();
+  command
+      .add_option("--previous-key-file", options.previous_key_path,
+                  "After a change of the key: keep the flags and positions stored under this one")
+      ->type_name("FILE");
   command.add_option("--state-directory", options.state_directory, "Created if missing")
       ->type_name("DIRECTORY")
       ->required();

@@ -27,6 +27,8 @@ using Json = nlohmann::json;
 
 constexpr int format_version = 1;
 constexpr std::chrono::seconds flush_timeout{1};
+/// The radio is not on the air until the file has been read.
+constexpr std::chrono::seconds read_timeout{5};
 
 void check_call(bool has_succeeded, const char* name) {
   if (!has_succeeded) {
@@ -71,6 +73,27 @@ CotAlertRecord parse_alert(const Json& alert, bool is_copy) {
   return record;
 }
 
+struct HistoryFile {
+  Json document;
+  /// See `read_file_id`.
+  std::string id;
+};
+
+/// Returns `nullopt` for a missing file. Throws if it is unreadable or corrupt, or after
+/// `read_timeout`.
+std::optional<HistoryFile> read_history_file(const std::filesystem::path& path) {
+  auto file = start_detached_task([path]() -> std::optional<HistoryFile> {
+    if (!std::filesystem::exists(path)) {
+      return std::nullopt;
+    }
+    return HistoryFile{Json::parse(std::ifstream(path)), read_file_id(path)};
+  });
+  if (!wait_for_result(file, read_timeout)) {
+    throw std::runtime_error(fmt::format("no result within {} s", read_timeout.count()));
+  }
+  return file.get();
+}
+
 void replace_file(const std::filesystem::path& path, Json document) {
   const std::filesystem::path new_path = path.string() + ".new";
   std::filesystem::remove(new_path);
@@ -107,16 +130,17 @@ CotHistoryStore::CotHistoryStore(const std::filesystem::path& directory, std::st
 std::optional<CotHistory> CotHistoryStore::load() const {
   int version = 0;
   try {
-    if (!std::filesystem::exists(path_)) {
+    const std::optional<HistoryFile> file = read_history_file(path_);
+    if (!file) {
       return std::nullopt;
     }
-    const Json document = Json::parse(std::ifstream(path_));
+    const Json& document = file->document;
     version = document.at("version");
     if (version <= format_version) {
       if (document.at("incident") != incident_id_) {
         return std::nullopt;
       }
-      const bool is_copy = document.at("file_id") != read_file_id(path_);
+      const bool is_copy = document.at("file_id") != file->id;
       CotHistory history{document.at("uid_prefix"), document.at("earlier_uid_prefixes")};
       for (const Json& alert : document.at("alerts")) {
         history.alerts[alert.at("radio")] = parse_alert(alert, is_copy);

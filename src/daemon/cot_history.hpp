@@ -49,8 +49,8 @@ class CotHistoryStore {
   /// `incident_id` identifies the incident across a change of its key.
   CotHistoryStore(const std::filesystem::path& directory, std::string incident_id);
 
-  /// Returns `nullopt` if the file is missing, unreadable, corrupt or of another incident. Throws
-  /// `InputError` if it has a later version.
+  /// Returns `nullopt` if the file is missing, unreadable for 5 s, corrupt or of another incident.
+  /// Throws `InputError` if it has a later version.
   [[nodiscard]] std::optional<CotHistory> load() const;
   /// Starts to replace the file, unless it holds `history` or a write is in progress.
   void save(const CotHistory& history);

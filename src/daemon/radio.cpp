@@ -72,7 +72,8 @@ void run_radio(const RadioConfiguration& configuration) {
 
   const FileDescriptor radio_id_lock = lock_radio_id(provisioning, configuration.medium);
   StateStore store(configuration.state_directory, provisioning, configuration.protocol.get_name(),
-                   configuration.protocol.list_stored_parameters(provisioning));
+                   configuration.protocol.list_stored_parameters(provisioning),
+                   configuration.key_change);
   NodeHost host(io_context, {provisioning, configuration.medium, !configuration.gpsd}, store,
                 std::bind_front(&Protocol::create_node, &configuration.protocol));
   // On a working disk, the first view already includes the result of the boot's sync.

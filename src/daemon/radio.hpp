@@ -10,6 +10,7 @@
 #include "daemon/http_server.hpp"
 #include "daemon/incident_info.hpp"
 #include "daemon/network_address.hpp"
+#include "daemon/state_store.hpp"
 
 namespace ridgeline {
 
@@ -27,6 +28,7 @@ struct RadioConfiguration {
   Protocol protocol{default_protocol_name};
   IncidentInfo incident;
   std::filesystem::path state_directory;
+  std::optional<KeyChange> key_change;
   NetworkAddress medium;
   HttpOptions http;
   /// Without it, GNSS samples come from the medium.

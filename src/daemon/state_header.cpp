@@ -13,6 +13,7 @@ namespace ridgeline {
 namespace {
 
 constexpr int format_version = 3;
+constexpr std::string_view fingerprint_key = "key_fingerprint=";
 constexpr std::string_view checksum_key = "checksum=";
 /// Version 1 has its parameters in a second block, which its first release did not write.
 constexpr std::size_t version_1_parameters_offset = 1024;
@@ -49,9 +50,13 @@ void check_header(const std::filesystem::path& path, const std::string& header,
   std::string line;
   for (std::string expected_line; std::getline(expected_lines, expected_line);) {
     if (!std::getline(lines, line) || line != expected_line) {
-      throw InputError(
-          fmt::format("{}: the state has {}, but this radio has {}; use another --state-directory",
-                      path.string(), line, expected_line));
+      throw InputError(fmt::format(
+          "{}: the state has {}, but this radio has {}; {}use another --state-directory",
+          path.string(), line, expected_line,
+          line.starts_with(fingerprint_key)
+              ? "check --key-file. To change the key, pass the state's key as "
+                "--previous-key-file; for another incident, "
+              : ""));
     }
   }
 }
@@ -60,8 +65,9 @@ void check_header(const std::filesystem::path& path, const std::string& header,
 
 StateHeader::StateHeader(const Provisioning& provisioning, std::string_view protocol_name,
                          std::span<const SettingValue> parameters)
-    : identity_fields_(fmt::format("key_fingerprint={}\nincident_start_unix_s={}\nradio_id={}"
+    : identity_fields_(fmt::format("{}{}\nincident_start_unix_s={}\nradio_id={}"
                                    "\nradio_count={}\nprotocol={}\n",
+                                   fingerprint_key,
                                    compute_digest(provisioning.key, "ridgeline state fingerprint"),
                                    provisioning.incident_start_unix_s, provisioning.radio_id,
                                    provisioning.radio_count, protocol_name)) {
@@ -73,6 +79,11 @@ StateHeader::StateHeader(const Provisioning& provisioning, std::string_view prot
 std::string StateHeader::format_text() const {
   return append_checksum(format_version_field(format_version) + identity_fields_ +
                          parameter_fields_);
+}
+
+bool StateHeader::has_same_key(std::span<const std::uint8_t> page) const {
+  return read_text(page).find(identity_fields_.substr(0, identity_fields_.find('\n'))) !=
+         std::string::npos;
 }
 
 StateHeader::Version StateHeader::check_page(const std::filesystem::path& path,

@@ -19,6 +19,8 @@ class StateHeader {
               std::span<const SettingValue> parameters);
 
   [[nodiscard]] std::string format_text() const;
+  /// True if `page` has the fingerprint of this header's key.
+  [[nodiscard]] bool has_same_key(std::span<const std::uint8_t> page) const;
   /// Throws `InputError`, which names `path` and the field, if `page` is an intact header of an
   /// unknown version or with other values.
   [[nodiscard]] Version check_page(const std::filesystem::path& path,

@@ -12,6 +12,7 @@
 #include <stdexcept>
 #include <tuple>
 
+#include "daemon/key_change.hpp"
 #include "daemon/state_header.hpp"
 #include "protocol/platform/hash.hpp"
 #include "scenario/input_error.hpp"
@@ -21,6 +22,8 @@ namespace {
 
 constexpr std::string_view marker_name = "unsynced";
 constexpr mode_t file_mode = 0600;
+/// A power loss does not tear a write to one sector.
+constexpr std::size_t sector_bytes = 512;
 
 void check_range(std::size_t offset, std::size_t byte_count) {
   if (offset > storage_capacity_bytes || byte_count > storage_capacity_bytes - offset) {
@@ -118,7 +121,8 @@ std::error_code write_bytes(const FileDescriptor& file, std::span<const std::uin
 }  // namespace
 
 StateStore::StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
-                       std::string_view protocol_name, std::span<const SettingValue> parameters)
+                       std::string_view protocol_name, std::span<const SettingValue> parameters,
+                       const std::optional<KeyChange>& key_change)
     : path_(directory / file_name), outdated_marker_file_(directory) {
   std::error_code error = lock_directory();
   if (error == std::errc::operation_would_block) {
@@ -141,10 +145,23 @@ StateStore::StateStore(const std::filesystem::path& directory, const Provisionin
   }
   const StateHeader header(provisioning, protocol_name, parameters);
   if (!image_.empty()) {
+    const auto page = std::span(image_).first(page_bytes);
+    Provisioning file_provisioning = provisioning;
+    const bool has_other_key = key_change && !header.has_same_key(page);
+    file_provisioning.key = has_other_key ? key_change->previous_key : provisioning.key;
+    const StateHeader file_header(file_provisioning, protocol_name, parameters);
+    // For a third key, the error states the fingerprint of the current one.
     const StateHeader::Version version =
-        header.check_page(path_, std::span(image_).first(page_bytes));
-    has_current_file_ = version == StateHeader::Version::current;
+        (file_header.has_same_key(page) ? file_header : header).check_page(path_, page);
     is_file_corrupt_ = version == StateHeader::Version::corrupt;
+    has_current_file_ = version == StateHeader::Version::current && !has_other_key;
+    can_upgrade_header_ = version == StateHeader::Version::outdated && !has_other_key &&
+                          header.format_text().size() < sector_bytes;
+    has_loaded_original_file_ =
+        version == StateHeader::Version::current && has_matching_marker(path_);
+    if (has_other_key && !is_file_corrupt_) {
+      convert_storage(provisioning, *key_change);
+    }
   }
   if (is_file_corrupt_) {
     spdlog::warn("{}: corrupt header; starting with empty storage", path_.string());
@@ -161,7 +178,6 @@ StateStore::StateStore(const std::filesystem::path& directory, const Provisionin
   has_loaded_unsynced_writes_ = std::filesystem::file_size(directory / marker_name, error) != 0 &&
                                 error != std::errc::no_such_file_or_directory;
   has_unsynced_writes_ = has_loaded_unsynced_writes_;
-  has_loaded_original_file_ = has_current_file_ && has_matching_marker(path_);
   // Linux marks pages clean after a failed writeback, so only writing them again syncs them.
   for (std::size_t page = 1; has_unsynced_writes_ && page < get_page_count(image_.size()); ++page) {
     dirty_pages_.set(page);
@@ -229,6 +245,17 @@ std::error_code StateStore::rename_corrupt_file() {
   }
   is_file_corrupt_ = error && error != std::errc::no_such_file_or_directory;
   return error;
+}
+
+void StateStore::convert_storage(const Provisioning& provisioning, const KeyChange& key_change) {
+  spdlog::info("{}: converting the state of the previous key", path_.string());
+  if (image_.size() > page_bytes) {
+    const std::vector<std::uint8_t> storage =
+        reencode_storage(provisioning, key_change.settings, key_change.previous_key,
+                         std::span(image_).subspan(page_bytes), outdated_marker_file_.get_marker());
+    image_.resize(page_bytes);
+    write_image(page_bytes, storage);
+  }
 }
 
 void StateStore::read(std::size_t offset, std::span<std::uint8_t> bytes) const {
@@ -313,6 +340,23 @@ std::error_code StateStore::replace_file() {
   return {};
 }
 
+bool StateStore::upgrade_header() {
+  file_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_CLOEXEC));
+  if (is_file_unchanged()) {
+    std::size_t offset = 0;
+    // No record of the current version may become durable under the earlier header.
+    has_current_file_ =
+        !write_bytes(file_, image_, offset, sector_bytes) && fdatasync(file_.get()) == 0;
+    file_status_ = get_file_status(file_);
+  }
+  if (has_current_file_) {
+    fchmod(file_.get(), file_mode);
+  } else {
+    file_ = FileDescriptor();
+  }
+  return has_current_file_;
+}
+
 std::error_code StateStore::update_file(std::vector<ByteRange>& written_ranges) {
   std::error_code error = dirty_pages_.any() ? set_unsynced_marker(true) : std::error_code();
   // One system call for each run of adjacent dirty pages.
@@ -370,6 +414,10 @@ std::error_code StateStore::sync() {
   }
   std::vector<ByteRange> written_ranges;
   std::error_code error = is_file_unchanged() ? update_file(written_ranges) : replace_file();
+  const bool is_disk_full = error.value() == ENOSPC || error.value() == EDQUOT;
+  if (is_disk_full && !has_current_file_ && can_upgrade_header_ && upgrade_header()) {
+    error = update_file(written_ranges);
+  }
   error = error ? error : sync_directories();
   if (error) {
     has_unsynced_writes_ = undo_writes(written_ranges) || has_unsynced_writes_;

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -17,6 +18,13 @@
 #include "protocol/core.hpp"
 
 namespace ridgeline {
+
+/// Lets a `StateStore` adopt the state that its radio wrote under `previous_key`.
+struct KeyChange {
+  IncidentKey previous_key{};
+  /// The protocol's settings.
+  std::vector<SettingValue> settings{};
+};
 
 /// A radio's storage in its state directory. Reads and writes use a copy in memory; only `sync`
 /// touches the disk. `sync` may run on another thread, concurrently with `read` but not `write`.
@@ -35,9 +43,11 @@ class StateStore {
   /// the storage starts empty. Throws `InputError` if the path or its permissions are wrong, if
   /// another process holds the lock, or if the state belongs to a later format version, to another
   /// incident or radio, or has other `parameters`. A failing disk only fails `sync`. A file that
-  /// could not be read is never overwritten.
+  /// could not be read is never overwritten. The state of `key_change`'s key is converted, and the
+  /// first successful sync replaces its file atomically.
   StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
-             std::string_view protocol_name, std::span<const SettingValue> parameters = {});
+             std::string_view protocol_name, std::span<const SettingValue> parameters = {},
+             const std::optional<KeyChange>& key_change = std::nullopt);
 
   void read(std::size_t offset, std::span<std::uint8_t> bytes) const;
   void write(std::size_t offset, std::span<const std::uint8_t> bytes);
@@ -62,12 +72,16 @@ class StateStore {
   [[nodiscard]] std::error_code lock_directory();
   [[nodiscard]] std::error_code read_file();
   [[nodiscard]] std::error_code rename_corrupt_file();
+  void convert_storage(const Provisioning& provisioning, const KeyChange& key_change);
   void write_image(std::size_t file_offset, std::span<const std::uint8_t> bytes);
   [[nodiscard]] std::error_code set_unsynced_marker(bool is_set) const;
   /// True if the open file is at `path_`, and nobody else has written to it.
   [[nodiscard]] bool is_file_unchanged() const;
   /// Atomically replaces the file with `image_`.
   [[nodiscard]] std::error_code replace_file();
+  /// Overwrites the header of an earlier version, which needs no free block. Returns true, with
+  /// the file open, once that is durable.
+  [[nodiscard]] bool upgrade_header();
   /// Syncs the dirty pages, and appends the ranges that it has changed to `written_ranges`.
   [[nodiscard]] std::error_code update_file(std::vector<ByteRange>& written_ranges);
   [[nodiscard]] std::error_code sync_directories();
@@ -85,6 +99,8 @@ class StateStore {
   bool is_file_corrupt_ = false;
   /// The file was read, and has the current version.
   bool has_current_file_ = false;
+  /// The file differs from the current version only in its header, and the new one fits a sector.
+  bool can_upgrade_header_ = false;
   bool has_loaded_unsynced_writes_ = false;
   bool has_loaded_original_file_ = false;
   /// `write` has been called, and a sync has succeeded after that.

@@ -42,12 +42,14 @@ class ReleasedStateTest : public testing::TestWithParam<Release> {
   /// Restarts `radio` alone, saves what it stores, and returns its map at `view_time_s`.
   std::vector<MapEntry> restart_radio(RadioId radio, std::vector<std::string> overrides = {}) {
     overrides.emplace_back("duration_s=3600");
-    const Provisioning provisioning = make_provisioning(
+    Provisioning provisioning = make_provisioning(
         load_scenario(fixture_directory / "scenario.toml", overrides), radio,
         read_key_file(fixture_directory / "test.key"), GetParam().incident_start_unix_s);
+    provisioning.key = key.value_or(provisioning.key);
     const Protocol protocol(default_protocol_name);
     StateStore store(directory.get_path() / std::to_string(radio), provisioning,
-                     protocol.get_name(), protocol.list_stored_parameters(provisioning));
+                     protocol.get_name(), protocol.list_stored_parameters(provisioning),
+                     key_change);
     harness::Bytes image(2 * StateStore::page_bytes);
     store.read(0, image);
     harness::MemoryPlatform platform(1);
@@ -61,6 +63,9 @@ class ReleasedStateTest : public testing::TestWithParam<Release> {
   }
 
   const std::filesystem::path fixture_directory = FIXTURE_DIRECTORY;
+  /// Replaces the key of the fixtures.
+  std::optional<IncidentKey> key;
+  std::optional<KeyChange> key_change;
   TemporaryDirectory directory;
   const std::filesystem::path first_path = directory.get_path() / "0" / StateStore::file_name;
 };
@@ -90,6 +95,22 @@ TEST_P(ReleasedStateTest, OwnEmergencySurvivesTheUpgradeAndTheNextRestart) {
     const std::vector<MapEntry> view = restart_radio(2);
     expect_last_known(view[0], 15, {0, 0}, 195);
     EXPECT_TRUE(view[2].has_emergency);
+  }
+}
+
+TEST_P(ReleasedStateTest, KeyChangeNeedsThePreviousKeyAndKeepsPositionsAndFlags) {
+  key = IncidentKey{1};
+  EXPECT_THAT([&] { restart_radio(0); }, throws_input_error("--previous-key-file"));
+  key_change = {IncidentKey{2}};
+  EXPECT_THAT([&] { restart_radio(0); }, throws_input_error("the state has key_fingerprint="));
+  key_change = {read_key_file(fixture_directory / "test.key")};
+  // The option may stay after the change, or be removed.
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    const std::vector<MapEntry> view = restart_radio(0);
+    expect_last_known(view[1], GetParam().fix_time_s, GetParam().fix_position, 200);
+    EXPECT_TRUE(view[2].has_emergency);
+    EXPECT_TRUE(restart_radio(2)[2].has_emergency);
+    key_change = restart_count == 0 ? key_change : std::nullopt;
   }
 }
 

@@ -4,7 +4,7 @@ ridgeline_add_process_tests(daemon cot http own_status)
 ridgeline_add_tests(daemon ridgeline_daemon nlohmann_json::nlohmann_json pugixml::pugixml
                     PkgConfig::httplib)
 ridgeline_add_process_tests(daemon command_line emergency fixture gpsd mesh)
-ridgeline_add_process_tests(daemon option_values)
+ridgeline_add_process_tests(daemon alert_history key_change option_values)
 ridgeline_add_process_tests(daemon gpsd_positions storage)
 # state_store_fault_test.cpp makes these calls fail.
 target_link_options(daemon_tests PRIVATE LINKER:--wrap=read LINKER:--wrap=fdatasync)

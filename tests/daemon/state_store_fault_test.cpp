@@ -1,11 +1,14 @@
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <cstdio>
 #include <fstream>
 #include <thread>
 
+#include "daemon/state_header.hpp"
 #include "daemon/state_store_fixture.hpp"
+#include "link/datagram.hpp"
 
 namespace ridgeline {
 namespace {
@@ -73,6 +76,22 @@ class StateStoreFaultTest : public StateStoreTest {
   void TearDown() override { faults = {}; }
   void corrupt_header() const { std::fstream(path, std::ios::in | std::ios::out).put('#'); }
 
+  [[nodiscard]] std::string read_first_line() const {
+    std::string line;
+    std::getline(std::ifstream(path), line);
+    return line;
+  }
+
+  void write_version_2_header() const {
+    std::string text = StateHeader(provisioning, "ridgeline", {}).format_text();
+    text.erase(text.find("checksum="));
+    text[text.find('\n') - 1] = '2';
+    const DerivedKey digest = derive_key({}, text);
+    std::fstream(path, std::ios::in | std::ios::out)
+        << fmt::format("{}checksum={:02x}\n", text, fmt::join(std::span(digest).first(8), ""));
+    ASSERT_EQ(read_first_line(), "ridgeline_state_version=2");
+  }
+
   /// Requires that the store opens and fails to sync, and that it syncs once `faults` have ended.
   void expect_recovery() {
     {
@@ -98,6 +117,38 @@ TEST_F(StateStoreFaultTest, UnreadableFileIsNeverOverwritten) {
     EXPECT_EQ(store.sync(), std::errc::io_error);
   }
   EXPECT_EQ(read_after_restart(0, 2), (Bytes{9, 8}));
+}
+
+TEST_F(StateStoreFaultTest, UpgradeNeedsNoSpaceForASecondFile) {
+  store_durably(0, {9, 8});
+  write_version_2_header();
+  faults.rename = ENOSPC;
+  store_durably(0, {4});
+  EXPECT_EQ(read_after_restart(0, 2), (Bytes{4, 8}));
+  EXPECT_EQ(read_first_line(), "ridgeline_state_version=3");
+}
+
+TEST_F(StateStoreFaultTest, NoRecordIsWrittenBeforeTheUpgradedHeaderIsDurable) {
+  store_durably(0, {9});
+  write_version_2_header();
+  faults.sync = ENOSPC;
+  StateStore store = open_store();
+  store.write(0, Bytes{4});
+  EXPECT_TRUE(store.sync());
+  EXPECT_EQ(std::ifstream(path).seekg(StateStore::page_bytes).get(), 9);
+  faults = {.rename = ENOSPC};
+  EXPECT_FALSE(store.sync());
+  EXPECT_EQ(std::ifstream(path).seekg(StateStore::page_bytes).get(), 4);
+}
+
+TEST_F(StateStoreFaultTest, KeyChangeOnAFullDiskKeepsTheFileOfThePreviousKey) {
+  store_durably(0, {9});
+  write_version_2_header();
+  faults.rename = ENOSPC;
+  Provisioning changed = provisioning;
+  ++changed.key[0];
+  EXPECT_TRUE(StateStore(directory, changed, "ridgeline", {}, KeyChange{provisioning.key}).sync());
+  EXPECT_EQ(read_after_restart(0, 1), Bytes{9});
 }
 
 TEST_F(StateStoreFaultTest, WritesOfAFailedSyncAreNotReadAfterARestart) {

@@ -13,6 +13,9 @@
 /// trades radius for error. journal/predictor.md has the measurements behind the constants.
 namespace ridgeline::core {
 
+/// The prediction stops after this. Any 16-bit speed times its milliseconds fits into 32 bits.
+inline constexpr std::int32_t prediction_horizon_s = 60;
+
 inline bool is_slow(std::int64_t speed_cmps) { return speed_cmps <= 400; }
 
 /// Returns the time for which the delayed estimate of `fix` has moved.
@@ -43,9 +46,8 @@ inline IncidentTimeS get_hold_end_s(const Fix& fix, IncidentTimeS time_s) {
 }
 
 inline Position extrapolate_fix(const Fix& fix, IncidentTimeS time_s) {
-  // Any 16-bit speed times this many milliseconds fits into 32 bits.
-  constexpr std::int32_t horizon_s = 60;
-  const std::int32_t elapsed_s = std::clamp<std::int32_t>(time_s - fix.time_s, 0, horizon_s);
+  const std::int32_t elapsed_s =
+      std::clamp<std::int32_t>(time_s - fix.time_s, 0, prediction_horizon_s);
   const std::int32_t travel_ms =
       fix.period_s == 0 ? 1000 * elapsed_s : get_travel_time_ms(fix, elapsed_s);
   const auto advance = [travel_ms](std::int64_t start_cm, std::int32_t speed_cmps) {

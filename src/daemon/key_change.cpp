@@ -1,0 +1,173 @@
+#include "daemon/key_change.hpp"
+
+#include <algorithm>
+
+#include "link/datagram.hpp"
+#include "protocol/platform/byte_order.hpp"
+#include "protocol/state/track_store.hpp"
+#include "protocol/tracking/predictor.hpp"
+
+namespace ridgeline {
+namespace {
+
+using core::Notice;
+using core::StoredRecord;
+
+/// The reservation advances under the old time until the clock has detected a correction.
+constexpr IncidentTimeS max_step_detection_s = 20;
+
+/// Storage in memory for a `TrackStore`, which uses no other service of its platform.
+class StorageImage final : public Platform {
+ public:
+  StorageImage(std::span<const std::uint8_t> bytes, const OutdatedMarker& marker)
+      : bytes_(bytes.begin(), bytes.end()), marker_(marker) {}
+
+  void read_storage(std::size_t offset, std::span<std::uint8_t> bytes) override {
+    std::ranges::copy(get_range(offset, bytes.size()), bytes.begin());
+  }
+  void write_storage(std::size_t offset, std::span<const std::uint8_t> bytes) override {
+    std::ranges::copy(bytes, get_range(offset, bytes.size()).begin());
+  }
+  OutdatedMarker get_outdated_marker() override { return marker_; }
+  [[nodiscard]] const std::vector<std::uint8_t>& get_bytes() const { return bytes_; }
+
+ private:
+  std::span<std::uint8_t> get_range(std::size_t offset, std::size_t byte_count) {
+    bytes_.resize(std::max(bytes_.size(), offset + byte_count));
+    return std::span(bytes_).subspan(offset, byte_count);
+  }
+
+  void transmit(const Transmission& /*transmission*/) override {}
+  void set_listening(bool /*is_listening*/) override {}
+  bool is_channel_busy() override { return false; }
+  double get_battery_share() override { return 0; }
+  std::uint64_t get_random() override { return 0; }
+  void start_sync() override {}
+  void log_report(const Fix& /*fix*/, IncidentTimeS /*confirmed_time_s*/) override {}
+  void count_refusal(Refusal /*reason*/, std::uint32_t /*count*/) override {}
+
+  std::vector<std::uint8_t> bytes_;
+  OutdatedMarker marker_;
+};
+
+/// Returns each subject's record, without the tracks that a boot would treat as lost.
+std::vector<StoredRecord> load_records(const core::Context& context) {
+  core::TrackStore store(context);
+  store.scan_records();
+  store.migrate_records();
+  std::vector<StoredRecord> records(context.provisioning.radio_count);
+  bool is_incomplete = false;
+  for (RadioId subject = 0; subject < static_cast<RadioId>(records.size()); ++subject) {
+    StoredRecord& record = records[subject] = store.load_record(subject);
+    const bool is_outdated = subject != context.get_own_id() && store.is_outdated(record);
+    if (is_outdated || subject == context.get_own_id()) {
+      record.track = {};
+    }
+    is_incomplete = is_incomplete || is_outdated || store.has_damaged_copy(subject);
+  }
+  records[context.get_own_id()].is_incomplete |= is_incomplete;
+  return records;
+}
+
+/// Returns a raise without a time, which only a request under `key` can follow. All radios derive
+/// the same one.
+Notice derive_unordered_raise(const IncidentKey& key) {
+  const DerivedKey digest = derive_key(key, "ridgeline key change lineage");
+  const auto random_bits =
+      static_cast<std::uint32_t>(core::load_little_endian(std::span(digest).first(4)));
+  constexpr std::uint32_t generation = 1;
+  const std::uint32_t series = (random_bits >> 16U) * core::generation_count + generation;
+  return {.time_s = 1,
+          .is_raised = true,
+          .lineage = series * core::generation_count + generation,
+          .lineage_root = static_cast<std::uint16_t>(1 + random_bits % (core::merged_root_bit - 1)),
+          .is_provisional_raise = true};
+}
+
+/// A holder of the previous key can forge a notice whose time outranks all later requests. So no
+/// time survives that the radio's own clock had not reached. Doubt favors a raise.
+void remove_future_notice_times(const Provisioning& provisioning, std::span<StoredRecord> records) {
+  StoredRecord& own = records[provisioning.radio_id];
+  const IncidentTimeS max_time_s =
+      own.clock.reserved_s > 0 ? own.clock.reserved_s : provisioning.incident_duration_s;
+  const Notice unordered_raise = derive_unordered_raise(provisioning.key);
+  for (StoredRecord& record : records) {
+    Notice& notice = record.notice;
+    if (notice.time_s > max_time_s) {
+      notice = notice.is_raised ? unordered_raise : Notice{};
+      record.is_provisional = false;
+    } else if (notice.latest_time_s > max_time_s) {
+      notice.latest_time_s = 0;
+    }
+  }
+  // The radio reissues a provisional raise when it meets a clear that it has not made.
+  own.is_provisional = own.is_provisional || own.notice.is_raised;
+}
+
+/// Moves `track` back in time by at least `error_s`, or as far as its position allows. Reports
+/// keep their phase in the round, which the wire format implies.
+void backdate_track(core::Track& track, IncidentTimeS error_s, IncidentTimeS round_s) {
+  const IncidentTimeS round_count = (error_s + round_s - 1) / round_s;
+  const auto backdate_time = [&](IncidentTimeS time_s, IncidentTimeS min_time_s) {
+    return time_s - std::min(round_count, (time_s - min_time_s) / round_s) * round_s;
+  };
+  const IncidentTimeS max_true_time_s = track.confirmed_time_s - error_s;
+  const IncidentTimeS prediction_s =
+      std::min(track.confirmed_time_s - track.fix_time_s, core::prediction_horizon_s);
+  track.fix_time_s = backdate_time(track.fix_time_s, 0);
+  track.confirmed_time_s = backdate_time(track.confirmed_time_s, track.fix_time_s + prediction_s);
+  if (track.confirmed_time_s > max_true_time_s) {
+    track.attributes.time_error_level = core::max_time_error_level;
+  }
+}
+
+/// Ends the wait for a backward step of the clock. The new key has used no nonce, so only the
+/// stored tracks must precede the corrected time.
+void end_lockout(const core::Context& context, std::span<StoredRecord> records) {
+  core::ClockRecord& clock = records[context.get_own_id()].clock;
+  if (clock.step_size_s == 0 || clock.reached_s >= clock.step_time_s + max_step_detection_s) {
+    return;
+  }
+  for (StoredRecord& record : records) {
+    if (record.track.confirmed_time_s != core::no_time) {
+      backdate_track(record.track, clock.step_size_s, context.schedule.get_round_s());
+    }
+  }
+  // The sizes remain, for the radios that were off during the correction.
+  clock.reached_s = clock.reserved_s = clock.step_time_s = 0;
+}
+
+}  // namespace
+
+std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
+                                           std::span<const SettingValue> settings,
+                                           const IncidentKey& previous_key,
+                                           std::span<const std::uint8_t> storage,
+                                           const OutdatedMarker& marker) {
+  const core::Settings resolved = core::resolve_settings(provisioning, settings);
+  Provisioning previous_provisioning = provisioning;
+  previous_provisioning.key = previous_key;
+  StorageImage previous_image(storage, marker);
+  const core::Context previous_context(previous_provisioning, resolved, previous_image);
+  std::vector<StoredRecord> records = load_records(previous_context);
+  remove_future_notice_times(provisioning, records);
+  end_lockout(previous_context, records);
+
+  // The commit numbers continue, so a marker of the next boot also covers `storage`, which remains
+  // on the disk if no sync succeeds.
+  const std::uint32_t max_commit_number =
+      std::max(marker.max_commit_number,
+               std::ranges::max(records, {}, &StoredRecord::commit_number).commit_number);
+  StorageImage image({}, {.max_commit_number = max_commit_number});
+  const core::Context context(provisioning, resolved, image);
+  core::TrackStore store(context);
+  store.scan_records();
+  for (RadioId subject = 0; subject < static_cast<RadioId>(records.size()); ++subject) {
+    if (records[subject].commit_number > 0 || records[subject].is_incomplete) {
+      store.write_record(subject, records[subject]);
+    }
+  }
+  return image.get_bytes();
+}
+
+}  // namespace ridgeline

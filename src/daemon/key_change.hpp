@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "protocol/core.hpp"
+
+namespace ridgeline {
+
+/// Returns the core protocol's `storage`, which was written under `previous_key`, for the key of
+/// `provisioning`. It keeps flags and last known positions, but no time that would lock the radio
+/// out or outrank a later request; see journal/bug-key-change-ends-emergencies.md.
+/// `marker` is the one of `storage`, and selects no record of the result.
+std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
+                                           std::span<const SettingValue> settings,
+                                           const IncidentKey& previous_key,
+                                           std::span<const std::uint8_t> storage,
+                                           const OutdatedMarker& marker);
+
+}  // namespace ridgeline
