@@ -4,7 +4,6 @@
 #include <asio/post.hpp>
 #include <asio/read.hpp>
 #include <asio/write.hpp>
-#include <map>
 
 #include "daemon/tcp_status.hpp"
 
@@ -16,6 +15,9 @@ constexpr std::chrono::seconds client_timeout{30};
 constexpr std::chrono::seconds close_timeout{2};
 constexpr std::chrono::seconds chunk_interval{1};
 constexpr std::chrono::milliseconds accept_retry_interval{100};
+/// The ages of requests are comparable only if this thread has read them without a stall.
+constexpr std::chrono::milliseconds max_sort_duration{1};
+constexpr int max_sort_attempt_count = 5;
 
 }  // namespace
 
@@ -115,19 +117,31 @@ void BoundedHttpServer::wait_for_input(const ConnectionPointer& connection) {
                                 });
 }
 
+BoundedHttpServer::Arrivals BoundedHttpServer::sort_arrivals() const {
+  Arrivals arrivals;
+  for (int attempt_index = 0; attempt_index < max_sort_attempt_count; ++attempt_index) {
+    arrivals.clear();
+    const auto start_time = std::chrono::steady_clock::now();
+    // Browsers open connections in advance, so the order of the handshakes only breaks ties. The
+    // iteration is backward, so that a tick of the kernel's clock cannot invert that order.
+    std::for_each(connections_.rbegin(), connections_.rend(), [&](const auto& connection) {
+      if (connection->state == Connection::State::received) {
+        arrivals[{-get_tcp_input_age(connection->socket.native_handle()), connection->number}] =
+            connection;
+      }
+    });
+    if (std::chrono::steady_clock::now() - start_time <= max_sort_duration) {
+      break;
+    }
+  }
+  return arrivals;
+}
+
 void BoundedHttpServer::serve_arrived_requests() {
   // Only a pass without a new request shows that no older one is left in the kernel.
   while (receive_requests()) {
   }
-  // Browsers open connections in advance, so the order of the handshakes only breaks ties. The
-  // iteration is backward, so that a tick of the kernel's clock cannot invert that order.
-  std::map<std::pair<std::chrono::milliseconds, std::uint64_t>, ConnectionPointer> arrivals;
-  std::for_each(connections_.rbegin(), connections_.rend(), [&](const auto& connection) {
-    if (connection->state == Connection::State::received) {
-      arrivals[{-get_tcp_input_age(connection->socket.native_handle()), connection->number}] =
-          connection;
-    }
-  });
+  const Arrivals arrivals = sort_arrivals();
   const bool can_accept_backlog =
       has_backlog_ && std::ranges::any_of(connections_, [](const ConnectionPointer& connection) {
         return connection->state == Connection::State::responding ||

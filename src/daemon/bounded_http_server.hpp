@@ -5,6 +5,7 @@
 #include <asio/steady_timer.hpp>
 #include <functional>
 #include <list>
+#include <map>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -44,9 +45,13 @@ class BoundedHttpServer {
  private:
   struct Connection;
   using ConnectionPointer = std::shared_ptr<Connection>;
+  /// By negated age and connection number.
+  using Arrivals = std::map<std::pair<std::chrono::milliseconds, std::uint64_t>, ConnectionPointer>;
 
   void wait_for_connection();
   void wait_for_input(const ConnectionPointer& connection);
+  /// Returns the connections with a received request.
+  [[nodiscard]] Arrivals sort_arrivals() const;
   void serve_arrived_requests();
   void serve_request(const ConnectionPointer& connection);
   /// These return true if they completed a request.

@@ -10,3 +10,5 @@ ridgeline_add_process_tests(daemon gpsd_positions storage)
 target_link_options(daemon_tests PRIVATE LINKER:--wrap=read LINKER:--wrap=fdatasync)
 # network_fault_test.cpp replaces these.
 target_link_options(daemon_tests PRIVATE LINKER:--wrap=accept LINKER:--wrap=getaddrinfo)
+# request_order_test.cpp delays this call.
+target_link_options(daemon_tests PRIVATE LINKER:--wrap=getsockopt)
