@@ -16,5 +16,10 @@ repeat it in correction frames, also after a restart, and a radio adds it to the
 **Cost.** After a correction, 27 bytes every 12 to 20 s per neighborhood. A restarted radio whose earlier time was
 right overstates its stored ages by the step.
 
-**Still open.** If no radio in range saw the correction, storage, samples and frames equal those of a history
-without an error, so no fix exists.
+**Second fix.** With no such neighbor, the host's wall clock is the only witness. The radio stores its difference from GNSS time, and a boot treats a drop of
+over 1.5 s as a step (`WallClockRevealsACorrectionWhileAllRadiosAreOff`). A wall clock that is set forward between two boots overstates the stored ages.
+For forwarded tracks see [bug-stored-track-forwarded-as-live.md](bug-stored-track-forwarded-as-live.md).
+
+**Still open.** Take a host whose clock stops or is reset while it is off, and no neighbor that saw the correction. A stop at true time 75 s under an error
+of 40 s, and one at 115 s without an error, leave the same storage, and the same samples and frames follow. The age is right in the second
+history, so it is 40 s too low in the first. Only ages from the incident's start would cover both (`ExpectedFailureClockTest.CorrectionWhileAllRadiosAreOff*`).

@@ -1,6 +1,6 @@
 # More maps are late after a leap correction
 
-Open. Found by a model, as tester. A regression from [bug-step-on-base-from-wrong-time.md](bug-step-on-base-from-wrong-time.md).
+Fixed for the default protocol, and open for `slotted`. Found by a model, as tester. A regression from [bug-step-on-base-from-wrong-time.md](bug-step-on-base-from-wrong-time.md).
 
 **Symptom.** 16 radios over five hops, with 15% loss, correct 18 s together. The table gives the runs in which no second from 45 to 60 s later had all entries live.
 
@@ -14,7 +14,19 @@ Open. Found by a model, as tester. A regression from [bug-step-on-base-from-wron
 
 **Cause.** All radios send anchors instead of steps, and `slotted` repairs lost anchors more slowly.
 
-**Not fixed.** The last row is not safe as it is: it forwards steps with the wrong time, and a base would need a time error that a step then
-removes. It would also only halve the count.
+**Fix.** One leap-second correction keeps each chain and its bases. The wait of 20 s after a boot keeps a subject from repeating their times. A base gets its time error
+level, and the next step removes it. Logged steps are still dropped, since they have the wrong time (`TimeReuseTest.ChainsContinueAcrossALeapCorrection`,
+`TwoLeapCorrectionsBetweenTwoReportsMisplaceNobody`).
+
+| build | default, 600 seeds | `slotted`, the same | `slotted`, 3,000 other seeds |
+|---|---|---|---|
+| 81be83c | 0 | 58 | 211 |
+| With a new chain | 3 | 107 | |
+| **With the bases kept** | 0 | 91 | 384 |
+| The same, and logged steps get the level | 1 | 70 | 279 |
+| The same, and `slotted` forwards them at once | | 88 | 395 |
+
+**Not fixed.** In `slotted`, a step that was lost just before the correction now takes an anchor. The fourth row was rejected because it
+fails `TimeCorrectionTest` with the default protocol, and still does not reach the first.
 
 **Test.** `ExpectedFailureClockTest.SlottedMapsOfFiveHopsAreLiveAMinuteAfterALeapCorrection`.

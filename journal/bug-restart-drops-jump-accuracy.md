@@ -14,4 +14,4 @@ widened accuracy at every clock step, and hid a jump that came with the step.
 
 **Cost.** The wide radius lasts up to 120 s longer per restart.
 
-**Still open.** A jump while the radio is off, or in its last 3 s, counts as an error from the first sample on.
+For a jump while the radio is off, see [bug-jump-while-radio-off.md](bug-jump-while-radio-off.md).

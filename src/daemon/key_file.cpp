@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <charconv>
@@ -58,8 +59,9 @@ IncidentKey read_key_file(const std::filesystem::path& path) {
   if (const auto status = std::filesystem::status(path);
       is_regular_file(status) && (status.permissions() & std::filesystem::perms::others_read) !=
                                      std::filesystem::perms::none) {
-    spdlog::warn("{}: all users can read the key file; restrict it with `chmod 600`",
-                 path.string());
+    // The default logger still writes to standard output, whose first line programs parse.
+    spdlog::logger("key", std::make_shared<spdlog::sinks::stderr_sink_mt>())
+        .warn("{}: all users can read the key file; restrict it with `chmod 600`", path.string());
   }
   IncidentKey key{};
   const char* digits = text.data() + match.position(1);

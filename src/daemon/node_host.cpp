@@ -362,6 +362,17 @@ void NodeHost::check_no_sync_in_progress() const {
   }
 }
 
+std::optional<std::int64_t> NodeHost::get_wall_clock_offset_us() {
+  // A medium's GNSS time is itself derived from a host's clock.
+  if (options_.uses_medium_gnss) {
+    return std::nullopt;
+  }
+  return std::chrono::duration_cast<std::chrono::microseconds>(
+             std::chrono::system_clock::now().time_since_epoch())
+             .count() -
+         get_local_time_us();
+}
+
 void NodeHost::log_report(const Fix& fix, IncidentTimeS confirmed_time_s) {
   link_.send(ReportLogEntry{options_.provisioning.radio_id, fix, confirmed_time_s});
 }

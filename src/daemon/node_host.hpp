@@ -74,6 +74,7 @@ class NodeHost final : public RadioService, private Platform {
   OutdatedMarker get_outdated_marker() override {
     return store_.get_outdated_marker_file().get_marker();
   }
+  std::optional<std::int64_t> get_wall_clock_offset_us() override;
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
   void record_emergency_transmission() override { has_event_sent_request_ = true; }

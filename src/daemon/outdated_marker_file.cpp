@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <memory>
 #include <regex>
 #include <string>
 #include <utility>
@@ -37,22 +38,29 @@ OutdatedMarkerFile::OutdatedMarkerFile(std::filesystem::path directory)
 }
 
 void OutdatedMarkerFile::store_marker(const OutdatedMarker& marker) {
-  if (task_.valid() && !wait_for_result(task_)) {
+  if (directory_.empty() || (task_.valid() && !wait_for_result(task_))) {
     return;
   }
   const OutdatedMarker previous = get_marker();
-  std::promise<OutdatedMarker> result;
-  next_marker_ = result.get_future();
-  task_ = start_detached_task(
-      [directory = directory_, marker, previous, result = std::move(result)]() mutable {
-        const std::filesystem::path path = directory / format_name(marker);
-        const bool is_stored =
-            std::rename((directory / format_name(previous)).c_str(), path.c_str()) == 0 ||
-            FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)).is_open();
-        // The next process reads the name even if this sync fails or hangs.
-        result.set_value(is_stored ? marker : previous);
-        fsync(FileDescriptor(open(directory.c_str(), O_RDONLY | O_CLOEXEC)).get());
-      });
+  const auto result = std::make_shared<std::promise<OutdatedMarker>>();
+  next_marker_ = result->get_future();
+  try {
+    task_ = start_detached_task([directory = directory_, marker, previous, result] {
+      const std::filesystem::path path = directory / format_name(marker);
+      const bool is_stored =
+          std::rename((directory / format_name(previous)).c_str(), path.c_str()) == 0 ||
+          FileDescriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600)).is_open();
+      // The next process reads the name even if this sync fails or hangs.
+      result->set_value(is_stored ? marker : previous);
+      fsync(FileDescriptor(open(directory.c_str(), O_RDONLY | O_CLOEXEC)).get());
+    });
+    if (wait_for_result(task_)) {
+      task_.get();
+    }
+  } catch (const std::system_error&) {
+    // No thread could be created. The node repeats its request.
+    next_marker_ = {};
+  }
 }
 
 OutdatedMarker OutdatedMarkerFile::get_marker() {

@@ -113,7 +113,7 @@ StateHeader::Version StateHeader::check_page(const std::filesystem::path& path,
       block.find(expected_block.substr(parameter_fields_.size())) == std::string::npos) {
     check_header(path, read_text(bytes), expected_block);
   }
-  if (is_absent && !parameter_fields_.empty()) {
+  if (is_absent && !block.starts_with(parameter_fields_)) {
     spdlog::warn(
         "{}: the state does not list its origin; its positions are correct only if the scenario's "
         "is unchanged",

@@ -108,6 +108,9 @@ class Platform {
   virtual void store_outdated_marker(const OutdatedMarker& /*marker*/) {}
   /// Returns the marker that the next boot would read.
   virtual OutdatedMarker get_outdated_marker() { return {}; }
+  /// Returns a clock that also runs while the radio is off, minus the local clock. It need not be
+  /// correct. It reveals a GNSS time that was corrected between two boots.
+  virtual std::optional<std::int64_t> get_wall_clock_offset_us() { return std::nullopt; }
 
   /// Appends to the radio's own log, before the report is transmitted: its sample at
   /// `confirmed_time_s` is `fix`, or is within the error bound of the prediction from `fix`.

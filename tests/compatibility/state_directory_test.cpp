@@ -1,7 +1,10 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
 
 #include <fstream>
+#include <sstream>
 
 #include "baselines/registry.hpp"
 #include "daemon/key_file.hpp"
@@ -135,6 +138,16 @@ TEST_P(ReleasedStateTest, UpgradeChangesTheVersion) {
   std::string line;
   std::getline(std::ifstream(first_path), line);
   EXPECT_EQ(line, "ridgeline_state_version=3");
+}
+
+TEST_P(ReleasedStateTest, OnlyAStateWithoutItsOriginCausesAWarning) {
+  std::ostringstream log;
+  auto& sinks = spdlog::default_logger()->sinks();
+  sinks.push_back(std::make_shared<spdlog::sinks::ostream_sink_st>(log));
+  EXPECT_NO_THROW(restart_radio(0));
+  sinks.pop_back();
+  EXPECT_EQ(log.str().find("does not list its origin") != std::string::npos,
+            GetParam().name == first_release.name);
 }
 
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedStateTest,

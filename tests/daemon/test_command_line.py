@@ -92,6 +92,18 @@ def test_signal_ends_the_process_while_an_event_stream_is_open(incident, signal_
     assert f"stopping on {signal_number.name}" in radio.kill_process()
 
 
+@pytest.mark.parametrize(("mode", "has_warning"), [(0o600, False), (0o640, False), (0o644, True)])
+def test_key_file_that_all_can_read_is_used_with_a_warning(incident, mode, has_warning):
+    key_path = incident.directory / "key"
+    key_path.chmod(mode)
+    radio = incident.start_radio(0)
+    wait_until(lambda: radio.get_metric("gnss_samples_total") > 0)
+    radio.process.terminate()
+    assert radio.process.wait(timeout=60) == 0
+    assert ("restrict it with `chmod 600`" in radio.kill_process()) == has_warning
+    assert key_path.stat().st_mode & 0o777 == mode
+
+
 def test_key_appears_in_no_output(incident):
     radio = incident.start_radio(1)
     incident.start_radio(0)

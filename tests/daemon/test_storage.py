@@ -1,6 +1,8 @@
 """Radio processes and their state directories."""
 
+import fcntl
 import os
+import signal
 
 from conftest import Radio, wait_until
 
@@ -15,6 +17,25 @@ def test_radio_starts_sends_its_flag_and_stops_while_its_disk_hangs(incident):
     wait_until(lambda: "a sync has taken more than 5 s" in subject.get_json("/health")["problems"])
     subject.process.terminate()
     assert subject.process.wait(timeout=60) == 0
+
+
+def test_radio_starts_sends_its_flag_and_stops_while_its_disk_hangs_in_a_read(incident):
+    radio = incident.start_radio(1)
+    wait_until(incident.get_state_path(1).exists)
+    radio.kill_process()
+    state = incident.get_state_path(1).read_bytes()
+    with incident.get_state_path(1).open("rb") as file:
+        # A write lease blocks each other `open` for 45 s, the default of fs.lease-break-time.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        subject = incident.start_radio(1)
+    observer = incident.start_radio(0)
+    assert subject.send_request("/api/emergency", "PUT")[0] == 202
+    wait_until(lambda: observer.get_entry(1)["emergency"])
+    assert "timed out" in str(subject.get_json("/health")["problems"])
+    subject.process.terminate()
+    assert subject.process.wait(timeout=60) == 0
+    assert incident.get_state_path(1).read_bytes() == state
 
 
 def test_stored_subject_becomes_live_after_a_restart_on_a_full_disk(incident):

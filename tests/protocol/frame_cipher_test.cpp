@@ -5,6 +5,8 @@
 #include <set>
 #include <vector>
 
+#include "protocol/platform/byte_order.hpp"
+
 namespace ridgeline::core {
 namespace {
 
@@ -48,7 +50,24 @@ TEST_F(FrameCipherTest, OpensOnlyAnUnchangedFrameInItsContext) {
     Bytes changed = sealed;
     changed[bit / 8] ^= 1U << (bit % 8);
     EXPECT_FALSE(cipher.open(context, changed, plaintext)) << "bit=" << bit;
+    EXPECT_EQ(plaintext, Bytes(body_bytes)) << "bit=" << bit;
   }
+}
+
+/// The expected bytes follow docs/wire-format.md, computed with OpenSSL's AES-CCM and AES-CTR.
+TEST_F(FrameCipherTest, MatchesTheDocumentedConstruction) {
+  const Bytes expected = {0x97, 0xc1, 0x40, 0x3b, 0xd0, 0x83, 0xb9, 0x8d, 0xb7, 0xa6, 0x53, 0x1b,
+                          0x63, 0x07, 0xb1, 0x6f, 0x14, 0x37, 0xbc, 0x2f, 0x91, 0x80, 0xa8, 0x3e};
+  EXPECT_EQ(seal_body(Bytes(body_bytes, 5)), expected);
+}
+
+TEST_F(FrameCipherTest, TagCoversTheLengthOfABodyOfZeros) {
+  std::set<std::uint64_t> tags;
+  for (std::size_t size = 0; size <= 40; ++size) {
+    const Bytes sealed = seal_body(Bytes(size));
+    tags.insert(load_little_endian(std::span(sealed).last(tag_bytes)));
+  }
+  EXPECT_EQ(tags.size(), 41U);
 }
 
 }  // namespace

@@ -80,6 +80,25 @@ TEST_P(OwnReportTest, SampleOfTheNextCycleDoesNotReplaceAnUnsentOne) {
   expect_live_entries(mesh);
 }
 
+TEST_P(OwnReportTest, LatencyOfAWholeCycleSkipsNoReport) {
+  Provisioning provisioning = make_provisioning(100);
+  provisioning.gnss.latency_ms = 1000;
+  provisioning.transmit_lead_us = 20'000;
+  provisioning.has_listen_before_talk = true;
+  TestMesh mesh(provisioning);
+  mesh.settings = {{"cycle_s", 1}, {"shard_count", 15}, {"slotted_flood", GetParam() ? 1.0 : 0.0}};
+  mesh.run_until(0);
+  for (RadioId radio = 3; radio < mesh.get_radio_count(); ++radio) {
+    mesh.crash_radio(radio);
+  }
+  mesh.run_until(305);
+  for (RadioId radio = 0; radio < 3; ++radio) {
+    const auto& reports = mesh.get_radio(radio).platform.get_reports();
+    const auto is_settled = [](const auto& report) { return report.confirmed_time_s >= 30; };
+    EXPECT_EQ(std::ranges::count_if(reports, is_settled), 19) << "radio=" << radio;
+  }
+}
+
 TEST_P(OwnReportTest, AgeCoversASampleThatIsCountedForTheNextSecond) {
   Provisioning provisioning = make_provisioning(3);
   provisioning.gnss.latency_ms = 1000;
@@ -154,6 +173,32 @@ TEST_P(ReceiverJumpTest, RadiusCoversAJumpAfterTwoRestarts) {
     mesh.boot_radio(0);
   }
   expect_covered_jump();
+}
+
+TEST_P(ReceiverJumpTest, RadiusCoversAJumpWhileTheRadioIsOff) {
+  mesh.run_until(120);
+  mesh.crash_radio(0);
+  mesh.run_until(145);
+  mesh.boot_radio(0);
+  expect_covered_jump();
+}
+
+TEST_P(ReceiverJumpTest, RadiusCoversAJumpJustBeforeARestart) {
+  mesh.run_until(131.5);
+  mesh.crash_radio(0);
+  mesh.boot_radio(0);
+  expect_covered_jump();
+}
+
+TEST_P(ReceiverJumpTest, DriveWhileTheRadioIsOffIsNoJump) {
+  mesh.get_radio(1).track = make_track({{0, {-1900, 0}, true}, {200, {2100, 0}, true}});
+  mesh.run_until(60);
+  mesh.crash_radio(1);
+  mesh.run_until(160);
+  mesh.boot_radio(1);
+  mesh.run_until(262);
+  ASSERT_EQ(mesh.get_entry(2, 1).status, EntryStatus::live);
+  EXPECT_LT(mesh.get_entry(2, 1).radius_cm, 20'000U);
 }
 
 TEST_P(ReceiverJumpTest, RadiusCoversAJumpBeforeAClockStep) {

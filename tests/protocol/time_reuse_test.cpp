@@ -444,6 +444,105 @@ TEST_P(TimeReuseTest, TrackThatWasForwardedBeforeTheErrorWasKnownUnderstatesNoAg
   expect_recovered_with_true_age(2, 1, 75, 450);
 }
 
+TEST_P(TimeReuseTest, WallClockRevealsACorrectionWhileAllRadiosAreOff) {
+  TestRadio& radio = mesh.get_radio(0);
+  radio.platform.read_wall_offset_us = [&] { return radio.boot_us - 123'456'789; };
+  add_shared_error(leap_error_s, 80);
+  mesh.run_until(75);
+  crash_radios({0, 1, 2, 3, 4, 5});
+  mesh.run_until(200);
+  mesh.boot_radio(0);
+  mesh.boot_radio(2, Bytes{});
+  expect_recovered_with_true_age(0, 1, 75, 325);
+  expect_recovered_with_true_age(2, 1, 75, 325);
+  // The error counts only once.
+  mesh.crash_radio(0);
+  mesh.boot_radio(0);
+  expect_recovered_with_true_age(0, 1, 75, 450);
+}
+
+TEST_P(TimeReuseTest, WallClockThatLosesTimeOrGainsASecondChangesNoAge) {
+  TestRadio& radio = mesh.get_radio(0);
+  std::int64_t wall_error_us = 0;
+  radio.platform.read_wall_offset_us = [&] { return radio.boot_us + wall_error_us; };
+  mesh.run_until(81);
+  mesh.crash_radio(1);
+  for (const int change_s : {1, -3600}) {
+    mesh.crash_radio(0);
+    wall_error_us += change_s * microseconds_per_second;
+    mesh.boot_radio(0);
+    mesh.run_until(mesh.get_time_s() + 120);
+    EXPECT_EQ(mesh.get_entry(0, 1).age_ms / 1000, mesh.get_time_s() - 80);
+  }
+}
+
+TEST_P(TimeReuseTest, StoredTrackWithAnUnknownErrorIsNeverLive) {
+  add_time_error(mesh, 0, 200, 80);
+  add_time_error(mesh, 1, 200, 80);
+  mesh.run_until(75);
+  crash_radios({0, 1, 2});
+  mesh.run_until(200);
+  mesh.boot_radio(2);
+  // By its own clock, radio 0 has been off for a few seconds.
+  mesh.run_until(278);
+  mesh.boot_radio(0);
+  mesh.run_until(400, [&] {
+    for (RadioId radio = 2; radio < mesh.get_radio_count(); ++radio) {
+      ASSERT_NE(mesh.get_entry(radio, 1).status, EntryStatus::live)
+          << "radio=" << radio << " time_s=" << mesh.get_time_s();
+    }
+  });
+  EXPECT_NE(mesh.get_entry(2, 1).status, EntryStatus::unknown);
+}
+
+TEST_P(TimeReuseTest, ChainsContinueAcrossALeapCorrection) {
+  add_shared_error(leap_error_s, 125);
+  mesh.run_until(124);
+  const IncidentTimeS fix_time_s = mesh.get_entry(0, 1).fix_time_s;
+  mesh.run_until(200);
+  ASSERT_EQ(mesh.count_entries_not_live(), 0);
+  // An anchor would have a new fix.
+  EXPECT_EQ(mesh.get_entry(0, 1).fix_time_s, fix_time_s);
+  EXPECT_LE(mesh.get_entry(0, 1).age_ms, 16'000U);
+}
+
+TEST_P(TimeReuseTest, LeapCorrectionInAnyPhaseRepeatsNoReport) {
+  for (int correction_s = 105; correction_s < 120; ++correction_s) {
+    TestMesh trio(make_provisioning(3));
+    trio.settings = mesh.settings;
+    for (RadioId radio = 0; radio < trio.get_radio_count(); ++radio) {
+      trio.get_radio(radio).track = make_patrol_track({radio * 50.0, 0}, 1000);
+      add_time_error(trio, radio, leap_error_s, correction_s);
+    }
+    trio.run_until(200);
+    for (RadioId radio = 0; radio < trio.get_radio_count(); ++radio) {
+      const MemoryPlatform& platform = trio.get_radio(radio).platform;
+      EXPECT_EQ(std::ranges::adjacent_find(platform.get_reports(), std::greater_equal{},
+                                           &MemoryPlatform::Report::confirmed_time_s),
+                platform.get_reports().end())
+          << "correction_s=" << correction_s << " radio=" << radio;
+      EXPECT_TRUE(platform.has_logged_fix(trio.get_entry((radio + 1) % 3, radio)));
+    }
+  }
+}
+
+TEST_P(TimeReuseTest, TwoLeapCorrectionsBetweenTwoReportsMisplaceNobody) {
+  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+    mesh.get_radio(radio).track = make_patrol_track({radio * 50.0, 0}, 1000);
+    mesh.get_radio(radio).filter_sample = [&](GnssSample sample) {
+      sample.unix_time_s += (mesh.get_time_s() < 120 ? 1 : 0) + (mesh.get_time_s() < 127 ? 1 : 0);
+      return sample;
+    };
+  }
+  mesh.run_until(135);
+  const MemoryPlatform& platform = mesh.get_radio(0).platform;
+  EXPECT_EQ(platform.get_reports().back().confirmed_time_s, 120);
+  mesh.run_until(140);
+  EXPECT_EQ(mesh.get_entry(0, 0).fix_time_s, 135);
+  EXPECT_EQ(mesh.get_entry(1, 0).fix_time_s, 135);
+  EXPECT_TRUE(platform.has_logged_fix(mesh.get_entry(1, 0)));
+}
+
 TEST(ExpectedFailureClockTest, StorageLossInALockoutRepeatsNoNonce) {
   TestMesh mesh(make_provisioning(6));
   lose_storage_in_lockout(mesh);

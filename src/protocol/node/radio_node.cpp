@@ -30,6 +30,13 @@ void RadioNode::handle_boot(LocalTimeUs now_us) {
   radio_.context.platform.set_listening(true);
   radio_.clock.restore_record(radio_.view.load_storage());
   filter_.restore_shift(radio_.view.get_shift_level());
+  if (const std::optional<SampleRecord> record = radio_.view.load_sample_record()) {
+    filter_.restore_accepted(record->observation);
+    const auto wall_offset_us = radio_.context.platform.get_wall_clock_offset_us();
+    if (wall_offset_us && record->wall_to_incident_us) {
+      radio_.clock.restore_boot_time(*wall_offset_us + *record->wall_to_incident_us);
+    }
+  }
   for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
     radio_.clock.record_stored_time(radio_.table[subject].track.confirmed_time_s);
   }
@@ -56,8 +63,8 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample) {
     return false;
   }
   last_sample_us_ = now_us;
-  // No step may build on a report with a wrong time, or with one that an earlier boot has used.
-  if (update != GnssClock::Update::accepted || (could_repeat_time && !clock.may_repeat_time())) {
+  // No step may build on a report with a time that an earlier boot has used.
+  if (could_repeat_time && !clock.may_repeat_time()) {
     restart_own_chain();
   }
   if (update != GnssClock::Update::accepted) {
@@ -65,7 +72,13 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample) {
     filter_.shift_times(shift_us);
     radio_.view.record_clock_shift(shift_us);
     const BackwardStep step = clock.get_backward_step();
-    radio_.table.record_clock_step(step.time_s, find_time_error_level(step.size_us));
+    radio_.table.record_clock_step(step.time_s, find_time_error_level(step.size_us),
+                                   update == GnssClock::Update::corrected);
+    // The step may end in the cycle of the last report, which must not be made again.
+    cycle_observations_ = {};
+    if (!radio_.table.has_base(radio_.context.get_own_id())) {
+      restart_own_chain();
+    }
     handle_clock_step(now_us);
     run_tick(now_us);
   }
@@ -88,6 +101,11 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
         filter_.get_observation();
   }
   radio_.view.store_shift_level(filter_.get_shift_level());
+  SampleRecord record{filter_.get_accepted(), std::nullopt};
+  if (const auto wall_offset_us = context.platform.get_wall_clock_offset_us()) {
+    record.wall_to_incident_us = radio_.clock.get_time_us(0) - *wall_offset_us;
+  }
+  radio_.view.store_sample_record(record);
 }
 
 void RadioNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {

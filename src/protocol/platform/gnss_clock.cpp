@@ -21,6 +21,8 @@ constexpr std::int64_t stale_age_us = std::int64_t{stale_age_ms} * 1000;
 /// jitter, or the crystal drifts more than provisioned. Frames cannot arbitrate such a difference,
 /// because they are authenticated under either mapping.
 constexpr std::int64_t max_correction_us = 5000;
+/// A real-time clock has a resolution of 1 s, and drifts by half of that in seven hours.
+constexpr std::int64_t wall_clock_error_us = 1'500'000;
 
 /// Makes `step` include the reports up to `time_us`, and at least `size_us`.
 void extend_step(BackwardStep& step, IncidentTimeUs time_us, std::int64_t size_us) {
@@ -122,6 +124,12 @@ std::int64_t GnssClock::get_backward_shift_us(const Mapping& sample) const {
              : 0;
 }
 
+std::int64_t GnssClock::get_unverified_shift_us(const Mapping& sample) const {
+  const std::int64_t shift_us = earlier_offset_us_ - sample.offset_us;
+  return std::max(max_unverified_offset_us_ - sample.offset_us,
+                  shift_us > wall_clock_error_us ? shift_us + wall_clock_error_us : 0);
+}
+
 bool GnssClock::contradicts_storage(const Mapping& sample) const {
   return !last_verified_ && sample.offset_us + get_error_us(sample, 0) < stored_time_us_ &&
          stored_time_us_ > 0;
@@ -137,7 +145,7 @@ BackwardStep GnssClock::find_step(const Mapping& sample) const {
     // This boot began before a stored report's time, so an earlier boot's clock was ahead. The time
     // between the boots is unknown, so only the incident's start bounds the error.
     extend_step(step, stored_time_us_, stored_time_us_);
-  } else if (const std::int64_t error_us = max_unverified_offset_us_ - sample.offset_us;
+  } else if (const std::int64_t error_us = get_unverified_shift_us(sample);
              !last_verified_ && stored_time_us_ > 0 && error_us > 0) {
     // The receiver may have had its error since the earlier boot.
     extend_step(step, stored_time_us_, step.size_us + std::min(error_us, stored_time_us_));

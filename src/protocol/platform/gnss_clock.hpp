@@ -48,6 +48,8 @@ class GnssClock {
   void record_stored_time(IncidentTimeS time_s);
   /// Call before the first sample.
   void restore_record(const ClockRecord& record);
+  /// Records the time at the boot by an earlier boot's clock. Call before the first sample.
+  void restore_boot_time(IncidentTimeUs time_us) { earlier_offset_us_ = time_us; }
   /// Extends the reservation of a verified clock, and returns the values to store.
   ClockRecord update_record(LocalTimeUs now_us);
   TimeReservation& get_reservation() { return reservation_; }
@@ -141,6 +143,8 @@ class GnssClock {
   [[nodiscard]] BackwardStep find_step(const Mapping& sample) const;
   /// Returns by how much `sample` lies before the last verified mapping, or 0.
   [[nodiscard]] std::int64_t get_backward_shift_us(const Mapping& sample) const;
+  /// Returns by how much a clock that no frame has verified in this boot was ahead of `sample`.
+  [[nodiscard]] std::int64_t get_unverified_shift_us(const Mapping& sample) const;
   /// True if, by `sample`, this boot began before a stored time. One of the two is then wrong.
   [[nodiscard]] bool contradicts_storage(const Mapping& sample) const;
 
@@ -166,6 +170,8 @@ class GnssClock {
   std::int64_t neighbor_error_us_ = 0;
   /// The largest offset that the clock has had. It counts until the clock is first verified.
   std::int64_t max_unverified_offset_us_ = 0;
+  /// See `restore_boot_time`.
+  std::int64_t earlier_offset_us_ = 0;
   /// A decaying maximum of `get_excess_us` over the accepted samples.
   std::int64_t jitter_us_ = 0;
   std::optional<LocalTimeUs> last_input_us_;

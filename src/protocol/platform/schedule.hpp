@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -84,9 +85,11 @@ class Schedule {
     return static_cast<RadioId>(index * shard_count_ + shard);
   }
   [[nodiscard]] IncidentTimeS get_report_time_s(Cycle cycle) const { return cycle * cycle_s_; }
-  /// Returns the cycle in progress at `time_us`, or 0 before the first.
+  /// Returns the cycle in progress at `time_us`, or 0 before the first. A cycle starts when its
+  /// GNSS sample is due.
   [[nodiscard]] Cycle get_cycle(IncidentTimeUs time_us) const {
-    return static_cast<Cycle>(time_us / (cycle_s_ * microseconds_per_second));
+    return static_cast<Cycle>(std::max<IncidentTimeUs>(time_us - latency_us_, 0) /
+                              (cycle_s_ * microseconds_per_second));
   }
   /// Returns the last cycle of `shard` at or before `cycle`. It is negative if there is none.
   [[nodiscard]] Cycle get_last_cycle(int shard, Cycle cycle) const;
@@ -198,6 +201,7 @@ class Schedule {
   int last_turn_;
   /// The distance between used uplink slots.
   int uplink_stride_;
+  std::int64_t latency_us_;
   std::int64_t cycle_offset_us_;
   std::int64_t guard_us_;
   std::int64_t turnaround_us_;

@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::uint8_t storage_format_version = 2;
 constexpr std::uint8_t storage_key_domain = 0x80;
+/// The number in the checksum of the `SampleRecord`. No radio has it.
+constexpr RadioId sample_record_subject = max_radio_count;
 /// A version 1 record that states no error bound is from a release whose default was at most this.
 constexpr int legacy_error_bound_m = 40;
 /// The field of `ClockRecord::shared_error_s` saturates at this value.
@@ -35,6 +37,17 @@ std::uint64_t compute_checksum(std::uint64_t seed, RadioId subject,
   return std::accumulate(
       words.begin(), words.end() - 1, mix_bits(seed + subject),
       [](std::uint64_t sum, std::uint64_t word) { return mix_bits(sum ^ word); });
+}
+
+/// Sets the checksum too.
+RecordCodec::Bytes store_words(std::uint64_t seed, RadioId subject,
+                               std::array<std::uint64_t, stored_record_bytes / 8> words) {
+  words.back() = compute_checksum(seed, subject, words);
+  RecordCodec::Bytes bytes{};
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    store_little_endian(words[index], std::span(bytes).subspan(8 * index, 8));
+  }
+  return bytes;
 }
 
 std::uint64_t derive_checksum_seed(const IncidentKey& incident_key, std::uint64_t label) {
@@ -117,7 +130,7 @@ RecordCodec::Bytes RecordCodec::encode_record(RadioId subject, const StoredRecor
   const Track& track = record.track;
   const Notice& notice = record.notice;
   const ClockRecord& clock = record.clock;
-  std::array<std::uint64_t, stored_record_bytes / 8> words = {
+  const std::array<std::uint64_t, stored_record_bytes / 8> words = {
       storage_format_version | std::uint64_t{record.commit_number} << 32U |
           (is_own ? pack_own_levels(record) : pack_track_levels(track)),
       is_own ? pack_times(clock.reached_s, clock.reserved_s)
@@ -129,12 +142,36 @@ RecordCodec::Bytes RecordCodec::encode_record(RadioId subject, const StoredRecor
           pack_bit(record.is_provisional, 33) | pack_bit(record.is_incomplete, 34) |
           pack_bit(notice.is_provisional_raise, 35) | pack_bit(notice.is_first_raise, 41) |
           static_cast<std::uint64_t>(notice.latest_time_s) << 42U};
-  words.back() = compute_checksum(checksum_seed_, subject, words);
-  Bytes bytes{};
-  for (std::size_t index = 0; index < words.size(); ++index) {
-    store_little_endian(words[index], std::span(bytes).subspan(8 * index, 8));
+  return store_words(checksum_seed_, subject, words);
+}
+
+RecordCodec::Bytes RecordCodec::encode_sample_record(const SampleRecord& record) const {
+  const Observation& sample = record.observation;
+  return store_words(checksum_seed_, sample_record_subject,
+                     {storage_format_version | std::uint64_t{sample.motion} << 8U |
+                          pack_bit(record.wall_to_incident_us.has_value(), 12) |
+                          std::uint64_t{sample.accuracy_cm} << 32U,
+                      pack_times(sample.time_s, 0),
+                      static_cast<std::uint32_t>(sample.position.east_cm) |
+                          static_cast<std::uint64_t>(sample.position.north_cm) << 32U,
+                      static_cast<std::uint64_t>(record.wall_to_incident_us.value_or(0))});
+}
+
+std::optional<SampleRecord> RecordCodec::decode_sample_record(const Bytes& bytes) const {
+  const auto words = load_words(bytes);
+  const Observation sample{
+      static_cast<IncidentTimeS>(words[1]),
+      {static_cast<std::int32_t>(words[2]), static_cast<std::int32_t>(words[2] >> 32U)},
+      static_cast<std::uint32_t>(words[0] >> 32U),
+      static_cast<MotionClass>(words[0] >> 8U & 0xfU),
+      {}};
+  if (bytes[0] != storage_format_version || sample.motion > airborne_motion ||
+      words.back() != compute_checksum(checksum_seed_, sample_record_subject, words)) {
+    return std::nullopt;
   }
-  return bytes;
+  return SampleRecord{sample, unpack_bit(words[0], 12)
+                                  ? std::optional(static_cast<std::int64_t>(words[3]))
+                                  : std::nullopt};
 }
 
 std::optional<StoredRecord> RecordCodec::decode_record(RadioId subject, const Bytes& bytes) const {

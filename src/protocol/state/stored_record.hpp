@@ -8,6 +8,7 @@
 
 #include "protocol/platform/gnss_clock.hpp"
 #include "protocol/tracking/context.hpp"
+#include "protocol/tracking/sample_filter.hpp"
 
 /// The bytes of the stored records, as docs/wire-format.md lists them.
 namespace ridgeline::core {
@@ -35,6 +36,14 @@ struct StoredRecord {
   std::uint8_t shift_level = 0;
 };
 
+/// The radio's last accepted GNSS sample, against which the next boot checks its first one.
+struct SampleRecord {
+  /// Without its velocity.
+  Observation observation;
+  /// The incident time minus the host's wall clock, if the host has one.
+  std::optional<std::int64_t> wall_to_incident_us;
+};
+
 /// Records of another incident, key or subject, or with other position parameters, are invalid.
 class RecordCodec {
  public:
@@ -44,7 +53,9 @@ class RecordCodec {
   explicit RecordCodec(const Context& context);
 
   [[nodiscard]] Bytes encode_record(RadioId subject, const StoredRecord& record) const;
+  [[nodiscard]] Bytes encode_sample_record(const SampleRecord& record) const;
   /// These return `nullopt` for an invalid record.
+  [[nodiscard]] std::optional<SampleRecord> decode_sample_record(const Bytes& bytes) const;
   [[nodiscard]] std::optional<StoredRecord> decode_record(RadioId subject,
                                                           const Bytes& bytes) const;
   [[nodiscard]] std::optional<StoredRecord> decode_version_1_record(

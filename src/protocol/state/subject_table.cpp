@@ -35,7 +35,8 @@ SubjectTable::SubjectTable(const Context& context)
       round_s_(context.schedule.get_round_s()),
       subjects_(context.provisioning.radio_count),
       notices_(context.provisioning.radio_count),
-      is_reply_subject_(context.provisioning.radio_count) {
+      is_reply_subject_(context.provisioning.radio_count),
+      is_corrected_base_(context.provisioning.radio_count) {
   changed_.reserve(subjects_.size());
   reply_subjects_.reserve(subjects_.size());
 }
@@ -62,9 +63,9 @@ bool SubjectTable::merge_anchor(RadioId subject, const Track& track) {
   const IncidentTimeS held_s = state.track.confirmed_time_s;
   const bool is_newer = track.confirmed_time_s > held_s;
   const bool restores_base = track.confirmed_time_s == held_s && held_s != no_time &&
-                             !has_base(subject) && track.attributes.time_error_level == 0;
+                             !has_current_time(subject) && track.attributes.time_error_level == 0;
   // A time that may be too late does not prove that `track` is newer than one with a true time.
-  const bool may_be_older = has_base(subject) && get_earliest_time_s(track) < held_s;
+  const bool may_be_older = has_current_time(subject) && get_earliest_time_s(track) < held_s;
   if ((!is_newer && !restores_base) || may_be_older || track.fix_time_s < state.track.fix_time_s) {
     return false;
   }
@@ -160,12 +161,15 @@ void SubjectTable::apply_logged_steps(RadioId subject) {
       return;
     }
     const Step& step = state.log[static_cast<std::size_t>(std::countr_zero(bit))];
-    set_track(subject, context_.model.apply_step(state.track, step));
+    Track track = context_.model.apply_step(state.track, step);
+    track.attributes.time_error_level = 0;
+    set_track(subject, track);
   }
 }
 
 void SubjectTable::set_track(RadioId subject, const Track& track) {
   subjects_[subject].track = track;
+  is_corrected_base_[subject] = false;
   mark_changed(subject);
   if (track.attributes.has_emergency && notices_[subject].notice.time_s == 0 &&
       subject != context_.get_own_id()) {
@@ -189,9 +193,11 @@ void SubjectTable::raise_time_error(RadioId subject, std::uint8_t level) {
   }
 }
 
-void SubjectTable::record_clock_step(IncidentTimeS time_s, std::uint8_t error_level) {
+void SubjectTable::record_clock_step(IncidentTimeS time_s, std::uint8_t error_level,
+                                     bool is_leap_correction) {
   for (RadioId radio = 0; radio < get_size(); ++radio) {
     Subject& subject = subjects_[radio];
+    is_corrected_base_[radio] = is_leap_correction && has_current_time(radio);
     if (subject.track.confirmed_time_s != no_time) {
       raise_time_error(radio, unchecked_time_level);
       raise_time_error(radio, subject.track.confirmed_time_s < time_s ? error_level : 0);

@@ -117,8 +117,10 @@ class SubjectTable {
   void bound_provisional_raises(IncidentTimeS now_s);
 
   /// The clock has stepped, so no held track is a base, and no logged step may be sent. Tracks from
-  /// before `time_s` may be too late by `error_level`; see `BackwardStep`.
-  void record_clock_step(IncidentTimeS time_s, std::uint8_t error_level);
+  /// before `time_s` may be too late by `error_level`; see `BackwardStep`. One leap-second
+  /// correction keeps the bases, because the wait after a boot keeps a subject from repeating their
+  /// times.
+  void record_clock_step(IncidentTimeS time_s, std::uint8_t error_level, bool is_leap_correction);
   /// Each later anchor that has a `time_error_level` gets at least `level`.
   void set_known_error_level(std::uint8_t level) { known_error_level_ = level; }
   /// Raises the `time_error_level` of the subject's track to at least `level`.
@@ -138,8 +140,8 @@ class SubjectTable {
   /// True if steps apply to the subject's track. They name their base only by time, and under
   /// another clock a subject that has lost its storage may have reported that time again.
   [[nodiscard]] bool has_base(RadioId subject) const {
-    const Track& track = subjects_[subject].track;
-    return track.confirmed_time_s != no_time && track.attributes.time_error_level == 0;
+    return has_current_time(subject) ||
+           (is_corrected_base_[subject] && subjects_[subject].track.confirmed_time_s != no_time);
   }
 
   /// Returns the bit of the step at `time_s`, or 0 if that time is outside the subject's log.
@@ -191,6 +193,11 @@ class SubjectTable {
   void mark_changed(RadioId subject);
 
  private:
+  /// True if the subject has a track that only the current clock has timed.
+  [[nodiscard]] bool has_current_time(RadioId subject) const {
+    const Track& track = subjects_[subject].track;
+    return track.confirmed_time_s != no_time && track.attributes.time_error_level == 0;
+  }
   void set_track(RadioId subject, const Track& track);
   void apply_logged_steps(RadioId subject);
 
@@ -203,6 +210,8 @@ class SubjectTable {
   /// A superset of `list_reply_subjects`, and its membership by subject.
   std::vector<RadioId> reply_subjects_;
   std::vector<bool> is_reply_subject_;
+  /// Indexed by subject: its track had the current time until a leap-second correction.
+  std::vector<bool> is_corrected_base_;
   int notice_count_ = 0;
   bool has_unbounded_raise_ = false;
   std::uint64_t notices_hash_ = 0;

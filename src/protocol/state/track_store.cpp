@@ -131,4 +131,13 @@ void TrackStore::write_record(RadioId subject, StoredRecord record) {
                                   codec_.encode_record(subject, record));
 }
 
+std::optional<SampleRecord> TrackStore::load_sample_record() const {
+  return codec_.decode_sample_record(read_bytes(static_cast<RadioId>(write_copy_.size()), true));
+}
+
+void TrackStore::write_sample_record(const SampleRecord& record) {
+  context_.platform.write_storage(get_offset(static_cast<RadioId>(write_copy_.size()), true),
+                                  codec_.encode_sample_record(record));
+}
+
 }  // namespace ridgeline::core

@@ -46,6 +46,11 @@ class TrackStore {
   /// Call after each successful sync.
   void advance_commit_number() { ++commit_number_; }
 
+  /// It has one copy, since its loss only leaves a boot's first sample unchecked. A write requires
+  /// the same as `write_record`.
+  [[nodiscard]] std::optional<SampleRecord> load_sample_record() const;
+  void write_sample_record(const SampleRecord& record);
+
  private:
   [[nodiscard]] std::size_t get_offset(RadioId subject, bool copy) const;
   [[nodiscard]] RecordCodec::Bytes read_bytes(RadioId subject, bool copy) const;

@@ -101,7 +101,11 @@ bool SampleFilter::add_sample(IncidentTimeS time_s, const GnssSample& sample, bo
 
   Observation observation{time_s, sample.position, sample.accuracy_cm, classify_motion(),
                           sample.velocity};
-  if (!is_reachable(accepted_, observation)) {
+  if (const Observation restored = std::exchange(restored_, {});
+      restored.time_s <= time_s && !is_reachable(restored, observation)) {
+    accepted_ = restored;
+    record_shift(observation);
+  } else if (!is_reachable(accepted_, observation)) {
     const bool is_steady = refused_count_ > 0 && is_reachable(refused_, observation);
     refused_ = observation;
     if (++refused_count_ < lasting_shift_sample_count) {

@@ -33,6 +33,10 @@ class SampleFilter {
   [[nodiscard]] std::uint8_t get_shift_level() const;
   /// Treats an earlier boot's `get_shift_level` as a shift at the first sample.
   void restore_shift(std::uint8_t gnss_level);
+  /// Returns the last accepted sample with its own accuracy.
+  [[nodiscard]] const Observation& get_accepted() const { return accepted_; }
+  /// Treats the first sample as a shift if it is out of reach of an earlier boot's `get_accepted`.
+  void restore_accepted(const Observation& observation) { restored_ = observation; }
 
  private:
   [[nodiscard]] std::uint64_t get_reach_cm(const Observation& origin, IncidentTimeS time_s) const;
@@ -44,6 +48,8 @@ class SampleFilter {
   Observation accepted_;
   /// An earlier accepted sample. Over several seconds, GNSS error hides less excess speed.
   Observation checkpoint_;
+  /// See `restore_accepted`. Empty after the first sample.
+  Observation restored_;
   /// The last refused sample, and the number refused in a row.
   Observation refused_;
   int refused_count_ = 0;

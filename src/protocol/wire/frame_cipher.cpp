@@ -91,8 +91,13 @@ bool FrameCipher::open(const FrameContext& context, std::span<const std::uint8_t
   const std::size_t size = sealed.size() - tag_bytes;
   const auto tag = sealed.last(tag_bytes);
   apply_keystream(context, tag, sealed.first(size), plaintext);
-  return mbedtls_ccm_auth_decrypt(&tag_context_, 0, nonce.data(), nonce.size(), plaintext.data(),
-                                  size, nullptr, nullptr, tag.data(), tag.size()) == 0;
+  if (mbedtls_ccm_auth_decrypt(&tag_context_, 0, nonce.data(), nonce.size(), plaintext.data(), size,
+                               nullptr, nullptr, tag.data(), tag.size()) != 0) {
+    // A genuine tag with a modified ciphertext has just yielded most of the genuine plaintext.
+    std::ranges::fill(plaintext.first(size), 0);
+    return false;
+  }
+  return true;
 }
 
 }  // namespace ridgeline::core

@@ -37,7 +37,7 @@ class FrameCipher {
   /// Writes the ciphertext and the tag to the first `plaintext.size() + tag_bytes` of `sealed`.
   void seal(const FrameContext& context, std::span<const std::uint8_t> plaintext,
             std::span<std::uint8_t> sealed);
-  /// Writes `sealed.size() - tag_bytes` to `plaintext`. They are invalid if it returns false.
+  /// Writes `sealed.size() - tag_bytes` to `plaintext`. They are zeros if it returns false.
   [[nodiscard]] bool open(const FrameContext& context, std::span<const std::uint8_t> sealed,
                           std::span<std::uint8_t> plaintext);
 

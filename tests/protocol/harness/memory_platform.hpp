@@ -37,6 +37,7 @@ class MemoryPlatform : public Platform {
     outdated_marker_ = is_read_only ? outdated_marker_ : marker;
   }
   OutdatedMarker get_outdated_marker() override { return outdated_marker_; }
+  std::optional<std::int64_t> get_wall_clock_offset_us() override { return read_wall_offset_us(); }
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
   core::ViewCache* get_view_cache() override { return view_cache; }
@@ -64,6 +65,8 @@ class MemoryPlatform : public Platform {
   std::function<void()> on_sync_start = [] {};
   /// Gives the result of `is_channel_busy`. The default is that of a radio with no neighbor.
   std::function<bool()> sense_carrier = [] { return false; };
+  /// Gives the result of `get_wall_clock_offset_us`. The default is a host without that clock.
+  std::function<std::optional<std::int64_t>()> read_wall_offset_us = [] { return std::nullopt; };
   double battery_share = 1;
   core::ViewCache* view_cache = nullptr;
   /// While true, each sync fails and drops its writes, as on a full disk.
