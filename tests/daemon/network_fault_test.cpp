@@ -104,10 +104,12 @@ TEST_F(NetworkFaultTest, ANameLookupDoesNotDelayTheExit) {
 }
 
 TEST_F(NetworkFaultTest, ANameLookupThatFailsDuringTheExitKeepsTheExitStatus) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(
       {
         thread_count_after_lookup = count_threads();
         destroy_sender_during_lookup();
+        std::filesystem::remove_all(directory.get_path());
         std::exit(EXIT_SUCCESS);
       },
       testing::ExitedWithCode(EXIT_SUCCESS), "");
