@@ -29,4 +29,4 @@ carried it, and those repeats left no airtime for that frame or for answers. If 
 
 `ScarceAirtimeOrderingTest` covers it, and the tester's script passed ten of ten runs.
 
-**Still open.** In that case 65 of the 200 seeds have late positions. At 0.0012, 3 of 36 runs with flags violate `ordering`. `slotted` is still late at 0.002 among 20 radios.
+**Still open.** In that case 65 of the 200 seeds have late positions. The `ordering` violations at 0.0012 [were fixed later](bug-intermediate-track-with-scarce-airtime.md). `slotted` is still late at 0.002 among 20 radios.

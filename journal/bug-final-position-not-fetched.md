@@ -22,7 +22,7 @@ then missed `rebuild`. About eight radios per neighborhood now do. Bytes per rad
 | `restart-old` | 200 | 266 | 254 |
 | `restart-empty` | 201 | 262 | 258 |
 
-The remaining increase is not traced, and the first column also precedes other fixes.
+The first column also precedes other fixes. The remaining increase and the following one [were fixed later](bug-comparisons-filled-the-channel.md).
 
 Over ridges, where many subjects are out of reach, the default protocol pays most. On seed 502 at a 5 ms lead, the hour of `ridges-c` went from 497 B at e92e69d
 to 925 B at 866fe83, and its median foot radius from 228 to 394 m. That range has this fix and three others. At d232639, `ridges-a`, `-b` and `-c` cost 828, 674 and 866 B,

@@ -48,6 +48,7 @@ class FrameReceiver {
     /// In gossip mode, for a frame of the relay phase.
     Overlap overlap = Overlap::low;
     IncidentTimeS time_s = 0;
+    RadioId sender = 0;
   };
 
   void receive_uplink(const OpenedFrame& frame, float rssi_dbm);

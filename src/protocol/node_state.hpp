@@ -14,6 +14,9 @@
 
 namespace ridgeline::core {
 
+/// With scarce airtime, an answer to a query waits this many cycles for the budget.
+inline constexpr int scarce_answer_cycles = 24;
+
 /// The components of one node that its three senders (uplink, relay and contention) work on.
 struct NodeState {
   explicit NodeState(RadioState& radio)
@@ -73,6 +76,9 @@ struct NodeState {
   }
   /// True if so many run that requests and replies must be rationed.
   [[nodiscard]] bool has_heavy_load() const { return context.is_large() && !has_light_load(); }
+  [[nodiscard]] bool has_scarce_airtime() const {
+    return core::has_scarce_airtime(context.provisioning);
+  }
   /// See `Context::get_batch_size`.
   [[nodiscard]] int get_batch_size() const {
     return context.is_large() && has_light_load() ? 1 : context.get_batch_size();

@@ -57,6 +57,8 @@ class Requester {
   [[nodiscard]] bool is_deferred(const NeedEntry& need, Cycle cycle) const;
   [[nodiscard]] bool should_wait_for_relays(const NeedCounts& counts) const;
   [[nodiscard]] std::uint8_t select_power_index(Cycle cycle, const NeedCounts& counts) const;
+  /// Returns the power of the queries that alternate with those at full power.
+  [[nodiscard]] std::uint8_t find_query_power_index() const;
   /// The request stays pending only if one at full power follows.
   void finish_request();
   [[nodiscard]] bool has_long_backoff() const;

@@ -43,7 +43,10 @@ void Responder::start_cycle() {
     }
   }
   for (std::size_t index = 0; index < queues.size(); ++index) {
-    if (states_[index].has_items && ++states_[index].idle_count > max_idle_cycles) {
+    const int timeout_cycles = queues[index] == Queue::far_reply && state_.has_scarce_airtime()
+                                   ? scarce_answer_cycles
+                                   : max_idle_cycles;
+    if (states_[index].has_items && ++states_[index].idle_count > timeout_cycles) {
       states_[index].has_items = false;
       for (const RadioId subject : state_.table.list_reply_subjects()) {
         state_.table[subject].get_queued(queues[index]) = 0;

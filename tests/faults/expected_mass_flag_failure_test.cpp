@@ -30,7 +30,7 @@ TEST(ExpectedFailureMassFlagTest, SlottedFloodBuildsAllMapsAfter400FlagsBeforeTh
 }
 
 /// In both scenarios, over 350 radios raise their flags and then clear them together.
-TEST(ExpectedFailureMassFlagTest, HundredsOfClearsReachAllMapsWithin120Seconds) {
+TEST(MassClearTest, HundredsOfClearsReachAllMapsWithin120Seconds) {
   SimulationOptions options;
   options.thread_count = 1;
   std::uint64_t late_count = 0;
@@ -39,7 +39,7 @@ TEST(ExpectedFailureMassFlagTest, HundredsOfClearsReachAllMapsWithin120Seconds) 
         run_simulation(draw_scenario(seed), Protocol(default_protocol_name), options);
     late_count += report.violations.get_count(Check::emergency);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+  EXPECT_EQ(late_count, 0);
 }
 
 }  // namespace

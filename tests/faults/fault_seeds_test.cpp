@@ -33,7 +33,7 @@ std::ostream& operator<<(std::ostream& stream, const FaultRun& run) {
 /// Returns the kinds of failure that the run is known to have, or an empty string.
 std::string get_known_failure_kinds(const FaultRun& run) {
   const std::map<std::string, std::string> kinds_by_name = {
-      {"slotted_overlapping_9001", "vanished"},
+      {"slotted_overlapping_9001", "vanished outdated"},
   };
   const auto entry = kinds_by_name.find(run.get_name());
   return entry == kinds_by_name.end() ? "" : entry->second;

@@ -113,6 +113,19 @@ TEST_P(StorageLossOrderingTest, HolderWithASmallAirtimeBudgetAnswers) {
   expect_newest_position_in_time(scenario);
 }
 
+// Each of these lengthens the turns of a slot, or shortens the slot.
+TEST_P(StorageLossOrderingTest, QueriesFitTheirSlotsWithOtherRadioTimings) {
+  const Scenario scenario =
+      make_scenario(3, 510, {make_crash({observer}, 380, 1, CrashStorage::old)});
+  std::vector<Scenario> variants(3, scenario);
+  variants[0].gnss.time_error_us = 1000;
+  variants[1].radio.turnaround_ms = 5;
+  variants[2].radio.bitrate_bps = 100'000;
+  for (const Scenario& variant : variants) {
+    expect_newest_position_in_time(variant);
+  }
+}
+
 // The link has 3.5 dB of margin.
 TEST_P(StorageLossOrderingTest, HolderOnAWeakLinkIsQueried) {
   Scenario scenario =
@@ -220,17 +233,40 @@ TEST_P(ScarceAirtimeOrderingTest, RelayThatRepeatsItsOwnNoticeAnswers) {
   EXPECT_EQ(ordering_count, 0);
 }
 
+TEST_P(ScarceAirtimeOrderingTest, HolderWithTheSmallestAirtimeBudgetAnswersDespiteFlags) {
+  simulate_seeds(make_scarce_airtime_scenario(6, 0.0012), 200);
+  EXPECT_EQ(ordering_count, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Protocols, ScarceAirtimeOrderingTest, testing::Values("ridgeline"));
 
-TEST(ExpectedFailureOrderingTest, HolderWithTheSmallestAirtimeBudgetAnswersDespiteFlags) {
-  expect_known_violation(make_scarce_airtime_scenario(6, 0.0012), "ridgeline", Check::ordering,
-                         200);
+using LateFirstTrackTest = StorageLossOrderingTest;
+
+// A partition heals 105 s after the observers' first fix, which a pause has delayed.
+TEST_P(LateFirstTrackTest, TrackThatArrivesWithinTwoMinutesOfALateFixIsShownInTime) {
+  expect_newest_position_in_time(draw_scenario(770115));
 }
+
+INSTANTIATE_TEST_SUITE_P(Protocols, LateFirstTrackTest, testing::Values("ridgeline"));
 
 // 118 radios restart with their storage, while half of the frames are lost or corrupted.
 TEST(ExpectedFailureVanishedTest, StoredPositionsAreShownInTimeUnderCongestion) {
   Scenario scenario = draw_scenario(20001304);
   scenario.duration_s = 215;
+  expect_known_violation(scenario, "ridgeline", Check::vanished);
+}
+
+// The observer hears the repeater, but does not reach it, and cannot tell its storage from a
+// backup.
+TEST(ExpectedFailureVanishedTest, StoredPositionsAreShownInTimeNearAStrongerRepeater) {
+  Scenario scenario = make_scenario(2, 640, {make_crash({observer}, 380, 125)});
+  scenario.channel.shadowing_db = 0;
+  const Repeater repeater{.name = "Peak",
+                          .position = LocalProjection(scenario.origin).to_geodetic({2600, 0}),
+                          .mast_height_m = 1.5,
+                          .tx_power_dbm = 40,
+                          .battery_wh = 100};
+  append_repeaters(scenario, std::span(&repeater, 1));
   expect_known_violation(scenario, "ridgeline", Check::vanished);
 }
 

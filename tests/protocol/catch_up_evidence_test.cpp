@@ -89,7 +89,7 @@ class CatchUpEvidenceTest : public testing::Test {
 TEST_F(CatchUpEvidenceTest, EqualAnchorUnderOverloadCountsOnlyWithUnansweredQueries) {
   is_overloaded = true;
   ASSERT_TRUE(state.table.merge_anchor(subject, old_track));
-  catch_up.record_match(subject);
+  catch_up.record_match(subject, neighbor);
   receive_old_track(control_subject);
   run_until(check_uptime_s);
   EXPECT_TRUE(state.view.is_recovered(control_subject));
@@ -113,6 +113,44 @@ TEST_F(CatchUpEvidenceTest, OffersThatAreNeverDeliveredWithholdALateTrackOnlyUnt
   EXPECT_FALSE(state.view.is_recovered(subject));
   run_with_offers(1310);
   EXPECT_TRUE(state.view.is_recovered(subject));
+}
+
+TEST_F(CatchUpEvidenceTest, FirstTrackIsWithheldOnlyIfItArrivesAfterTheDeadline) {
+  run_until(110);
+  // Without a steady neighbor, the catch-up ends at its first opportunity.
+  state.neighborhood.start_cycle(state.neighborhood.get_cycle() + 10, false);
+  catch_up.update_view(117 * microseconds_per_second);
+  ASSERT_FALSE(state.is_catching_up);
+  receive_old_track(subject);
+  catch_up.update_view(120 * microseconds_per_second);
+  receive_old_track(control_subject);
+  EXPECT_TRUE(state.view.is_recovered(subject));
+  EXPECT_FALSE(state.view.is_recovered(control_subject));
+}
+
+TEST_F(CatchUpEvidenceTest, OnlyRaisedFlagsAreComparedAfterEachContactAmongManySilentSubjects) {
+  constexpr RadioId resuming_subject = 5;
+  run_until(700);
+  ASSERT_FALSE(state.is_catching_up);
+  state.table.merge_notice(subject, first_raise_notice);
+  int flagged_count = 0;
+  int unflagged_count = 0;
+  for (int contact_count = 0; contact_count < 5; ++contact_count) {
+    const IncidentTimeS time_s = boot_s + uptime_s;
+    ASSERT_TRUE(state.table.merge_anchor(resuming_subject, {time_s, time_s}));
+    run_until(uptime_s + 35);
+    flagged_count += catch_up.needs_last_known(subject) ? 1 : 0;
+    unflagged_count += catch_up.needs_last_known(control_subject) ? 1 : 0;
+    for (const int end_s = uptime_s + 150; uptime_s < end_s; run_cycle()) {
+      state.start_digest(state.neighborhood.get_cycle());
+      for (RadioId other = 0; other < state.table.get_size(); ++other) {
+        state.digest.needs.append({.subject = other, .kind = NeedKind::last_known});
+      }
+      catch_up.record_query(true);
+    }
+  }
+  EXPECT_EQ(flagged_count, 5);
+  EXPECT_EQ(unflagged_count, 1);
 }
 
 TEST_F(CatchUpEvidenceTest, LossyRadioWaitsForItsSteadyNeighbor) {

@@ -101,6 +101,23 @@ TEST_P(FinalPositionTest, ReachesARestartedObserverWithANearlyEmptyBattery) {
   expect_final_position();
 }
 
+// No subject turns silent during the partition, so none resumes after it.
+TEST_P(FinalPositionTest, ReachesADistantCrewAfterABriefPartition) {
+  constexpr RadioId crew_size = 6;
+  for (RadioId radio = 0; radio < crew_size; ++radio) {
+    mesh.get_radio(radio).track = make_track({{0, {radio * 10.0 - 1400, 0}, false}});
+  }
+  mesh.run_until(return_s - 40);
+  start_partition(crew_size);
+  mesh.run_until(return_s - 10);
+  mesh.crash_radio(subject);
+  mesh.run_until(return_s);
+  const IncidentTimeS final_s = mesh.get_entry(holder, subject).fix_time_s;
+  ASSERT_LT(mesh.get_entry(observer, subject).fix_time_s, final_s);
+  mesh.run_until(return_s + 120);
+  EXPECT_GE(mesh.get_entry(observer, subject).fix_time_s, final_s);
+}
+
 INSTANTIATE_TEST_SUITE_P(ProtocolsAndSeeds, FinalPositionTest,
                          testing::Combine(testing::Bool(), testing::Range(1, 11)));
 

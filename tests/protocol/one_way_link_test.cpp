@@ -54,5 +54,15 @@ TEST_F(OneWayLinkTest, PositionFromOldStorageIsShownAtTheTimeout) {
   EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
 }
 
+TEST_F(OneWayLinkTest, PositionFromOriginalStorageIsShownInTimeAfterALongOutage) {
+  lose_subject();
+  const IncidentTimeS shown_s = get_subject_entry().fix_time_s;
+  restrict_links();
+  restart_radio(observer, 200);
+  mesh.run_until(mesh.get_time_s() + 120);
+  EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
+  EXPECT_EQ(get_subject_entry().fix_time_s, shown_s);
+}
+
 }  // namespace
 }  // namespace ridgeline::harness

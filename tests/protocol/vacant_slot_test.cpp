@@ -180,7 +180,7 @@ TEST_F(VacantSlotTest, UncheckedStorageDoesNotConfirmTheSameTrackUnderOverload) 
   state.neighborhood.record_backlog(cycle);
   EXPECT_EQ(catch_up.find_answer(older_need, cycle), anchor_bit);
   EXPECT_EQ(catch_up.find_answer(matching_need, cycle), 0);
-  catch_up.record_match(subject);
+  catch_up.record_match(subject, /*sender=*/1);
   EXPECT_EQ(catch_up.find_answer(matching_need, cycle), anchor_bit);
 }
 
@@ -200,7 +200,7 @@ TEST_F(VacantSlotTest, ReportWithoutABaseBlocksARepliedTrackUntilItIsConfirmed) 
   state.table.merge_step(subject, get_time_s(), {});
   catch_up.update_view(117 * microseconds_per_second);
   EXPECT_FALSE(state.view.is_recovered(subject));
-  catch_up.record_match(subject);
+  catch_up.record_match(subject, /*sender=*/1);
   catch_up.update_view(118 * microseconds_per_second);
   EXPECT_TRUE(state.view.is_recovered(subject));
 }

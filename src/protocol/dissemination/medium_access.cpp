@@ -9,25 +9,11 @@
 namespace ridgeline::core {
 namespace {
 
-/// A slot's payload has a fixed part, and a part per radio of a shard.
-constexpr double slot_base_bytes = 44;
-constexpr double slot_bytes_per_radio = 0.6;
-constexpr double min_slot_bytes = 64;
 /// Relays on the map are rivals up to this multiple of the estimated range.
 constexpr double rival_range_factor = 1.2;
 /// The last slots of a cycle are reserved for peer frames.
 constexpr float reserved_share = 0.04F;
 constexpr float min_slots_per_relay = 3;
-
-std::size_t get_nominal_slot_bytes(const Schedule& schedule) {
-  return static_cast<std::size_t>(std::max(
-      min_slot_bytes, slot_base_bytes + slot_bytes_per_radio * schedule.get_shard_size(0)));
-}
-
-int count_slot_ticks(const Context& context) {
-  return context.schedule.count_frame_ticks(std::min<std::size_t>(
-      get_nominal_slot_bytes(context.schedule), context.provisioning.radio.max_payload_bytes));
-}
 
 }  // namespace
 
@@ -36,7 +22,7 @@ MediumAccess::MediumAccess(const Context& context, const SubjectTable& table,
     : context_(context),
       table_(table),
       neighbors_(neighbors),
-      slot_ticks_(count_slot_ticks(context)),
+      slot_ticks_(context.schedule.count_flood_slot_ticks()),
       slot_count_(context.schedule.get_slot_count(SlotKind::relay) / slot_ticks_),
       slot_index_(slot_count_) {}
 
@@ -188,7 +174,7 @@ std::optional<Slot> MediumAccess::draw_reserved_slot(Cycle cycle, int turn) cons
 bool MediumAccess::is_crowded() const {
   // A lower `max_payload_bytes` gives more slots, but no more capacity.
   const Schedule& schedule = context_.schedule;
-  const int nominal_ticks = schedule.count_frame_ticks(get_nominal_slot_bytes(schedule));
+  const int nominal_ticks = schedule.count_frame_ticks(schedule.get_flood_slot_bytes());
   return static_cast<float>(rivals_.size() * nominal_ticks) * min_slots_per_relay >
          static_cast<float>(schedule.get_slot_count(SlotKind::relay));
 }

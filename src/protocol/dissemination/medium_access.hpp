@@ -8,9 +8,6 @@
 
 namespace ridgeline::core {
 
-/// Relays use the first turns of a slot, and peer frames the others.
-inline constexpr int relay_turn_count = 3;
-
 /// Divides the relay phase into equal slots. Each goes to the relay with the highest hash of slot
 /// and radio number among its *rivals*: the relays whose frames could collide with its own. Radios
 /// need not agree: an unknown rival collides only in the slots that both win. The relays with

@@ -20,6 +20,10 @@ constexpr int success_divisor = 4;
 constexpr int reply_timeout = 8;
 constexpr int correction_window = 16;
 
+int draw_answer_turn(const Context& context) {
+  return relay_turn_count + context.draw_index(answer_turn_count);
+}
+
 int draw_contention_turn(const Context& context) {
   return relay_turn_count + answer_turn_count + context.draw_index(contention_turn_count);
 }
@@ -36,7 +40,8 @@ void PeerAccess::start_cycle(Cycle cycle) {
   cycle_ = cycle;
   requester_.start_cycle(cycle);
   responder_.start_cycle(cycle);
-  reply_slot_.reset();
+  reply_slot_ = responder_.is_frame_due() ? access_.find_turn(cycle, 0, draw_answer_turn(context_))
+                                          : std::nullopt;
   const int window_count = requester_.is_frame_due()
                                ? std::min(get_window(), access_.get_slot_count())
                                : access_.get_slot_count();
@@ -61,8 +66,7 @@ void PeerAccess::update_timeout() {
 
 std::optional<Slot> PeerAccess::draw_slot(LocalTimeUs now_us, int skipped_count, int window_count,
                                           bool is_answer) const {
-  const int turn = is_answer ? relay_turn_count + context_.draw_index(answer_turn_count)
-                             : draw_contention_turn(context_);
+  const int turn = is_answer ? draw_answer_turn(context_) : draw_contention_turn(context_);
   const Slot first = context_.schedule.get_relay_slot(cycle_, 0, 1, turn);
   const int index = access_.count_slots(now_us + min_delay_us - link_.get_submit_time_us(first));
   return access_.find_turn(cycle_, index + skipped_count + context_.draw_index(window_count), turn);

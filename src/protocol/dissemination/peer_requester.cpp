@@ -17,12 +17,17 @@ constexpr int request_gap_count = 20;
 constexpr int max_failure_count = 5;
 /// A frame has the least power that leaves its peer this margin.
 constexpr float peer_margin_db = 12;
+/// A witness's margin may be outdated. A query adds this per unanswered one, and if either radio is
+/// aboard a vehicle.
+constexpr float failure_reserve_db = 10;
+constexpr float aboard_reserve_db = 20;
 
 }  // namespace
 
 void PeerRequester::start_cycle(Cycle cycle) {
   cycle_ = cycle;
   failed_query_count_ = 0;
+  covering_querier_.reset();
   // Under a backlog, the neighbors mostly lack the same reports.
   failed_request_count_ =
       context_.draw_event(neighbors_.get_backlog_share()) ? max_failure_count : 0;
@@ -56,12 +61,19 @@ bool PeerRequester::is_frame_due() const {
   return is_handover_due_ || is_own_anchor_due_ || find_witness() || is_request_due();
 }
 
-std::uint8_t PeerRequester::select_power(RadioId peer) const {
+float PeerRequester::get_query_reserve_db(RadioId witness) const {
+  const bool is_aboard = table_[context_.get_own_id()].track.motion != foot_motion ||
+                         table_[witness].track.motion != foot_motion;
+  return failure_reserve_db * static_cast<float>(witnesses_.get_query_count(witness)) +
+         (is_aboard ? aboard_reserve_db : 0);
+}
+
+std::uint8_t PeerRequester::select_power(RadioId peer, float reserve_db) const {
   const RadioParameters& radio = context_.provisioning.radio;
   std::uint8_t index = 0;
   while (index + 1U < radio.power_level_count &&
          radio.tx_power_dbm[0] - radio.tx_power_dbm[index + 1] <=
-             neighbors_[peer].margin_db - peer_margin_db) {
+             neighbors_[peer].margin_db - peer_margin_db - reserve_db) {
     ++index;
   }
   return index;
@@ -127,7 +139,7 @@ std::optional<PeerHeader> PeerRequester::build_frame(std::size_t capacity_bytes,
   PeerHeader header{context_.get_own_id()};
   if (!is_handover) {
     header.peer = witness ? *witness : select_peer();
-    header.power_index = select_power(header.peer);
+    header.power_index = select_power(header.peer, witness ? get_query_reserve_db(*witness) : 0);
   }
   if (witness && !is_handover) {
     header.range = SubjectRange{witnesses_.get_cursor(*witness)};
@@ -153,21 +165,33 @@ std::optional<PeerHeader> PeerRequester::build_frame(std::size_t capacity_bytes,
 }
 
 void PeerRequester::record_query(RadioId sender, SubjectRange range, Digest& digest) {
+  covering_querier_.reset();
   if (!witnesses_.is_active()) {
     return;
   }
   std::ranges::sort(digest.needs, {}, &NeedEntry::subject);
   auto stated = digest.needs.begin();
+  bool has_live_subject = false;
   for (RadioId subject = range.first; subject < range.end; ++subject) {
     const bool is_stated = stated != digest.needs.end() && stated->subject == subject;
     const std::optional<NeedEntry> own = find_version(subject);
-    if (own && (!is_stated || stated->held_time_s > own->held_time_s)) {
+    if (own && is_stated && stated->held_time_s > own->held_time_s) {
       witnesses_.record_offer(sender);
       return;
+    }
+    if (own && !is_stated) {
+      witnesses_.record_live_subject(subject);
+      has_live_subject = true;
     }
     stated += is_stated ? 1 : 0;
   }
   witnesses_.record_answer(sender, range);
+  if (has_live_subject) {
+    witnesses_.record_offer(sender);
+    return;
+  }
+  covering_querier_ = sender;
+  covered_range_ = range;
 }
 
 void PeerRequester::record_sent(const PeerHeader& header) {
@@ -183,6 +207,10 @@ void PeerRequester::record_sent(const PeerHeader& header) {
 
 void PeerRequester::record_reply(RadioId sender, const PeerHeader& header) {
   if (header.peer != context_.get_own_id()) {
+    if (header.range && header.peer == covering_querier_ &&
+        header.range->first == covered_range_.first && header.range->end <= covered_range_.end) {
+      witnesses_.record_answer(sender, *header.range);
+    }
     // The sender's answer to a neighbor has delivered what it offers.
     if (header.range == SubjectRange{0, table_.get_size()}) {
       witnesses_.clear_offer(sender);

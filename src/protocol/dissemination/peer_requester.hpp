@@ -30,7 +30,8 @@ class PeerRequester {
   /// Sets `digest` and `body`. Returns `nullopt` if there is nothing to ask, or no need fits.
   std::optional<PeerHeader> build_frame(std::size_t capacity_bytes, Digest& digest, Body& body);
   void record_sent(const PeerHeader& header);
-  /// An overheard query states its sender's versions, and so stands in for an answer.
+  /// An overheard query states its sender's versions, and so stands in for an answer. If none
+  /// is newer than this radio's, so does the reply to it.
   void record_query(RadioId sender, SubjectRange range, Digest& digest);
   /// The next frame is to carry the notices that the relays may lack.
   void queue_handover() { is_handover_due_ = true; }
@@ -47,7 +48,9 @@ class PeerRequester {
   [[nodiscard]] std::optional<RadioId> find_witness() const;
   [[nodiscard]] bool is_request_due() const;
   [[nodiscard]] RadioId select_peer() const;
-  [[nodiscard]] std::uint8_t select_power(RadioId peer) const;
+  /// Returns the least power that leaves `peer` the usual margin plus `reserve_db`.
+  [[nodiscard]] std::uint8_t select_power(RadioId peer, float reserve_db = 0) const;
+  [[nodiscard]] float get_query_reserve_db(RadioId witness) const;
 
   const Context& context_;
   const SubjectTable& table_;
@@ -58,6 +61,9 @@ class PeerRequester {
   WitnessTable& witnesses_;
   NoticeQueue& notices_;
   Cycle cycle_ = 0;
+  /// The sender of the last query that was overheard in this cycle, if it stated no newer version.
+  std::optional<RadioId> covering_querier_;
+  SubjectRange covered_range_;
   bool is_handover_due_ = false;
   bool is_own_anchor_due_ = false;
   /// The number of requests since the last reply.

@@ -8,10 +8,19 @@
 #include "protocol/wire/flood_codec.hpp"
 
 namespace ridgeline::core {
+namespace {
+
+/// The answer to a query may follow this many cycles later. Other replies end with their cycle.
+constexpr int answer_timeout_cycles = 2;
+
+}  // namespace
 
 void PeerResponder::start_cycle(Cycle cycle) {
   cycle_ = cycle;
-  cancel_reply();
+  // On a busy channel, queries get mostly the last slots of a cycle.
+  if (reply_ && (!reply_->range || cycle - request_cycle_ > answer_timeout_cycles)) {
+    cancel_reply();
+  }
 }
 
 void PeerResponder::record_request(RadioId sender, const PeerHeader& header, const Digest& digest) {
@@ -21,6 +30,7 @@ void PeerResponder::record_request(RadioId sender, const PeerHeader& header, con
   }
   const Schedule& schedule = context_.schedule;
   is_correction_ = is_correction;
+  request_cycle_ = cycle_;
   std::ranges::fill(items_, 0);
   bool has_items = false;
   for (const NeedEntry& need : digest.needs) {

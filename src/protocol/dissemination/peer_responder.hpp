@@ -40,6 +40,7 @@ class PeerResponder {
   const Context& context_;
   const SubjectTable& table_;
   Cycle cycle_ = 0;
+  Cycle request_cycle_ = never;
   std::optional<PeerHeader> reply_;
   bool is_correction_ = false;
   /// By subject; see `SubjectTable::find_answer`.

@@ -15,9 +15,12 @@ constexpr int small_listening_s = 20;
 /// Much earlier answers would be outdated at the release, so the queries are repeated.
 constexpr int repeat_s = 65;
 constexpr int min_query_s = 20;
+/// A radio that cannot send its queries must not hide a missing person for good.
+constexpr int max_delay_s = 600;
 /// About this many radios of a neighborhood query when a subject's silence changes. The others
 /// overhear them, or get the answer from the relays.
 constexpr int querier_count = 8;
+constexpr int comparison_period_cycles = 120;
 
 }  // namespace
 
@@ -61,14 +64,27 @@ void Recovery::record_silence_changes(Cycle cycle) {
       witnesses_.record_offer(subject);
     }
   });
-  is_comparison_due_ |= has_new_silence && draw_querier();
+  // All queries of a comparison can be lost, and the peer may get the position later.
+  const bool is_periodic = (cycle + context_.get_own_id()) % comparison_period_cycles == 0 &&
+                           is_complete_ && silence_.count_silent_subjects() > 0;
+  is_comparison_due_ |= (has_new_silence || is_periodic) && draw_querier();
   // No later step reveals that a subject's final report was missed.
   if (is_complete_ && std::exchange(is_comparison_due_, false)) {
-    witnesses_.record_nearest_offer();
+    witnesses_.record_distant_offer();
+  }
+}
+
+void Recovery::record_last_known_news(RadioId sender) {
+  // A recovering neighbor mostly receives the positions that the radios around it hold already.
+  // Only a small roster has room to ask it before the release.
+  if ((!is_complete_ && context_.is_small()) || !neighbors_[sender].is_recovering) {
+    witnesses_.record_offer(sender);
   }
 }
 
 void Recovery::start_cycle(Cycle cycle, LocalTimeUs now_us) {
+  witnesses_.set_offer_interval(
+      get_comparison_interval_cycles(context_, silence_.count_silent_subjects()));
   if (view_.is_first_run() && is_complete_) {
     witnesses_.select_offerer(cycle);
   }
@@ -96,13 +112,18 @@ void Recovery::update_view(LocalTimeUs now_us) {
     return;
   }
   // No track is older than the incident, so a radio that has run since then withholds none.
-  const RadioId end = view_.is_first_run() ? table_.get_size() : witnesses_.get_confirmed_end();
+  const bool is_final =
+      view_.is_first_run() || now_us - release_us_ >= max_delay_s * microseconds_per_second;
+  const RadioId end = is_final ? table_.get_size() : witnesses_.get_confirmed_end();
+  bool is_complete = end == table_.get_size();
   for (RadioId subject = 0; subject < end; ++subject) {
-    if (table_[subject].track.confirmed_time_s != no_time) {
+    if (!is_final && is_withheld(subject) && witnesses_.is_answer_pending(subject)) {
+      is_complete = false;
+    } else if (table_[subject].track.confirmed_time_s != no_time) {
       view_.show_recovered(subject);
     }
   }
-  if (end == table_.get_size()) {
+  if (is_complete) {
     is_complete_ = true;
     witnesses_.mark_released();
     view_.mark_complete();

@@ -21,11 +21,14 @@ class Recovery {
   /// The clock has been set or has stepped, or a pause has ended.
   void restart_timers(LocalTimeUs now_us);
   void start_cycle(Cycle cycle, LocalTimeUs now_us);
+  /// The neighbor's uplink states that it has received a newer last known position.
+  void record_last_known_news(RadioId sender);
   /// Call once per second.
   void update_view(LocalTimeUs now_us);
 
  private:
-  /// After the release, compares the last known positions whenever a subject's silence changes.
+  /// After the release, compares the last known positions whenever a subject's silence changes,
+  /// and periodically.
   void record_silence_changes(Cycle cycle);
   /// True if the subject's track is from before the boot, and is not shown.
   [[nodiscard]] bool is_withheld(RadioId subject) const;
@@ -39,7 +42,7 @@ class Recovery {
   LocalTimeUs query_us_ = no_timeout;
   LocalTimeUs release_us_ = no_timeout;
   bool is_repeat_due_ = false;
-  /// After the release, the nearest neighbor is to be asked for newer last known positions.
+  /// After the release, a distant neighbor is to be asked for newer last known positions.
   bool is_comparison_due_ = false;
   /// The witnesses have answered for all subjects, and all held tracks are shown.
   bool is_complete_ = false;

@@ -213,7 +213,11 @@ void ReportQueue::record_sent(const Digest& digest) {
   }
   for (const AnchorEntry& anchor : digest.anchors) {
     QueueEntry& entry = entries_[anchor.subject];
+    // A lost anchor costs a round at each hop, and a small roster has room for a second copy.
+    const ItemMask repeat =
+        context_.is_small() && needs_repeat(entry) ? entry.news & anchor_bit : 0;
     dequeue_items(entry, get_sendable_items(anchor.subject));
+    entry.repeats |= repeat;
     entry.carried_time_s = anchor.track.confirmed_time_s;
   }
 }

@@ -57,11 +57,14 @@ void WitnessTable::select_offerer(Cycle cycle) {
   witnesses_.emplace();
   // After the release, an offer waits until its neighbor is in range and the channel has room.
   const bool has_room = neighbors_.get_backlog_share() <= max_offer_backlog_share;
+  const bool is_interval_over = cycle - offer_cycle_ >= offer_interval_cycles_;
   offerer_ = find_strongest_neighbor([&](RadioId radio) {
     return entries_[radio].has_offer &&
-           (!is_released_ || (has_room && is_heard(radio, recent_rounds)));
+           (!is_released_ || (has_room && is_heard(radio, recent_rounds) &&
+                              (is_interval_over || radio == offerer_)));
   });
   if (offerer_) {
+    offer_cycle_ = is_released_ ? cycle : never;
     entries_[*offerer_].cursor %= entries_.size();
   }
 }
@@ -105,10 +108,18 @@ void WitnessTable::record_offer(RadioId neighbor) {
   }
 }
 
-void WitnessTable::record_nearest_offer() {
+void WitnessTable::record_distant_offer() {
   const auto is_recent = [this](RadioId radio) { return is_heard(radio, recent_rounds); };
-  if (const std::optional<RadioId> nearest = find_strongest_neighbor(is_recent)) {
-    record_offer(*nearest);
+  std::optional<RadioId> peer = find_strongest_neighbor(is_recent);
+  for (RadioId radio = 0; peer && radio < static_cast<RadioId>(entries_.size()); ++radio) {
+    const float margin_db = neighbors_[radio].margin_db;
+    if (is_recent(radio) && margin_db >= essential_margin_db &&
+        margin_db < neighbors_[*peer].margin_db) {
+      peer = radio;
+    }
+  }
+  if (peer) {
+    record_offer(*peer);
   }
 }
 

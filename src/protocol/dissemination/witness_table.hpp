@@ -18,6 +18,8 @@ class WitnessTable {
   void start_cycle(Cycle cycle, bool is_release_near);
   /// Replaces `start_cycle` for a radio that needs no witnesses, and asks only for offers.
   void select_offerer(Cycle cycle);
+  /// Sets the least number of cycles between the queries to two offerers after the release.
+  void set_offer_interval(int cycle_count) { offer_interval_cycles_ = cycle_count; }
   /// Call for each uplink, before `NeighborTable` has it. A neighbor that returns is asked again.
   void record_uplink(RadioId sender, Cycle cycle);
   /// The answers so far have served. Radios that have left then make room for new witnesses.
@@ -28,11 +30,14 @@ class WitnessTable {
   void restart_queries();
   /// The neighbor may hold newer tracks than it has answered with.
   void record_offer(RadioId neighbor);
-  /// Records an offer of the strongest neighbor.
-  void record_nearest_offer();
+  /// Records an offer of the weakest neighbor with a good link, or else of the strongest. Nearer
+  /// ones have mostly missed the same frames, and correct the query if they overhear it.
+  void record_distant_offer();
   void clear_offer(RadioId neighbor) { entries_[neighbor].has_offer = false; }
   void clear_offers();
   void record_query(RadioId witness);
+  /// A neighbor's query has omitted `subject`, so it holds a report that was made since its boot.
+  void record_live_subject(RadioId subject) { entries_[subject].is_live_at_neighbor = true; }
   /// The witness has sent each newer track that it holds of the subjects in `range`.
   void record_answer(RadioId witness, SubjectRange range);
 
@@ -40,8 +45,14 @@ class WitnessTable {
   [[nodiscard]] bool is_released() const { return is_released_; }
   /// Returns the witness that is to be asked next.
   [[nodiscard]] std::optional<RadioId> find_due_witness() const;
+  /// True if an overheard query is no answer for `subject`, and a neighbor is still to be asked.
+  [[nodiscard]] bool is_answer_pending(RadioId subject) const {
+    return entries_[subject].is_live_at_neighbor && find_due_witness();
+  }
   /// Returns the first subject that the witness has yet to answer for.
   [[nodiscard]] RadioId get_cursor(RadioId witness) const { return entries_[witness].cursor; }
+  /// Returns the number of queries since the witness's last answer.
+  [[nodiscard]] int get_query_count(RadioId witness) const { return entries_[witness].query_count; }
   /// All witnesses have answered for the subjects below the returned one.
   [[nodiscard]] RadioId get_confirmed_end() const;
 
@@ -57,6 +68,8 @@ class WitnessTable {
     bool has_offer : 1 = false;
     /// It may have lost positions too, so other witnesses are preferred.
     bool has_restarted : 1 = false;
+    /// See `record_live_subject`. It refers to the radio as a subject.
+    bool is_live_at_neighbor : 1 = false;
   };
 
   [[nodiscard]] bool is_heard(RadioId radio, int round_count) const;
@@ -75,6 +88,9 @@ class WitnessTable {
   bool is_released_ = false;
   /// The strongest neighbor with an offer. It is asked too, but delays no position.
   std::optional<RadioId> offerer_;
+  /// The last cycle in which an offerer was selected after the release.
+  Cycle offer_cycle_ = never;
+  int offer_interval_cycles_ = 1;
 };
 
 }  // namespace ridgeline::core

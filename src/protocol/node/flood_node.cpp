@@ -217,7 +217,7 @@ bool FloodNode::receive_uplink(const OpenedFrame& frame, float margin_db) {
   witnesses_.record_uplink(frame.sender, cycle_);
   neighbors_.record_uplink(frame.sender, margin_db, *uplink);
   if (uplink->has_last_known_news) {
-    witnesses_.record_offer(frame.sender);
+    recovery_.record_last_known_news(frame.sender);
   }
   if (uplink->notice) {
     notices_.merge_notice(*uplink->notice, false);

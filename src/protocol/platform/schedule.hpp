@@ -15,6 +15,8 @@ namespace ridgeline::core {
 using IncidentTimeUs = std::int64_t;
 using Cycle = std::int32_t;
 inline constexpr Cycle never = -1'000'000;
+/// In the slotted flood, relays use the first turns of a slot, and peer frames the others.
+inline constexpr int relay_turn_count = 3;
 
 enum class SlotKind : std::uint8_t { uplink, relay, short_contention, long_contention };
 
@@ -123,6 +125,10 @@ class Schedule {
   [[nodiscard]] int count_frame_ticks(std::size_t payload_bytes) const {
     return count_ticks(get_length_us(payload_bytes));
   }
+  /// Return the payload for which the slotted flood sizes its slots, and their length, which
+  /// `max_payload_bytes` may reduce.
+  [[nodiscard]] std::size_t get_flood_slot_bytes() const;
+  [[nodiscard]] int count_flood_slot_ticks() const;
   /// Returns the number of open slots that sweeps of `size` leave.
   [[nodiscard]] int count_open_slots(SweepSize size) const;
   /// Open slots are numbered backward from the end of the relay phase.
@@ -179,6 +185,8 @@ class Schedule {
   [[nodiscard]] const Phase& get_phase(SlotKind kind) const {
     return phases_[static_cast<std::size_t>(kind)];
   }
+  /// Returns the time from the start of a slot to that of `turn`.
+  [[nodiscard]] std::int64_t get_turn_delay_us(int turn) const;
   /// Returns the ticks of the relay phase that the sweeps may use.
   [[nodiscard]] int count_available_ticks() const;
   [[nodiscard]] int count_sweep_ticks(double bits_per_radio) const;
@@ -206,6 +214,8 @@ class Schedule {
   std::int64_t guard_us_;
   std::int64_t turnaround_us_;
   std::int64_t turn_us_;
+  /// In the slotted flood, no peer frame starts later, so that each fits its slot.
+  std::int64_t max_peer_delay_us_ = INT64_MAX;
   std::int64_t uplink_overhang_us_ = 0;
   /// Indexed by `SlotKind`, which is their order in time.
   std::array<Phase, 4> phases_;

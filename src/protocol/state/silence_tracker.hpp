@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "protocol/state/subject_table.hpp"
@@ -9,6 +10,11 @@ namespace ridgeline::core {
 /// True if no report of `subject` has arrived for so long that its entry is stale. Requests for
 /// recent reports then cannot bring its final one, which only a query for last known positions can.
 [[nodiscard]] bool has_long_silence(const Schedule& schedule, Cycle cycle, const Subject& subject);
+
+/// Returns the least number of cycles between a radio's comparisons of `subject_count` last known
+/// positions with its neighbors. Over ridges, some subject resumes in every round while half of the
+/// roster is silent, so the interval must grow with the size of the query.
+[[nodiscard]] int get_comparison_interval_cycles(const Context& context, int subject_count);
 
 /// Detects the subjects that fall silent or report again. A subject that reports again shows that
 /// the radio has regained contact with others, which may hold newer last known positions.
@@ -37,6 +43,11 @@ class SilenceTracker {
       was_silent_[subject] = is_silent_[subject] || round_count > request_depth;
       is_silent_[subject] = has_long_silence(schedule_, cycle, table_[subject]);
     }
+  }
+
+  /// Returns the number of subjects that were silent at the last scan.
+  [[nodiscard]] int count_silent_subjects() const {
+    return static_cast<int>(std::count(is_silent_.begin(), is_silent_.end(), true));
   }
 
  private:

@@ -70,6 +70,15 @@ TEST_F(PeerRequesterTest, QueryStatesEachVersionOfItsRangeAndContinuesAfterTheAn
   EXPECT_EQ(send_frame().range, (SubjectRange{first.end, radio_count}));
 }
 
+TEST_F(PeerRequesterTest, UnansweredQueryRaisesThePower) {
+  store_all_tracks(silent_round_age);
+  record_listener(crewmate, 1, 0, 45);
+  witnesses.start_cycle(cycle, false);
+  witnesses.record_answer(relay, all_subjects);
+  EXPECT_EQ(send_frame().power_index, 3);
+  EXPECT_EQ(send_frame().power_index, 2);
+}
+
 TEST_F(PeerRequesterTest, OverheardQueryIsAnAnswerUnlessItStatesANewerTrack) {
   store_all_tracks(silent_round_age);
   witnesses.start_cycle(cycle, false);
@@ -78,6 +87,38 @@ TEST_F(PeerRequesterTest, OverheardQueryIsAnAnswerUnlessItStatesANewerTrack) {
   EXPECT_EQ(witnesses.get_confirmed_end(), 0);
   Digest equal = make_query(silent_round_age);
   requester.record_query(relay, all_subjects, equal);
+  EXPECT_EQ(witnesses.get_confirmed_end(), radio_count);
+}
+
+TEST_F(PeerRequesterTest, OverheardQueryIsAnAnswerForAllButTheSubjectsThatItOmits) {
+  store_all_tracks(silent_round_age);
+  witnesses.start_cycle(cycle, false);
+  Digest query = make_query(silent_round_age);
+  const RadioId omitted_subject = query.needs[query.needs.size() - 1].subject;
+  query.needs.truncate(query.needs.size() - 1);
+  requester.record_query(relay, all_subjects, query);
+  EXPECT_EQ(witnesses.get_confirmed_end(), radio_count);
+  EXPECT_FALSE(witnesses.is_answer_pending(crewmate));
+  EXPECT_TRUE(witnesses.is_answer_pending(omitted_subject));
+  requester.record_reply(relay, {.is_reply = true, .range = all_subjects});
+  EXPECT_FALSE(witnesses.is_answer_pending(omitted_subject));
+}
+
+TEST_F(PeerRequesterTest, OverheardReplyIsAnAnswerIfItsQueryStatedNoNewerTrack) {
+  constexpr RadioId querier = 50;
+  constexpr PeerHeader reply{.peer = querier, .is_reply = true, .range = all_subjects};
+  store_all_tracks(silent_round_age);
+  witnesses.start_cycle(cycle, false);
+  requester.record_reply(relay, reply);
+  EXPECT_EQ(witnesses.get_confirmed_end(), 0);
+  Digest newer = make_query(silent_round_age - 1);
+  requester.record_query(querier, all_subjects, newer);
+  requester.record_reply(relay, reply);
+  EXPECT_EQ(witnesses.get_confirmed_end(), 0);
+  Digest equal = make_query(silent_round_age);
+  requester.record_query(querier, all_subjects, equal);
+  EXPECT_EQ(witnesses.get_confirmed_end(), 0);
+  requester.record_reply(relay, reply);
   EXPECT_EQ(witnesses.get_confirmed_end(), radio_count);
 }
 

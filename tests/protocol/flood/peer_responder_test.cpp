@@ -35,6 +35,15 @@ TEST_F(PeerResponderTest, NothingNewerIsAnExplicitAnswer) {
   EXPECT_TRUE(digest.anchors.empty());
 }
 
+TEST_F(PeerResponderTest, AnswerToAQueryWaitsTwoCyclesForASlot) {
+  store_all_tracks(silent_round_age);
+  responder.record_request(sender, {.range = all_subjects}, make_query(silent_round_age));
+  responder.start_cycle(cycle + 2);
+  EXPECT_TRUE(responder.is_frame_due());
+  responder.start_cycle(cycle + 3);
+  EXPECT_FALSE(responder.is_frame_due());
+}
+
 TEST_F(PeerResponderTest, FullFrameAnswersOnlyForTheSubjectsWhoseAnchorsFit) {
   store_all_tracks(silent_round_age);
   responder.record_request(sender, {.range = all_subjects}, make_query(silent_round_age + 1));

@@ -45,6 +45,16 @@ TEST_F(RecoveryTest, LostAnswersAreNoAgreement) {
   expect_newest_position();
 }
 
+// The neighbors stay responsive, since a radio without any charge sends no query that could fail.
+TEST_F(RecoveryTest, RadioThatCannotQueryShowsItsStoredPositionAtTheTimeout) {
+  mesh.get_radio(observer).is_view_checked = false;
+  mesh.get_radio(observer).platform.battery_share = 0;
+  mesh.run_until(boot_s + 600);
+  EXPECT_EQ(get_subject_entry().status, EntryStatus::unknown);
+  mesh.run_until(boot_s + 720);
+  EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
+}
+
 TEST_F(RecoveryTest, EmptyRadioAsksTheNeighborsThatItMeetsAfterItsRecovery) {
   mesh.get_radio(observer).is_isolated = true;
   restart_radio(observer, 1, Bytes{});

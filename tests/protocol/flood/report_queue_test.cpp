@@ -121,6 +121,17 @@ TEST_F(ReportQueueTest, NewOrRequestedAnchorIsSentOnce) {
   EXPECT_EQ(queue[subject].get_items(), 0);
 }
 
+TEST_F(ReportQueueTest, NewAnchorOfASmallRosterIsSentTwiceIfAnAdjacentRelayMayLackIt) {
+  record_relay(4);
+  record_relay(5);
+  start_cycle();
+  queue.merge_frame(4, make_anchor_digest(), get_label_bit(4));
+  queue.record_sent(make_anchor_digest());
+  EXPECT_EQ(queue[subject].get_items(), anchor_bit);
+  queue.record_sent(make_anchor_digest());
+  EXPECT_EQ(queue[subject].get_items(), 0);
+}
+
 TEST_F(ReportQueueTest, AnswerOfAnotherRelayCancelsTheRequest) {
   receive_step_with_base();
   queue.queue_answer(NeedEntry{subject, NeedKind::steps, 1});

@@ -1,0 +1,27 @@
+# Comparisons of last known positions filled the channel
+
+**Found by** the condition suite. It is a regression of the [fetch of final positions](bug-final-position-not-fetched.md).
+
+**Symptom.** Over ridges, traffic rose by half with the default protocol, and to 3.7 times with `slotted`. `slotted` also cost a quarter more after restarts with lost storage,
+and had fewer live entries under the smallest `budget.airtime`.
+
+**Cause.** Each subject that resumed made every radio query all silent subjects. Over ridges one resumes in every round, while a third to a half of the roster is out of reach.
+Switching only that trigger off restored the default protocol's traffic. With `slotted`, each restarted radio also announced the positions that its neighbors had just given it, and all of them then queried it.
+With scarce airtime, each query suspends forwarding at both ends for 30 s, which silences more subjects.
+
+**Fix.** A radio waits one cycle per compared subject between comparisons, and at least 120 cycles with scarce airtime: `get_comparison_interval_cycles`. The default protocol counts raised flags
+separately. `slotted` ignores the announcements of a neighbor that is recovering.
+
+**Test.** `ComparisonTrafficTest`, and `CatchUpEvidenceTest.OnlyRaisedFlagsAreComparedAfterEachContactAmongManySilentSubjects`.
+
+| bytes per radio per minute | 013f003 | b9750ae | fixed |
+|---|---|---|---|
+| `ridges-c`, 900 s at a 5 ms lead, seeds 502 to 504 | 582 | 896 | 615 |
+| The same with `slotted`, seed 502 | 276 | 1,009 | 301 |
+| `restart-old` with `slotted`, seeds 9001 and 9002 | 203 | 249 | 209 |
+
+**Cost.** While 200 subjects are silent, a radio compares them only every 17 minutes. The relays' own comparison is unchanged.
+
+**Not restored.** Among 20 radios with `slotted` at `budget.airtime=0.0011` and one restart, 93.4% of the entries were live at 013f003, 91.5% at b9750ae, and 92.0% now (30 seeds).
+The rest is the [airtime reserved for answers](bug-answers-starved-of-airtime.md): without it the share is 93.7%, but at 0.002 two of 30 runs then violate `ordering` and 16 are late, against none.
+A reserve of 6 s instead of 30 s left 6 late.
