@@ -7,3 +7,5 @@
   continues in both, as between round trips, the times are kept and the output names the ambiguity.
 - **Test:** `KeepsEveryPointAcrossABackwardStepOfTheClock` and `KeepsTheTimesOfRoundTripsInDescendingOrder` in `ImportTimes`.
 - **Cost:** None.
+- **Follow-up:** Another model found that this shifted two correct segments in descending order. Times that can be right are now
+  shifted only within one segment (`KeepsTheTimesOfSegmentsInDescendingOrder`).

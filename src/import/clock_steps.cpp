@@ -117,11 +117,18 @@ bool correct_temporary_error(const Run& earlier, const Run& later, double step_s
   return false;
 }
 
+bool contains_point(const Run& run, const RecordedPoint* point) {
+  const auto match = std::ranges::lower_bound(run, get_time_s(point), {}, get_time_s);
+  return match != run.end() && (*match)->time_s == point->time_s &&
+         (*match)->position == point->position;
+}
+
 /// Handles the backward step between two runs, and appends what is ambiguous to `changes`. Returns
 /// by how much the clock of `later` stays behind that of `earlier`.
 double resolve_backward_step(const Run& earlier, const Run& later,
                              std::vector<std::string>& changes) {
-  if (std::min(earlier.size(), later.size()) <= max_outlier_run_length) {
+  if (std::min(earlier.size(), later.size()) <= max_outlier_run_length ||
+      contains_point(earlier, later.front())) {
     return 0;
   }
   const double interval_s = get_median_interval_s(earlier);
@@ -132,12 +139,9 @@ double resolve_backward_step(const Run& earlier, const Run& later,
       step_s > max_outlier_run_length * interval_s &&
       !is_farther(junction_m,
                   std::max(get_step_m(earlier, earlier.size() - 1), get_step_m(later, 1)));
-  // True if the positions fit the order of the file better than the order of the times.
-  const bool is_contradictory =
-      is_farther(std::min(get_simultaneous_distance_m(earlier, later),
-                          get_simultaneous_distance_m(later, earlier)),
-                 junction_m) ||
-      (is_continuous && is_farther(get_sorted_junction_m(earlier, later), junction_m));
+  const bool is_contradictory = is_farther(std::min(get_simultaneous_distance_m(earlier, later),
+                                                    get_simultaneous_distance_m(later, earlier)),
+                                           junction_m);
   if (!is_contradictory && !is_continuous) {
     return 0;
   }
@@ -145,15 +149,25 @@ double resolve_backward_step(const Run& earlier, const Run& later,
     changes.push_back(fmt::format("ambiguous: the time steps back by {:.0f} s after {}; {}", step_s,
                                   format_timestamp(time_s), causes));
   };
-  if (correct_temporary_error(earlier, later, step_s)) {
+  // Times that can be right are shifted only within a segment, which a logger writes in order.
+  const bool is_one_segment = earlier.back()->segment_index == later.front()->segment_index;
+  if ((is_contradictory || is_one_segment) && correct_temporary_error(earlier, later, step_s)) {
     add_ambiguity(
         "an equal step forward is either the same clock error (assumed) or a pause of the logger");
     return 0;
   }
-  add_ambiguity(is_contradictory
-                    ? "the clock is wrong either in the shorter part (assumed) or in the longer one"
-                    : "either the order of the points is wrong (assumed) or the clock");
-  return is_contradictory ? step_s : 0;
+  if (is_contradictory) {
+    add_ambiguity("the clock is wrong either in the shorter part (assumed) or in the longer one");
+    return step_s;
+  }
+  if (is_one_segment && is_farther(get_sorted_junction_m(earlier, later), junction_m)) {
+    add_ambiguity(
+        "the clock is wrong either in the shorter part (assumed) or in the longer one, or the "
+        "points are out of order");
+    return step_s;
+  }
+  add_ambiguity("either the order of the points is wrong (assumed) or the clock");
+  return 0;
 }
 
 /// `runs[index]` is `offsets_s[index]` behind the clock of the first.

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <pugixml.hpp>
+#include <utility>
 
 #include "import/gpx_elements.hpp"
 #include "import/interrupted_gpx.hpp"
@@ -112,7 +113,10 @@ class GpxReader {
     }
     std::size_t zoneless_count = 0;
     std::size_t no_fix_count = 0;
+    std::size_t segment_index = 0;
+    pugi::xml_node segment;
     for (const pugi::xml_node point : path.points) {
+      segment_index += std::exchange(segment, point.parent()) != point.parent() ? 1 : 0;
       const GeodeticPosition position{read_coordinate(point, "lat", 90),
                                       read_coordinate(point, "lon", 180)};
       if (position == GeodeticPosition{} || get_child_text(point, "fix") == "none") {
@@ -122,7 +126,7 @@ class GpxReader {
       const std::optional<Timestamp> time = read_time(point);
       zoneless_count += time && !time->has_zone ? 1 : 0;
       recording.points.push_back(
-          {position, time ? std::optional(time->unix_time_s) : std::nullopt});
+          {position, time ? std::optional(time->unix_time_s) : std::nullopt, segment_index});
     }
     recording.add_change("segments joined", path.segment_count > 1 ? path.segment_count : 0);
     recording.add_change("points without a fix dropped", no_fix_count);

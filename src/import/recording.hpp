@@ -19,6 +19,8 @@ struct RecordedPoint {
   GeodeticPosition position;
   /// Unix time. Unset if the file gives none.
   std::optional<double> time_s;
+  /// Equal for the points of one `trkseg` of a track.
+  std::size_t segment_index = 0;
 };
 
 /// The points of one carrier, on their way from a file to a radio's track.

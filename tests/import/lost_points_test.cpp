@@ -143,6 +143,30 @@ TEST(ImportTimes, KeepsTheTimesOfRoundTripsInDescendingOrder) {
   EXPECT_THAT(summary, Not(HasSubstr("shifted")));
 }
 
+TEST(ImportTimes, KeepsTheTimesOfSegmentsInDescendingOrder) {
+  // The morning leads from camp to 600 m, and the afternoon from 900 m back to camp.
+  std::string afternoon;
+  for (int index = 0; index <= 900; ++index) {
+    afternoon += format_point(900 - index, 20'000 + index);
+  }
+  const std::string summary =
+      import_points(afternoon + "</trkseg><trkseg>" + format_walk(0, 600)).summary;
+  EXPECT_THAT(summary, HasSubstr("1501 points over 20900 s"));
+  EXPECT_THAT(summary, HasSubstr("either the order of the points is wrong (assumed)"));
+}
+
+TEST(ImportTimes, TakesNoDuplicatesDuringARestAndAnEqualPauseForAClockError) {
+  std::string points;
+  for (const auto& [start_s, end_s] : {std::pair{0, 300}, {240, 700}, {760, 900}}) {
+    for (int time_s = start_s; time_s < end_s; ++time_s) {
+      points += format_point(std::min(time_s, 200) + std::clamp(time_s - 400, 0, 200), time_s);
+    }
+  }
+  const std::string summary = import_points(points).summary;
+  EXPECT_THAT(summary, HasSubstr("840 points over 899 s"));
+  EXPECT_THAT(summary, Not(HasSubstr("shifted")));
+}
+
 TEST(ImportTimes, KeepsEveryPointOfAShortClockErrorThatEndsInAGap) {
   std::string points = format_walk(0, 300);
   for (int index = 300; index < 330; ++index) {
