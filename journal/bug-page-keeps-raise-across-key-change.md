@@ -8,3 +8,10 @@
   Any position under the new key replaces one from before it.
 - **Test:** "after a change of the key, any clear ends a raise from before it" in tests/browser/map_faults.test.js.
 - **Cost:** 20 bytes per view.
+
+Once `--previous-key-file` kept the state, a model saw that a stored clear then counted as new. If storage had missed the later raise, the page hid that
+emergency and TAK cancelled it. Both now lower the raise's version only to that of the stored clear
+(`CotRestartTest.AClearThatOutlastsAChangeOfTheKeyCancelsOnlyAnEarlierRaise`, "a stored clear from before a change of the key ends no later raise").
+
+**Still open** (`ExpectedFailureCotTest`): the radio's storage lacks that clear too, and a neighbor that missed the raise states it. The view then
+equals one with a new clear from a radio that started without state or GNSS time, which must cancel.

@@ -250,13 +250,21 @@ std::vector<bool> CotEncoder::list_flags(const ViewSnapshot& view) const {
 
 void CotEncoder::resume_history(const ViewSnapshot& view) {
   const std::int64_t now_unix_s = view.host_unix_time_us / microseconds_per_second;
+  const bool has_new_key = std::exchange(history_.has_new_key, false);
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     const CotAlertRecord* clear = find_record(radio_id, CotAlertRecord::State::cancelled);
     if (clear != nullptr && is_recent(*clear, now_unix_s)) {
       alert_states_.at(radio_id).located = AlertState::raised;
     }
+    const MapEntry& entry = view.entries[radio_id];
+    CotAlertRecord* raise = find_record(radio_id, CotAlertRecord::State::raised);
+    if (raise != nullptr && has_new_key) {
+      // The stored flag is from the previous key. Every request above it is later than the raise.
+      raise->flag_version =
+          std::min(raise->flag_version, entry.flag_version + (entry.has_emergency ? 0 : 1));
+    }
     // An earlier release may have sent a stored raise that has no record.
-    if (const MapEntry& entry = view.entries[radio_id]; entry.has_emergency) {
+    if (entry.has_emergency) {
       history_.alerts.try_emplace(
           radio_id, CotAlertRecord{.flag_version = entry.flag_version, .has_earlier_uid = true});
     }

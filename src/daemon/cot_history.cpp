@@ -115,11 +115,11 @@ void CotHistory::set_uid_prefix(const std::string& prefix) {
   }
   earlier_uid_prefixes.insert(std::exchange(uid_prefix, prefix));
   earlier_uid_prefixes.erase(prefix);
+  has_new_key = true;
   std::erase_if(alerts, [](const auto& alert) {
     return alert.second.state != CotAlertRecord::State::raised;
   });
   for (auto& [radio_id, record] : alerts) {
-    record.flag_version = 1;
     record.has_earlier_uid = true;
   }
 }

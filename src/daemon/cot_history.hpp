@@ -31,13 +31,16 @@ struct CotAlertRecord {
 
 /// What a Cursor on Target sender has told its clients, also in earlier boots.
 struct CotHistory {
-  /// Adopts the prefix of the current key. Flag versions under another key order no later request.
+  /// Adopts the prefix of the current key.
   void set_uid_prefix(const std::string& prefix);
 
   std::string uid_prefix;
   std::set<std::string> earlier_uid_prefixes{};
   /// By subject.
   std::map<std::size_t, CotAlertRecord> alerts{};
+  /// True while the versions of `alerts` are from another key, and order no later request. Not
+  /// stored.
+  bool has_new_key = false;
   friend bool operator==(const CotHistory&, const CotHistory&) = default;
 };
 

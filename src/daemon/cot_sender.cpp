@@ -67,7 +67,10 @@ CotSender::CotSender(const CotOptions& options, const IncidentInfo& incident,
 CotSender::~CotSender() {
   io_context_.stop();
   thread_.join();
-  if (encoder_.list_flags(radio_.get_view()) != written_flags_) {
+  const ViewSnapshot view = radio_.get_view();
+  // This is the first view if no period has begun.
+  encoder_.observe_view(view);
+  if (encoder_.list_flags(view) != written_flags_) {
     earliest_view_time_ = {};
     if (stream_ && (stream_->is_pong_pending() || stream_->is_draining())) {
       // There is no time to wait for a slow server, so the view takes a new connection.

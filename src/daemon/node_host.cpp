@@ -91,7 +91,7 @@ NodeHost::NodeHost(asio::io_context& io_context, const Options& options, StateSt
   node_ = create_node(options_.provisioning, *this);
   dispatch_event([this](LocalTimeUs now_us) {
     node_->handle_boot(now_us);
-    record_restored_raises(now_us);
+    record_restored_flags(now_us);
   });
 }
 
@@ -131,29 +131,32 @@ ViewSnapshot NodeHost::get_view() {
   view.raise_count = raise_count_;
   node_->get_view(view.uptime_us, view.entries);
   add_unshown_positions(view);
-  add_restored_raises(view);
+  add_restored_flags(view);
   return view;
 }
 
-void NodeHost::record_restored_raises(LocalTimeUs now_us) {
+void NodeHost::record_restored_flags(LocalTimeUs now_us) {
   std::vector<MapEntry> entries(options_.provisioning.radio_count);
   node_->get_view(now_us, entries);
   for (std::size_t subject = 0; subject < entries.size(); ++subject) {
-    if (entries[subject].has_emergency) {
-      restored_raise_versions_[subject] = entries[subject].flag_version;
+    if (entries[subject].flag_version != 0) {
+      restored_flag_versions_[subject] = entries[subject].flag_version;
     }
   }
 }
 
-void NodeHost::add_restored_raises(ViewSnapshot& view) const {
-  if (first_frame_time_us_ &&
-      view.uptime_us - *first_frame_time_us_ >= flag_comparison_timeout_us) {
-    return;
-  }
-  for (const auto& [subject, version] : restored_raise_versions_) {
+void NodeHost::add_restored_flags(ViewSnapshot& view) const {
+  const bool has_compared_flags =
+      first_frame_time_us_ && view.uptime_us - *first_frame_time_us_ >= flag_comparison_timeout_us;
+  for (const auto& [subject, version] : restored_flag_versions_) {
     const MapEntry& entry = view.entries[subject];
+    if (entry.flag_version != version) {
+      continue;
+    }
     const bool is_requested_again = subject == view.observer && raise_count_ > 0;
-    if (entry.has_emergency && entry.flag_version == version && !is_requested_again) {
+    if (!entry.has_emergency) {
+      view.restored_clears.insert(subject);
+    } else if (!has_compared_flags && !is_requested_again) {
       view.restored_raises.insert(subject);
     }
   }

@@ -92,8 +92,8 @@ class NodeHost final : public RadioService, private Platform {
   void confirm_frame(LocalTimeUs start_us);
   void check_no_sync_in_progress() const;
   void add_unshown_positions(ViewSnapshot& view) const;
-  void record_restored_raises(LocalTimeUs now_us);
-  void add_restored_raises(ViewSnapshot& view) const;
+  void record_restored_flags(LocalTimeUs now_us);
+  void add_restored_flags(ViewSnapshot& view) const;
   [[nodiscard]] NodeStatus get_own_status(LocalTimeUs now_us) const;
   [[nodiscard]] EmergencyResult check_request(LocalTimeUs now_us,
                                               const EmergencyRequest& request) const;
@@ -131,8 +131,8 @@ class NodeHost final : public RadioService, private Platform {
   /// When a shutdown stops waiting for the echo of that request.
   LocalTimeUs echo_deadline_us_ = 0;
   std::uint64_t raise_count_ = 0;
-  /// By subject, the `flag_version` of each raise that the node loaded at its boot.
-  std::map<std::size_t, std::uint64_t> restored_raise_versions_;
+  /// By subject, the `flag_version` of each flag that the node loaded at its boot.
+  std::map<std::size_t, std::uint64_t> restored_flag_versions_;
   std::optional<LocalTimeUs> first_frame_time_us_;
   /// Periodic status messages, one a second, since the medium's last reply.
   std::int64_t unanswered_status_count_ = 0;

@@ -60,6 +60,9 @@ void append_entry_json(std::string& json, const IncidentInfo& incident, const Vi
   if (entry.flag_version != 0) {
     fmt::format_to(output, FMT_COMPILE(R"(,"emergency_version":{})"), entry.flag_version);
   }
+  if (view.restored_clears.contains(radio_id)) {
+    json += R"(,"is_clear_restored":true)";
+  }
   if (view.restored_raises.contains(radio_id)) {
     json += R"(,"is_emergency_restored":true)";
   }

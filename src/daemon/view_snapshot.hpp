@@ -39,6 +39,8 @@ struct ViewSnapshot {
   /// The subjects whose raise is the one loaded at the boot, while the radio has yet to compare it
   /// with its neighbors. Not part of the binary encoding.
   std::set<std::size_t> restored_raises{};
+  /// The subjects whose clear is the one loaded at the boot. Not part of the binary encoding.
+  std::set<std::size_t> restored_clears{};
   /// Derived from the key. Flag versions under different keys have no order. Not part of the binary
   /// encoding.
   std::uint32_t key_id = 0;

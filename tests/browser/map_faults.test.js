@@ -108,6 +108,24 @@ describe("the page of a radio process in a mesh", { concurrency: 6 }, () => {
     await page.locator("#emergency-banner").waitFor({ state: "hidden" });
   });
 
+  test("a stored clear from before a change of the key ends no later raise", async (context) => {
+    const { mesh, page } = await openMesh(context, { radioCount: 2 });
+    const banner = page.locator("#emergency-banner");
+    await mesh.setEmergency(1, true);
+    await waitForEmergency(page, 1);
+    await mesh.setEmergency(1, false);
+    await banner.waitFor({ state: "hidden" });
+    const oldState = mesh.readState(0);
+    await mesh.setEmergency(1, true);
+    await waitForEmergency(page, 1);
+    await mesh.replaceKey([oldState]);
+    await waitForRefresh(page);
+    assert.ok((await mesh.getView(0)).entries[1].is_clear_restored);
+    assert.equal(await banner.isVisible(), true);
+    await mesh.setEmergency(1, false);
+    await banner.waitFor({ state: "hidden" });
+  });
+
   test("an entry that turns stale on the page is at its last confirmation", async (context) => {
     const tracks = ["0,0,0,0,0", "0,1,0,0,1", "300,1,1350,0,1"];
     const { mesh, page } = await openMesh(context, { radioCount: 2, tracks });

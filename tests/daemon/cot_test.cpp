@@ -313,6 +313,24 @@ TEST_F(CotRestartTest, AfterAChangeOfTheKeyAnAlertMovesToTheNewUidAndAnyClearCan
   EXPECT_THAT(alert_latitudes, IsEmpty());
 }
 
+TEST_F(CotRestartTest, AClearThatOutlastsAChangeOfTheKeyCancelsOnlyAnEarlierRaise) {
+  for (const std::uint64_t stored_version : {1000U, 1002U}) {
+    std::filesystem::remove(path);
+    key_prefix = "ridgeline.ffffffff";
+    set_flag(1001);
+    run_sender();
+    key_prefix = uid_prefix;
+    set_flag(stored_version);
+    for (int boot_index = 0; boot_index < 2; ++boot_index) {
+      run_sender();
+      EXPECT_EQ(alert_latitudes.size(), stored_version < 1001 ? 1U : 0U) << stored_version;
+    }
+    set_flag(1002);
+    run_sender();
+    EXPECT_THAT(alert_latitudes, IsEmpty());
+  }
+}
+
 TEST_F(CotRestartTest, AfterAnUpgradeAnAlertReplacesThatOfTheEarlierRelease) {
   alert_latitudes = {{"ridgeline.01a39bf7-1818223200-2-9-1-1", ""}};
   set_flag(1);
@@ -408,6 +426,18 @@ TEST_F(ExpectedFailureCotTest, AnOldClearCancelsNoAlertOfWhichEveryRecordIsLost)
   std::filesystem::remove(path);
   set_flag(2);
   run_sender();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alert_latitudes.size(), 1U), "alert_latitudes");
+}
+
+TEST_F(ExpectedFailureCotTest, ANeighborsClearFromBeforeAChangeOfTheKeyCancelsNoLaterRaise) {
+  key_prefix = "ridgeline.ffffffff";
+  set_flag(3);
+  run_sender();
+  key_prefix = uid_prefix;
+  for (const std::uint64_t version : {0U, 2U}) {
+    set_flag(version);
+    run_sender();
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alert_latitudes.size(), 1U), "alert_latitudes");
 }
 

@@ -305,13 +305,15 @@ TEST_F(NodeHostTest, ReportsASyncOnlyAfterTheFileHasTheData) {
   run_until([&] { return !host.get_statistics().sync_start_us; });
 }
 
-TEST_F(NodeHostTest, OnlyAnUnchangedRaiseFromTheBootCountsAsRestored) {
+TEST_F(NodeHostTest, OnlyAnUnchangedFlagFromTheBootCountsAsRestored) {
   EXPECT_CALL(*node, get_view).WillOnce([](LocalTimeUs now_us, std::span<MapEntry> entries) {
     fill_stored_flags(now_us, entries);
     entries[2].flag_version = 5;
     entries[3] = entries[4] = entries[1];
   });
   EXPECT_THAT(host.get_view().restored_raises, testing::ElementsAre(1));
+  EXPECT_CALL(*node, get_view).WillOnce(fill_stored_flags);
+  EXPECT_THAT(host.get_view().restored_clears, testing::ElementsAre(3));
 }
 
 TEST_F(NodeHostTest, AViewCarriesTheTimeThatTheNodeWasGiven) {

@@ -1,10 +1,13 @@
 """Radio processes whose state directory is from a start with another key."""
 
 import hmac
+import json
+import socket
 import subprocess
 from pathlib import Path
+from xml.etree import ElementTree
 
-from conftest import PROGRAM, Incident, wait_until
+from conftest import PROGRAM, Incident, open_udp_receiver, wait_until
 
 
 def change_medium_key(incident: Incident) -> Path:
@@ -37,3 +40,42 @@ def test_emergency_outlasts_a_change_of_the_key(incident: Incident) -> None:
 
     observer, subject = incident.start_radio(0, **keys), incident.start_radio(1, **keys)
     wait_until(lambda: subject.get_entry(1)["emergency"] and observer.get_entry(1)["emergency"])
+
+
+def test_tak_sender_keeps_a_raise_that_its_converted_state_lacks(incident: Incident) -> None:
+    def wait_for_record(state: str) -> None:
+        wait_until(lambda: history_path.exists() and f'"{state}"' in history_path.read_text())
+
+    def receive_alert_type(receiver: socket.socket) -> str:
+        """Return the type of the next alert or cancellation under the new key."""
+        while True:
+            event = ElementTree.fromstring(receiver.recv(65_536))
+            if event.attrib["uid"].startswith(uid_prefix) and event.get("type") != "a-f-G-U-C":
+                return event.attrib["type"]
+
+    state_path = incident.get_state_path(0)
+    history_path = state_path.with_name("cot-alerts.json")
+    with open_udp_receiver() as first_receiver, open_udp_receiver() as receiver:
+        sender = incident.start_radio(
+            0, cot="udp://{}:{}".format(*first_receiver.getsockname()), cot_period_s=1)
+        subject = incident.start_radio(1)
+        for method, state in ("PUT", "raised"), ("DELETE", "cancelled"), ("PUT", "raised"):
+            old_state = state_path.read_bytes() if state_path.exists() else b""
+            subject.send_request("/api/emergency", method)
+            wait_for_record(state)
+        subject.kill_process()
+        sender.kill_process()
+        state_path.write_bytes(old_state)
+
+        previous_path = incident.directory / "key"
+        keys = {"key_file": change_medium_key(incident), "previous_key_file": previous_path}
+        old_prefix = json.loads(history_path.read_text())["uid_prefix"]
+        sender = incident.start_radio(
+            0, cot="udp://{}:{}".format(*receiver.getsockname()), cot_period_s=1, **keys)
+        assert sender.get_entry(1)["is_clear_restored"]
+        wait_until(lambda: json.loads(history_path.read_text())["uid_prefix"] != old_prefix)
+        uid_prefix = json.loads(history_path.read_text())["uid_prefix"]
+        assert receive_alert_type(receiver) == "b-a-o-tbl"
+        wait_for_record("raised")
+        incident.start_radio(1, **keys).send_request("/api/emergency", "DELETE")
+        wait_for_record("cancelled")

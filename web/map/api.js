@@ -17,6 +17,7 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * @property {boolean} emergency
  * @property {number} [emergency_version]
  * @property {boolean} [is_emergency_restored]
+ * @property {boolean} [is_clear_restored]
  * @property {boolean} [is_position_withheld]
  *
  * @typedef {object} KnownEntry
@@ -24,6 +25,7 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * @property {boolean} emergency
  * @property {number} [emergency_version]
  * @property {boolean} [is_emergency_restored]
+ * @property {boolean} [is_clear_restored]
  * @property {number} east_m
  * @property {number} north_m
  * @property {number} latitude_deg

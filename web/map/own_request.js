@@ -1,3 +1,5 @@
+import { getVersionUnderNewKey } from "./view_store.js";
+
 /** How long the page shows that another radio has echoed a clear. */
 const CLEAR_NOTICE_DURATION_MS = 30_000;
 
@@ -84,8 +86,9 @@ export class OwnRequest {
   applyView({ boot_id: bootId, key_id: keyId, own_status: status, entries }, observer, timeMs) {
     if (timeMs < this.#clearTimeMs) return;
     if (keyId !== this.#keyId) {
-      // Every request under a new key is later than those under the old one.
-      for (const request of [this.#raise, this.#echoedClear]) if (request) request.version = 0;
+      for (const request of [this.#raise, this.#echoedClear]) {
+        if (request) request.version = getVersionUnderNewKey(request.version, entries[observer]);
+      }
       this.#keyId = keyId;
     }
     const version = entries[observer].emergency_version ?? 0;

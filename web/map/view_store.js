@@ -13,6 +13,16 @@ import { getReachCm } from "./reach.js";
 const AGE_TOLERANCE_MS = 2000;
 
 /**
+ * Returns a replacement for a `version` from before a change of the key. Every request under the
+ * new key is later, but a clear from the radio's storage may be from the old one.
+ * @param {number} version
+ * @param {import("./api.js").View["entries"][number]} reported From the first view with the new key.
+ */
+export function getVersionUnderNewKey(version, reported) {
+  return reported.is_clear_restored ? Math.min(version, reported.emergency_version ?? 0) : 0;
+}
+
+/**
  * Returns the flag that stands after a view of boot `bootId` with the entry `reported`. A radio
  * that lost storage can report an older flag, or none. A new raise can have a low version too.
  * @param {Flag | undefined} held
@@ -99,8 +109,9 @@ export class ViewStore {
   applyView({ boot_id: bootId, key_id: keyId, entries }, requestTimeMs, responseTimeMs) {
     entries.forEach((reported, radio) => {
       const record = this.#records[radio];
-      // Every request under a new key is later than those under the old one.
-      if (record.flag && keyId !== this.#keyId) record.flag.version = 0;
+      if (record.flag && keyId !== this.#keyId) {
+        record.flag.version = getVersionUnderNewKey(record.flag.version, reported);
+      }
       // `OwnRequest` reports the loss of this radio's own raise.
       const heldFlag = radio === this.#incident.observer ? undefined : record.flag;
       record.flag = mergeFlag(heldFlag, reported, bootId);

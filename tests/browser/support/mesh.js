@@ -1,6 +1,6 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { readFileSync, rmSync, writeFileSync } from "node:fs";
+import { readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -67,15 +67,16 @@ export class Mesh {
     throw new Error("ridgeline medium logged no address");
   }
 
-  /** Restarts the medium and all radios with a new key and without their state. */
-  async replaceKey() {
+  /** Restarts the medium and all radios with a new key, and with `states` or without any. */
+  async replaceKey(states = undefined) {
     for (const radio of this.radios.keys()) await this.killRadio(radio);
     this.#medium.kill("SIGKILL");
     await once(this.#medium, "exit");
-    rmSync(join(this.#directory, "incident.key"));
+    renameSync(join(this.#directory, "incident.key"), join(this.#directory, "previous.key"));
     runRidgeline(this.#directory, "keygen incident.key");
     await this.#startMedium();
-    for (const radio of this.radios.keys()) await this.startRadio(radio, null);
+    if (states) this.#options += " --previous-key-file previous.key";
+    for (const radio of this.radios.keys()) await this.startRadio(radio, states?.[radio] ?? null);
   }
 
   /** A restart keeps the address. `state` replaces the state file, and `null` removes it. */
