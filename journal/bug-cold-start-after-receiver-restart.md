@@ -14,4 +14,4 @@ Sentences without a report for 4 s are a search too. Counting sky views failed: 
 
 **Cost.** A radius of about 600 m for a minute after any outage that has both such an event and a search, also if the receiver did not restart.
 
-**Not covered.** A restart with less than 2.5 s of silence equals an ordinary outage. A receiver that sends nothing before its first fix equals one that had a fix.
+**Not covered** (`ExpectedFailureColdStartTest`). A restart with less than 2.5 s of silence equals an ordinary outage. A receiver that sends nothing before its first fix equals one that had a fix.

@@ -14,5 +14,5 @@ fewer satellites.
 
 **Cost.** In the 145 logs of gpsd's test suite that have a 3D report, 47 of 2,602 seconds are no longer samples. Each has at most three satellites, or four and mode 2.
 
-**Not covered.** Mode 2 with five or more satellites. If GSA is the only evidence and follows the report, the first 2D fix is used. With several NMEA receivers
+**Not covered** (`ExpectedFailureNmeaTest`). Mode 2 with five or more satellites. If GSA is the only evidence and follows the report, the first 2D fix is used. With several NMEA receivers
 on one gpsd, a GSA sentence can count for the wrong one, since it names no device.

@@ -13,4 +13,4 @@ on its sign. Without an offset, the sample is dropped, and `/health` names the d
 
 **Cost.** A receiver that states a local datum without its offset has no position until it is set to WGS 84. None of gpsd's recorded logs does.
 
-**Not covered.** The fixes before the receiver's first statement. The sentences name no device, so one receiver's datum applies to all of its gpsd.
+**Not covered** (`ExpectedFailureDatumTest`). The fixes before the receiver's first statement. The sentences name no device, so one receiver's datum applies to all of its gpsd.

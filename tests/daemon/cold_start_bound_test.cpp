@@ -1,5 +1,6 @@
 #include "daemon/cold_start_bound.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace ridgeline {
@@ -84,6 +85,19 @@ TEST(ColdStartBoundTest, AReceiverWithALongCycleDoesNotStartCold) {
     EXPECT_EQ(record_search(bound, time_s, 0), 0);
     bound.record_sentence(time_s * second_us);
   }
+}
+
+TEST(ExpectedFailureColdStartTest, CoversASearchAfterARestartWithTwoSecondsOfSilence) {
+  ColdStartBound bound;
+  EXPECT_EQ(record_search(bound, 0, 0), 0);
+  const double accuracy_m = record_search(bound, 2, 30);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(accuracy_m, 517), "accuracy_m");
+}
+
+TEST(ExpectedFailureColdStartTest, CoversAReceiverThatIsSilentUntilItsFirstFix) {
+  ColdStartBound bound;
+  const double accuracy_m = record_search(bound, 30, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(accuracy_m, 517), "accuracy_m");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "daemon/nmea_solutions.hpp"
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace ridgeline {
@@ -78,6 +79,24 @@ TEST(NmeaSolutionsTest, APositionIsOutdatedAtThePacketOfALaterEpoch) {
   EXPECT_FALSE(find_status({format_gga(1, 8), "b5620120"}, unix_time_us).is_outdated);
   EXPECT_FALSE(
       find_status({format_gga(0, 8), "b5620120", format_gga(1, 8)}, unix_time_us).is_outdated);
+}
+
+void expect_missed_two_dimensional_fix(const std::vector<std::string>& lines) {
+  const bool is_two_dimensional = find_status(lines).is_two_dimensional;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_two_dimensional), "is_two_dimensional");
+}
+
+TEST(ExpectedFailureNmeaTest, DetectsATwoDimensionalFixWithFiveSatellites) {
+  expect_missed_two_dimensional_fix({format_gga(0, 5), format_gsa("A,2", 5)});
+}
+
+TEST(ExpectedFailureNmeaTest, DetectsTheFirstTwoDimensionalFixBeforeItsGsaSentence) {
+  expect_missed_two_dimensional_fix({format_gga(0, 4), format_gsa("A,3", 4), format_gga(1, 4)});
+}
+
+TEST(ExpectedFailureNmeaTest, DetectsATwoDimensionalFixWhoseGsaFollowsAnotherReceiversPosition) {
+  expect_missed_two_dimensional_fix(
+      {format_gga(0, 4), format_gga(0, 8, "GP", "3930.02"), format_gsa("A,2", 4)});
 }
 
 }  // namespace

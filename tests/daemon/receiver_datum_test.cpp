@@ -1,5 +1,6 @@
 #include "daemon/receiver_datum.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace ridgeline {
@@ -38,6 +39,24 @@ TEST(ReceiverDatumTest, ADatumEndsWithAnotherOrAfterAMinuteOfFixes) {
   datum.add_sentence("$PGRMM,NAD27 CONUS");
   datum.add_sentence("$PGRMM,WGS 84");
   EXPECT_EQ(datum.find_offset_m(), 0);
+}
+
+TEST(ExpectedFailureDatumTest, FixBeforeTheFirstStatementOfALocalDatumHasNoZeroOffset) {
+  ReceiverDatum datum;
+  datum.add_report(1, "");
+  const std::optional<double> first_offset_m = datum.find_offset_m();
+  datum.add_sentence("$PGRMM,NAD27 CONUS");
+  EXPECT_EQ(datum.find_offset_m(), std::nullopt);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_offset_m, std::nullopt), "first_offset_m");
+}
+
+TEST(ExpectedFailureDatumTest, ALocalDatumOutlastsTheStatementOfAnotherReceiver) {
+  ReceiverDatum datum;
+  datum.add_sentence("$PGRMM,NAD27 CONUS");
+  datum.add_sentence("$GPDTM,W84,C");
+  datum.add_report(1, "");
+  const std::optional<double> offset_m = datum.find_offset_m();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(offset_m, std::nullopt), "offset_m");
 }
 
 }  // namespace

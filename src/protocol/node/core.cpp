@@ -1,5 +1,7 @@
 #include "protocol/core.hpp"
 
+#include <cmath>
+
 #include "protocol/mesh_node.hpp"
 #include "protocol/node/flood_node.hpp"
 #include "protocol/platform/energy_budget.hpp"
@@ -44,6 +46,11 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
     return error;
   }
   const core::Settings resolved = core::resolve_settings(provisioning, settings);
+  // A longer overhang would start the second uplink of a pair before the first slot.
+  if (resolved.deltas != 0 && 2 * std::floor(resolved.uplink_overhang_bytes) >
+                                  radio.overhead_bytes + resolved.uplink_bytes) {
+    return "uplink_overhang_bytes must be at most half of radio.overhead_bytes plus uplink_bytes";
+  }
   if (resolved.cycle_s > core::max_cycle_s ||
       !core::Schedule(provisioning, resolved).is_feasible()) {
     return "cycle_s is too short for the uplink, relay and contention slots at this bit rate";

@@ -1,0 +1,39 @@
+// A repeater whose power is too high for its battery to cover more than its own reports.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "simulator/simulation.hpp"
+#include "support/temporary_directory.hpp"
+
+namespace ridgeline {
+namespace {
+
+/// Simulates three people and a repeater of 44 dBm. All raise their flag after 1,000 s.
+std::uint64_t count_energy_violations(const std::string& battery_wh) {
+  TemporaryDirectory directory;
+  directory.write_file(
+      "tracks.csv",
+      "time_s,radio,east_m,north_m,aboard\n0,0,-2000,0,0\n0,1,2000,0,0\n0,2,2100,0,0\n");
+  const Scenario scenario = load_scenario(directory.write_file(
+      "scenario.toml",
+      "duration_s = 3600\ntracks = 'tracks.csv'\n"
+      "[[fault]]\nkind = 'emergency'\nradios = 'all'\nat_s = 1000\n"
+      "[[repeater]]\nlatitude_deg = 39.5\nlongitude_deg = -121\ntx_power_dbm = 44\nbattery_wh = " +
+          battery_wh));
+  SimulationOptions options;
+  options.thread_count = 1;
+  return run_simulation(scenario, Protocol(default_protocol_name), options)
+      .violations.get_count(Check::energy);
+}
+
+TEST(RepeaterEnergyTest, StrongRepeaterWithALargeBatteryKeepsItsBudget) {
+  EXPECT_EQ(count_energy_violations("100"), 0);
+}
+
+TEST(ExpectedFailureRepeaterTest, StrongRepeaterWithAHandheldBatteryKeepsItsBudget) {
+  const std::uint64_t energy_count = count_energy_violations("4.4");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(energy_count, 0), "energy_count");
+}
+
+}  // namespace
+}  // namespace ridgeline
