@@ -5,4 +5,5 @@
 - **Cause:** Only two forms were parsed.
 - **Fix:** Seconds, a fraction of zero, and the colon and minutes of the offset are optional.
 - **Test:** `IncidentStartTest`.
+- **Follow-up:** Another model found that the fix refused fields of one digit, as in `-7:00`. They are accepted again.
 - **Cost:** None.

@@ -21,7 +21,7 @@ with flags lost their storage, thousands of flags were late.
 
 The second column lacks other changes to the mesh too. 81be83c had 10 to 147 violations in the first case, so part of that regression remains.
 
-**Failed attempts.** Letting any overheard bitmap suppress the own one left 2,001 flags late (`IncompleteBitmapDoesNotSuppressThatOfTheHolder`). Low power alone left 7,000 to 600,000 violations. Not relaying the versions of any notice made 10 of 308 clears late (seed 12).
+**Failed attempts.** Letting any overheard bitmap suppress the own one left 2,001 flags late. Low power alone left 7,000 to 600,000 violations. Not relaying the versions of any notice made 10 of 308 clears late (seed 12).
 
 **Regressions.** The bitmaps [lost raises](bug-bitmap-raise-lost-to-older-clear.md), and were removed. Real low power made mass clears and dozens of
 raises without GNSS time [late](bug-flag-repair-was-slow.md). For the clears, near repairs at full power exceeded the energy share and brought back 5,000

@@ -97,8 +97,10 @@ void bind_run_to_key(const IncidentKey& key, const EarlierRun& earlier_run,
   const fs::path path = get_record_directory(work_directory) / "key.fingerprint";
   const std::string fingerprint =
       fmt::format("{:02x}\n", fmt::join(derive_key(key, "ridgeline run fingerprint"), ""));
-  if (!earlier_run.incident_start_unix_s || !fs::exists(path)) {
+  if (!earlier_run.incident_start_unix_s || !fs::exists(path) ||
+      fs::file_size(path) != fingerprint.size()) {
     write_text_file(path, [&](std::ostream& stream) { stream << fingerprint; });
+    DurableFile(path).sync_to_disk();
   } else if (read_binary_file(path, /*max_size_mib=*/1) != fingerprint) {
     throw InputError(fmt::format("{} holds a run with another key: repeat its --key-file",
                                  work_directory.string()));

@@ -33,8 +33,8 @@ std::int64_t parse_unix_time_s(const std::string& text) {
     return unix_time_s;
   }
   const std::regex pattern(
-      R"((\d{4})-(\d\d)-(\d\d)T([01]\d|2[0-3]):([0-5]\d)(?::([0-5]\d)(?:\.0+)?)?)"
-      R"((?:Z|([+-])([01]\d|2[0-3])(?::?([0-5]\d))?))");
+      R"((\d{4})-(\d\d?)-(\d\d?)T([01]?\d|2[0-3]):([0-5]?\d)(?::([0-5]?\d)(?:\.0+)?)?)"
+      R"((?:Z|([+-])([01]\d|2[0-3]|\d(?!\d))(?::?([0-5]\d))?))");
   if (std::smatch match; std::regex_match(text, match, pattern)) {
     const auto get_number = [&](std::size_t group) {
       return match[group].matched ? std::stoi(match.str(group)) : 0;

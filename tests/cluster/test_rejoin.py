@@ -91,6 +91,11 @@ def test_rejoin_with_another_key_is_refused_and_leaves_the_run_intact(incident):
     wait_until(lambda: not incident.find_processes())
     exit_status, output = incident.run_command(arguments[0])
     assert exit_status == 2 and "holds a run with another key" in output
+    command = incident.start_command(*arguments)
+    read_map_address(command)
+    kill_command(command)
+    wait_until(lambda: not incident.find_processes())
+    (incident.directory / "run/records/key.fingerprint").write_text("")
     read_map_address(incident.start_command(*arguments))
 
 

@@ -71,9 +71,10 @@ TEST(CotUrlTest, NeedsASchemeAndAPort) {
 }
 
 TEST(IncidentStartTest, AcceptsUnixSecondsAndZonedTimes) {
-  for (const char* text : {"1818223200", "2027-08-14T06:00:00Z", "2027-08-13T23:00:00-07:00",
-                           "2027-08-14T06:00:00.000Z", "2027-08-13T23:00-07:00",
-                           "2027-08-14T11:30:00+0530", "2027-08-13T23:00:00-07"}) {
+  for (const char* text :
+       {"1818223200", "2027-08-14T06:00:00Z", "2027-08-13T23:00:00-07:00",
+        "2027-08-14T06:00:00.000Z", "2027-08-13T23:00-07:00", "2027-08-14T11:30:00+0530",
+        "2027-08-13T23:00:00-07", "2027-8-14T6:00:00Z", "2027-08-13T23:00:00-7:00"}) {
     EXPECT_EQ(parse_unix_time_s(text), test_start_unix_s) << text;
   }
   EXPECT_EQ(parse_unix_time_s("2027-08-14T05:29:09-00:30"), test_start_unix_s - 51);

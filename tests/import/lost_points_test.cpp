@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "import/import_support.hpp"
 
 namespace ridgeline {
@@ -198,6 +200,18 @@ TEST(ImportTimes, TakesNoGapOrOtherPauseForAForwardClockStep) {
     EXPECT_THAT(import_points(points).summary,
                 HasSubstr(fmt::format("over {} s from 2027-08-14T00:00:00Z", 799 + gap_s)));
   }
+}
+
+TEST(ExpectedFailureImportTest, TakesNoPauseOfTheLengthOfAStepForAForwardClockStep) {
+  // The first 200 points are 30 s ahead. A temporary error of -30 s gives the same points.
+  std::string points;
+  for (int index = 0; index < 800; ++index) {
+    points += format_point(index, index + (index < 200 || index >= 700 ? 30 : 0));
+  }
+  const std::string summary = import_points(points).summary;
+  EXPECT_THAT(summary, HasSubstr("or a pause of the logger"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(summary, HasSubstr("over 829 s from 2027-08-14T00:00:00Z")),
+                          "summary");
 }
 
 TEST(ImportTimes, ReportsNoAmbiguityForRepeatedOrUnsortedPoints) {
