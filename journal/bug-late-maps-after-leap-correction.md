@@ -22,11 +22,15 @@ level, and the next step removes it. Logged steps are still dropped, since they 
 |---|---|---|---|
 | 81be83c | 0 | 58 | 211 |
 | With a new chain | 3 | 107 | |
-| **With the bases kept** | 0 | 91 | 384 |
+| **With the bases kept** | 0 | 89 | 389 |
 | The same, and logged steps get the level | 1 | 70 | 279 |
 | The same, and `slotted` forwards them at once | | 88 | 395 |
 
 **Not fixed.** In `slotted`, a step that was lost just before the correction now takes an anchor. The fourth row was rejected because it
-fails `TimeCorrectionTest` with the default protocol, and still does not reach the first.
+fails `TimeCorrectionTest` with the default protocol, and still does not reach the first. The last two rows were measured before the following repair.
+
+**Regression,** found by a model before the fix was merged. A step could end in the cycle of the last report, and `slotted` then made that report again as another
+anchor: 453 of 4,000 random runs, of both protocols, showed a fix that was never reported. Each step now drops the waiting samples (`LeapCorrectionInAnyPhaseRepeatsNoReport`).
+The same runs, with six radios, staggered and repeated corrections, restarts and storage losses, then had no wrong fix, and no live entry with a wrong radius or age.
 
 **Test.** `ExpectedFailureClockTest.SlottedMapsOfFiveHopsAreLiveAMinuteAfterALeapCorrection`.
