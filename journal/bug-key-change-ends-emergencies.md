@@ -37,3 +37,6 @@ advances until the fifth corrected sample.
   all tracks move to the incident's start, and radios no longer know which of two positions is newer.
 - Clients treat any clear under a new key as later. If their radio's storage missed a raise, its older clear hides the
   emergency until a neighbor states the raise.
+
+**Open,** found by a model, as tester (`ExpectedFailureKeyChangeTest`). The conversion cannot tell a radio's own unstored clear from a forged one, nor a raise
+that it stored without GNSS time from one with a forged time. It keeps the raise in both cases, which undoes the clear.

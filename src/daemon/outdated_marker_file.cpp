@@ -38,7 +38,7 @@ OutdatedMarkerFile::OutdatedMarkerFile(std::filesystem::path directory)
 }
 
 void OutdatedMarkerFile::store_marker(const OutdatedMarker& marker) {
-  if (directory_.empty() || (task_.valid() && !wait_for_result(task_))) {
+  if (task_.valid() && !wait_for_result(task_)) {
     return;
   }
   const OutdatedMarker previous = get_marker();

@@ -11,8 +11,6 @@ namespace ridgeline {
 /// neither a free block nor a sync of the state, and a copy of the directory includes it.
 class OutdatedMarkerFile {
  public:
-  /// Has no marker, and stores none.
-  OutdatedMarkerFile() = default;
   /// Reads the marker. Several files give one that selects the records of all.
   explicit OutdatedMarkerFile(std::filesystem::path directory);
 

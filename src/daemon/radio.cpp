@@ -9,10 +9,8 @@
 #include <csignal>
 #include <cstdlib>
 #include <functional>
-#include <memory>
 
 #include "daemon/background_writer.hpp"
-#include "daemon/detached_task.hpp"
 #include "daemon/gpsd_client.hpp"
 #include "daemon/node_host.hpp"
 #include "daemon/radio_lock.hpp"
@@ -24,27 +22,6 @@ namespace {
 
 /// A disk that hangs delays the start and the exit by at most this.
 constexpr std::chrono::seconds max_sync_wait(2);
-/// After this, a radio whose disk hangs in a read starts without storage.
-constexpr std::chrono::seconds max_read_wait(20);
-
-/// Returns null if reading the state takes longer than `max_read_wait`.
-std::unique_ptr<StateStore> open_state_store(const RadioConfiguration& configuration,
-                                             const Provisioning& provisioning) {
-  auto store = start_detached_task([directory = configuration.state_directory,
-                                    protocol = configuration.protocol,
-                                    key_change = configuration.key_change, provisioning] {
-    return std::make_unique<StateStore>(directory, provisioning, protocol.get_name(),
-                                        protocol.list_stored_parameters(provisioning), key_change);
-  });
-  if (wait_for_result(store, max_read_wait)) {
-    return store.get();
-  }
-  spdlog::error(
-      "{}: cannot read the state within {} s; it is kept, and the radio has no storage until it "
-      "restarts",
-      configuration.state_directory.string(), max_read_wait.count());
-  return nullptr;
-}
 
 /// Returns the provisioning with GNSS limits no tighter than the GNSS source supports.
 Provisioning get_checked_provisioning(const RadioConfiguration& configuration) {
@@ -94,9 +71,9 @@ void run_radio(const RadioConfiguration& configuration) {
   asio::signal_set signals(io_context, SIGINT, SIGTERM);
 
   const FileDescriptor radio_id_lock = lock_radio_id(provisioning, configuration.medium);
-  const std::unique_ptr<StateStore> opened_store = open_state_store(configuration, provisioning);
-  StateStore unread_store(std::make_error_code(std::errc::timed_out));
-  StateStore& store = opened_store ? *opened_store : unread_store;
+  StateStore store(configuration.state_directory, provisioning, configuration.protocol.get_name(),
+                   configuration.protocol.list_stored_parameters(provisioning),
+                   configuration.key_change);
   NodeHost host(io_context, {provisioning, configuration.medium, !configuration.gpsd}, store,
                 std::bind_front(&Protocol::create_node, &configuration.protocol));
   // On a working disk, the first view already includes the result of the boot's sync.
@@ -120,8 +97,7 @@ void run_radio(const RadioConfiguration& configuration) {
       fmt::format("listening on http://{}\n", format_network_address(server.get_address())));
   io_context.run();
   cot_sender.reset();
-  // A thread that waits for the disk must not outlive the logger.
-  if (!opened_store || !host.wait_for_sync(max_sync_wait)) {
+  if (!host.wait_for_sync(max_sync_wait)) {
     std::_Exit(EXIT_SUCCESS);
   }
   // The TAK sender has just written to the state directory.

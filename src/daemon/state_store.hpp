@@ -48,8 +48,6 @@ class StateStore {
   StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
              std::string_view protocol_name, std::span<const SettingValue> parameters = {},
              const std::optional<KeyChange>& key_change = std::nullopt);
-  /// Empty storage whose every `sync` fails with `read_error`, without any access to a disk.
-  explicit StateStore(std::error_code read_error) : read_error_(read_error) {}
 
   void read(std::size_t offset, std::span<std::uint8_t> bytes) const;
   void write(std::size_t offset, std::span<const std::uint8_t> bytes);

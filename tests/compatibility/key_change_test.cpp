@@ -1,6 +1,7 @@
 // A change of the incident's key on all running radios, with both protocols.
 #include "daemon/key_change.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "protocol/harness/test_mesh.hpp"
@@ -183,6 +184,52 @@ TEST_P(KeyChangeTest, TrackThatTheOutdatedMarkerSelectsIsNotShownAgain) {
   mesh.run_until(300);
   EXPECT_EQ(mesh.get_entry(0, dead_radio).status, EntryStatus::unknown);
   EXPECT_EQ(mesh.get_entry(1, dead_radio).status, EntryStatus::recovered);
+}
+
+using ExpectedFailureKeyChangeTest = KeyChangeTest;
+
+INSTANTIATE_TEST_SUITE_P(Protocols, ExpectedFailureKeyChangeTest, testing::Bool());
+
+TEST_P(ExpectedFailureKeyChangeTest, ClearThatOnlyNeighborsStoredLasts) {
+  mesh.run_until(60);
+  mesh.set_emergency(1, true);
+  mesh.run_until(80);
+  mesh.get_radio(1).platform.is_sync_failing = true;
+  mesh.set_emergency(1, false);
+  mesh.run_until(100);
+  expect_flag(1, false);
+  change_key();
+  mesh.get_radio(1).platform.is_sync_failing = false;
+  mesh.run_until(220);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(mesh.get_entry(0, 1).has_emergency), "has_emergency");
+}
+
+TEST_P(ExpectedFailureKeyChangeTest, RaiseThatWasStoredWithoutGnssUndoesNoClear) {
+  mesh.run_until(60);
+  mesh.crash_radio(0);
+  mesh.get_radio(0).filter_sample = [](GnssSample) { return std::nullopt; };
+  mesh.boot_radio(0);
+  mesh.run_until(100);
+  mesh.set_emergency(1, true);
+  mesh.run_until(140);
+  ASSERT_TRUE(mesh.get_entry(0, 1).has_emergency);
+  mesh.crash_radio(0);
+  mesh.get_radio(0).filter_sample = nullptr;
+  mesh.set_emergency(1, false);
+  mesh.run_until(160);
+  ASSERT_FALSE(mesh.get_entry(2, 1).has_emergency);
+  change_key();
+  mesh.run_until(280);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(mesh.get_entry(2, 1).has_emergency), "has_emergency");
+}
+
+TEST_P(ExpectedFailureKeyChangeTest, ChangeEndsALockoutThatNoRadioHasSeen) {
+  share_wrong_time();
+  stop_radios();
+  mesh.run_until(150);
+  change_key();
+  mesh.run_until(270);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(mesh.count_entries_not_live(), 0), "count_entries_not_live");
 }
 
 }  // namespace

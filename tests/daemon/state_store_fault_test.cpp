@@ -1,5 +1,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
 #include <cstdio>
@@ -149,6 +150,18 @@ TEST_F(StateStoreFaultTest, KeyChangeOnAFullDiskKeepsTheFileOfThePreviousKey) {
   ++changed.key[0];
   EXPECT_TRUE(StateStore(directory, changed, "ridgeline", {}, KeyChange{provisioning.key}).sync());
   EXPECT_EQ(read_after_restart(0, 1), Bytes{9});
+}
+
+using ExpectedFailureStateStoreTest = StateStoreFaultTest;
+
+TEST_F(ExpectedFailureStateStoreTest, KeyChangeNeedsNoFreeSpace) {
+  store_durably(0, {9});
+  faults.rename = ENOSPC;
+  Provisioning changed = provisioning;
+  ++changed.key[0];
+  StateStore store(directory, changed, "ridgeline", {}, KeyChange{provisioning.key});
+  const std::error_code error = store.sync();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(error), "error");
 }
 
 TEST_F(StateStoreFaultTest, WritesOfAFailedSyncAreNotReadAfterARestart) {

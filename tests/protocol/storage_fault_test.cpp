@@ -212,6 +212,38 @@ TEST_P(StorageFaultTest, SecondRestartAfterAFullDiskKeepsASubjectThatWasAlreadyS
   EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered);
 }
 
+TEST_P(StorageFaultTest, RepairedDiskKeepsATrackThatNothingSuperseded) {
+  warm_up_mesh();
+  // The neighbor's last report is the newest stored one, so the marker selects it.
+  mesh.run_until(141);
+  mesh.crash_radio(neighbor);
+  mesh.run_until(147);
+  disk.is_sync_failing = true;
+  restart_radio(observer, 0);
+  expect_no_older_position(260, EntryStatus::live);
+  disk.is_sync_failing = false;
+  mesh.run_until(265);
+  observer_radio.is_isolated = true;
+  restart_radio(observer, 0);
+  expect_no_older_position(385, EntryStatus::recovered);
+  EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered);
+}
+
+TEST_P(StorageFaultTest, RecentBackupOnAFullDiskShowsNoOlderPosition) {
+  warm_up_mesh();
+  const Bytes backup = disk.get_durable_storage();
+  mesh.run_until(200);
+  last_fix_s = get_subject_entry().fix_time_s;
+  observer_radio.is_isolated = true;
+  restart_radio(observer, 0, backup);
+  mesh.set_emergency(observer, true);
+  mesh.run_until(203);
+  observer_radio.is_isolated = false;
+  disk.is_sync_failing = true;
+  restart_radio(observer, 0);
+  expect_no_older_position(340, EntryStatus::live);
+}
+
 TEST_P(StorageFaultTest, LaterMarkerKeepsTheOutdatedTracksOfAnEarlierOne) {
   warm_up_mesh();
   lose_shown_tracks();
@@ -353,6 +385,22 @@ TEST_P(StorageFaultTest, MapIsLiveAfterARestartOnAFullDisk) {
     EXPECT_EQ(get_status_on_failing_disk(state, GetParam(), false), EntryStatus::live)
         << "state=" << static_cast<int>(state);
   }
+}
+
+TEST(ExpectedFailureStorageTest, PositionShownOnAFullDiskSurvivesARestartWithoutNeighbors) {
+  TestMesh mesh(make_provisioning(2));
+  mesh.get_radio(1).track = make_patrol_track({50, 0}, 1000);
+  mesh.run_until(warm_up_s);
+  mesh.get_radio(0).platform.is_sync_failing = true;
+  mesh.crash_radio(0);
+  mesh.boot_radio(0);
+  mesh.run_until(240);
+  ASSERT_EQ(mesh.get_entry(0, 1).status, EntryStatus::live);
+  mesh.crash_radio(1);
+  mesh.crash_radio(0);
+  mesh.boot_radio(0);
+  mesh.run_until(360);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(mesh.get_entry(0, 1).status, EntryStatus::unknown), "status");
 }
 
 TEST(ExpectedFailureStorageTest, MapIsLiveAfterARestartOnAReadOnlyDisk) {
