@@ -9,3 +9,6 @@
 **Test.** `RestartedObserverGetsAMissedClearWithin10Seconds`, which fails on 013f003.
 
 **Cost.** Up to 75 bytes in each such boot.
+
+**Open.** At 15% loss, the clear still takes over 10 s in 3.4% of 2,000 simulated boots, and at most 25 s. A summary every 1.1 to 1.7 s gave 0.6%. It was
+not kept, because it has not been shown to be safe with a small airtime budget.

@@ -97,6 +97,28 @@ TEST_F(ExpectedFailureFlagTest, RaiseKnownOnlyFromATrackReplacesAnOlderClear) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_emergency), "has_emergency");
 }
 
+/// The merge has the lineage of the raise that storage has lost, and the clear that of the other.
+TEST_F(ExpectedFailureFlagTest, ClearEndsAMergeThatOtherRadiosMadeWhileTheSubjectWasOff) {
+  start_mesh_without_gnss();
+  request_flags_until_echoed({true, false, true});
+  start_partition();
+  restart_empty_without_gnss(neighbor);
+  restart_empty_without_gnss(subject);
+  request_flags_until_echoed({true});
+  mesh.crash_radio(subject);
+  mesh.filter_frame = {};
+  run_for(60);
+  mesh.crash_radio(neighbor);
+  mesh.boot_radio(subject);
+  run_for(60);
+  request_flags_until_echoed({false});
+  ASSERT_FALSE(mesh.get_entry(0, subject).has_emergency);
+  restart_radio(subject, 1);
+  mesh.boot_radio(neighbor);
+  run_for(120);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
+}
+
 /// The subject has lost its storage twice, and a radio still holds the first merge.
 TEST(ExpectedFailureLineageTest, RaiseSurvivesAnOlderMergedRaiseAndThenItsClear) {
   const core::Notice merged =

@@ -44,6 +44,7 @@ TableMessage draw_table_message(std::mt19937_64& random, std::uint32_t radio_cou
     message.notices.append({static_cast<RadioId>(random() % radio_count), notice});
   }
   message.has_slots = random() % 2 == 0;
+  message.is_in_long_outage = !message.has_slots && random() % 2 == 0;
   return message;
 }
 
@@ -274,6 +275,42 @@ TEST(TableCrowdTest, SoleHolderPassesOn2000RaisesWithLineagesWithin120Seconds) {
 
 TEST(TableCrowdTest, SoleHolderPassesOn600RepeatedRaisesWithin120Seconds) {
   EXPECT_EQ(count_passed_flags(602, 255, {30'000, true, 0, 0x1'2302, 9}, 120), 600);
+}
+
+TEST(TableCrowdTest, OnlyAnOutageThatOutlastsABootAsksForShortGaps) {
+  TestMesh mesh(make_provisioning(3));
+  start_without_gnss(mesh);
+  make_sole_holder(mesh, 2, {100, true});
+  mesh.run_until(150);
+  FlagFrameCodec codec(make_provisioning(3));
+  const std::vector<AirFrame> frames = find_table_frames(mesh, 0);
+  ASSERT_GE(frames.size(), 10U);
+  for (const AirFrame& frame : frames) {
+    EXPECT_EQ(codec.open_table_message(frame.payload).value().is_in_long_outage,
+              frame.start_us > 65'000'000);
+  }
+}
+
+TEST(TableCrowdTest, RadioWithSlotsStopsAnsweringANearRequestAfter20Seconds) {
+  TestMesh mesh(make_provisioning(400));
+  mesh.run_until(0);
+  make_sole_holder(mesh, 2, {1, true, 0, 0x10101, 9});
+  mesh.run_until(600);
+  mesh.crash_radio(1);
+  FlagFrameCodec codec(make_provisioning(400));
+  TableMessage request{.nonce = 2, .power_index = 2, .is_flags_only = true};
+  request.bucket_hashes.resize(200);
+  mesh.deliver_frame(0, mesh.get_time_us(), seal_table_frame(codec, request));
+  mesh.run_until(660);
+  const auto count_notices = [&](double start_s) {
+    std::size_t notice_count = 0;
+    for (const AirFrame& frame : find_table_frames(mesh, start_s)) {
+      notice_count += codec.open_table_message(frame.payload).value().notices.size();
+    }
+    return notice_count;
+  };
+  EXPECT_GT(count_notices(600), 0U);
+  EXPECT_EQ(count_notices(622), 0U);
 }
 
 TEST(TableCrowdTest, NewerOfEachOf120PairsOfNoticesPrevails) {

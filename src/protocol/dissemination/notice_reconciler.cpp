@@ -21,7 +21,8 @@ constexpr int bridge_summary_spacing = 50;
 constexpr int listener_summary_spacing = 400;
 constexpr std::size_t summary_bytes = 18;
 constexpr LocalTimeUs max_summary_interval_us = 600 * microseconds_per_second;
-/// A radio that knows of no notice sends summaries only this long after `outage_start_us_`.
+/// A shorter time without slots is normal after a boot. A radio that knows of no notice sends
+/// summaries only this long after `outage_start_us_`.
 constexpr LocalTimeUs max_silent_outage_us = 65 * microseconds_per_second;
 
 constexpr int max_attempt_count = 6;
@@ -32,13 +33,17 @@ constexpr LocalTimeUs attempt_interval_us = 2 * microseconds_per_second;
 constexpr LocalTimeUs version_settling_us = 20 * microseconds_per_second;
 constexpr LocalTimeUs version_interval_us = 60 * microseconds_per_second;
 constexpr int max_version_repair_count = 16;
+/// Among many notices, a near request to a radio with slots expires after one to two times this.
+/// Others have answered most by then, and the backlog would delay the notices that are still
+/// missing.
+constexpr LocalTimeUs request_timeout_us = 10 * microseconds_per_second;
 /// Among many notices, any mismatch starts a comparison with the near radios this often.
 constexpr LocalTimeUs near_comparison_interval_us = 20 * microseconds_per_second;
 
 /// A repair frame postpones the others at its power by this many times its airtime. Slotted frames
 /// destroy most distant ones, so radios with slots rely on the spacing after a near sender, unless
 /// a neighbor without slots needs the repair.
-constexpr int low_power_spacing = 50;
+constexpr int low_power_spacing = 70;
 constexpr int full_power_spacing = 30;
 constexpr int near_sender_spacing = 300;
 /// A radio without slots continues a repair at low power after this many airtimes of the longest
@@ -119,13 +124,19 @@ NoticeReconciler::NoticeReconciler(const Context& context, FrameLink& link, Subj
       table_(table),
       own_(own),
       codec_(codec),
-      near_{find_near_power_index(context.provisioning.radio), std::vector<bool>(table.get_size())},
-      far_{0, std::vector<bool>(table.get_size())} {}
+      near_{find_near_power_index(context.provisioning.radio), std::vector<bool>(table.get_size()),
+            std::vector<bool>(table.get_size())},
+      far_{0, std::vector<bool>(table.get_size()), std::vector<bool>(table.get_size())} {}
 
 void NoticeReconciler::update_timers(LocalTimeUs now_us, bool is_relay) {
   const bool has_slots = link_.has_slots(now_us);
   if (has_slots) {
     outage_start_us_.reset();
+    last_slots_us_ = now_us;
+  }
+  if (has_slots && !is_table_small() && now_us >= request_expiry_us_) {
+    request_expiry_us_ = now_us + request_timeout_us;
+    near_.drop_old_requests();
   }
   if (std::exchange(previous_notices_hash_, table_.get_notices_hash()) !=
       table_.get_notices_hash()) {
@@ -145,6 +156,13 @@ void NoticeReconciler::update_timers(LocalTimeUs now_us, bool is_relay) {
   }
 }
 
+void NoticeReconciler::Repair::drop_old_requests() {
+  for (std::size_t subject = 0; subject < is_unsent.size(); ++subject) {
+    is_unsent[subject] = is_unsent[subject] && is_recently_unsent[subject];
+    is_recently_unsent[subject] = false;
+  }
+}
+
 void NoticeReconciler::schedule_summary(LocalTimeUs now_us) {
   const bool is_early = has_stored_notices_ && now_us < boot_summary_end_us;
   summary_us_ =
@@ -153,7 +171,7 @@ void NoticeReconciler::schedule_summary(LocalTimeUs now_us) {
 }
 
 void NoticeReconciler::forward_notice(LocalTimeUs now_us, RadioId subject) {
-  far_.is_unsent[subject] = true;
+  far_.set_unsent(subject, true);
   start_repair(now_us, max_attempt_count, far_);
 }
 
@@ -247,7 +265,7 @@ void NoticeReconciler::compare_buckets(const TableMessage& message, Repair& repa
         (is_each_unsent || ((own.bucket_hashes[subject % bucket_count] ^
                              message.bucket_hashes[subject % bucket_count]) &
                             get_bucket_mask(message, subject, table_.get_size())) != 0)) {
-      repair.is_unsent[subject] = true;
+      repair.set_unsent(subject, true);
       --remaining_count;
     }
   }
@@ -303,7 +321,9 @@ void NoticeReconciler::record_mismatch(LocalTimeUs now_us, const TableMessage& m
   const int flag_attempt_count = is_near_exchange ? 0 : max_attempt_count;
   const int version_attempt_count = is_table_small() || message.bucket_hashes.size() == 0 ? 1 : 0;
   start_repair(now_us, has_other_flags ? flag_attempt_count : version_attempt_count, repair);
-  if (has_other_flags && !message.has_slots && &repair == &far_) {
+  // Among many notices, short gaps after every boot would congest the channel.
+  const bool needs_short_gaps = is_table_small() ? !message.has_slots : message.is_in_long_outage;
+  if (has_other_flags && needs_short_gaps && &repair == &far_) {
     slotless_mismatch_expiry_us_ = now_us + near_peer_timeout_us;
   }
   has_heard_mismatch_ = true;
@@ -356,8 +376,8 @@ bool NoticeReconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& fr
   for (const NoticeEntry& entry : message->notices) {
     overheard.is_unsent[entry.subject] = false;
     const Notice& held = table_.get_notice(entry.subject).notice;
-    reply.is_unsent[entry.subject] =
-        is_table_small() ? held != entry.notice : held.is_raised != entry.notice.is_raised;
+    reply.set_unsent(entry.subject, is_table_small() ? held != entry.notice
+                                                     : held.is_raised != entry.notice.is_raised);
   }
   if (is_mismatch) {
     record_mismatch(now_us, *message, reply);
@@ -375,6 +395,7 @@ NoticeReconciler::SentFrame NoticeReconciler::build_frame(LocalTimeUs now_us, Re
   const bool is_repair = repair != nullptr;
   TableMessage message{context_.platform.get_random(), get_power_index(repair)};
   message.has_slots = link_.has_slots(now_us);
+  message.is_in_long_outage = !message.has_slots && now_us - last_slots_us_ > max_silent_outage_us;
   for (int offset = 0; is_repair && offset < table_.get_size(); ++offset) {
     const auto subject = static_cast<RadioId>((repair->next_subject + offset) % table_.get_size());
     if (repair->is_unsent[subject]) {

@@ -47,9 +47,17 @@ class NoticeReconciler {
       return std::find(is_unsent.begin(), is_unsent.end(), true) != is_unsent.end();
     }
 
+    void set_unsent(RadioId subject, bool value) {
+      is_unsent[subject] = is_recently_unsent[subject] = value;
+    }
+    /// Removes the unsent notices that no frame has asked for since the last call.
+    void drop_old_requests();
+
     std::uint8_t power_index = 0;
     /// Indexed by subject: a neighbor may lack the notice, and no frame has carried it since.
     std::vector<bool> is_unsent;
+    /// Indexed by subject: `is_unsent` was set since the last `drop_old_requests`.
+    std::vector<bool> is_recently_unsent;
     RadioId next_subject = 0;
     int remaining_attempt_count = 0;
     LocalTimeUs due_us = no_timeout;
@@ -115,8 +123,11 @@ class NoticeReconciler {
   /// It may be a bridge, or has no near peer and so depends on frames at full power.
   bool has_repair_priority_ = true;
   LocalTimeUs near_peer_expiry_us_ = 0;
+  /// The last time with slots, or the boot.
+  LocalTimeUs last_slots_us_ = 0;
   /// Until then, a distant neighbor that no relay serves is known to show other flags.
   LocalTimeUs slotless_mismatch_expiry_us_ = 0;
+  LocalTimeUs request_expiry_us_ = 0;
   bool has_heard_mismatch_ = false;
   bool has_stored_notices_ = false;
 

@@ -26,6 +26,9 @@ void code_table_message(Coder& coder, std::uint32_t radio_count, TableMessage& m
   code_index(coder, UINT8_MAX + 1, message.table_hash.notices);
   coder.code_flag(2, message.is_flags_only);
   coder.code_flag(2, message.has_slots);
+  if (!message.has_slots) {
+    coder.code_flag(2, message.is_in_long_outage);
+  }
   code_index(coder, max_power_level_count, message.power_index);
   code_list(coder, message.bucket_hashes,
             [&](std::uint8_t& hash) { code_index(coder, bucket_hash_count, hash); });

@@ -61,6 +61,8 @@ struct TableMessage {
   InlineList<NoticeEntry, 127> notices{};
   /// If false, no relay delivers notices to the sender.
   bool has_slots = false;
+  /// The sender has had no slots for longer than a boot explains.
+  bool is_in_long_outage = false;
   friend bool operator==(const TableMessage&, const TableMessage&) = default;
 };
 
