@@ -20,4 +20,5 @@ because flag frames come first. Its answer was dropped after two cycles, and hal
 | All rules | 0 of 200 in both cases |
 
 **Cost.** Positions are late instead. At 0.0012 all seeds have late ones (173 of 200 before). At 0.002, 5 of 100 have them without flags (none before), and 136 of 200 with flags (76 before).
+At 0.005, a tester's scenario with four restarts among five radios is about 22 s late on 57 of 60 seeds (none before). Limiting the rules to budgets below 0.0045 removed that, but 2 of 20 seeds then violated `ordering`.
 Intact storage at 0.002 gains: 24 of 30 seeds were late, and now none is.

@@ -6,7 +6,7 @@
 
 | cause | fix |
 |---|---|
-| Each radio with empty storage announced the positions that it received. Its neighbors queried one such radio after the other, down to the weakest, about 200 times per cycle and mostly at full power | Among more than 189 radios, a recovering neighbor's announcement is ignored. Late queries fell to under 15 per cycle |
+| Each radio with empty storage announced the positions that it received. Its neighbors queried one such radio after the other, down to the weakest, about 200 times per cycle and mostly at full power | Among more than 189 radios, a recovering neighbor's announcement is ignored, which took the late queries to under 15 per cycle. About eight radios of a neighborhood answer any other |
 | An overheard query was no answer if it omitted one subject that its sender had as live | It counts for all other subjects |
 | Each member of a crew asked the same witnesses | An overheard reply counts too, if its query stated nothing newer |
 | A radio that drove away kept the power for its outdated margin | Each unanswered query adds 10 dB, and a vehicle 20 dB |

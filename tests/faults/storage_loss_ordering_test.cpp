@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "fuzz/fault_search.hpp"
 #include "fuzz/random_scenario.hpp"
 #include "medium/test_scenario.hpp"
 #include "simulator/simulation.hpp"
@@ -111,6 +112,20 @@ TEST_P(StorageLossOrderingTest, HolderWithASmallAirtimeBudgetAnswers) {
   Scenario scenario = make_scenario(4, 620, {make_crash({observer}, 380, 1, CrashStorage::old)});
   scenario.budget.airtime = 0.002;
   expect_newest_position_in_time(scenario);
+}
+
+// The observer is cut off while the subject dies, and compares last known positions meanwhile.
+TEST(SlottedFinalPositionTest, ArrivesInTimeWithScarceAirtime) {
+  Scenario scenario = make_scenario(4, 500, {make_partition(observer, 110, 90)});
+  scenario.budget.airtime = 0.005;
+  SimulationOptions options;
+  options.thread_count = 1;
+  for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) {
+    for (const SearchFailure& failure :
+         find_failures(run_simulation(scenario, Protocol("slotted"), options))) {
+      ADD_FAILURE() << failure.description;
+    }
+  }
 }
 
 // Each of these lengthens the turns of a slot, or shortens the slot.

@@ -18,7 +18,9 @@ constexpr double max_delay_s = 90;
 /// The parameters select the slotted flood, and the seed.
 class FinalPositionTest : public testing::TestWithParam<std::tuple<bool, int>> {
  protected:
-  FinalPositionTest() {
+  explicit FinalPositionTest(std::uint32_t radio_count = subject + 1)
+      : mesh(make_provisioning(radio_count), 60,
+             static_cast<std::uint64_t>(std::get<1>(GetParam()))) {
     mesh.settings = {{"slotted_flood", std::get<0>(GetParam()) ? 1.0 : 0.0}};
     mesh.loss = 0.15;
     mesh.get_radio(subject).track = make_patrol_track({subject * 60.0, 0}, 4000);
@@ -47,8 +49,7 @@ class FinalPositionTest : public testing::TestWithParam<std::tuple<bool, int>> {
     EXPECT_GE(mesh.get_entry(observer, subject).fix_time_s, final_s);
   }
 
-  TestMesh mesh{make_provisioning(subject + 1), 60,
-                static_cast<std::uint64_t>(std::get<1>(GetParam()))};
+  TestMesh mesh;
 };
 
 TEST_P(FinalPositionTest, ReachesAnObserverThatReturns) {
@@ -120,6 +121,26 @@ TEST_P(FinalPositionTest, ReachesADistantCrewAfterABriefPartition) {
 
 INSTANTIATE_TEST_SUITE_P(ProtocolsAndSeeds, FinalPositionTest,
                          testing::Combine(testing::Bool(), testing::Range(1, 11)));
+
+/// Most of the roster is switched off, which makes each comparison long.
+class AbsentRosterFinalPositionTest : public FinalPositionTest {
+ protected:
+  AbsentRosterFinalPositionTest() : FinalPositionTest(120) {}
+};
+
+TEST_P(AbsentRosterFinalPositionTest, ReachesACrewThatHasComparedDuringThePartition) {
+  mesh.run_until(0);
+  for (RadioId radio = subject + 1; radio < mesh.get_radio_count(); ++radio) {
+    mesh.crash_radio(radio);
+  }
+  mesh.run_until(150);
+  start_partition(6);
+  crash_subject();
+  expect_final_position();
+}
+
+INSTANTIATE_TEST_SUITE_P(ProtocolsAndSeeds, AbsentRosterFinalPositionTest,
+                         testing::Combine(testing::Bool(), testing::Range(1, 4)));
 
 }  // namespace
 }  // namespace ridgeline::harness

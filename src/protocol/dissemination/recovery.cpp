@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/platform/budget_guard.hpp"
+
 namespace ridgeline::core {
 namespace {
 
@@ -21,6 +23,14 @@ constexpr int max_delay_s = 600;
 /// overhear them, or get the answer from the relays.
 constexpr int querier_count = 8;
 constexpr int comparison_period_cycles = 120;
+/// A partition causes several comparisons before the one that matters, so this many may exceed the
+/// mean rate: usually, and while a silent subject's flag is raised.
+constexpr int usual_burst_count = 3;
+constexpr int emergency_burst_count = 10;
+/// With slow answers, a query suspends forwarding at both ends, which silences more subjects.
+constexpr int slow_interval_cycles = 120;
+/// In a query, this many subjects without a track are about as long as one with a track.
+constexpr int absent_subjects_per_track = 8;
 
 }  // namespace
 
@@ -45,15 +55,18 @@ bool Recovery::is_withheld(RadioId subject) const {
          !view_.is_confirmed_since_boot(track);
 }
 
+bool Recovery::is_heard(const NeighborEntry& neighbor) const {
+  return cycle_ - neighbor.heard_cycle <= request_depth * context_.schedule.get_shard_count();
+}
+
+bool Recovery::draw_querier() const {
+  const auto neighbor_count = std::ranges::count_if(
+      neighbors_.get_entries(), [this](const NeighborEntry& entry) { return is_heard(entry); });
+  return neighbor_count < querier_count ||
+         context_.draw_index(1 + static_cast<int>(neighbor_count)) < querier_count;
+}
+
 void Recovery::record_silence_changes(Cycle cycle) {
-  const auto is_heard = [&](const NeighborEntry& neighbor) {
-    return cycle - neighbor.heard_cycle <= request_depth * context_.schedule.get_shard_count();
-  };
-  const auto draw_querier = [&] {
-    const auto neighbor_count = std::ranges::count_if(neighbors_.get_entries(), is_heard);
-    return neighbor_count < querier_count ||
-           context_.draw_index(1 + static_cast<int>(neighbor_count)) < querier_count;
-  };
   bool has_new_silence = false;
   silence_.start_cycle(cycle, [&](RadioId subject, bool is_silent) {
     has_new_silence |= is_silent;
@@ -66,7 +79,8 @@ void Recovery::record_silence_changes(Cycle cycle) {
   });
   // All queries of a comparison can be lost, and the peer may get the position later.
   const bool is_periodic = (cycle + context_.get_own_id()) % comparison_period_cycles == 0 &&
-                           is_complete_ && silence_.count_silent_subjects() > 0;
+                           is_complete_ && silence_.has_silent_subject() &&
+                           witnesses_.is_within_offer_rate();
   is_comparison_due_ |= (has_new_silence || is_periodic) && draw_querier();
   // No later step reveals that a subject's final report was missed.
   if (is_complete_ && std::exchange(is_comparison_due_, false)) {
@@ -76,15 +90,34 @@ void Recovery::record_silence_changes(Cycle cycle) {
 
 void Recovery::record_last_known_news(RadioId sender) {
   // A recovering neighbor mostly receives the positions that the radios around it hold already.
-  // Only a small roster has room to ask it before the release.
-  if ((!is_complete_ && context_.is_small()) || !neighbors_[sender].is_recovering) {
+  // Before the release, a small roster has room to ask it anyway. In a larger one, all neighbors
+  // of any sender would query it after a mass restart.
+  const bool is_recovering = neighbors_[sender].is_recovering;
+  if (is_complete_ ? !is_recovering : context_.is_small() || (!is_recovering && draw_querier())) {
     witnesses_.record_offer(sender);
   }
 }
 
+void Recovery::update_offer_rate() {
+  int track_count = 0;
+  int absent_count = 0;
+  bool has_raised_flag = false;
+  for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
+    if (silence_.is_silent(subject)) {
+      ++(table_[subject].track.confirmed_time_s == no_time ? absent_count : track_count);
+      has_raised_flag |= table_.get_notice(subject).notice.is_raised;
+    }
+  }
+  const int weight = track_count + absent_count / absent_subjects_per_track;
+  const bool is_slow = has_slow_answers(context_);
+  const int burst_count = is_slow ? 0 : usual_burst_count;
+  witnesses_.update_offer_rate(std::max(weight, is_slow ? slow_interval_cycles : 1),
+                               has_raised_flag ? emergency_burst_count : burst_count);
+}
+
 void Recovery::start_cycle(Cycle cycle, LocalTimeUs now_us) {
-  witnesses_.set_offer_interval(
-      get_comparison_interval_cycles(context_, silence_.count_silent_subjects()));
+  cycle_ = cycle;
+  update_offer_rate();
   if (view_.is_first_run() && is_complete_) {
     witnesses_.select_offerer(cycle);
   }

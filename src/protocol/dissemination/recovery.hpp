@@ -30,6 +30,11 @@ class Recovery {
   /// After the release, compares the last known positions whenever a subject's silence changes,
   /// and periodically.
   void record_silence_changes(Cycle cycle);
+  [[nodiscard]] bool is_heard(const NeighborEntry& neighbor) const;
+  /// Returns true for about `querier_count` radios of a neighborhood.
+  [[nodiscard]] bool draw_querier() const;
+  /// Limits the comparisons after the release by the size of their queries.
+  void update_offer_rate();
   /// True if the subject's track is from before the boot, and is not shown.
   [[nodiscard]] bool is_withheld(RadioId subject) const;
 
@@ -39,6 +44,7 @@ class Recovery {
   MapView& view_;
   WitnessTable& witnesses_;
   SilenceTracker silence_;
+  Cycle cycle_ = 0;
   LocalTimeUs query_us_ = no_timeout;
   LocalTimeUs release_us_ = no_timeout;
   bool is_repeat_due_ = false;

@@ -52,19 +52,27 @@ std::optional<RadioId> WitnessTable::find_strongest_neighbor(Predicate predicate
   return strongest;
 }
 
+void WitnessTable::update_offer_rate(int interval_cycles, int burst_count) {
+  offer_backlog_ = std::max(0.0F, offer_backlog_ - 1 / static_cast<float>(interval_cycles));
+  offer_burst_count_ = burst_count;
+}
+
 void WitnessTable::select_offerer(Cycle cycle) {
   cycle_ = cycle;
   witnesses_.emplace();
   // After the release, an offer waits until its neighbor is in range and the channel has room.
   const bool has_room = neighbors_.get_backlog_share() <= max_offer_backlog_share;
-  const bool is_interval_over = cycle - offer_cycle_ >= offer_interval_cycles_;
+  const bool is_within_burst = offer_backlog_ <= static_cast<float>(offer_burst_count_);
+  const std::optional<RadioId> previous = offerer_;
   offerer_ = find_strongest_neighbor([&](RadioId radio) {
     return entries_[radio].has_offer &&
-           (!is_released_ || (has_room && is_heard(radio, recent_rounds) &&
-                              (is_interval_over || radio == offerer_)));
+           (!is_released_ ||
+            (has_room && is_heard(radio, recent_rounds) && (is_within_burst || radio == previous)));
   });
+  if (offerer_ && offerer_ != previous && is_released_) {
+    ++offer_backlog_;
+  }
   if (offerer_) {
-    offer_cycle_ = is_released_ ? cycle : never;
     entries_[*offerer_].cursor %= entries_.size();
   }
 }

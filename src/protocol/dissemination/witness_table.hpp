@@ -18,8 +18,11 @@ class WitnessTable {
   void start_cycle(Cycle cycle, bool is_release_near);
   /// Replaces `start_cycle` for a radio that needs no witnesses, and asks only for offers.
   void select_offerer(Cycle cycle);
-  /// Sets the least number of cycles between the queries to two offerers after the release.
-  void set_offer_interval(int cycle_count) { offer_interval_cycles_ = cycle_count; }
+  /// After the release, offerers are selected once per `interval_cycles` on average, and up to
+  /// `burst_count` ahead of that rate. Call once per cycle.
+  void update_offer_rate(int interval_cycles, int burst_count);
+  /// True if no offerer has been selected ahead of that rate.
+  [[nodiscard]] bool is_within_offer_rate() const { return offer_backlog_ <= 0; }
   /// Call for each uplink, before `NeighborTable` has it. A neighbor that returns is asked again.
   void record_uplink(RadioId sender, Cycle cycle);
   /// The answers so far have served. Radios that have left then make room for new witnesses.
@@ -88,9 +91,9 @@ class WitnessTable {
   bool is_released_ = false;
   /// The strongest neighbor with an offer. It is asked too, but delays no position.
   std::optional<RadioId> offerer_;
-  /// The last cycle in which an offerer was selected after the release.
-  Cycle offer_cycle_ = never;
-  int offer_interval_cycles_ = 1;
+  /// A leaky bucket: the number of selected offerers that the mean rate has yet to cover.
+  float offer_backlog_ = 0;
+  int offer_burst_count_ = 0;
 };
 
 }  // namespace ridgeline::core

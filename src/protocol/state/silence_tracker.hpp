@@ -11,11 +11,6 @@ namespace ridgeline::core {
 /// recent reports then cannot bring its final one, which only a query for last known positions can.
 [[nodiscard]] bool has_long_silence(const Schedule& schedule, Cycle cycle, const Subject& subject);
 
-/// Returns the least number of cycles between a radio's comparisons of `subject_count` last known
-/// positions with its neighbors. Over ridges, some subject resumes in every round while half of the
-/// roster is silent, so the interval must grow with the size of the query.
-[[nodiscard]] int get_comparison_interval_cycles(const Context& context, int subject_count);
-
 /// Detects the subjects that fall silent or report again. A subject that reports again shows that
 /// the radio has regained contact with others, which may hold newer last known positions.
 class SilenceTracker {
@@ -45,9 +40,10 @@ class SilenceTracker {
     }
   }
 
-  /// Returns the number of subjects that were silent at the last scan.
-  [[nodiscard]] int count_silent_subjects() const {
-    return static_cast<int>(std::count(is_silent_.begin(), is_silent_.end(), true));
+  /// These return the results of the last scan.
+  [[nodiscard]] bool is_silent(RadioId subject) const { return is_silent_[subject]; }
+  [[nodiscard]] bool has_silent_subject() const {
+    return std::find(is_silent_.begin(), is_silent_.end(), true) != is_silent_.end();
   }
 
  private:
