@@ -42,6 +42,11 @@ Five radios, a period of 1 s, 240 s, and a reader at a third of the output rate:
 The cost is a new connection every 6 s for a fast server without pongs, and one probe per connection otherwise, which stalls FreeTAKServer once. The
 mock of K11 c accepts exactly two connections, so it now takes the probe for the restarted sender.
 
+A model then found two regressions. Each drain moved to the next address of the server's name, which caused gaps of 16 s if that was unreachable; the
+address is now kept (`NetworkFaultTest.TheConnectionAfterADrainKeepsTheAddress`). A server that keeps only its newest connection, or accepts three a minute, lost
+views again and again. The first such failure now ends probes and regular drains (`test_server_that_replaces_a_connection_gets_one_probe`), so it costs one gap.
+A server's restart at those moments does the same.
+
 **Still open** (`test_slow_server_that_fails_the_probe_gets_no_backlog`), with no fix possible:
 
 - A server that serves one connection at a time sends the same segments as one that accepts only one, until the sender ends its output. For the second, that

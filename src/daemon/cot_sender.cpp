@@ -150,13 +150,7 @@ void CotSender::open_socket() {
   const auto first_index = static_cast<std::ptrdiff_t>(attempt_count_++ % addresses.size());
   std::rotate(addresses.begin(), addresses.begin() + first_index, addresses.end());
   if (destination_.is_tcp) {
-    const ViewSnapshot view = radio_.get_view();
-    busy_period_count_ = 0;
-    stream_ = std::make_shared<CotStream>(
-        io_context_, CotStream::Handlers{std::bind_front(&CotSender::report_result, this),
-                                         std::bind_front(&CotSender::handle_connection, this),
-                                         std::bind_front(&CotSender::handle_drain, this)});
-    stream_->connect_socket(addresses, encoder_.encode_ping(view));
+    open_stream(addresses);
     return;
   }
   // Only a connected socket reports that nothing receives at this address.
@@ -167,6 +161,15 @@ void CotSender::open_socket() {
   } else {
     send_datagrams();
   }
+}
+
+void CotSender::open_stream(const std::vector<asio::ip::tcp::endpoint>& addresses) {
+  busy_period_count_ = 0;
+  stream_ = std::make_shared<CotStream>(
+      io_context_, CotStream::Handlers{std::bind_front(&CotSender::report_result, this),
+                                       std::bind_front(&CotSender::handle_connection, this),
+                                       std::bind_front(&CotSender::handle_drain, this)});
+  stream_->connect_socket(addresses, encoder_.encode_ping(radio_.get_view()));
 }
 
 void CotSender::send_datagrams() {
@@ -260,16 +263,23 @@ void CotSender::write_view(const ViewSnapshot& view) {
     return;
   }
   // Without pongs, only the server's close shows that it has read a view.
-  const bool is_drain_safe = has_drained_promptly_ || (probe_ && probe_->has_succeeded());
+  const bool is_drain_safe =
+      !is_probe_disabled_ && (has_drained_promptly_ || (probe_ && probe_->has_succeeded()));
   if (is_server_slow_ || (is_drain_safe && stream_->is_receipt_due())) {
     stream_->drain_output();
-  } else if (!is_drain_safe && !probe_ && acknowledged_bytes >= probe_output_bytes) {
+  } else if (!is_probe_disabled_ && !is_drain_safe && !probe_ &&
+             acknowledged_bytes >= probe_output_bytes) {
     // FreeTAKServer keeps one connection per uid.
     probe_.emplace(io_context_, stream_->get_endpoint(), encoder_.encode_ping(view, "-probe"));
   }
 }
 
 void CotSender::reopen_socket() {
+  // The server may limit its connections, or keep only the newest.
+  const bool has_failed_after_probe = probe_ && !has_drained_promptly_;
+  const bool has_failed_after_drain =
+      std::exchange(is_stream_after_drain_, false) && stream_->get_written_bytes() == 0;
+  is_probe_disabled_ = is_probe_disabled_ || has_failed_after_probe || has_failed_after_drain;
   probe_.reset();
   has_drained_promptly_ = false;
   earliest_view_time_ = {};
@@ -289,7 +299,8 @@ void CotSender::handle_drain() {
   }
   is_server_slow_ = busy_period_count_ > 0;
   has_unconfirmed_flags_ = false;
-  open_socket();
+  is_stream_after_drain_ = true;
+  open_stream({stream_->get_endpoint()});
 }
 
 void CotSender::report_result(const asio::error_code& error) {

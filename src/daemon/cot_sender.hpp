@@ -52,6 +52,7 @@ class CotSender {
   void resolve_destination();
   void wait_for_addresses();
   void open_socket();
+  void open_stream(const std::vector<asio::ip::tcp::endpoint>& addresses);
   void send_datagrams();
   void send_burst(std::size_t event_index);
   void send_to_stream();
@@ -82,6 +83,10 @@ class CotSender {
   std::optional<CotProbe> probe_;
   /// True if the server has promptly closed a drained stream since the last failure.
   bool has_drained_promptly_ = false;
+  bool is_stream_after_drain_ = false;
+  /// True once a stream has failed between a probe and a prompt drain, or after a drain and before
+  /// its first view.
+  bool is_probe_disabled_ = false;
   /// A stream that replaces a drained one continues its periods.
   std::chrono::steady_clock::time_point earliest_view_time_;
   int busy_period_count_ = 0;

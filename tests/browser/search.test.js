@@ -77,8 +77,11 @@ test("a letter after a number distinguishes crews", () => {
     { name: "Baker", crew: "Crew 12A" },
     { name: "Adams", crew: "Crew 12-B" },
     { name: "O'Brien", crew: "Crew 13A" },
+    { name: "Pine", crew: "Pine Crew 1 (C-12)" },
+    { name: "Oak", crew: "Oak Crew 1" },
   ];
   const expectedNames = {
+    "crew 1": ["Pine", "Oak"],
     "crew 12": ["Ada"],
     "crew 12a": ["Baker"],
     "12b": ["Adams"],

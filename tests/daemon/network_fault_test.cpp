@@ -1,6 +1,9 @@
 #include <httplib.h>
 #include <netdb.h>
+#include <poll.h>
 
+#include <asio/read.hpp>
+#include <asio/read_until.hpp>
 #include <cstdlib>
 #include <filesystem>
 #include <iterator>
@@ -13,6 +16,8 @@ namespace {
 
 std::atomic<bool> should_fail_accept = false;
 constexpr std::string_view dual_stack_name = "dual-stack..invalid";
+constexpr std::string_view two_address_name = "two-addresses..invalid";
+const std::string second_address = ridgeline::make_private_loopback_address().to_string();
 constexpr std::string_view slow_name = "slow..invalid";
 std::atomic<bool> is_lookup_blocked = false;
 /// Not 0 if a blocked lookup ends during the exit: the number of threads without that lookup.
@@ -50,6 +55,12 @@ int __wrap_accept(int descriptor, sockaddr* address, socklen_t* size) {
 /// Without a name, the library returns ::1 and 127.0.0.1.
 int __wrap_getaddrinfo(const char* name, const char* service, const addrinfo* hints,
                        addrinfo** results) {
+  if (name != nullptr && name == two_address_name) {
+    const int status = __real_getaddrinfo("127.0.0.1", service, hints, results);
+    return status != 0
+               ? status
+               : __real_getaddrinfo(second_address.c_str(), service, hints, &(*results)->ai_next);
+  }
   if (name != nullptr && name == slow_name) {
     is_lookup_blocked = true;
     std::ignore = ridgeline::wait_until([] { return !is_lookup_blocked; });
@@ -96,6 +107,32 @@ TEST_F(NetworkFaultTest, ANameWithAnIpv6AddressReachesAnIpv4Server) {
   asio::ip::tcp::socket stream(io_context);
   asio::error_code error;
   EXPECT_TRUE(wait_until([&] { return !acceptor.accept(stream, error); }));
+}
+
+TEST_F(NetworkFaultTest, TheConnectionAfterADrainKeepsTheAddress) {
+  asio::io_context io_context;
+  asio::ip::tcp::acceptor acceptor(io_context, {asio::ip::address_v4::loopback(), 0});
+  acceptor.set_option(asio::socket_base::receive_buffer_size(16'384));
+  const std::uint16_t port = acceptor.local_endpoint().port();
+  const asio::ip::tcp::acceptor other_acceptor(io_context,
+                                               {asio::ip::make_address(second_address), port});
+  const CotSender sender({{true, {std::string(two_address_name), port}}, std::chrono::seconds(1)},
+                         incident, {}, directory.get_path(), radio);
+  asio::ip::tcp::socket stream = acceptor.accept();
+  pollfd output_end{stream.native_handle(), POLLRDHUP, 0};
+  ASSERT_EQ(poll(&output_end, 1, 200'000), 1);
+  std::string text;
+  asio::error_code error;
+  asio::read(stream, asio::dynamic_buffer(text), error);
+  ASSERT_EQ(error, asio::error::eof);
+  acceptor.non_blocking(true);
+  EXPECT_TRUE(wait_until([&] {
+    stream.close();
+    text.clear();
+    return !acceptor.accept(stream, error) &&
+           asio::read_until(stream, asio::dynamic_buffer(text), "</event>", error) > 0 &&
+           text.find("-ping") != std::string::npos;
+  }));
 }
 
 TEST_F(NetworkFaultTest, ANameLookupDoesNotDelayTheExit) {

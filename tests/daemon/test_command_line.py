@@ -75,6 +75,9 @@ def test_silent_medium_is_logged(incident):
     with open_udp_receiver() as silent_medium:
         address = "{}:{}".format(*silent_medium.getsockname())
         radio = incident.start_radio(0, medium=address)
+        # One status a second, and one more when the radio starts listening.
+        for _ in range(8):
+            silent_medium.recv(1500)
         wait_until(lambda: radio.get_metric("uptime_seconds") > 15)
         radio.process.terminate()
         assert radio.process.wait(timeout=60) == 0

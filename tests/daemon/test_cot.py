@@ -183,6 +183,19 @@ def test_server_that_accepts_one_connection_keeps_it(
             read_event(connection, ALERT)
 
 
+def test_server_that_replaces_a_connection_gets_one_probe(incident: Incident) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(60)
+        start_sender(incident, server).send_request("/api/emergency", "PUT")
+        # The end of this block resets the first connection, before the probe has succeeded.
+        with server.accept()[0] as connection, server.accept()[0] as probe:
+            assert read_event(probe, PING).attrib["uid"].endswith("-probe")
+        with server.accept()[0] as connection:
+            for _ in range(30):
+                read_event(connection, ALERT)
+            assert not select.select([server], [], [], 0)[0]
+
+
 def test_shutdown_sends_a_raise_to_a_server_that_owes_a_pong(
     incident: Incident, listener: socket.socket
 ) -> None:
@@ -403,5 +416,5 @@ def test_slow_server_that_fails_the_probe_gets_no_backlog(
         read_event(connection, ALERT)
         for _ in range(50):
             time.sleep(1)
-            if connection.recv(65_536, socket.MSG_PEEK).count(ALERT.encode()) > 20:
+            if connection.recv(65_536, socket.MSG_PEEK).count(ALERT.encode()) > 3:
                 raise SurplusEventError

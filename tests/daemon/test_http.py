@@ -159,8 +159,7 @@ def test_request_may_arrive_seconds_after_the_handshake(incident: Incident) -> N
 
 
 def test_shutdown_stores_an_accepted_request_and_waits_for_no_client(incident: Incident) -> None:
-    # Without an echo, the exit would take 20 s of the timeout.
-    radio, neighbor = incident.start_radio(0), incident.start_radio(1)
+    radio = incident.start_radio(0)
     with open_connection(radio, format_request("PUT")[:-2]) as slow_connection:
         for method in "PUT", "DELETE", "PUT":
             assert radio.send_request("/api/emergency", method)[0] == 202
@@ -173,7 +172,6 @@ def test_shutdown_stores_an_accepted_request_and_waits_for_no_client(incident: I
 
         wait_until(has_exited, 30)
     assert radio.process.returncode == 0
-    neighbor.kill_process()
     assert get_own_status(incident.start_radio(0), "is_emergency_requested")
 
 

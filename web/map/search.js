@@ -45,15 +45,16 @@ function normalizeText(text) {
 function parsePhrases(text) {
   /** @type {Phrase[]} */
   const phrases = [];
-  for (const [token, digits] of normalizeText(text).matchAll(/(\d+)|[^\d\s\p{P}\p{Cf}]+/gu)) {
+  const tokenPattern = /(\d+)(?=(?:[ -]?(\p{L})(?![\p{L}\d'’-]))?)|[^\d\s\p{P}\p{Cf}]+/gu;
+  for (const [token, digits, letter = ""] of normalizeText(text).matchAll(tokenPattern)) {
     let phrase = phrases.at(-1);
     if (!phrase || (!digits && phrase.numbers.length > 0)) {
-      if (phrase && /^\p{L}$/u.test(token)) phrase.letter = token;
       phrase = { words: [], numbers: [], letter: "" };
       phrases.push(phrase);
     }
     if (digits) phrase.numbers.push(Number(digits));
     else phrase.words.push(token);
+    phrase.letter = letter;
   }
   return phrases;
 }
