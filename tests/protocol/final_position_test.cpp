@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <tuple>
+#include <utility>
 
 #include "protocol/harness/test_mesh.hpp"
 
@@ -108,10 +109,13 @@ TEST_P(FinalPositionTest, ReachesADistantCrewAfterABriefPartition) {
   for (RadioId radio = 0; radio < crew_size; ++radio) {
     mesh.get_radio(radio).track = make_track({{0, {radio * 10.0 - 1400, 0}, false}});
   }
-  mesh.run_until(return_s - 40);
+  mesh.run_until(return_s - 35);
   start_partition(crew_size);
-  mesh.run_until(return_s - 10);
+  // The holder must receive the subject's only report of the partition.
+  const double loss = std::exchange(mesh.loss, 0);
+  mesh.run_until(return_s - 27);
   mesh.crash_radio(subject);
+  mesh.loss = loss;
   mesh.run_until(return_s);
   const IncidentTimeS final_s = mesh.get_entry(holder, subject).fix_time_s;
   ASSERT_LT(mesh.get_entry(observer, subject).fix_time_s, final_s);
