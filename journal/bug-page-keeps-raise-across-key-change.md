@@ -5,7 +5,7 @@
   removed the emergency from a page that stayed open.
 - **Cause:** The page compared `emergency_version` across keys, although the new state starts at lower versions.
 - **Fix:** `/api/view` has a `key_id`. When it changes, the page keeps each raise but forgets its version, as the TAK sender does.
-  Any position under the new key replaces one from before it.
+  Across the change, positions are ordered by age instead of by time.
 - **Test:** "after a change of the key, any clear ends a raise from before it" in tests/browser/map_faults.test.js.
 - **Cost:** 20 bytes per view.
 

@@ -106,6 +106,21 @@ test("a restart of the radio removes no position or emergency and resets no age"
   assert.equal(await map.page.isVisible("#emergency-banner"), false);
 });
 
+test("across a change of the key, the age orders last known positions", async (context) => {
+  const map = await openMap(context);
+  const createRecovered = (ageS) =>
+    createEntry({ status: "recovered", age_s: ageS, last_known: { time_s: 500 - ageS } });
+  await map.respond([
+    ENTRIES[0],
+    createEntry({ status: "stale", age_s: 100, fix: { time_s: 3400 } }),
+  ]);
+  map.keyId = "second";
+  await map.pollAgain([ENTRIES[0], createRecovered(200)], "second");
+  assert.equal((await map.getRowFigures(1))[0], "Stale 102 s");
+  await map.pollAgain([ENTRIES[0], createRecovered(30)], "second");
+  assert.equal((await map.getRowFigures(1))[0], "Recovered 31 s");
+});
+
 test("the page reloads if the radio restarts with another incident", async (context) => {
   const map = await openMap(context);
   await map.respond(ENTRIES);

@@ -39,18 +39,18 @@ function mergeFlag(held, reported, bootId) {
 }
 
 /**
- * True if `next` replaces `held`. Only a last known position of a later boot with the same key can be
- * older.
+ * True if `next` replaces `held`. Only a last known position of a later boot can be older.
  * @param {Report} next
  * @param {Report} held
  */
 function isNewerReport(next, held) {
   if (next.reported.status !== "recovered" || next.bootId === held.bootId) return true;
-  if (next.keyId !== held.keyId) return true;
   const [nextFixTimeS, heldFixTimeS] = [next, held].map(
     ({ reported }) => (reported.fix ?? reported.last_known)?.time_s ?? 0,
   );
-  if (nextFixTimeS !== heldFixTimeS) return nextFixTimeS > heldFixTimeS;
+  // The time under the old key may have been ahead.
+  if (next.keyId === held.keyId && nextFixTimeS !== heldFixTimeS)
+    return nextFixTimeS > heldFixTimeS;
   return (
     next.requestTimeMs - next.reported.age_s * 1000 >
     held.responseTimeMs - held.reported.age_s * 1000 + AGE_TOLERANCE_MS

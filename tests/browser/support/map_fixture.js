@@ -36,6 +36,7 @@ export function createOwnStatus(overrides) {
 export class MapFixture {
   /** Overrides of `own_status` in the following views. */
   ownStatus = {};
+  keyId = "first";
   #pendingRoutes = [];
   #handleRoute = () => {};
 
@@ -66,6 +67,7 @@ export class MapFixture {
       json: {
         version: 1,
         boot_id: bootId,
+        key_id: this.keyId,
         uptime_ms: 500_000,
         own_status: createOwnStatus(ownStatus),
         entries,
