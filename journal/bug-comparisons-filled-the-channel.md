@@ -26,6 +26,14 @@ The 120 cycles at first applied to both protocols and up to 0.007, which delayed
 
 **Cost.** While 200 subjects are silent, a radio compares them only every 17 minutes. The relays' own comparison is unchanged. With `slotted` below 0.0045, a final position without a flag can take 10 minutes.
 
-**Not restored.** Among 20 radios with `slotted` at `budget.airtime=0.0011` and one restart, 93.4% of the entries were live at 013f003, 91.5% at b9750ae, and about 92% now (30 seeds).
+**Not restored.** Over the hour of `ridges-c` at a 5 ms lead, the traffic is within 10% of 013f003, but the median foot radius is larger on four of five seeds. The cause is not traced.
+Without comparisons and offers it was 839 m in the first 900 s, against 695 m.
+
+| seed | 502 | 503 | 504 | 505 | 506 |
+|---|---|---|---|---|---|
+| Bytes at 013f003, and now | 497, 544 | 452, 484 | 558, 591 | 479, 524 | 476, 495 |
+| Median foot radius (m) | 228, 967 | 163, 200 | 429, 1,002 | 987, 992 | 175, 414 |
+
+Among 20 radios with `slotted` at `budget.airtime=0.0011` and one restart, 93.4% of the entries were live at 013f003, 91.5% at b9750ae, and about 92% now (30 seeds).
 The rest is the [airtime reserved for answers](bug-answers-starved-of-airtime.md): without it the share is 93.7%, but at 0.002 two of 30 runs then violate `ordering` and 16 are late, against none.
 A reserve of 6 s instead of 30 s left 6 late.

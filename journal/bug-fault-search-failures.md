@@ -16,7 +16,7 @@ Each scenario was run once more, with the [backoff of slot reuse](bug-slot-reuse
 | 30002109 | 165 | 1 vanished | Traced: at 90% loss, reports without a base keep resetting the evidence. A newer track exists, so the stored one is withheld | None: late is the contract's choice |
 | 30008229 | 169 | Passes | Traced: among 110 neighbors at 50% loss, a radio's query rarely wins a slot | See below |
 | 30007602, 30006563, 30001074 | 176 to 299 | Pass | Restarts with kept storage at 50% loss | |
-| 30005437 | 197 | 69,935 `rebuild`, unrecovered | All flags change during restarts and pauses, at 65% loss and corruption. It was 2,474 before the backoff, in one run each | None |
+| 30005437 | 197 | 69,935 `rebuild`, unrecovered | All flags change during restarts and pauses, at 65% loss and corruption. The backoff made it worse | [No backoff among many notices](bug-slot-reuse-collapse.md) |
 | 30001635 | 232 | 4.0 million `rebuild` | Traced: slot reuse, at a path loss exponent of 2.5 | The backoff: from 63% to 79% live, and it now recovers |
 | 30001259 | 252 | 791,814 `rebuild`, unrecovered | Traced: all radios restart with new flags, and seven frames are on air | Any limit on reuse is worse: the backoff took it from 66% to 43% live |
 | 30003828, 30004141 | 277, 325 | Recover | 65% loss and corruption | The backoff |
@@ -37,4 +37,4 @@ Each scenario was run once more, with the [backoff of slot reuse](bug-slot-reuse
 
 **Tests.** `ExpectedFailureRebuildTest` and `ExpectedFailureVanishedTest`.
 
-**Not examined.** The remote crew of `lookout-chain` is live 62% to 74% of the time as subjects, on seed 501, although no promise breaks. `range-2000` was not measured with the backoff.
+**Not examined.** The remote crew of `lookout-chain` is live 62% to 74% of the time as subjects, on seed 501, although no promise breaks. The backoff does not help `range-2000`: 99.76% live against 99.78%, on two hours at a 5 ms lead.

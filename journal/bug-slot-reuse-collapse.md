@@ -23,6 +23,9 @@ The reuse probability falls to 0 between 0.85 and 0.6.
 The last row has one failing seed each. The thresholds were chosen on 30007511 and 30007117, and lowered by 0.05 after seed 9010 of `overlapping.toml` missed `rebuild`.
 That scenario fails on about 1 of 24 seeds with and without this fix, so its passing seeds are no evidence for either value.
 
-**Cost.** 30001259, in which 252 radios raise their flags during a restart, needs the reused slots despite their collisions: it fell from 63% live to about 40%. It failed before too.
+**Cost.** 30001259, in which 252 radios raise their flags during a restart, needs the reused slots despite their collisions: it fell from 67% live to 39% on two seeds.
+30005437, also with mass flags, fell from 90% to 82% on four. Both failed before too.
+
+**Failed attempt.** No backoff among more than six notices restored those two, but `MassClearTest` then failed again, and 203913 had 8,705 wrong flags instead of 1,346.
 
 **Not fixed.** 30001635 has so few neighbors per radio that the measure converges too slowly: 42% live at the most aggressive thresholds tried.
