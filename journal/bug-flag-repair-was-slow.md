@@ -33,3 +33,6 @@ A third of the spacing at full power, twice that at low power, and a lower prior
 
 **Tests.** `FortyRaisesCrossCrewsWithoutGnssWithin120Seconds`, which was an expected failure; `RadioWithSlotsStopsAnsweringANearRequestAfter20Seconds`;
 `OnlyAnOutageThatOutlastsABootAsksForShortGaps`.
+
+**Fault search.** Seed 30009912 now passes. In seed 30007048, 333 radios raise, clear and raise again within a minute. 344 entries lose the flag after the second
+raise, against 20 with bitmaps. The probable cause is a clear that arrives between the two raises' notices, after the second request; it was not traced.
