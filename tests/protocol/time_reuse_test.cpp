@@ -574,6 +574,29 @@ TEST(ExpectedFailureClockTest, CorrectionWhileAllRadiosAreOffUnderstatesNoAge) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(mesh.get_entry(0, 1).age_ms, 250'000U), "age_ms");
 }
 
+TEST(ExpectedFailureClockTest, CorrectionOfAnUnverifiedClockMovesNoOwnFixTimeBack) {
+  for (const bool is_slotted : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "is_slotted=" << is_slotted);
+    TestMesh mesh(make_provisioning(3));
+    mesh.settings = {{"slotted_flood", is_slotted ? 1.0 : 0.0}};
+    mesh.get_radio(0).track = make_patrol_track({0, 0}, 1000);
+    // No other radio has this error, so no frame verifies the clock before its correction.
+    add_time_error(mesh, 0, 40, 80);
+    mesh.run_until(79);
+    ASSERT_EQ(mesh.get_entry(0, 0).status, EntryStatus::live);
+    IncidentTimeS last_fix_time_s = mesh.get_entry(0, 0).fix_time_s;
+    IncidentTimeS max_decrease_s = 0;
+    mesh.run_until(200, [&] {
+      if (const MapEntry entry = mesh.get_entry(0, 0); entry.status != EntryStatus::unknown) {
+        max_decrease_s = std::max(max_decrease_s, last_fix_time_s - entry.fix_time_s);
+        last_fix_time_s = entry.fix_time_s;
+      }
+    });
+    ASSERT_EQ(mesh.get_entry(1, 0).status, EntryStatus::live);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(max_decrease_s, 0), "max_decrease_s");
+  }
+}
+
 TEST(ExpectedFailureClockTest, SlottedMapsOfFiveHopsAreLiveAMinuteAfterALeapCorrection) {
   int late_run_count = 0;
   // Only some runs are late. `correction_s` is also the seed, and covers a round's phases twice.
