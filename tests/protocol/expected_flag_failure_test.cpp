@@ -3,6 +3,7 @@
 
 #include "protocol/emergency_fixture.hpp"
 #include "protocol/harness/time_error.hpp"
+#include "protocol/sole_holder.hpp"
 #include "protocol/wire/flag_frame.hpp"
 
 namespace ridgeline::harness {
@@ -164,6 +165,13 @@ TEST_F(ExpectedFailureFlagTest, IsolatedRadioWithOldStorageShowsNoClearedFlag) {
   run_for(10);
   const bool has_emergency = mesh.get_entry(subject, subject).has_emergency;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_emergency), "has_emergency");
+}
+
+/// See journal/bug-bitmap-raise-lost-to-older-clear.md.
+TEST(ExpectedFailureTableCrowdTest, SoleHolderPassesOn2000RaisesWithLineagesWithin60Seconds) {
+  const std::ptrdiff_t flag_count =
+      count_passed_flags(2000, 255, {30'000, true, 0, 0x10101, 9, false, true}, 60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flag_count, 1998), "flag_count");
 }
 
 }  // namespace

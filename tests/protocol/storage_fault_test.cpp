@@ -89,26 +89,28 @@ TEST_P(StorageFaultTest, InterruptedSyncHidesNoTrackOfARadioWithNeighbors) {
   mesh.run_until(150);
   mesh.crash_radio(subject);
   mesh.run_until(160);
+  last_fix_s = get_subject_entry().fix_time_s;
   restart_process();
-  mesh.run_until(280);
-  EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
+  expect_no_older_position(280, EntryStatus::recovered);
+  disk.is_sync_failing = false;
+  expect_no_older_position(283, EntryStatus::recovered);
 }
 
 TEST_P(StorageFaultTest, NoEntryVanishesInARestartOnAFullDisk) {
   warm_up_mesh();
   disk.is_sync_failing = true;
   mesh.run_until(135);
+  last_fix_s = get_subject_entry().fix_time_s;
   restart_radio(observer, 0);
-  mesh.run_until(255);
-  EXPECT_NE(get_subject_entry().status, EntryStatus::unknown);
+  expect_no_older_position(255, EntryStatus::live);
 }
 
 TEST_P(StorageFaultTest, NoEntryVanishesInARestartOnADiskThatHangs) {
   warm_up_mesh();
   observer_radio.sync_duration_us = 1000 * microseconds_per_second;
+  last_fix_s = get_subject_entry().fix_time_s;
   restart_radio(observer, 0);
-  mesh.run_until(240);
-  EXPECT_NE(get_subject_entry().status, EntryStatus::unknown);
+  expect_no_older_position(240, EntryStatus::live);
 }
 
 TEST_P(StorageFaultTest, RadioThatHasStoredNothingShowsItsNeighborsLastKnownPosition) {

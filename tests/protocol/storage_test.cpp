@@ -176,32 +176,36 @@ TEST_F(StorageTest, UncheckedPositionFromOldStorageIsWithheldAcrossASecondRestar
 }
 
 /// The parameter is the time of the storage's copy, in seconds. The radio restarts at 420 s.
-class OldStorageTest : public StorageTest, public testing::WithParamInterface<int> {};
+class OldStorageTest : public StorageTest, public testing::WithParamInterface<int> {
+ protected:
+  /// Syncs fail from the restart until `repair_s`. Requires the newest fix from `deadline_s` on,
+  /// and no other before.
+  void expect_newest_fix(double repair_s, double deadline_s) {
+    warm_up_mesh();
+    mesh.run_until(GetParam());
+    const Bytes old_storage = observer_radio.platform.get_durable_storage();
+    mesh.run_until(400);
+    mesh.crash_radio(subject);
+    mesh.run_until(420);
+    const IncidentTimeS newest_fix_s = get_subject_entry().fix_time_s;
+    restart_radio(observer, 1, old_storage);
+    observer_radio.platform.is_sync_failing = true;
+    mesh.run_until(710, [&] {
+      observer_radio.platform.is_sync_failing = mesh.get_time_s() < repair_s;
+      const MapEntry entry = get_subject_entry();
+      ASSERT_TRUE(entry.status == EntryStatus::unknown ? mesh.get_time_s() < deadline_s
+                                                       : entry.fix_time_s == newest_fix_s)
+          << "time_s=" << mesh.get_time_s();
+    });
+    EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(CopyTimes, OldStorageTest, testing::Values(200, 350));
 
-TEST_P(OldStorageTest, DoesNotStandInForATrackWhoseSyncFails) {
-  warm_up_mesh();
-  mesh.run_until(GetParam());
-  const Bytes old_storage = observer_radio.platform.get_durable_storage();
-  mesh.run_until(400);
-  mesh.crash_radio(subject);
-  mesh.run_until(420);
-  const IncidentTimeS newest_fix_s = get_subject_entry().fix_time_s;
-  observer_radio.is_view_checked = false;
-  restart_radio(observer, 1, old_storage);
-  observer_radio.platform.is_sync_failing = true;
-  mesh.run_until(700, [&] {
-    const MapEntry entry = get_subject_entry();
-    ASSERT_TRUE(entry.status == EntryStatus::unknown ? mesh.get_time_s() < 541
-                                                     : entry.fix_time_s == newest_fix_s)
-        << "time_s=" << mesh.get_time_s();
-  });
-  observer_radio.platform.is_sync_failing = false;
-  mesh.run_until(705);
-  EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
-  EXPECT_EQ(get_subject_entry().fix_time_s, newest_fix_s);
-}
+TEST_P(OldStorageTest, DoesNotStandInForATrackWhoseSyncFails) { expect_newest_fix(700, 702); }
+
+TEST_P(OldStorageTest, IsReplacedOnTimeIfOneSyncSucceeds) { expect_newest_fix(539, 541); }
 
 TEST_F(StorageTest, OnlyALaterBootWithoutStorageIsStoredAsALoss) {
   const auto has_stored_loss = [&] {

@@ -7,6 +7,7 @@
 
 #include "protocol/emergency_fixture.hpp"
 #include "protocol/platform/energy_budget.hpp"
+#include "protocol/sole_holder.hpp"
 #include "protocol/wire/flag_frame.hpp"
 
 namespace ridgeline::harness {
@@ -108,23 +109,6 @@ std::vector<AirFrame> find_table_frames(const TestMesh& mesh, double start_s) {
            codec.open_table_message(frame.payload);
   });
   return frames;
-}
-
-void start_without_gnss(TestMesh& mesh) {
-  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
-    mesh.get_radio(radio).filter_sample = [](const GnssSample&) { return std::nullopt; };
-  }
-  mesh.run_until(0);
-}
-
-/// Gives radio 0 `notice` for all radios from `first_subject` on, which crash.
-void make_sole_holder(TestMesh& mesh, RadioId first_subject, const core::Notice& notice) {
-  FlagFrameCodec codec(mesh.get_radio(0).provisioning);
-  for (RadioId radio = first_subject; radio < mesh.get_radio_count(); ++radio) {
-    mesh.crash_radio(radio);
-    mesh.deliver_frame(0, 0,
-                       codec.seal_message({core::FlagMessageKind::echo, radio, notice}, radio));
-  }
 }
 
 class TableTrafficTest : public EmergencyTest {};
@@ -247,18 +231,6 @@ TEST(TableCrowdTest, RepairsForANeighborThatKeepsLosingItsStorageUseAQuarterOfTh
     EXPECT_LE(energy_mj, allowed_mj + frame_mj) << "spacing_m=" << spacing_m;
     EXPECT_GE(energy_mj, allowed_mj / 4) << "spacing_m=" << spacing_m;
   }
-}
-
-/// Returns the number of flags that the only neighbor of their sole holder has after `duration_s`.
-std::ptrdiff_t count_passed_flags(RadioId radio_count, std::uint32_t payload_bytes,
-                                  const core::Notice& notice, double duration_s) {
-  Provisioning provisioning = make_provisioning(radio_count);
-  provisioning.radio.max_payload_bytes = payload_bytes;
-  TestMesh mesh(provisioning);
-  start_without_gnss(mesh);
-  make_sole_holder(mesh, 2, notice);
-  mesh.run_until(duration_s);
-  return std::ranges::count(mesh.get_view(1), true, &MapEntry::has_emergency);
 }
 
 TEST(TableCrowdTest, SoleHolderPassesOnAllFirstRaisesWithin60Seconds) {
