@@ -405,6 +405,36 @@ TEST(ExpectedFailureStorageTest, PositionShownOnAFullDiskSurvivesARestartWithout
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(mesh.get_entry(0, 1).status, EntryStatus::unknown), "status");
 }
 
+TEST(ExpectedFailureStorageTest, RestartAfterABootWithAReadErrorShowsNoOlderPosition) {
+  for (const bool is_slotted : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "is_slotted=" << is_slotted);
+    TestMesh mesh(make_provisioning(2));
+    mesh.settings = {{"slotted_flood", is_slotted ? 1.0 : 0.0}};
+    mesh.get_radio(1).track = make_patrol_track({50, 0}, 1000);
+    MemoryPlatform& disk = mesh.get_radio(0).platform;
+    mesh.run_until(warm_up_s);
+    mesh.crash_radio(0);
+    // After a read error, `StateStore` reads as empty, fails each sync, and keeps the file.
+    const Bytes unread_storage = disk.get_durable_storage();
+    disk.is_sync_failing = true;
+    mesh.boot_radio(0, Bytes{});
+    mesh.run_until(240);
+    const MapEntry shown_entry = mesh.get_entry(0, 1);
+    ASSERT_EQ(shown_entry.status, EntryStatus::live);
+    mesh.crash_radio(1);
+    mesh.crash_radio(0);
+    disk.is_sync_failing = false;
+    mesh.boot_radio(0, unread_storage);
+    IncidentTimeS min_fix_time_s = shown_entry.fix_time_s;
+    mesh.run_until(365, [&] {
+      if (const MapEntry entry = mesh.get_entry(0, 1); entry.status != EntryStatus::unknown) {
+        min_fix_time_s = std::min(min_fix_time_s, entry.fix_time_s);
+      }
+    });
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(min_fix_time_s, shown_entry.fix_time_s), "min_fix_time_s");
+  }
+}
+
 TEST(ExpectedFailureStorageTest, MapIsLiveAfterARestartOnAReadOnlyDisk) {
   const EntryStatus status = get_status_on_failing_disk(StorageState::original, false, true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, EntryStatus::live), "status");
