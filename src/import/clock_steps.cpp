@@ -123,12 +123,19 @@ bool contains_point(const Run& run, const RecordedPoint* point) {
          (*match)->position == point->position;
 }
 
+/// True if every point of `later` up to the last time of `earlier` is also in `earlier`.
+bool is_overlap_duplicate(const Run& earlier, const Run& later) {
+  const auto end = std::ranges::upper_bound(later, get_time_s(earlier.back()), {}, get_time_s);
+  return std::all_of(later.begin(), end,
+                     [&](const RecordedPoint* point) { return contains_point(earlier, point); });
+}
+
 /// Handles the backward step between two runs, and appends what is ambiguous to `changes`. Returns
 /// by how much the clock of `later` stays behind that of `earlier`.
 double resolve_backward_step(const Run& earlier, const Run& later,
                              std::vector<std::string>& changes) {
   if (std::min(earlier.size(), later.size()) <= max_outlier_run_length ||
-      contains_point(earlier, later.front())) {
+      is_overlap_duplicate(earlier, later)) {
     return 0;
   }
   const double interval_s = get_median_interval_s(earlier);

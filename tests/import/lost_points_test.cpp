@@ -169,6 +169,18 @@ TEST(ImportTimes, TakesNoDuplicatesDuringARestAndAnEqualPauseForAClockError) {
   EXPECT_THAT(summary, Not(HasSubstr("shifted")));
 }
 
+TEST(ImportTimes, TakesNoClockStepDuringARestForDuplicates) {
+  // The rest lasts from 300 to 620 s, and the clock steps back by 300 s at 610 s.
+  std::string points;
+  for (int time_s = 0; time_s < 1000; ++time_s) {
+    points += format_point(time_s - std::clamp(time_s - 300, 0, 320),
+                           time_s < 610 ? time_s : time_s - 300);
+  }
+  const std::string summary = import_points(points).summary;
+  EXPECT_THAT(summary, HasSubstr("1000 points over 999 s"));
+  EXPECT_THAT(summary, HasSubstr("ambiguous: the time steps back by 300 s"));
+}
+
 TEST(ImportTimes, KeepsEveryPointOfAShortClockErrorThatEndsInAGap) {
   std::string points = format_walk(0, 300);
   for (int index = 300; index < 330; ++index) {
