@@ -38,3 +38,17 @@ Each scenario was run once more, with the [backoff of slot reuse](bug-slot-reuse
 **Tests.** `ExpectedFailureRebuildTest` and `ExpectedFailureVanishedTest`.
 
 **Not examined.** The remote crew of `lookout-chain` is live 62% to 74% of the time as subjects, on seed 501, although no promise breaks. The backoff does not help `range-2000`: 99.76% live against 99.78%, on two hours at a 5 ms lead.
+
+## The same 10,000 seeds at d1a4edc
+
+28 seeds fail again, under a stricter scorer: ten of the earlier ones pass, and these ten are new. None of them is traced.
+
+| seed | radios | failure | with the protocol of b9750ae and the stricter flag check |
+|---|---|---|---|
+| 30007789 | 39 | 38 entries show a cleared flag | Passes |
+| 30004997 | 45 | 10 entries show a flag again after its clear | Passes |
+| 30007649, 30007102 | 57, 135 | 5 and 30 entries show a flag again after its clear | 17 and 1,267 |
+| 30007895 | 58 | 1 `ordering` | Passes, but with the former grace period |
+| 30002771, 30001509 | 52, 308 | 2 and 1 vanished | Not run |
+| 30006656, 30003807 | 197, 331 | 36 and 41 `rebuild` | Not run |
+| 30000426 | 327 | 84 late flags, 30 unrecovered | Not run |
