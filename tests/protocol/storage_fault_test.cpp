@@ -389,6 +389,42 @@ TEST_P(StorageFaultTest, MapIsLiveAfterARestartOnAFullDisk) {
   }
 }
 
+class ExpectedFailureFailedSyncTest : public StorageFaultTest {};
+
+INSTANTIATE_TEST_SUITE_P(Protocols, ExpectedFailureFailedSyncTest, testing::Bool());
+
+TEST_P(ExpectedFailureFailedSyncTest, SurvivingWritesRestoreNoOutdatedTrack) {
+  warm_up_mesh();
+  mesh.run_until(141);
+  mesh.crash_radio(neighbor);
+  mesh.run_until(147);
+  observer_radio.is_isolated = true;
+  restart_radio(observer, 0);
+  mesh.run_until(153);
+  disk.is_sync_failing = true;
+  observer_radio.is_isolated = false;
+  mesh.run_until(220);
+  Bytes written = disk.get_durable_storage();
+  disk.read_storage(0, written);
+  mesh.boot_radio(neighbor);
+  mesh.run_until(300);
+  const MapEntry shown = mesh.get_entry(observer, neighbor);
+  ASSERT_EQ(shown.status, EntryStatus::live);
+  observer_radio.is_isolated = true;
+  mesh.crash_radio(observer);
+  mesh.record_event(observer, RadioEvent::storage_lost);
+  // The writes of the last sync before 220 s have reached the disk, although that sync failed.
+  disk.is_sync_failing = false;
+  disk.write_storage(0, written);
+  ASSERT_TRUE(disk.complete_sync());
+  mesh.boot_radio(observer);
+  mesh.run_until(425);
+  const MapEntry entry = mesh.get_entry(observer, neighbor);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(entry.status == EntryStatus::unknown || entry.fix_time_s >= shown.fix_time_s),
+      "fix_time_s");
+}
+
 TEST(ExpectedFailureStorageTest, PositionShownOnAFullDiskSurvivesARestartWithoutNeighbors) {
   TestMesh mesh(make_provisioning(2));
   mesh.get_radio(1).track = make_patrol_track({50, 0}, 1000);
