@@ -33,6 +33,7 @@ const Release first_release{"fe364f0", 1'799'471'108};
 const Release second_release{"81be83c", 1'799'510'691};
 const Release third_release{"version-2", 1'799'515'576, 170, {120'060, 16'716}};
 const Release fourth_release{"version-3", 1'799'531'217, 170, {120'060, 16'716}};
+const Release fifth_release{"6805f4c", 1'799'548'296, 170, {120'060, 16'716}};
 
 /// Opens copies of the state directories that a released commit wrote.
 class ReleasedStateTest : public testing::TestWithParam<Release> {
@@ -57,6 +58,7 @@ class ReleasedStateTest : public testing::TestWithParam<Release> {
     store.read(0, image);
     harness::MemoryPlatform platform(1);
     platform.replace_storage(image);
+    platform.store_outdated_marker(store.get_outdated_marker_file().get_marker());
     harness::NodeDriver driver(provisioning, platform, restart_s);
     driver.run_until(view_time_s * microseconds_per_second);
     store.write(0, platform.get_durable_storage());
@@ -152,7 +154,23 @@ TEST_P(ReleasedStateTest, OnlyAStateWithoutItsOriginCausesAWarning) {
 
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedStateTest,
                          testing::Values(first_release, second_release, third_release,
-                                         fourth_release));
+                                         fourth_release, fifth_release));
+
+using ReleasedMarkerTest = ReleasedStateTest;
+
+/// The radio has shown a fix of radio 1 from 275 s, which its disk refused.
+TEST_P(ReleasedMarkerTest, HidesOnlyTheOutdatedTrackAlsoAfterTheNextRestart) {
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    const std::vector<MapEntry> view = restart_radio(0);
+    EXPECT_EQ(view[1].status, EntryStatus::unknown);
+    expect_last_known(view[2], 10, {240'120, 0}, 190);
+    EXPECT_TRUE(view[2].has_emergency);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedMarkerTest,
+                         testing::Values(Release{"6805f4c-outdated",
+                                                 fifth_release.incident_start_unix_s}));
 
 using ParameterBlockTest = ReleasedStateTest;
 

@@ -29,12 +29,13 @@ def select_known_keys(value, expected):
     ("version-5", 5, []),
     ("013f003", 5, []),
     ("version-6", 6, []),
+    ("6805f4c", 6, []),
     ("fe364f0-long-shift", 3, ["--set=budget.shift_s=86400", "--set=duration_s=60"]),
 ])
 def test_records_of_a_released_commit_score_as_they_did(tmp_path, name, record_version, options):
     with tarfile.open(FIXTURE_DIRECTORY / f"cluster-{name}.tar.xz") as archive:
         archive.extractall(tmp_path)
-    (record_path,) = (tmp_path / "records").iterdir()
+    (record_path,) = (tmp_path / "records").glob("*.records")
     assert record_path.read_bytes()[VERSION_OFFSET] == record_version
 
     output_directory, expected_directory = tmp_path / "output", tmp_path / "expected"

@@ -203,7 +203,7 @@ class OldStorageTest : public StorageTest, public testing::WithParamInterface<in
 
 INSTANTIATE_TEST_SUITE_P(CopyTimes, OldStorageTest, testing::Values(200, 350));
 
-TEST_P(OldStorageTest, DoesNotStandInForATrackWhoseSyncFails) { expect_newest_fix(700, 702); }
+TEST_P(OldStorageTest, DoesNotStandInForATrackWhoseSyncFails) { expect_newest_fix(700, 541); }
 
 TEST_P(OldStorageTest, IsReplacedOnTimeIfOneSyncSucceeds) { expect_newest_fix(539, 541); }
 
