@@ -15,6 +15,8 @@ namespace ridgeline {
 namespace {
 
 constexpr double noise_m = 10;
+/// A running logger that varies its interval records at least this often.
+constexpr double max_logger_interval_s = 60;
 
 /// Points in file order whose times increase.
 using Run = std::vector<RecordedPoint*>;
@@ -70,6 +72,41 @@ double get_step_m(const Run& run, std::size_t index) {
 /// True if `distance_m` is clearly more than `reference_m`.
 bool is_farther(double distance_m, double reference_m) {
   return distance_m > 2 * reference_m + noise_m;
+}
+
+/// True if most points of `run` that lie between close points of `other` are far from those, so
+/// that one carrier cannot have recorded both at these times.
+bool is_elsewhere_at_same_time(const Run& run, const Run& other) {
+  constexpr double receiver_error_m = 50;
+  const double max_interval_s = 3 * get_median_interval_s(other);
+  std::size_t covered_count = 0;
+  std::size_t distant_count = 0;
+  for (const RecordedPoint* point : run) {
+    const auto next = std::ranges::upper_bound(other, get_time_s(point), {}, get_time_s);
+    if (next != other.begin() && next != other.end() &&
+        get_time_s(*next) - get_time_s(next[-1]) <= max_interval_s) {
+      const double step_m = get_geodesic_distance_m(next[-1]->position, (*next)->position);
+      const double distance_m = get_geodesic_distance_m(point->position, (*next)->position);
+      ++covered_count;
+      distant_count += is_farther(distance_m, step_m + receiver_error_m) ? 1 : 0;
+    }
+  }
+  return distant_count > std::max(max_outlier_run_length, covered_count / 2);
+}
+
+/// Returns the time that the carrier needs for `junction_m` between the runs, at its speed next to
+/// them, but at least at walking speed.
+double estimate_junction_s(const Run& earlier, const Run& later, double junction_m) {
+  // Whoever covers more than an hour's walk has probably driven.
+  constexpr double max_junction_s = 3600;
+  const auto get_speed_mps = [](const Run& run, std::size_t index) {
+    // Equal times give no speed, and small intervals mostly noise.
+    return get_step_m(run, index) /
+           std::max(1.0, get_time_s(run[index]) - get_time_s(run[index - 1]));
+  };
+  const double speed_mps = std::max(
+      {walking_speed_mps, get_speed_mps(earlier, earlier.size() - 1), get_speed_mps(later, 1)});
+  return std::min(max_junction_s, junction_m / speed_mps);
 }
 
 /// True if the time steps forward by about `step_s` before `run[index]`, but the position does not.
@@ -142,14 +179,18 @@ double resolve_backward_step(const Run& earlier, const Run& later,
   const double step_s = get_time_s(earlier.back()) + interval_s - get_time_s(later.front());
   const double junction_m =
       get_geodesic_distance_m(earlier.back()->position, later.front()->position);
-  const bool is_continuous =
-      step_s > max_outlier_run_length * interval_s &&
-      !is_farther(junction_m,
-                  std::max(get_step_m(earlier, earlier.size() - 1), get_step_m(later, 1)));
-  const bool is_contradictory = is_farther(std::min(get_simultaneous_distance_m(earlier, later),
-                                                    get_simultaneous_distance_m(later, earlier)),
-                                           junction_m);
-  if (!is_contradictory && !is_continuous) {
+  const bool is_adjacent = !is_farther(
+      junction_m, std::max(get_step_m(earlier, earlier.size() - 1), get_step_m(later, 1)));
+  const bool is_large = step_s > max_outlier_run_length * interval_s;
+  const bool is_continuous = is_large && is_adjacent;
+  const bool jumps_if_sorted =
+      is_large && is_farther(get_sorted_junction_m(earlier, later), junction_m);
+  const bool is_contradictory =
+      is_farther(std::min(get_simultaneous_distance_m(earlier, later),
+                          get_simultaneous_distance_m(later, earlier)),
+                 junction_m) ||
+      (is_elsewhere_at_same_time(earlier, later) && is_elsewhere_at_same_time(later, earlier));
+  if (!is_contradictory && !is_continuous && !jumps_if_sorted) {
     return 0;
   }
   const auto add_ambiguity = [&, time_s = get_time_s(earlier.back())](std::string_view causes) {
@@ -158,23 +199,26 @@ double resolve_backward_step(const Run& earlier, const Run& later,
   };
   // Times that can be right are shifted only within a segment, which a logger writes in order.
   const bool is_one_segment = earlier.back()->segment_index == later.front()->segment_index;
-  if ((is_contradictory || is_one_segment) && correct_temporary_error(earlier, later, step_s)) {
+  if ((is_contradictory || (is_one_segment && is_continuous)) &&
+      correct_temporary_error(earlier, later, step_s)) {
     add_ambiguity(
         "an equal step forward is either the same clock error (assumed) or a pause of the logger");
     return 0;
   }
-  if (is_contradictory) {
-    add_ambiguity("the clock is wrong either in the shorter part (assumed) or in the longer one");
-    return step_s;
+  const double pause_s =
+      is_adjacent ? 0 : std::max(0.0, estimate_junction_s(earlier, later, junction_m) - interval_s);
+  if (!is_contradictory &&
+      !(is_one_segment && jumps_if_sorted && pause_s <= max_logger_interval_s)) {
+    add_ambiguity("either the order of the points is wrong (assumed) or the clock");
+    return 0;
   }
-  if (is_one_segment && is_farther(get_sorted_junction_m(earlier, later), junction_m)) {
-    add_ambiguity(
-        "the clock is wrong either in the shorter part (assumed) or in the longer one, or the "
-        "points are out of order");
-    return step_s;
-  }
-  add_ambiguity("either the order of the points is wrong (assumed) or the clock");
-  return 0;
+  add_ambiguity(fmt::format(
+      "the clock is wrong either in the shorter part (assumed) or in the longer one{}{}",
+      is_contradictory ? "" : ", or the points are out of order",
+      pause_s < 1 ? ""
+                  : fmt::format("; assumed a pause of {:.0f} s for the {:.0f} m between them",
+                                pause_s, junction_m)));
+  return step_s + std::round(pause_s);
 }
 
 /// `runs[index]` is `offsets_s[index]` behind the clock of the first.

@@ -40,6 +40,20 @@ void check_track_count(std::size_t track_count, const std::filesystem::path& pat
   }
 }
 
+/// Repairs `recording`, and keeps the points whose repaired times are in `window`.
+void repair_within_window(Recording& recording, const TimeWindow& window,
+                          const MotionLimits& limits) {
+  // Finding a clock step needs the points on both sides of it. Those of other weeks could make the
+  // selected times count as wrong.
+  std::size_t dropped_count =
+      crop_recording(recording, {window.since_s - max_duration_s, window.until_s + max_duration_s});
+  if (!recording.points.empty()) {
+    repair_recording(recording, limits);
+    dropped_count += recording.has_clock ? crop_recording(recording, window) : 0;
+  }
+  recording.add_change("points outside --since and --until dropped", dropped_count);
+}
+
 /// Appends a paragraph to `omissions` for each track that has no point to import.
 std::vector<Recording> read_recordings(const std::vector<std::filesystem::path>& paths,
                                        const ImportOptions& options, const MotionLimits& limits,
@@ -50,7 +64,7 @@ std::vector<Recording> read_recordings(const std::vector<std::filesystem::path>&
     std::vector<Recording> file_recordings = read_gpx_file(paths[index]);
     check_track_count(file_recordings.size(), paths[index]);
     for (Recording& recording : file_recordings) {
-      crop_recording(recording, options.window);
+      repair_within_window(recording, options.window, limits);
       if (recording.points.empty()) {
         omissions_by_file[index] +=
             fmt::format("no radio: {} has no point to import\n{}", describe_source(recording),
@@ -59,9 +73,6 @@ std::vector<Recording> read_recordings(const std::vector<std::filesystem::path>&
     }
     std::erase_if(file_recordings,
                   [](const Recording& recording) { return recording.points.empty(); });
-    for (Recording& recording : file_recordings) {
-      repair_recording(recording, limits);
-    }
     return join_consecutive_recordings(std::move(file_recordings), options.ignores_track_names);
   });
   std::vector<Recording> recordings;

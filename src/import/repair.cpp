@@ -114,6 +114,11 @@ bool is_jump(const RecordedPoint& start, const RecordedPoint& end, double speed_
   return get_distance_m(start, end) > (limit_mps + limits.foot_speed_mps) * interval_s + noise_m;
 }
 
+double get_drive_speed_mps(const RecordedPoint& start, const RecordedPoint& end,
+                           const MotionLimits& limits) {
+  return std::min(limits.vehicle_speed_mps, get_speed_mps(start, end));
+}
+
 /// Returns the number of points from `index` on that jump away from `kept` and then jump back or
 /// end the recording.
 std::size_t count_outliers(const Points& points, std::size_t index, const RecordedPoint& kept,
@@ -121,12 +126,22 @@ std::size_t count_outliers(const Points& points, std::size_t index, const Record
   if (!is_jump(kept, points[index], speed_mps, limits)) {
     return 0;
   }
+  // `speed_mps` may be the mean of a long interval, at whose end a drive began.
+  const auto get_highest_speed_mps = [&](const RecordedPoint& start, const RecordedPoint& end) {
+    return std::max(speed_mps, &start == &end ? 0 : get_drive_speed_mps(start, end, limits));
+  };
   for (std::size_t end = index + 1; end <= index + max_outlier_run_length; ++end) {
     if (end == points.size()) {
-      return index > max_outlier_run_length ? end - index : 0;
+      return index > max_outlier_run_length &&
+                     is_jump(kept, points[index],
+                             get_highest_speed_mps(points[index], points.back()), limits)
+                 ? end - index
+                 : 0;
     }
-    if (!is_jump(kept, points[end], speed_mps, limits) &&
-        is_jump(points[end - 1], points[end], speed_mps, limits)) {
+    if (const double run_speed_mps = get_highest_speed_mps(kept, points[end]);
+        !is_jump(kept, points[end], speed_mps, limits) &&
+        is_jump(kept, points[index], run_speed_mps, limits) &&
+        is_jump(points[end - 1], points[end], run_speed_mps, limits)) {
       return end - index;
     }
   }
@@ -139,9 +154,13 @@ std::size_t count_leading_outliers(const Points& points, const MotionLimits& lim
     return 0;
   }
   const RecordedPoint& settled = points[max_outlier_run_length];
-  const double speed_mps = get_speed_mps(settled, points[2 * max_outlier_run_length]);
+  const double settled_speed_mps = get_speed_mps(settled, points[2 * max_outlier_run_length]);
   std::size_t count = 0;
   for (std::size_t index = 1; index <= max_outlier_run_length; ++index) {
+    // The recording may begin with a drive, which an adjacent interval then shows too.
+    const double speed_mps = std::max(
+        {settled_speed_mps, get_drive_speed_mps(points[index], points[index + 1], limits),
+         index > 1 ? get_drive_speed_mps(points[index - 2], points[index - 1], limits) : 0});
     if (is_jump(points[index - 1], points[index], speed_mps, limits)) {
       const std::size_t excursion_count =
           count_outliers(points, index, points[index - 1], speed_mps, limits);

@@ -39,12 +39,12 @@ TimeWindow parse_time_window(std::string_view since, std::string_view until) {
   return window;
 }
 
-void crop_recording(Recording& recording, const TimeWindow& window) {
+std::size_t crop_recording(Recording& recording, const TimeWindow& window) {
   const auto first_timed =
       std::find_if(recording.points.begin(), recording.points.end(),
                    [](const RecordedPoint& point) { return point.time_s.has_value(); });
   if (first_timed == recording.points.end()) {
-    return;
+    return 0;
   }
   double time_s = first_timed->time_s.value();
   std::vector<RecordedPoint> kept;
@@ -54,9 +54,9 @@ void crop_recording(Recording& recording, const TimeWindow& window) {
       kept.push_back(point);
     }
   }
-  recording.add_change("points outside --since and --until dropped",
-                       recording.points.size() - kept.size());
+  const std::size_t dropped_count = recording.points.size() - kept.size();
   recording.points = std::move(kept);
+  return dropped_count;
 }
 
 std::string suggest_time_window(const Recording& recording) {

@@ -18,9 +18,9 @@ struct TimeWindow {
 /// includes that whole day in UTC. Throws `InputError`.
 TimeWindow parse_time_window(std::string_view since, std::string_view until);
 
-/// Drops the points outside `window`, which may leave none. A point without a time goes with the
-/// previous point that has one, or else with the first.
-void crop_recording(Recording& recording, const TimeWindow& window);
+/// Drops the points outside `window`, which may leave none, and returns their number. A point
+/// without a time goes with the previous point that has one, or else with the first.
+std::size_t crop_recording(Recording& recording, const TimeWindow& window);
 
 /// Names the options that select either side of a repaired recording's longest gap. Returns an
 /// empty string if no gap exceeds an hour.

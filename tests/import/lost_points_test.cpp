@@ -250,6 +250,77 @@ TEST(ImportTimes, TakesNoRepeatedUnsortedOrBrieflyMisdatedPartForAClockStep) {
   }
 }
 
+/// Returns a walk at 1.2 m/s, with a clock that is `error_s` off.
+std::string format_sparse_walk(int start_s, int end_s, int interval_s, int error_s) {
+  std::string text;
+  for (int time_s = start_s; time_s < end_s; time_s += interval_s) {
+    text += format_point(1.2 * time_s, 7200 + time_s + error_s);
+  }
+  return text;
+}
+
+TEST(ImportTimes, KeepsAPauseOfTheLoggerDuringWhichItsClockStepsBack) {
+  for (const int pause_s : {600, 2400, 3500}) {
+    const ImportResult result =
+        import_points(format_sparse_walk(0, 7200, 5, 0) + "</trkseg><trkseg>" +
+                      format_sparse_walk(7200 + pause_s, 14'400, 5, -3600));
+    SCOPED_TRACE(result.summary);
+    EXPECT_THAT(result.summary, HasSubstr(fmt::format("{} points over", (14'400 - pause_s) / 5)));
+    EXPECT_THAT(result.summary, HasSubstr("assumed a pause of"));
+    EXPECT_NEAR(get_progress_m(result, 14'000), 1.2 * 14'000, 5);
+  }
+}
+
+TEST(ImportTimes, FindsAClockStepInAnIntervalThatIsLongerThanItsNeighbors) {
+  const ImportResult result =
+      import_points(format_sparse_walk(0, 1800, 4, 0) + format_sparse_walk(1816, 3000, 4, -3600));
+  EXPECT_THAT(result.summary, HasSubstr("746 points over 2996 s from 2027-08-14T02:00:00Z"));
+  EXPECT_THAT(result.summary, HasSubstr("ambiguous"));
+}
+
+TEST(ImportTimes, NamesAPossibleClockStepInAPauseIfTheTimesCanBeRight) {
+  const std::string summary =
+      import_points(format_sparse_walk(0, 1200, 5, 0) + format_sparse_walk(1800, 3000, 5, -3600))
+          .summary;
+  EXPECT_THAT(summary, HasSubstr("either the order of the points is wrong (assumed)"));
+}
+
+TEST(ImportTimes, TakesNoOverlapOfTwoLoggersOfOneCarrierForAClockStep) {
+  std::string points = format_sparse_walk(0, 2000, 5, 0);
+  for (int time_s = 1002; time_s < 3000; time_s += 5) {
+    points += format_point(1.2 * time_s + 10, 7200 + time_s);
+  }
+  EXPECT_THAT(import_points(points).summary, Not(HasSubstr("shifted")));
+}
+
+TEST(ImportTimes, SinceAndUntilApplyToTheShiftedTimes) {
+  const std::string text = format_file(
+      format_track(format_sparse_walk(0, 9000, 5, 0) + format_sparse_walk(9000, 14'400, 5, -3600)));
+  const auto import_window = [&](std::string_view since, std::string_view until) {
+    return import_texts({text}, {.window = parse_time_window(since, until)}).summary;
+  };
+  EXPECT_THAT(import_window("2027-08-14T04:00:00Z", ""),
+              HasSubstr("1440 points over 7195 s from 2027-08-14T04:00:00Z"));
+  EXPECT_THAT(import_window("", "2027-08-14T04:00:00Z"), HasSubstr("1441 points over 7200 s"));
+  EXPECT_THAT(import_window("", "2027-08-14T04:00:00Z"), Not(HasSubstr("another dropped")));
+}
+
+TEST(Import, KeepsTheShortIntervalsOfASparseDrive) {
+  // Each drive begins at `start_s`, lasts 90 s at 28 m/s, and is preceded and followed by a rest.
+  for (const auto& [start_s, times_s] : std::vector<std::pair<int, std::vector<int>>>{
+           {0, {0, 30, 58, 60, 90, 110, 130, 150, 170, 190, 210, 230}},
+           {0, {0, 2, 30, 32, 90, 110, 130, 150, 170, 190, 210, 230}},
+           {200, {0, 20, 40, 60, 80, 100, 210, 212, 240, 242, 290, 310}},
+           {200, {0, 20, 40, 60, 80, 100, 120, 140, 160, 210, 212, 240}}}) {
+    std::string points;
+    for (const int time_s : times_s) {
+      points += format_point(28 * std::clamp(time_s - start_s, 0, 90), time_s);
+    }
+    EXPECT_THAT(import_points(points).summary, HasSubstr("12 points over"))
+        << testing::PrintToString(times_s);
+  }
+}
+
 TEST(ImportFile, NamesEachTrackThatGetsNoRadio) {
   const std::string text = format_file(
       "<trk><name>Birch</name><trkseg><trkpt lat='0' lon='0'/></trkseg></trk>"

@@ -1,0 +1,15 @@
+# `import` missed a clock step in a pause, in a long interval, or near `--since`
+
+- **Found by:** A model, as tester.
+- **Symptom:** After a step of -1 h during a pause of 40 minutes, 239 correct points were dropped as outliers, and a walker drove 4.3 km.
+  The same followed a `--since` or `--until` within the repeated hour. A step in an interval of 20 s between intervals of 4 s swapped the halves
+  of a walk. None had an `ambiguous:` line.
+- **Cause:** Two places at once counted only if they were twice as far apart as the two ends of the step. Those ends had to be as close as
+  their neighbors. The points were cropped by their recorded times, which removed one side of the step.
+- **Fix:** Parts that are over 110 m apart for most of their common time have a step, whatever their ends. The shift includes the time to
+  cross the distance between the ends. Within a segment, ends within a minute's movement count as continuous. Any other file whose positions
+  fit its order better than its times gets an `ambiguous:` line. Cropping uses the repaired times.
+- **Test:** `KeepsAPauseOfTheLoggerDuringWhichItsClockStepsBack`, `FindsAClockStepInAnIntervalThatIsLongerThanItsNeighbors`,
+  `NamesAPossibleClockStepInAPauseIfTheTimesCanBeRight` and `SinceAndUntilApplyToTheShiftedTimes` in `ImportTimes`.
+- **Cost:** The length of the pause is an estimate, which the output states. Of 2,500 random damaged tracks, 15 instead of 19 differ from
+  the true track; 11 of them because wrong first times of a drive are extrapolated at walking speed.
