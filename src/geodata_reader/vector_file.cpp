@@ -11,6 +11,7 @@
 
 #include "geodata_reader/crs.hpp"
 #include "geodata_reader/gdal_error.hpp"
+#include "geodata_reader/kml_folders.hpp"
 
 namespace ridgeline {
 namespace {
@@ -84,12 +85,13 @@ class FeatureCollector : public OGRDefaultConstGeometryVisitor {
  public:
   explicit FeatureCollector(const FeatureRequest& request) : request_(request) {}
 
-  void read_layer(OGRLayer& layer) {
+  void read_layer(OGRLayer& layer, const std::vector<std::string>& parent_layers) {
     const std::vector<std::string> name_fields =
         request_.name_field.empty()
             ? std::vector<std::string>{"name", "label", "title", "pointname"}
             : std::vector{request_.name_field};
     layer_ = &layer;
+    parent_layers_ = parent_layers;
     transformation_.reset();
     CPLErrorReset();
     for (const auto& feature : layer) {
@@ -129,7 +131,7 @@ class FeatureCollector : public OGRDefaultConstGeometryVisitor {
     if (curve == nullptr || curve->IsEmpty() != 0) {
       return;
     }
-    features.push_back({kind, layer_->GetName(), name_, {}});
+    features.push_back({kind, layer_->GetName(), name_, {}, parent_layers_});
     for (const OGRPoint& point : *curve) {
       features.back().vertices.push_back(to_geodetic(point));
     }
@@ -181,6 +183,7 @@ class FeatureCollector : public OGRDefaultConstGeometryVisitor {
 
   const FeatureRequest& request_;
   OGRLayer* layer_ = nullptr;
+  std::vector<std::string> parent_layers_;
   /// The current feature's.
   std::string name_;
   /// Null until the layer's first vertex, because a layer without geometry needs none.
@@ -194,8 +197,9 @@ std::vector<Feature> read_features(const FeatureRequest& request) {
   FeatureCollector collector(request);
   for (const std::string& name : list_dataset_names(request.path)) {
     const GDALDatasetUniquePtr dataset = open_dataset(name);
-    for (OGRLayer* layer : dataset->GetLayers()) {
-      collector.read_layer(*layer);
+    const auto parent_layers = list_parent_layers(*dataset);
+    for (std::size_t index = 0; index < parent_layers.size(); ++index) {
+      collector.read_layer(*dataset->GetLayer(static_cast<int>(index)), parent_layers[index]);
     }
   }
   return std::move(collector.features);

@@ -34,6 +34,8 @@ struct Feature {
   std::string name;
   /// Never empty. For a polygon, its closed outer ring.
   std::vector<GeodeticPosition> vertices;
+  /// The KML folders that contain the `layer` of a line or polygon.
+  std::vector<std::string> parent_layers{};
 };
 
 std::vector<std::string> format_feature_request(const FeatureRequest& request);

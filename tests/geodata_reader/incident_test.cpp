@@ -88,6 +88,50 @@ TEST_F(IncidentFiles, ThePerimeterIsSelectedByName) {
               throws_input_error(R"(found "Closure", "Fire", "Road")"));
 }
 
+TEST_F(IncidentFiles, WarnsOfALineThatAPolygonDisplaces) {
+  write_features(
+      "perimeter.geojson",
+      {format_feature("Spot fire", square),
+       format_feature(
+           "Fire", R"({"type": "LineString", "coordinates": [[-120.6, 40.4], [-120.4, 40.4]]})")});
+  EXPECT_THAT(load_incident().warnings, ElementsAre(HasSubstr(R"(are ignored: "Fire")")));
+  EXPECT_THAT(load_incident({"incident.perimeter_name=Fire"}).warnings, testing::IsEmpty());
+}
+
+TEST_F(IncidentFiles, AKmlFolderIncludesItsSubfolders) {
+  const auto format_polygon = [](double longitude_deg) {
+    return fmt::format(
+        "<Placemark><Polygon><outerBoundaryIs><LinearRing><coordinates>{0},40.5 {0},40.501 "
+        "{1},40.5 {0},40.5</coordinates></LinearRing></outerBoundaryIs></Polygon></Placemark>",
+        longitude_deg, longitude_deg + 0.001);
+  };
+  const auto format_folder = [](std::string_view name, const std::string& content) {
+    return fmt::format("<Folder><name>{}</name>{}</Folder>", name, content);
+  };
+  for (const std::string& root_content : {std::string(), format_polygon(-120.9)}) {
+    const std::string text =
+        "<kml xmlns='http://www.opengis.net/kml/2.2'><Document>" + root_content +
+        format_folder("Monday", format_folder("Main", format_polygon(-120.8))) +
+        format_folder("Tuesday",
+                      format_folder("Main", format_folder("East", format_polygon(-120.4))) +
+                          format_polygon(-120.5)) +
+        format_folder("Closure", format_polygon(-120.2)) + "</Document></kml>";
+    const std::string source = directory.write_file("fire.kml", text);
+    std::filesystem::remove(directory.get_path() / "fire.kmz");
+    ASSERT_EQ(
+        CPLCopyFile(("/vsizip/" + (directory.get_path() / "fire.kmz/doc.kml").string()).c_str(),
+                    source.c_str()),
+        0);
+    for (const std::string extension : {"kml", "kmz"}) {
+      EXPECT_EQ(
+          load_incident({"incident.perimeter=fire." + extension, "incident.perimeter_name=Tuesday"})
+              .origin.longitude_deg,
+          -120.45)
+          << extension;
+    }
+  }
+}
+
 TEST_F(IncidentFiles, InvalidTablesNameTheCause) {
   for (const auto& test_case : std::vector<std::pair<std::string, std::string>>{
            {"incident.perimeter=points.geojson", "no polygon, line or track"},

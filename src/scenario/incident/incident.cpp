@@ -39,10 +39,15 @@ std::vector<Feature> read_perimeter(TableReader& table, Scenario& scenario) {
   std::vector<Feature> features = read_feature_file(table, "perimeter", scenario);
   features =
       read_for_key(table, "perimeter", [&] { return select_perimeter(std::move(features), name); });
-  if (const auto names = list_feature_names(features); name.empty() && names.size() > 1) {
-    scenario.warnings.push_back(
-        fmt::format("{}: the perimeter consists of {}; set incident.perimeter_name to select one",
-                    table.get_location("perimeter"), fmt::join(names, ", ")));
+  const auto line_names = list_feature_names(extract_unused_lines(features));
+  if (const auto names = list_feature_names(features);
+      !line_names.empty() || (name.empty() && names.size() > 1)) {
+    scenario.warnings.push_back(fmt::format(
+        "{}: the perimeter consists of {}; set incident.perimeter_name to select one{}",
+        table.get_location("perimeter"), fmt::join(names, ", "),
+        line_names.empty()
+            ? ""
+            : fmt::format("; lines beside polygons are ignored: {}", fmt::join(line_names, ", "))));
   }
   return features;
 }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <iterator>
 #include <set>
 
 #include "scenario/bounds.hpp"
@@ -20,19 +21,29 @@ std::vector<Feature> select_perimeter(std::vector<Feature> features, std::string
   }
   if (!name.empty()) {
     const std::vector<std::string> names = list_feature_names(features);
-    std::erase_if(features, [key = normalize_name(name)](const Feature& feature) {
-      return normalize_name(feature.name) != key && normalize_name(feature.layer) != key;
+    const auto is_match = [key = normalize_name(name)](const std::string& candidate) {
+      return normalize_name(candidate) == key;
+    };
+    std::erase_if(features, [&](const Feature& feature) {
+      return !is_match(feature.name) && !is_match(feature.layer) &&
+             std::ranges::none_of(feature.parent_layers, is_match);
     });
     if (features.empty()) {
       throw InputError(fmt::format("no feature or layer matches perimeter_name = {}; found {}",
                                    quote_text(name), fmt::join(names, ", ")));
     }
   }
-  const auto is_line = [](const Feature& feature) { return feature.kind == GeometryKind::line; };
-  if (!std::ranges::all_of(features, is_line)) {
-    std::erase_if(features, is_line);
-  }
   return features;
+}
+
+std::vector<Feature> extract_unused_lines(std::vector<Feature>& perimeter) {
+  const auto is_line = [](const Feature& feature) { return feature.kind == GeometryKind::line; };
+  std::vector<Feature> lines;
+  if (!std::ranges::all_of(perimeter, is_line)) {
+    std::ranges::copy_if(perimeter, std::back_inserter(lines), is_line);
+    std::erase_if(perimeter, is_line);
+  }
+  return lines;
 }
 
 std::vector<std::string> list_feature_names(const std::vector<Feature>& features) {

@@ -9,9 +9,12 @@
 
 namespace ridgeline {
 
-/// Returns the polygons of `features`, or else its lines. Unless `name` is empty, considers only
-/// features with that name or in that layer. Throws `InputError` if there are none.
+/// Returns the polygons and lines of `features`. Unless `name` is empty, considers only features
+/// with that name, or in that layer or its sublayers. Throws `InputError` if there are none.
 std::vector<Feature> select_perimeter(std::vector<Feature> features, std::string_view name);
+
+/// If `perimeter` has a polygon, removes its lines and returns them.
+std::vector<Feature> extract_unused_lines(std::vector<Feature>& perimeter);
 
 /// Returns each distinct name, or layer of an unnamed feature, in quotes.
 std::vector<std::string> list_feature_names(const std::vector<Feature>& features);

@@ -1,0 +1,84 @@
+#include "geodata_reader/kml_folders.hpp"
+
+#include <cpl_minixml.h>
+#include <ogrsf_frmts.h>
+
+#include <cstddef>
+#include <string_view>
+#include <utility>
+
+namespace ridgeline {
+namespace {
+
+bool has_extension(const char* path, const char* extension) {
+  return EQUAL(CPLGetExtension(path), extension);
+}
+
+/// Returns `path`, or for a KMZ file its document, which is the first KML file in it.
+std::string find_document_path(const std::string& path) {
+  if (has_extension(path.c_str(), "kmz")) {
+    const std::string archive = "/vsizip/" + path;
+    const CPLStringList members(VSIReadDirRecursive(archive.c_str()));
+    for (int index = 0; index < members.size(); ++index) {
+      if (has_extension(members[index], "kml")) {
+        return archive + "/" + members[index];
+      }
+    }
+  }
+  return path;
+}
+
+/// Returns the depth of each `Document` and `Folder` from `first` on, in document order.
+std::vector<std::size_t> list_container_depths(const CPLXMLNode* first) {
+  std::vector<std::size_t> depths;
+  std::vector<std::pair<const CPLXMLNode*, std::size_t>> stack = {{first, 0}};
+  while (!stack.empty()) {
+    const auto [node, depth] = stack.back();
+    stack.pop_back();
+    if (node == nullptr) {
+      continue;
+    }
+    stack.emplace_back(node->psNext, depth);
+    const std::string_view name = node->eType == CXT_Element ? node->pszValue : "";
+    if (name == "kml") {
+      stack.emplace_back(node->psChild, depth);
+    } else if (name == "Document" || name == "Folder") {
+      depths.push_back(depth);
+      stack.emplace_back(node->psChild, depth + 1);
+    }
+  }
+  return depths;
+}
+
+}  // namespace
+
+std::vector<std::vector<std::string>> list_parent_layers(GDALDataset& dataset) {
+  std::vector<std::vector<std::string>> parents(static_cast<std::size_t>(dataset.GetLayerCount()));
+  if (std::string_view(dataset.GetDriverName()) != "LIBKML") {
+    return parents;
+  }
+  const CPLXMLTreeCloser document(
+      CPLParseXMLFile(find_document_path(dataset.GetDescription()).c_str()));
+  CPLStripXMLNamespace(document.get(), nullptr, TRUE);
+  std::vector<std::size_t> depths = list_container_depths(document.get());
+  // The root is a layer only if it has features of its own.
+  if (depths.size() == parents.size() + 1) {
+    depths.erase(depths.begin());
+  }
+  // A KMZ file that links to further documents has their layers instead.
+  if (depths.size() != parents.size()) {
+    return parents;
+  }
+  // The root is no parent: its name is that of the file, and often that of the perimeter too.
+  std::vector<std::string> names;
+  for (std::size_t index = 0; index < depths.size(); ++index) {
+    if (depths[index] > 0) {
+      names.resize(depths[index] - 1);
+      parents[index] = names;
+      names.emplace_back(dataset.GetLayer(static_cast<int>(index))->GetName());
+    }
+  }
+  return parents;
+}
+
+}  // namespace ridgeline
