@@ -101,6 +101,7 @@ void LinkGraph::run_search(const Sample& sample, const SiteList& sites, std::siz
   search.next_nodes = search.reached_nodes = search.frontier_nodes;
   search.sites = sites;
   search.reached_site_count = 0;
+  search.depth_sum = 0;
   std::span<const std::size_t> frontier_sites;
   for (std::size_t hop = 0; hop < hop_count; ++hop) {
     visit_set_bits(search.frontier_nodes, [&](std::size_t node) {
@@ -122,6 +123,9 @@ void LinkGraph::run_search(const Sample& sample, const SiteList& sites, std::siz
     std::ranges::transform(search.next_nodes, search.reached_nodes, search.frontier_nodes.begin(),
                            std::bit_xor<>());
     search.reached_nodes = search.next_nodes;
+    visit_set_bits(search.frontier_nodes, [&](std::size_t node) {
+      search.depth_sum += (hop + 1) * sample.nodes[node].member_count;
+    });
   }
 }
 
@@ -144,6 +148,26 @@ std::vector<double> LinkGraph::compute_connected_shares(const SiteList& sites) c
     subtract_unreached(sample, sites, search, shares);
   }
   return shares;
+}
+
+std::uint64_t LinkGraph::count_hops(const SiteList& sites) const {
+  std::uint64_t hop_count = 0;
+  Search search;
+  for (const Sample& sample : samples_) {
+    run_search(sample, sites, max_hop_count_, search);
+    hop_count += search.depth_sum;
+  }
+  return hop_count;
+}
+
+std::uint64_t LinkGraph::count_links(std::size_t site) const {
+  std::uint64_t link_count = 0;
+  visit_set_bits(site_links_.get_row(site), [&](std::size_t) { link_count += samples_.size(); });
+  for (const Sample& sample : samples_) {
+    visit_set_bits(sample.site_nodes[site],
+                   [&](std::size_t node) { link_count += sample.nodes[node].member_count; });
+  }
+  return link_count;
 }
 
 double LinkGraph::compute_deficit(const SiteList& sites, double target_share, double limit) const {

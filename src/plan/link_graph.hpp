@@ -39,6 +39,10 @@ class LinkGraph {
   /// Returns, for each division, the share of its members and sample times with a path to the
   /// command post if `sites` have repeaters.
   [[nodiscard]] std::vector<double> compute_connected_shares(const SiteList& sites) const;
+  /// Returns the sum over all people and sample times of the links on the shortest path, if any.
+  [[nodiscard]] std::uint64_t count_hops(const SiteList& sites) const;
+  /// Returns the sum over the sample times of the people and sites that have a link to `site`.
+  [[nodiscard]] std::uint64_t count_links(std::size_t site) const;
   /// Returns the sum over the divisions of the amount by which each misses `target_share`. If that
   /// exceeds `limit`, returns any value above `limit`.
   [[nodiscard]] double compute_deficit(const SiteList& sites, double target_share,
@@ -76,6 +80,8 @@ class LinkGraph {
     /// The reached sites by ascending depth, and then the others.
     SiteList sites;
     std::size_t reached_site_count = 0;
+    /// The sum of the depths of the reached people.
+    std::uint64_t depth_sum = 0;
   };
 
   static std::vector<Node> list_nodes(const Scenario& scenario, std::span<const Division> divisions,

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <tuple>
 
 #include "plan/candidate_sites.hpp"
 #include "plan/verified_search.hpp"
@@ -51,18 +52,22 @@ void evaluate_sites(Plan& plan, const LinkGraph& graph, const SiteList& sites,
     result.planned_share = result.worst_loss_share = planned_shares[index];
   }
   const std::vector<RadioId> radios = list_repeater_radios(plan.scenario);
-  double min_connected_count = plan.scenario.get_radio_count();
+  // In a plan that survives each loss, only the second and third values differ.
+  std::tuple<double, std::uint64_t, std::uint64_t> max_impact;
   for (std::size_t lost_index = 0; lost_index < sites.size(); ++lost_index) {
-    const std::vector<double> shares =
-        graph.compute_connected_shares(remove_site(sites, sites[lost_index]));
-    double connected_count = 0;
+    const SiteList remaining_sites = remove_site(sites, sites[lost_index]);
+    const std::vector<double> shares = graph.compute_connected_shares(remaining_sites);
+    double disconnected_count = 0;
     for (std::size_t index = 0; index < shares.size(); ++index) {
       DivisionResult& result = plan.divisions[index];
       result.worst_loss_share = std::min(result.worst_loss_share, shares[index]);
-      connected_count += shares[index] * static_cast<double>(result.division.members.size());
+      disconnected_count +=
+          (1 - shares[index]) * static_cast<double>(result.division.members.size());
     }
-    if (connected_count < min_connected_count) {
-      min_connected_count = connected_count;
+    if (const std::tuple impact(disconnected_count, graph.count_hops(remaining_sites),
+                                graph.count_links(sites[lost_index]));
+        !plan.critical_repeater || impact > max_impact) {
+      max_impact = impact;
       plan.critical_repeater = radios[lost_index];
     }
   }

@@ -59,7 +59,8 @@ struct Plan {
   std::size_t candidate_count = 0;
   std::vector<DivisionResult> divisions{};
   bool is_target_met = false;
-  /// The repeater whose loss disconnects the most people.
+  /// The repeater whose loss disconnects the most people. Among equals, it is the one whose loss
+  /// lengthens their paths most, and then the one with the most links.
   std::optional<RadioId> critical_repeater{};
   /// The links among the repeaters and the command post, at time 0.
   std::vector<std::pair<RadioId, RadioId>> links{};

@@ -164,6 +164,25 @@ TEST(Plan, TripBetweenTheSampleTimesOfTheSearchGetsARepeater) {
   EXPECT_EQ(plan.proposed_count, 1);
 }
 
+TEST(Plan, CriticalRepeaterShortensThePathsOrHasTheMostLinks) {
+  const auto find_critical_index = [](const std::vector<Vector2>& sites_m) {
+    Scenario scenario = make_incident({{0, 0}, {4000, 0}});
+    std::vector<Repeater> repeaters;
+    repeaters.reserve(sites_m.size());
+    for (const Vector2 site_m : sites_m) {
+      repeaters.push_back({"", LocalProjection(scenario.origin).to_geodetic(site_m), 1.5, 30, 100});
+    }
+    append_repeaters(scenario, repeaters);
+    const Plan plan =
+        plan_repeaters(scenario, make_settings({.survives_loss = true}), ignore_progress);
+    EXPECT_EQ(plan.proposed_count, 0U);
+    return plan.critical_repeater.value_or(0) - 2;
+  };
+  // The first repeater has no link.
+  EXPECT_THAT(find_critical_index({{0, 9000}, {2000, 100}, {2000, -100}}), testing::AnyOf(1, 2));
+  EXPECT_EQ(find_critical_index({{0, 9000}, {900, 2200}, {3100, 2200}, {2000, -1200}}), 3);
+}
+
 TEST(Plan, ProposedRepeaterGetsAnUnusedName) {
   Scenario scenario = make_incident({{0, 0}, {4000, 0}});
   const Repeater repeater{"Repeater 2", scenario.origin, 1.5, 30, 100};
