@@ -43,6 +43,14 @@ void exclude_frames(HostOutage& outage, const std::vector<TrueTimeUs>& frame_sta
   outage.end_us = times_us[longest + 1];
 }
 
+/// True if the host recorded later seconds before `session` than its work directory held then.
+bool has_restored_directory(const HostHistory& host, const HostSession& session) {
+  const auto next =
+      session.last_stored_s ? host.seconds.upper_bound(*session.last_stored_s) : host.seconds.end();
+  return next != host.seconds.end() && to_time_us(next->first) < session.join_us &&
+         !session.active_seconds.contains(next->first);
+}
+
 /// Emits an event for each change of a radio's effective state.
 class ProcessTracker {
  public:
@@ -58,9 +66,11 @@ class ProcessTracker {
     }
   }
 
-  void crash_all(TrueTimeUs time_us) {
+  void crash_all(TrueTimeUs time_us) { apply_to_all(time_us, RadioEvent::crash); }
+
+  void apply_to_all(TrueTimeUs time_us, RadioEvent event) {
     for (const auto& [radio, state] : states_) {
-      apply_event(time_us, radio, RadioEvent::crash);
+      apply_event(time_us, radio, event);
     }
   }
 
@@ -150,6 +160,10 @@ std::vector<TimedRadioEvent> list_process_events(const HostHistory& host,
   for (const HostSession& session : host.sessions) {
     // The processes of an earlier session are gone, however short the outage was.
     actions.emplace(session.join_us, [&] { tracker.crash_all(session.join_us); });
+    if (has_restored_directory(host, session)) {
+      actions.emplace(session.join_us,
+                      [&] { tracker.apply_to_all(session.join_us, RadioEvent::storage_lost); });
+    }
     for (const RadioChanges& changes : session.radio_changes) {
       actions.emplace(changes.time_us, [&] { tracker.apply_changes(changes); });
     }

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "cluster/record_file.hpp"
 #include "scenario/input_error.hpp"
@@ -73,8 +74,12 @@ class FileLoader {
   }
 
   void add_record(const EarlierRecords& earlier) {
-    get_session();
+    HostSession& session = get_session();
     host_->expected_seconds.insert(earlier.last_recorded_s);
+    // A command repeats the value of its start if it joins again after a clock disagreement.
+    if (!std::exchange(has_earlier_records_, true)) {
+      session.last_stored_s = earlier.last_recorded_s;
+    }
   }
 
   void add_record(const RunEnd& /*end*/) {
@@ -122,6 +127,7 @@ class FileLoader {
   const Deployment& deployment_;
   RecordLocation location_;
   HostHistory* host_ = nullptr;
+  bool has_earlier_records_ = false;
 };
 
 template <typename Element, typename GetKey>

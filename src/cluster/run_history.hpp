@@ -20,6 +20,8 @@ struct HostSession {
   /// The seconds that have a `HostSecond` or a view.
   std::set<IncidentTimeS> active_seconds;
   std::vector<RadioChanges> radio_changes;
+  /// Set if a command began with this session: the last second in its work directory.
+  std::optional<IncidentTimeS> last_stored_s;
   bool has_clock_disagreement = false;
   bool has_ended = false;
 };

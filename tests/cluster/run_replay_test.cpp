@@ -115,6 +115,29 @@ TEST_F(RunReplayTest, CommandPostReportsCutOffHostsAsAPartitionAndSkipsMissingVi
   EXPECT_EQ(total.get_gap_share(GapCause::partition), 1);
 }
 
+TEST_F(RunReplayTest, OnlyARejoinWithAnOlderWorkDirectoryIsAStorageLoss) {
+  join_host(0, 0);
+  run_host(0, 0, 150);
+  join_host(1, 0);
+  run_host(1, 0, 19);
+  join_host(1, 30);
+  append_record(1, EarlierRecords{19});
+  run_host(1, 31, 49);
+  append_record(1, ClockDisagreement{});
+  append_record(1, HostJoin{60 * second_us, deployment.digest, 1, {1000, 0}, 1});
+  append_record(1, EarlierRecords{19});
+  run_host(1, 61, 69);
+  join_host(1, 80);
+  append_record(1, EarlierRecords{19});
+  run_host(1, 81, 150);
+  const ReplayResult result = score_records();
+  const std::vector<TimedRadioEvent> events =
+      list_process_events(history.hosts[1], result.outages, {1});
+  EXPECT_EQ(std::ranges::count(events, RadioEvent::storage_lost, &TimedRadioEvent::event), 1);
+  EXPECT_THAT(events,
+              testing::Contains(TimedRadioEvent{80 * second_us, 1, RadioEvent::storage_lost}));
+}
+
 TEST_F(RunReplayTest, GapsBecomePausesAndCrashes) {
   join_host(0, 0);
   run_host(0, 0, 150);
