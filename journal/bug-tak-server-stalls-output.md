@@ -44,8 +44,8 @@ mock of K11 c accepts exactly two connections, so it now takes the probe for the
 
 A model then found two regressions. Each drain moved to the next address of the server's name, which caused gaps of 16 s if that was unreachable; the
 address is now kept (`NetworkFaultTest.TheConnectionAfterADrainKeepsTheAddress`). A server that keeps only its newest connection, or accepts three a minute, lost
-views again and again. The first such failure now ends probes and regular drains (`test_server_that_replaces_a_connection_gets_one_probe`), so it costs one gap.
-A server's restart at those moments does the same.
+views again and again. Such a failure now suspends regular drains until [further probes](bug-tak-restart-ends-drains.md) succeed
+(`test_server_that_replaces_a_connection_gets_one_probe`), so it costs one gap.
 
 **Still open** (`test_slow_server_that_fails_the_probe_gets_no_backlog`), with no fix possible:
 

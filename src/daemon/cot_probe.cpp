@@ -16,7 +16,7 @@ CotProbe::CotProbe(asio::io_context& io_context, const asio::ip::tcp::endpoint& 
 void CotProbe::schedule_drain() {
   drain_timer_.expires_after(CotStream::first_view_delay);
   drain_timer_.async_wait([stream = stream_](const asio::error_code& error) {
-    if (!error) {
+    if (!error && !stream->is_closed()) {
       stream->drain_output();
     }
   });

@@ -18,6 +18,8 @@ class CotProbe {
   ~CotProbe() { stream_->close_socket({}); }
 
   [[nodiscard]] bool has_succeeded() const { return stream_->has_drained_promptly(); }
+  /// True if the connection has failed before the end of its output.
+  [[nodiscard]] bool is_refused() const { return stream_->is_closed() && !stream_->is_draining(); }
 
  private:
   void schedule_drain();

@@ -263,25 +263,40 @@ void CotSender::write_view(const ViewSnapshot& view) {
     return;
   }
   // Without pongs, only the server's close shows that it has read a view.
-  const bool is_drain_safe =
-      !is_probe_disabled_ && (has_drained_promptly_ || (probe_ && probe_->has_succeeded()));
-  if (is_server_slow_ || (is_drain_safe && stream_->is_receipt_due())) {
+  const auto now = std::chrono::steady_clock::now();
+  collect_probe_result(now);
+  if (is_server_slow_ || (drain_policy_.is_drain_safe() && stream_->is_receipt_due())) {
     stream_->drain_output();
-  } else if (!is_probe_disabled_ && !is_drain_safe && !probe_ &&
+  } else if (!probe_ && drain_policy_.is_probe_due(now) &&
              acknowledged_bytes >= probe_output_bytes) {
+    drain_policy_.record_probe_start(now);
+    is_stream_probed_ = true;
     // FreeTAKServer keeps one connection per uid.
     probe_.emplace(io_context_, stream_->get_endpoint(), encoder_.encode_ping(view, "-probe"));
   }
 }
 
+void CotSender::collect_probe_result(CotDrainPolicy::TimePoint now) {
+  if (probe_ && probe_->has_succeeded()) {
+    drain_policy_.record_prompt_close();
+    probe_.reset();
+  } else if (probe_ && probe_->is_refused()) {
+    // After a prompt drain, the result is obsolete.
+    if (std::exchange(is_stream_probed_, false)) {
+      drain_policy_.record_probe_failure(now);
+    }
+    probe_.reset();
+  }
+}
+
 void CotSender::reopen_socket() {
   // The server may limit its connections, or keep only the newest.
-  const bool has_failed_after_probe = probe_ && !has_drained_promptly_;
-  const bool has_failed_after_drain =
-      std::exchange(is_stream_after_drain_, false) && stream_->get_written_bytes() == 0;
-  is_probe_disabled_ = is_probe_disabled_ || has_failed_after_probe || has_failed_after_drain;
+  if (std::exchange(is_stream_probed_, false)) {
+    drain_policy_.record_probe_failure(std::chrono::steady_clock::now());
+  }
+  drain_policy_.record_stream_failure(std::exchange(is_stream_after_drain_, false) &&
+                                      stream_->get_written_bytes() == 0);
   probe_.reset();
-  has_drained_promptly_ = false;
   earliest_view_time_ = {};
   open_socket();
 }
@@ -293,7 +308,10 @@ void CotSender::handle_connection() {
 }
 
 void CotSender::handle_drain() {
-  has_drained_promptly_ = has_drained_promptly_ || stream_->has_drained_promptly();
+  if (stream_->has_drained_promptly()) {
+    drain_policy_.record_prompt_close();
+    is_stream_probed_ = false;
+  }
   if (busy_period_count_ == 0) {
     earliest_view_time_ = period_timer_.expiry();
   }

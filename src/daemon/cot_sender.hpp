@@ -9,6 +9,7 @@
 #include <string_view>
 #include <thread>
 
+#include "daemon/cot_drain_policy.hpp"
 #include "daemon/cot_events.hpp"
 #include "daemon/cot_probe.hpp"
 #include "daemon/cot_stream.hpp"
@@ -57,6 +58,7 @@ class CotSender {
   void send_burst(std::size_t event_index);
   void send_to_stream();
   void write_view(const ViewSnapshot& view);
+  void collect_probe_result(CotDrainPolicy::TimePoint now);
   void handle_connection();
   void handle_drain();
   /// Opens a socket after a failure, when another server may have taken the address.
@@ -79,14 +81,13 @@ class CotSender {
   /// Each attempt starts with the next of `addresses_`.
   std::size_t attempt_count_ = 0;
   std::shared_ptr<CotStream> stream_;
-  /// At most one between two failures, since a server may leave it in its accept queue.
+  /// One that the server closes late or never has no successor until the stream fails: it may be in
+  /// an accept queue, or have stalled FreeTAKServer.
   std::optional<CotProbe> probe_;
-  /// True if the server has promptly closed a drained stream since the last failure.
-  bool has_drained_promptly_ = false;
+  CotDrainPolicy drain_policy_;
+  /// True from the start of a probe until its refusal or the next prompt drain.
+  bool is_stream_probed_ = false;
   bool is_stream_after_drain_ = false;
-  /// True once a stream has failed between a probe and a prompt drain, or after a drain and before
-  /// its first view.
-  bool is_probe_disabled_ = false;
   /// A stream that replaces a drained one continues its periods.
   std::chrono::steady_clock::time_point earliest_view_time_;
   int busy_period_count_ = 0;

@@ -5,6 +5,7 @@ import select
 import socket
 import struct
 import subprocess
+import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -172,6 +173,30 @@ def test_server_without_pongs_gets_no_view_before_it_has_read_the_last_six(
     with wait_until(accept_after_probe) as connection:
         wait_until(lambda: has_output_ended(connection))
         assert 0 < connection.recv(1 << 20).count(ALERT.encode()) <= 6
+
+
+def test_drains_resume_after_an_outage_that_follows_a_drain(incident: Incident) -> None:
+    def serve_connection(connection: socket.socket) -> None:
+        with connection, contextlib.suppress(OSError), connection.makefile("rb") as stream:
+            connection.settimeout(300)
+            if ALERT.encode() in stream.read():
+                drained.set()
+
+    def accept_until_drain() -> bool:
+        """Serve the next connection, unless one with views has been drained."""
+        if select.select([server], [], [], 1)[0] and not drained.is_set():
+            threading.Thread(target=serve_connection, args=server.accept()[:1], daemon=True).start()
+        return drained.is_set()
+
+    drained = threading.Event()
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(60)
+        start_sender(incident, server).send_request("/api/emergency", "PUT")
+        wait_until(accept_until_drain, 200)
+        # The outage: the successor of the drained connection is reset before its first view.
+        server.accept()[0].close()
+        drained.clear()
+        wait_until(accept_until_drain, 200)
 
 
 def test_server_that_accepts_one_connection_keeps_it(
