@@ -14,4 +14,9 @@ Sentences without a report for 4 s are a search too. Counting sky views failed: 
 
 **Cost.** A radius of about 600 m for a minute after any outage that has both such an event and a search, also if the receiver did not restart.
 
-**Not covered** (`ExpectedFailureColdStartTest`). A restart with less than 2.5 s of silence equals an ordinary outage. A receiver that sends nothing before its first fix equals one that had a fix.
+**Second fix.** Three more signs count: 20 s without any output, which is enough for a silent search; sky views without a report; and an RMC sentence that omits or steps the time,
+as after a brief restart (`CoversAReceiverThatIsSilentUntilItsFirstFix`, `test_cold_start_with_only_sky_views_is_covered`, `test_cold_start_after_a_restart_without_silence_is_covered`).
+The wide radius now also follows a pause of the radio or of gpsd for 20 s, and an outage in which a receiver omits the time.
+
+**No fix is possible** without any of these signs (`ExpectedFailureColdStartTest`). A restart with under 2.5 s of silence that keeps the time has the output of an ordinary outage, and a search that
+ended before the radio started has none. Covering them takes a radius of 600 m after every outage and every start.

@@ -14,5 +14,11 @@ fewer satellites.
 
 **Cost.** In the 145 logs of gpsd's test suite that have a 3D report, 47 of 2,602 seconds are no longer samples. Each has at most three satellites, or four and mode 2.
 
-**Not covered** (`ExpectedFailureNmeaTest`). Mode 2 with five or more satellites. If GSA is the only evidence and follows the report, the first 2D fix is used. With several NMEA receivers
-on one gpsd, a GSA sentence can count for the wrong one, since it names no device.
+**Second fix.** All three of those receivers never state mode 3, so mode 2 now counts with any number of satellites once a receiver has stated mode 3. A sample
+also waits up to 0.6 s for GSA sentences that follow gpsd's report. Through gpsd 3.22, a receiver that changed to mode 2 with eight satellites gave 60 further samples in 60 s before, and none after
+(`test_two_dimensional_fix_whose_gsa_follows_the_report_is_no_sample`). For several receivers, see [their entry](bug-sentences-of-another-receiver.md).
+
+**No fix is possible** for two cases (`ExpectedFailureNmeaTest`):
+
+- Mode 2 with five or more satellites, before any mode 3. These are the sentences of the good fixes in ch-4711.log, quectel.log and telit-pls83-w.log, so refusing them refuses those receivers.
+- A 2D fix with four or more satellites in an epoch without a timely GSA sentence. Its sentences are those of a 3D fix, and the radio's slot cannot wait for a later one.

@@ -13,4 +13,8 @@ on its sign. Without an offset, the sample is dropped, and `/health` names the d
 
 **Cost.** A receiver that states a local datum without its offset has no position until it is set to WGS 84. None of gpsd's recorded logs does.
 
-**Not covered** (`ExpectedFailureDatumTest`). The fixes before the receiver's first statement. The sentences name no device, so one receiver's datum applies to all of its gpsd.
+**Second fix.** The first second with a fix is no sample, which covers a receiver that states its datum in each cycle, also after the position
+(`test_datum_that_follows_the_first_report_gives_no_sample`). That costs 1 s at the start. For several receivers, see [their entry](bug-sentences-of-another-receiver.md).
+
+**No fix is possible** for later fixes before the first statement (`ExpectedFailureDatumTest`). Until then, the output is that of a WGS 84 receiver that never states a datum, as most
+in gpsd's recorded logs do. Any fixed wait delays all of those, and misses a longer interval.

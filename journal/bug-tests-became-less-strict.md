@@ -16,7 +16,4 @@
 | `RecentBackupStandsInForNoTrackAfterASecondRestart` | `RecentBackupOnAFullDiskShowsNoOlderPosition` has the original workload, and also requires `live` |
 | `TakesNoGapOrDistantPauseForAForwardClockStep` | The removed case is the expected failure `TakesNoPauseOfTheLengthOfAStepForAForwardClockStep` |
 | `slotted_overlapping_9001` | An expected failure before and after. Its further kind, `outdated`, is a check that b9750ae lacked |
-
-**Open.** `test_cold_start_with_only_sky_views_is_covered`, which was newer than b9750ae, was replaced by a test with GSV sentences, and fails if restored:
-after sky views without sentences or reports, the radius is 73 m instead of over 517 m. It needs real time, and has no expected failure of its own.
-`CoversAReceiverThatIsSilentUntilItsFirstFix` shows what `ColdStartBound` gets in that case.
+| `test_cold_start_with_only_sky_views_is_covered` | It had been replaced by a test with GSV sentences. Both now pass: [sky views count as a search](bug-cold-start-after-receiver-restart.md) |

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "daemon/nmea_sentence.hpp"
+
 namespace ridgeline {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr std::int64_t min_missing_fix_count = 5;
 constexpr std::int64_t min_search_duration_us = 4'000'000;
 /// gpsd does not notice a power loss on a serial line. Some receivers have a cycle of 2 s.
 constexpr std::int64_t min_restart_silence_us = 2'500'000;
+/// A cold start must acquire satellites, and then receive 18 s of ephemeris.
+constexpr std::int64_t min_cold_start_duration_us = 20'000'000;
 /// The recorded cold start was 517 m off for 29 s.
 constexpr double accuracy_m = 550;
 constexpr std::int64_t duration_us = 60'000'000;
@@ -25,11 +29,35 @@ void ColdStartBound::record_possible_restart() {
 
 void ColdStartBound::record_report(HostTimeUs time_us) {
   detect_silence(last_report_us_, time_us);
+  record_output(time_us);
   startup_.first_sentence_us.reset();
 }
 
 void ColdStartBound::record_sentence(HostTimeUs time_us) {
   detect_silence(last_sentence_us_, time_us);
+  extend_search(time_us);
+}
+
+void ColdStartBound::record_sky_view(HostTimeUs time_us) { extend_search(time_us); }
+
+void ColdStartBound::record_receiver_time(std::optional<double> time_of_day_s) {
+  const std::optional<double> previous_s = std::exchange(last_time_of_day_s_, time_of_day_s);
+  if (previous_s &&
+      (!time_of_day_s ||
+       get_time_of_day_distance_s(*previous_s, *time_of_day_s) * 1e6 >= min_restart_silence_us)) {
+    record_possible_restart();
+  }
+}
+
+void ColdStartBound::record_output(HostTimeUs time_us) {
+  if (time_us - std::exchange(last_output_us_, time_us) >= min_cold_start_duration_us) {
+    record_possible_restart();
+    startup_.is_cold = true;
+  }
+}
+
+void ColdStartBound::extend_search(HostTimeUs time_us) {
+  record_output(time_us);
   const HostTimeUs first_us = startup_.first_sentence_us.value_or(time_us);
   startup_.first_sentence_us = first_us;
   startup_.is_cold = startup_.is_cold || time_us - first_us >= min_search_duration_us;

@@ -25,8 +25,8 @@ void CotDrainPolicy::record_probe_failure(TimePoint time) {
 
 void CotDrainPolicy::record_stream_failure(bool follows_drain) {
   if (follows_drain) {
-    required_close_count_ = std::clamp(prompt_close_count_ + 1, required_close_count_,
-                                       max_required_close_count_);
+    required_close_count_ =
+        std::clamp(prompt_close_count_ + 1, required_close_count_, max_required_close_count_);
     max_required_close_count_ = std::min(2 * max_required_close_count_, max_probe_count);
   }
   prompt_close_count_ = 0;

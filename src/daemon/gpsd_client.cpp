@@ -2,18 +2,15 @@
 
 #include <fmt/format.h>
 #include <gps.h>
-#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <chrono>
 #include <cmath>
-#include <memory>
 #include <numbers>
 #include <utility>
-#include <vector>
 
-#include "daemon/detached_task.hpp"
+#include "daemon/nmea_sentence.hpp"
 
 namespace ridgeline {
 namespace {
@@ -22,8 +19,10 @@ constexpr int poll_timeout_us = 50'000;
 constexpr std::chrono::milliseconds reconnect_delay{500};
 /// A connection without a report of the receiver for this long is reopened.
 constexpr std::int64_t silence_timeout_us = 15 * microseconds_per_second;
-/// Exceeds libgps's buffer, and so every message.
-constexpr int message_capacity_bytes = 32 * 1024;
+/// At 4,800 baud, a GSA sentence and three others take this long.
+constexpr std::int64_t max_gsa_delay_us = 600'000;
+/// A sample that waits is delivered this long before the end of `gnss.latency_ms`.
+constexpr std::int64_t delivery_margin_us = 200'000;
 constexpr std::int64_t warning_interval_us = 60 * microseconds_per_second;
 
 std::int64_t convert_to_microseconds(const timespec& time) {
@@ -84,28 +83,6 @@ UbxSolutions::Status select_position(const gps_fix_t& fix, const UbxSolutions& s
                                                                            : status;
 }
 
-/// Returns null if gpsd refuses the connection. Blocks for minutes if gpsd does not accept it.
-std::shared_ptr<gps_data_t> open_session(const NetworkAddress& address) {
-  const auto session = std::make_shared<gps_data_t>();
-  if (gps_open(address.host.c_str(), std::to_string(address.port).c_str(), session.get()) != 0) {
-    return nullptr;
-  }
-  return {session.get(), [session](gps_data_t* data) { gps_close(data); }};
-}
-
-/// As `open_session`, but returns null at a stop request. `gps_open` cannot be interrupted, so it
-/// runs on a thread that nobody joins.
-std::shared_ptr<gps_data_t> wait_for_session(const NetworkAddress& address,
-                                             const std::stop_token& stop_token) {
-  auto session = start_detached_task([address] { return open_session(address); });
-  while (!wait_for_result(session, std::chrono::microseconds(poll_timeout_us))) {
-    if (stop_token.stop_requested()) {
-      return nullptr;
-    }
-  }
-  return session.get();
-}
-
 }  // namespace
 
 GpsdClient::GpsdClient(NetworkAddress address, std::string device_path,
@@ -113,16 +90,15 @@ GpsdClient::GpsdClient(NetworkAddress address, std::string device_path,
     : address_(std::move(address)),
       settings_(settings),
       handlers_(std::move(handlers)),
-      devices_(std::move(device_path)) {
+      devices_(std::move(device_path)),
+      cold_start_(get_host_time_us()) {
   thread_ = std::jthread([this](const std::stop_token& stop_token) { run(stop_token); });
 }
 
 void GpsdClient::run(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     devices_.reset_selection();
-    if (const auto session = wait_for_session(address_, stop_token)) {
-      read_reports(*session, stop_token);
-    }
+    read_reports(stop_token);
     if (!stop_token.stop_requested()) {
       report_error("no connection to gpsd at " + format_network_address(address_) +
                        ", or no report from its receiver" + devices_.format_remedy(),
@@ -132,62 +108,137 @@ void GpsdClient::run(const std::stop_token& stop_token) {
   }
 }
 
-void GpsdClient::read_reports(gps_data_t& session, const std::stop_token& stop_token) {
-  // The last time at which no report was pending. It bounds a report's arrival across a pause.
-  HostTimeUs idle_time_us = get_host_time_us();
-  // `WATCH_RARE` adds the receivers' own sentences, and none that gpsd derives from binary packets.
-  if (gps_stream(&session, WATCH_ENABLE | WATCH_JSON | WATCH_PPS | WATCH_RARE, nullptr) != 0) {
-    return;
-  }
-  std::vector<char> message(message_capacity_bytes);
-  HostTimeUs report_time_us = idle_time_us;
-  while (!stop_token.stop_requested() && get_host_time_us() - report_time_us < silence_timeout_us) {
-    const int timeout_us = deliver_due_sample();
-    const HostTimeUs poll_time_us = get_host_time_us();
-    if (!gps_waiting(&session, 0)) {
-      idle_time_us = poll_time_us;
-      if (!gps_waiting(&session, timeout_us)) {
-        continue;
-      }
-    }
-    session.set = 0;
-    message.front() = '\0';
-    if (gps_read(&session, message.data(), message_capacity_bytes - 1) < 0) {
+void GpsdClient::read_reports(const std::stop_token& stop_token) {
+  GpsdConnection connection(address_, std::nullopt);
+  while (!connection.wait_for_result(std::chrono::microseconds(poll_timeout_us))) {
+    if (stop_token.stop_requested()) {
       return;
     }
-    const std::string_view text(message.data());
-    if (text.empty()) {
-      // `gps_waiting` does not block while libgps holds the start of a line.
-      pollfd descriptor{session.gps_fd, POLLIN, 0};
-      poll(&descriptor, 1, timeout_us / 1000);
+  }
+  // A sentence names no device. Among several, the receiver's output comes from this connection.
+  std::optional<GpsdConnection> receiver_connection;
+  nmea_solutions_.reset_stated_modes();
+  idle_time_us_ = report_time_us_ = get_host_time_us();
+  while (!stop_token.stop_requested() && !connection.has_failed() &&
+         get_host_time_us() - report_time_us_ < silence_timeout_us) {
+    // The confirmation of the watch takes effect before any further sentence of all devices.
+    if (receiver_connection && !receiver_connection->is_watching() &&
+        read_receiver_line(*receiver_connection)) {
       continue;
     }
-    const std::string_view line = text.substr(0, text.find('\n'));
-    if (!line.starts_with('{')) {
-      invalid_fixes_.add_sentence(line);
-      nmea_solutions_.add_sentence(line);
-      datum_.add_sentence(line);
-      cold_start_.record_sentence(get_host_time_us());
-      ubx_solutions_.add_packet(line);
-      continue;
-    }
-    // Also matches DEVICES. libgps sets no flag for the removal of a device.
-    if (line.starts_with(R"({"class":"DEVICE)")) {
-      cold_start_.record_possible_restart();
-    }
-    if (!devices_.add_message(line)) {
-      continue;
-    }
-    if ((session.set & PPS_SET) != 0) {
-      last_pulse_ = pulse_filter_.add_pulse(
-          {convert_to_microseconds(session.pps.real),
-           convert_to_microseconds(session.pps.clock) - measure_wall_clock_offset_us()});
-    } else if ((session.set & MODE_SET) != 0) {
-      report_time_us = get_host_time_us();
-      cold_start_.record_report(report_time_us);
-      handle_report(session, idle_time_us);
+    const int timeout_us = deliver_due_sample();
+    const HostTimeUs poll_time_us = get_host_time_us();
+    if (const std::string_view line = connection.read_line(); !line.empty()) {
+      if (handle_device_message(connection.get_session(), line) &&
+          !(receiver_connection && receiver_connection->is_watching())) {
+        handle_receiver_output(connection.get_session(), line);
+      }
+      select_receiver_connection(receiver_connection);
+    } else if (!receiver_connection || !read_receiver_line(*receiver_connection)) {
+      if (gsa_deadline_us_ && poll_time_us >= *gsa_deadline_us_) {
+        gsa_deadline_us_.reset();
+        deliver_due_sample();
+      }
+      if (connection.is_idle() && (!receiver_connection || receiver_connection->is_idle())) {
+        idle_time_us_ = poll_time_us;
+        deliver_due_substitute();
+      }
+      connection.wait_for_input(receiver_connection, std::chrono::microseconds(timeout_us));
     }
   }
+}
+
+void GpsdClient::select_receiver_connection(std::optional<GpsdConnection>& connection) const {
+  const std::optional<std::string> path = devices_.find_path_among_several();
+  if (connection && connection->get_device_path() != path) {
+    connection.reset();
+  }
+  if (!connection && path && has_read_sentence_) {
+    connection.emplace(address_, path);
+  }
+}
+
+bool GpsdClient::read_receiver_line(GpsdConnection& connection) {
+  const bool was_watching = connection.is_watching();
+  const std::string_view line = connection.read_line();
+  if (was_watching && !line.empty()) {
+    handle_receiver_output(connection.get_session(), line);
+  } else if (!was_watching && connection.is_watching()) {
+    reset_sentences();
+  }
+  return !line.empty();
+}
+
+void GpsdClient::reset_sentences() {
+  nmea_solutions_ = {};
+  first_fix_unix_s_.reset();
+}
+
+bool GpsdClient::handle_device_message(const gps_data_t& session, std::string_view line) {
+  if (!line.starts_with('{')) {
+    has_read_sentence_ = has_read_sentence_ || line.starts_with('$');
+    return true;
+  }
+  // Also matches DEVICES. libgps sets no flag for the removal of a device.
+  if (line.starts_with(R"({"class":"DEVICE)")) {
+    cold_start_.record_possible_restart();
+    if (line.find(R"("activated":0)") != std::string_view::npos) {
+      reset_sentences();
+    }
+  }
+  if (!devices_.add_message(line)) {
+    return false;
+  }
+  if ((session.set & PPS_SET) != 0) {
+    last_pulse_ = pulse_filter_.add_pulse(
+        {convert_to_microseconds(session.pps.real),
+         convert_to_microseconds(session.pps.clock) - measure_wall_clock_offset_us()});
+  }
+  return true;
+}
+
+void GpsdClient::handle_receiver_output(const gps_data_t& session, std::string_view line) {
+  if (!line.starts_with('{')) {
+    invalid_fixes_.add_sentence(line);
+    nmea_solutions_.add_sentence(line);
+    datum_.add_sentence(line);
+    cold_start_.record_sentence(get_host_time_us());
+    if (const NmeaFields fields = split_sentence(line); get_sentence_type(fields) == "RMC") {
+      cold_start_.record_receiver_time(parse_time_of_day_s(fields[1]));
+    }
+    ubx_solutions_.add_packet(line);
+    check_pending_sample();
+  } else if (line.starts_with(R"({"class":"SKY")")) {
+    cold_start_.record_sky_view(get_host_time_us());
+  } else if ((session.set & MODE_SET) != 0) {
+    report_time_us_ = get_host_time_us();
+    cold_start_.record_report(report_time_us_);
+    handle_report(session, idle_time_us_);
+  }
+}
+
+void GpsdClient::check_pending_sample() {
+  if (!gsa_deadline_us_) {
+    return;
+  }
+  const NmeaSolutions::Status status = nmea_solutions_.find_status(
+      pending_sample_->report.position, pending_sample_->report.unix_time_us);
+  if (status.is_gsa_pending) {
+    return;
+  }
+  gsa_deadline_us_.reset();
+  if (status.is_two_dimensional) {
+    pending_sample_.reset();
+    report_two_dimensional_fix(status);
+  }
+}
+
+void GpsdClient::report_two_dimensional_fix(const NmeaSolutions::Status& status) {
+  cold_start_.record_missing_fix();
+  report_error(
+      fmt::format("the receiver has no GNSS fix in three dimensions: it uses {} satellites",
+                  status.used_satellite_count),
+      false);
 }
 
 void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_arrival_us) {
@@ -223,11 +274,7 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
           ? NmeaSolutions::Status{}
           : nmea_solutions_.find_status(report.position, report.unix_time_us);
   if (nmea_status.is_two_dimensional) {
-    cold_start_.record_missing_fix();
-    report_error(
-        fmt::format("the receiver has no GNSS fix in three dimensions: it uses {} satellites",
-                    nmea_status.used_satellite_count),
-        false);
+    report_two_dimensional_fix(nmea_status);
     return;
   }
   if (const std::string error = devices_.find_error(nmea_status.used_satellite_count);
@@ -254,13 +301,24 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
         true);
     return;
   }
+  // The sentences that state the datum or the mode may follow the first report.
+  first_fix_unix_s_ = first_fix_unix_s_.value_or(report_unix_s);
+  if (report_unix_s == first_fix_unix_s_ && has_read_sentence_) {
+    handlers_.handle_error("waiting for a whole cycle of the receiver's sentences", false);
+    return;
+  }
   report.position_spread_m += *datum_offset_m;
   report.min_accuracy_m = cold_start_.get_accuracy_m(report.latest_arrival_us);
   const auto result = convert_gpsd_report(settings_, report, last_pulse_);
   if (const auto* sample = std::get_if<GnssDelivery>(&result)) {
     last_report_unix_s_ = report_unix_s;
+    gsa_deadline_us_.reset();
     deliver_due_sample();
-    pending_sample_ = *sample;
+    pending_sample_ = {report, *sample};
+    if (nmea_status.is_gsa_pending) {
+      gsa_deadline_us_ = std::min(report.latest_arrival_us + max_gsa_delay_us,
+                                  sample->sample_time_us + get_max_delivery_delay_us());
+    }
     deliver_due_sample();
     // Each change of the rounding skips or repeats a second, so it is never changed back.
     settings_.rounds_time_up =
@@ -272,14 +330,51 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
 
 int GpsdClient::deliver_due_sample() {
   if (pending_sample_) {
-    const std::int64_t remaining_us = pending_sample_->sample_time_us - get_host_time_us();
-    if (remaining_us > 0) {
-      return static_cast<int>(std::min<std::int64_t>(remaining_us, poll_timeout_us));
+    const GnssDelivery& sample = pending_sample_->sample;
+    const std::int64_t remaining_us =
+        std::max(sample.sample_time_us, gsa_deadline_us_.value_or(0)) - get_host_time_us();
+    if (remaining_us > 0 || gsa_deadline_us_) {
+      return static_cast<int>(std::clamp<std::int64_t>(remaining_us, 0, poll_timeout_us));
     }
-    handlers_.handle_sample(*pending_sample_);
-    pending_sample_.reset();
+    const bool had_substitute = sample.unix_time_s <= substitute_unix_s_ &&
+                                sample.unix_time_s > last_sample_->sample.unix_time_s;
+    if (!had_substitute) {
+      substitute_unix_s_ = 0;
+      handlers_.handle_sample(sample);
+    }
+    skipped_seconds_.record_sample(sample.unix_time_s);
+    last_sample_ = std::exchange(pending_sample_, std::nullopt);
   }
   return poll_timeout_us;
+}
+
+void GpsdClient::deliver_due_substitute() {
+  const std::optional<std::int64_t> unix_s = skipped_seconds_.find_next_second(substitute_unix_s_);
+  // A substitute has no arrival to take its time from.
+  if (!unix_s || pending_sample_ || settings_.time_source == GnssTimeSource::arrival) {
+    return;
+  }
+  const auto& [last_report, last_sample] = *last_sample_;
+  const HostTimeUs now_us = get_host_time_us();
+  if (now_us < last_sample.sample_time_us +
+                   (*unix_s - last_sample.unix_time_s) * microseconds_per_second +
+                   get_max_delivery_delay_us()) {
+    return;
+  }
+  substitute_unix_s_ = *unix_s;
+  GpsdReport report = extend_report(settings_, last_report, *unix_s);
+  report.earliest_arrival_us = report.latest_arrival_us = now_us;
+  report.wall_clock_offset_us = measure_wall_clock_offset_us();
+  const auto result = convert_gpsd_report(settings_, report, last_pulse_);
+  if (const auto* sample = std::get_if<GnssDelivery>(&result)) {
+    handlers_.handle_sample(*sample);
+  }
+}
+
+std::int64_t GpsdClient::get_max_delivery_delay_us() const {
+  // The next second's sample must follow, also with a longer latency.
+  return std::clamp(get_latency_us(settings_.gnss), delivery_margin_us, microseconds_per_second) -
+         delivery_margin_us;
 }
 
 void GpsdClient::report_error(const std::string& cause, bool has_dropped_sample) {

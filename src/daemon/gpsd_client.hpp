@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "daemon/cold_start_bound.hpp"
+#include "daemon/gpsd_connection.hpp"
 #include "daemon/gpsd_conversion.hpp"
 #include "daemon/gpsd_devices.hpp"
 #include "daemon/invalid_fixes.hpp"
@@ -15,9 +16,8 @@
 #include "daemon/nmea_solutions.hpp"
 #include "daemon/pulse_filter.hpp"
 #include "daemon/receiver_datum.hpp"
+#include "daemon/skipped_seconds.hpp"
 #include "daemon/ubx_solutions.hpp"
-
-struct gps_data_t;
 
 namespace ridgeline {
 
@@ -34,11 +34,32 @@ class GpsdClient {
              const GpsdConversionSettings& settings, Handlers handlers);
 
  private:
+  struct ConvertedReport {
+    GpsdReport report;
+    GnssDelivery sample;
+  };
+
   void run(const std::stop_token& stop_token);
-  void read_reports(gps_data_t& session, const std::stop_token& stop_token);
+  void read_reports(const std::stop_token& stop_token);
+  /// Opens `connection` if gpsd has several receivers, and closes it if the selection has changed.
+  void select_receiver_connection(std::optional<GpsdConnection>& connection) const;
+  /// Returns false if `connection` has no complete line.
+  bool read_receiver_line(GpsdConnection& connection);
+  /// Call when the following sentences may have another source than the previous ones.
+  void reset_sentences();
+  /// Tracks devices and pulses. Returns false if `line` names another receiver.
+  bool handle_device_message(const gps_data_t& session, std::string_view line);
+  void handle_receiver_output(const gps_data_t& session, std::string_view line);
+  /// Resets `gsa_deadline_us_` once the sentences have arrived, and drops the sample of a 2D fix.
+  void check_pending_sample();
+  void report_two_dimensional_fix(const NmeaSolutions::Status& status);
   void handle_report(const gps_data_t& session, HostTimeUs earliest_arrival_us);
   /// Delivers `pending_sample_` if its time has come. Returns how long the caller may block.
   int deliver_due_sample();
+  /// Extends `last_sample_` to a second that the receiver regularly skips, if its time has come.
+  void deliver_due_substitute();
+  /// Returns how long after its time a sample can wait and still be in time for its slot.
+  [[nodiscard]] std::int64_t get_max_delivery_delay_us() const;
   void report_error(const std::string& cause, bool has_dropped_sample);
 
   const NetworkAddress address_;
@@ -51,7 +72,22 @@ class GpsdClient {
   UbxSolutions ubx_solutions_;
   ColdStartBound cold_start_;
   PulseFilter pulse_filter_;
-  std::optional<GnssDelivery> pending_sample_;
+  SkippedSeconds skipped_seconds_;
+  std::optional<ConvertedReport> pending_sample_;
+  /// The last one that was due.
+  std::optional<ConvertedReport> last_sample_;
+  /// The second of the last substitute, or 0 if a later sample has been delivered.
+  std::int64_t substitute_unix_s_ = 0;
+  /// `pending_sample_` waits for the GSA sentences of its epoch until then, and while input is
+  /// unread.
+  std::optional<HostTimeUs> gsa_deadline_us_;
+  /// The last time at which no report was pending. It bounds a report's arrival across a pause.
+  HostTimeUs idle_time_us_ = 0;
+  HostTimeUs report_time_us_ = 0;
+  /// True once any device has sent an NMEA sentence.
+  bool has_read_sentence_ = false;
+  /// The second of the first fix since the start or `reset_sentences`.
+  std::optional<std::int64_t> first_fix_unix_s_;
   std::optional<GpsdPulse> last_pulse_;
   /// That of the last report with a time, or 0.
   timespec last_report_time_{};

@@ -28,10 +28,6 @@ struct TimeEstimate {
   double error_us = 0;
 };
 
-std::int64_t get_latency_us(const GnssLimits& limits) {
-  return std::llround(limits.latency_ms * 1000);
-}
-
 std::optional<TimeEstimate> estimate_time(const GpsdConversionSettings& settings,
                                           const GpsdReport& report,
                                           const std::optional<GpsdPulse>& pulse) {
@@ -74,6 +70,10 @@ std::string find_time_error(const GpsdConversionSettings& settings, const GpsdRe
   return {};
 }
 
+double get_speed_limit_mps(const GpsdConversionSettings& settings) {
+  return settings.is_on_foot ? settings.motion.foot_speed_mps : settings.motion.vehicle_speed_mps;
+}
+
 /// No radius depends on the direction, so a missing `track_deg` is north.
 Velocity convert_velocity(double speed_mps, double track_deg) {
   const double track_rad = std::isfinite(track_deg) ? track_deg * std::numbers::pi / 180 : 0;
@@ -82,6 +82,10 @@ Velocity convert_velocity(double speed_mps, double track_deg) {
 }
 
 }  // namespace
+
+std::int64_t get_latency_us(const GnssLimits& limits) {
+  return std::llround(limits.latency_ms * 1000);
+}
 
 GnssLimits widen_gnss_limits(GnssLimits limits, GnssTimeSource source) {
   limits.latency_ms = limits.latency_ms > 0 ? limits.latency_ms : default_latency_ms;
@@ -101,6 +105,21 @@ bool is_sample_late(const GnssLimits& limits, const GpsdReport& report,
          report.latest_arrival_us > sample.sample_time_us + get_latency_us(limits);
 }
 
+GpsdReport extend_report(const GpsdConversionSettings& settings, GpsdReport report,
+                         std::int64_t unix_s) {
+  const std::int64_t unix_time_us = unix_s * microseconds_per_second;
+  const double interval_s = static_cast<double>(unix_time_us - report.unix_time_us) / 1e6;
+  const double speed_bound_mps = std::fmax(get_speed_limit_mps(settings), report.speed_mps);
+  report.unix_time_us = unix_time_us;
+  report.position_spread_m += speed_bound_mps * interval_s;
+  // A vehicle's radius grows from its stated speed.
+  if (!settings.is_on_foot) {
+    report.speed_mps = std::fmin(
+        speed_bound_mps, report.speed_mps + settings.motion.vehicle_acceleration_mps2 * interval_s);
+  }
+  return report;
+}
+
 std::variant<GnssDelivery, std::string> convert_gpsd_report(const GpsdConversionSettings& settings,
                                                             const GpsdReport& report,
                                                             const std::optional<GpsdPulse>& pulse) {
@@ -116,8 +135,7 @@ std::variant<GnssDelivery, std::string> convert_gpsd_report(const GpsdConversion
                        report.position.latitude_deg, report.position.longitude_deg,
                        max_coordinate_cm / 100'000);
   }
-  const double speed_limit_mps =
-      settings.is_on_foot ? settings.motion.foot_speed_mps : settings.motion.vehicle_speed_mps;
+  const double speed_limit_mps = get_speed_limit_mps(settings);
   const double speed_mps = std::isnan(report.speed_mps) ? speed_limit_mps : report.speed_mps;
   if (speed_mps < 0 || speed_mps > max_speed_mps) {
     return fmt::format("speed_mps={} is outside 0 to {}", speed_mps, max_speed_mps);

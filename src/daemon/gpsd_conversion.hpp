@@ -21,6 +21,8 @@ enum class GnssTimeSource : std::uint8_t {
   arrival
 };
 
+std::int64_t get_latency_us(const GnssLimits& limits);
+
 /// Returns `limits` with a latency and a time error that are no tighter than `source` supports.
 GnssLimits widen_gnss_limits(GnssLimits limits, GnssTimeSource source);
 
@@ -71,6 +73,10 @@ std::int64_t get_report_second(std::int64_t unix_time_us);
 
 /// True if `sample` may miss its time slot because its report is from later in that second.
 bool is_sample_late(const GnssLimits& limits, const GpsdReport& report, const GnssDelivery& sample);
+
+/// Returns `report` for the later second `unix_s`, with bounds that cover all movement until then.
+GpsdReport extend_report(const GpsdConversionSettings& settings, GpsdReport report,
+                         std::int64_t unix_s);
 
 /// Returns the sample for the report's whole second, or why the report is outside the limits.
 std::variant<GnssDelivery, std::string> convert_gpsd_report(const GpsdConversionSettings& settings,

@@ -198,6 +198,16 @@ std::string GpsdDevices::format_remedy() const {
   return has_choice ? "; set --gpsd-device to one of" + paths : "";
 }
 
+std::optional<std::string> GpsdDevices::find_path_among_several() const {
+  const auto has_reports = [](const auto& entry) { return entry.second.report_count > 0; };
+  const std::optional<std::string> path = find_receiver_path();
+  const auto receiver = path ? devices_.find(*path) : devices_.end();
+  return receiver != devices_.end() && has_reports(*receiver) &&
+                 std::ranges::count_if(devices_, has_reports) > 1
+             ? path
+             : std::nullopt;
+}
+
 std::optional<std::string> GpsdDevices::find_receiver_path() const {
   if (!configured_path_.empty()) {
     return first_path_.value_or(configured_path_);

@@ -30,6 +30,8 @@ class GpsdDevices {
   [[nodiscard]] std::string find_error(int stated_satellite_count = 0) const;
   /// Returns advice that lists the devices with positions, if any of them is not the receiver.
   [[nodiscard]] std::string format_remedy() const;
+  /// Returns the receiver's path if both it and another device have sent reports.
+  [[nodiscard]] std::optional<std::string> find_path_among_several() const;
 
  private:
   struct Device {

@@ -54,6 +54,20 @@ std::optional<GeodeticPosition> find_sentence_position(const NmeaFields& fields)
   return std::nullopt;
 }
 
+std::optional<double> parse_time_of_day_s(std::string_view field) {
+  const std::optional<double> value = parse_number(field);
+  if (!value) {
+    return std::nullopt;
+  }
+  return std::floor(*value / 10'000) * 3600 + std::fmod(std::floor(*value / 100), 100) * 60 +
+         std::fmod(*value, 100);
+}
+
+double get_time_of_day_distance_s(double first_s, double second_s) {
+  constexpr double seconds_per_day = 86'400;
+  return std::abs(std::remainder(first_s - second_s, seconds_per_day));
+}
+
 bool is_same_position(GeodeticPosition first, GeodeticPosition second) {
   return get_geodesic_distance_m(first, second) < 0.01;
 }

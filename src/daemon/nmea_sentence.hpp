@@ -16,6 +16,10 @@ NmeaFields split_sentence(std::string_view line);
 std::string_view get_sentence_type(const NmeaFields& fields);
 /// Returns the position of an RMC, GGA, GLL or GNS sentence, whether or not it is valid.
 std::optional<GeodeticPosition> find_sentence_position(const NmeaFields& fields);
+/// Parses hhmmss with an optional fraction.
+std::optional<double> parse_time_of_day_s(std::string_view field);
+/// Returns the shorter interval between two times of day, also across midnight.
+double get_time_of_day_distance_s(double first_s, double second_s);
 /// Allows for gpsd's rounding.
 bool is_same_position(GeodeticPosition first, GeodeticPosition second);
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 #include "scenario/text_file.hpp"
@@ -15,7 +14,6 @@ namespace {
 constexpr std::string_view packet_prefix = "b562";
 constexpr std::size_t max_solution_count = 16;
 constexpr std::size_t max_satellite_count = 99;
-constexpr double seconds_per_day = 86'400;
 /// Covers the rounding of a sentence's time to 0.01 s, and is below the interval at 20 Hz.
 constexpr double max_time_rounding_s = 0.02;
 /// Covers the rounding of a sentence's position to 0.001 minutes.
@@ -25,16 +23,6 @@ constexpr double max_step_m = 100;
 /// A 3D fix has four unknowns.
 constexpr int min_3d_satellite_count = 4;
 
-/// Parses hhmmss with an optional fraction.
-std::optional<double> parse_time_of_day_s(std::string_view field) {
-  const std::optional<double> value = parse_number(field);
-  if (!value) {
-    return std::nullopt;
-  }
-  return std::floor(*value / 10'000) * 3600 + std::fmod(std::floor(*value / 100), 100) * 60 +
-         std::fmod(*value, 100);
-}
-
 std::optional<int> parse_count(std::string_view field) {
   const std::optional<double> value = parse_number(field);
   return value && *value >= 0 && *value <= max_satellite_count
@@ -43,7 +31,7 @@ std::optional<int> parse_count(std::string_view field) {
 }
 
 bool is_same_time_of_day(double first_s, double second_s) {
-  return std::abs(std::remainder(first_s - second_s, seconds_per_day)) <= max_time_rounding_s;
+  return get_time_of_day_distance_s(first_s, second_s) <= max_time_rounding_s;
 }
 
 }  // namespace
@@ -99,6 +87,10 @@ void NmeaSolutions::select_solution(double time_of_day_s, GeodeticPosition posit
   solution.time_of_day_s = time_of_day_s;
   if (previous != solutions_.end()) {
     solution.previous_qualities = merge_qualities(*previous);
+    solution.expected_gsa_count = previous->gsa_count;
+  } else if (!solutions_.empty()) {
+    // The position may have jumped because the fix became 2D.
+    solution.expected_gsa_count = solutions_.front().gsa_count;
   }
   solutions_.push_front(std::move(solution));
   solutions_.resize(std::min(solutions_.size(), max_solution_count));
@@ -119,6 +111,8 @@ void NmeaSolutions::add_used_satellites(const NmeaFields& fields) {
   // An unused constellation may have a lower mode.
   quality.mode = std::max(quality.mode, parse_count(fields[2]).value_or(0));
   quality.is_mode_forced = fields[1] == "M";
+  ++solution.gsa_count;
+  has_stated_3d_mode_ = has_stated_3d_mode_ || quality.mode == 3;
 }
 
 NmeaSolutions::Qualities NmeaSolutions::merge_qualities(const Solution& solution) {
@@ -151,6 +145,9 @@ NmeaSolutions::Status NmeaSolutions::find_status(GeodeticPosition position,
   status.is_current =
       is_same_time_of_day(solution->time_of_day_s, static_cast<double>(unix_time_us) / 1e6);
   status.is_outdated = solution->precedes_packet && !status.is_current;
+  const auto own_gsa = solution->qualities.find("GSA");
+  status.is_gsa_pending = solution->gsa_count < solution->expected_gsa_count &&
+                          (own_gsa == solution->qualities.end() || own_gsa->second.mode != 3);
   Qualities qualities = merge_qualities(*solution);
   if (qualities.empty()) {
     return status;
@@ -162,7 +159,8 @@ NmeaSolutions::Status NmeaSolutions::find_status(GeodeticPosition position,
   // Some receivers state mode 2 for every fix, also with more satellites than a 3D fix needs.
   const Quality gsa = qualities["GSA"];
   status.is_two_dimensional =
-      gsa.mode == 2 ? gsa.is_mode_forced || status.used_satellite_count <= min_3d_satellite_count
+      gsa.mode == 2 ? gsa.is_mode_forced || has_stated_3d_mode_ ||
+                          status.used_satellite_count <= min_3d_satellite_count
                     : gsa.mode != 3 && status.used_satellite_count < min_3d_satellite_count;
   return status;
 }

@@ -24,12 +24,16 @@ class NmeaSolutions {
     /// True if it has another, and the report's time may be that of a later packet.
     bool is_outdated = false;
     bool is_two_dimensional = false;
+    /// True if GSA sentences that the previous epoch had may still change `is_two_dimensional`.
+    bool is_gsa_pending = false;
     /// A lower bound.
     int used_satellite_count = 0;
   };
 
   /// Call for each line from gpsd other than JSON.
   void add_sentence(std::string_view line);
+  /// Call when the receiver may have been replaced.
+  void reset_stated_modes() { has_stated_3d_mode_ = false; }
   /// Returns the status of the newest solution at `position`, for a report at `unix_time_us`.
   [[nodiscard]] Status find_status(GeodeticPosition position, std::int64_t unix_time_us) const;
 
@@ -54,6 +58,9 @@ class NmeaSolutions {
     Qualities previous_qualities;
     /// The satellites in GSA, by constellation and number.
     std::set<std::string> satellite_ids;
+    std::size_t gsa_count = 0;
+    /// The `gsa_count` of the previous epoch.
+    std::size_t expected_gsa_count = 0;
     /// True if a u-blox packet has followed the last position.
     bool precedes_packet = false;
   };
@@ -65,6 +72,8 @@ class NmeaSolutions {
 
   /// That of the last sentence with a position comes first.
   std::deque<Solution> solutions_;
+  /// True if the receiver is none of those that state mode 2 for every fix.
+  bool has_stated_3d_mode_ = false;
 };
 
 }  // namespace ridgeline

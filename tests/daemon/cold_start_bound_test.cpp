@@ -52,7 +52,7 @@ TEST(ColdStartBoundTest, AReconnectEndsNeitherTheSearchNorTheMinute) {
   }
   EXPECT_GT(record_search(bound, 0, 0), 517);
   bound.record_possible_restart();
-  EXPECT_GT(record_search(bound, 30, 0), 517);
+  EXPECT_GT(record_search(bound, 15, 0), 517);
   EXPECT_EQ(bound.get_accuracy_m(60 * second_us), 0);
 }
 
@@ -87,16 +87,32 @@ TEST(ColdStartBoundTest, AReceiverWithALongCycleDoesNotStartCold) {
   }
 }
 
+TEST(ColdStartBoundTest, CoversAReceiverThatIsSilentUntilItsFirstFix) {
+  ColdStartBound bound;
+  EXPECT_GT(record_search(bound, 30, 0), 517);
+  EXPECT_EQ(record_search(bound, 31, 70), 0);
+  EXPECT_GT(record_search(bound, 121, 0), 517);
+  ColdStartBound later_bound(30 * second_us);
+  EXPECT_EQ(record_search(later_bound, 31, 0), 0);
+}
+
+TEST(ColdStartBoundTest, CoversASearchAfterTheReceiverHasLostItsTime) {
+  const auto get_accuracy_m = [](std::optional<double> next_time_of_day_s) {
+    ColdStartBound bound;
+    bound.record_receiver_time(86'399);
+    EXPECT_EQ(record_search(bound, 0, 0), 0);
+    bound.record_receiver_time(next_time_of_day_s);
+    return record_search(bound, 2, 30);
+  };
+  EXPECT_GT(get_accuracy_m(std::nullopt), 517);
+  EXPECT_GT(get_accuracy_m(43'200), 517);
+  EXPECT_EQ(get_accuracy_m(1), 0);
+}
+
 TEST(ExpectedFailureColdStartTest, CoversASearchAfterARestartWithTwoSecondsOfSilence) {
   ColdStartBound bound;
   EXPECT_EQ(record_search(bound, 0, 0), 0);
   const double accuracy_m = record_search(bound, 2, 30);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(accuracy_m, 517), "accuracy_m");
-}
-
-TEST(ExpectedFailureColdStartTest, CoversAReceiverThatIsSilentUntilItsFirstFix) {
-  ColdStartBound bound;
-  const double accuracy_m = record_search(bound, 30, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(accuracy_m, 517), "accuracy_m");
 }
 

@@ -1,5 +1,6 @@
 """A gpsd whose reports a test writes itself."""
 
+import copy
 import json
 import socket
 import time
@@ -16,6 +17,14 @@ class MockGpsd:
         self.connection = self.listener.accept()[0]
         assert b'"pps":true' in self.connection.recv(200)
         self.send_object({"class": "DEVICES", "devices": [{"path": path} for path in paths]})
+
+    def accept_device_watch(self, path: str) -> "MockGpsd":
+        """Accept a client that watches only `path`. Return a mock that writes to that client."""
+        watch = copy.copy(self)
+        watch.connection = self.listener.accept()[0]
+        assert f'"device":"{path}"'.encode() in watch.connection.recv(200)
+        watch.send_object({"class": "WATCH", "enable": True, "device": path})
+        return watch
 
     def send_object(self, fields):
         self.connection.sendall(json.dumps(fields, separators=(",", ":")).encode() + b"\r\n")

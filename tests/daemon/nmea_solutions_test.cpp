@@ -41,6 +41,8 @@ TEST(NmeaSolutionsTest, DetectsATwoDimensionalFix) {
            // gpsd reports before the epoch's GSA.
            {format_gga(0, 8), format_gsa("A,3", 8), format_gga(1, 3)},
            {format_gga(0, 5), format_gsa("A,2", 4), format_gga(1, 4), format_gga(2, 4)},
+           // The receiver has stated mode 3, so its mode 2 holds with any number of satellites.
+           {format_gga(0, 8), format_gsa("A,3", 8), format_gga(1, 5), format_gsa("A,2", 5)},
            // The talker changes.
            {format_gga(0, 8, "GN"), format_gga(1, 3)},
            // Another receiver has a 3D fix.
@@ -81,22 +83,33 @@ TEST(NmeaSolutionsTest, APositionIsOutdatedAtThePacketOfALaterEpoch) {
       find_status({format_gga(0, 8), "b5620120", format_gga(1, 8)}, unix_time_us).is_outdated);
 }
 
+TEST(NmeaSolutionsTest, GsaIsPendingUntilModeThreeOrThePreviousEpochsSentenceCount) {
+  std::vector lines = {format_gga(0, 4), format_gsa("A,3", 4), format_gsa("A,3", 0, 3)};
+  EXPECT_FALSE(find_status(lines).is_gsa_pending);
+  lines.push_back(format_gga(1, 4));
+  EXPECT_TRUE(find_status(lines).is_gsa_pending);
+  lines.push_back(format_gsa("A,3", 4));
+  EXPECT_FALSE(find_status(lines).is_gsa_pending);
+  lines.back() = format_gsa("A,2", 4);
+  EXPECT_TRUE(find_status(lines).is_gsa_pending);
+  lines.push_back(format_gsa("A,2", 0, 3));
+  EXPECT_FALSE(find_status(lines).is_gsa_pending);
+  EXPECT_TRUE(find_status(lines).is_two_dimensional);
+  EXPECT_FALSE(find_status({format_gga(0, 4), format_gga(1, 4)}).is_gsa_pending);
+}
+
 void expect_missed_two_dimensional_fix(const std::vector<std::string>& lines) {
   const bool is_two_dimensional = find_status(lines).is_two_dimensional;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_two_dimensional), "is_two_dimensional");
 }
 
-TEST(ExpectedFailureNmeaTest, DetectsATwoDimensionalFixWithFiveSatellites) {
+TEST(ExpectedFailureNmeaTest, DetectsATwoDimensionalFixWithFiveSatellitesBeforeAnyModeThree) {
   expect_missed_two_dimensional_fix({format_gga(0, 5), format_gsa("A,2", 5)});
 }
 
-TEST(ExpectedFailureNmeaTest, DetectsTheFirstTwoDimensionalFixBeforeItsGsaSentence) {
-  expect_missed_two_dimensional_fix({format_gga(0, 4), format_gsa("A,3", 4), format_gga(1, 4)});
-}
-
-TEST(ExpectedFailureNmeaTest, DetectsATwoDimensionalFixWhoseGsaFollowsAnotherReceiversPosition) {
+TEST(ExpectedFailureNmeaTest, DetectsATwoDimensionalFixInAnEpochWithoutGsa) {
   expect_missed_two_dimensional_fix(
-      {format_gga(0, 4), format_gga(0, 8, "GP", "3930.02"), format_gsa("A,2", 4)});
+      {format_gga(0, 4), format_gsa("A,3", 4), format_gga(1, 4), format_gga(2, 4)});
 }
 
 }  // namespace

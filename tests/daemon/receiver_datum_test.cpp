@@ -44,19 +44,12 @@ TEST(ReceiverDatumTest, ADatumEndsWithAnotherOrAfterAMinuteOfFixes) {
 TEST(ExpectedFailureDatumTest, FixBeforeTheFirstStatementOfALocalDatumHasNoZeroOffset) {
   ReceiverDatum datum;
   datum.add_report(1, "");
+  // `GpsdClient` makes no sample of the first second.
+  datum.add_report(2, "");
   const std::optional<double> first_offset_m = datum.find_offset_m();
   datum.add_sentence("$PGRMM,NAD27 CONUS");
   EXPECT_EQ(datum.find_offset_m(), std::nullopt);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(first_offset_m, std::nullopt), "first_offset_m");
-}
-
-TEST(ExpectedFailureDatumTest, ALocalDatumOutlastsTheStatementOfAnotherReceiver) {
-  ReceiverDatum datum;
-  datum.add_sentence("$PGRMM,NAD27 CONUS");
-  datum.add_sentence("$GPDTM,W84,C");
-  datum.add_report(1, "");
-  const std::optional<double> offset_m = datum.find_offset_m();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(offset_m, std::nullopt), "offset_m");
 }
 
 }  // namespace

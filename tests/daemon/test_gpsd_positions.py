@@ -1,12 +1,13 @@
 """Reports of gpsd whose position is not the receiver's current one."""
 
 import math
+import socket
 import struct
 import time
 
 import pytest
-from conftest import wait_until
-from mock_gpsd import has_problem, wait_for_next_second
+from conftest import Incident, Radio, wait_until
+from mock_gpsd import MockGpsd, has_problem, wait_for_next_second
 
 OLD_LATITUDE_DEG = 39.5
 NEW_LATITUDE_DEG = 39.505
@@ -127,6 +128,26 @@ def test_cold_start_with_only_gsv_sentences_is_covered(incident, gpsd):
     assert wait_for_own_entry(radio, gpsd.send_fix)["radius_m"] > 517
 
 
+def test_cold_start_with_only_sky_views_is_covered(incident, gpsd):
+    radio = start_radio(incident, gpsd)
+    for _ in range(8):
+        gpsd.send_object({"class": "SKY", "device": "mock",
+                          "satellites": [{"PRN": 1, "used": False}] * 4})
+        time.sleep(1)
+    assert wait_for_own_entry(radio, gpsd.send_fix)["radius_m"] > 517
+
+
+def test_cold_start_after_a_restart_without_silence_is_covered(incident, gpsd):
+    radio = start_radio(incident, gpsd)
+    # This fix ends the first start. Its date is refused, so it is in no report of the radio.
+    gpsd.send_fix(1000)
+    send_sentence(gpsd, "GPRMC,001640.00,A,3930.0,N,12100.0,W,0,0,010170,,,A")
+    for _ in range(5):
+        send_sentence(gpsd, "GPRMC,,V,,,,,,,,,,N")
+        gpsd.send_fix(0, mode=1)
+    assert wait_for_own_entry(radio, gpsd.send_fix)["radius_m"] > 517
+
+
 @pytest.mark.parametrize("sentence, used_count, cause", [
     ("GPGSA,A,2,01,02,03,,,,,,,,,,2.8,2.6,1.0", 3, "three dimensions"),
     ("PGRMM,NAD27 CONUS", 8, "NAD27 CONUS")])
@@ -138,6 +159,97 @@ def test_fix_that_a_sentence_disqualifies_is_no_sample(incident, gpsd, sentence,
     gpsd.send_fix(unix_s, lat=OLD_LATITUDE_DEG)
     wait_until(lambda: has_problem(radio, cause) or radio.get_metric("gnss_samples_total"))
     assert radio.get_metric("gnss_samples_total") == 0
+
+
+def count_handled_fixes(radio: Radio) -> float:
+    return radio.get_metric("gnss_samples_total") + radio.get_metric("unusable_gnss_samples_total")
+
+
+def test_datum_that_follows_the_first_report_gives_no_sample(
+    incident: Incident, gpsd: MockGpsd
+) -> None:
+    radio = start_radio(incident, gpsd)
+    for _ in range(2):
+        unix_s = wait_for_next_second()
+        send_gga(gpsd, unix_s, OLD_LATITUDE_DEG)
+        gpsd.send_fix(unix_s, lat=OLD_LATITUDE_DEG)
+        send_sentence(gpsd, "PGRMM,NAD27 CONUS")
+    wait_until(lambda: has_problem(radio, "NAD27 CONUS") or radio.get_metric("gnss_samples_total"))
+    assert radio.get_metric("gnss_samples_total") == 0
+
+
+def test_two_dimensional_fix_whose_gsa_follows_the_report_is_no_sample(
+    incident: Incident, gpsd: MockGpsd
+) -> None:
+    radio = start_radio(incident, gpsd)
+    unix_s = wait_for_next_second()
+    # The radio receives both epochs at once. The first fix is never a sample.
+    gpsd.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    for epoch_s, mode in (unix_s - 1, 3), (unix_s, 2):
+        send_gga(gpsd, epoch_s, OLD_LATITUDE_DEG, 5)
+        gpsd.send_fix(epoch_s, lat=OLD_LATITUDE_DEG)
+        send_sentence(gpsd, f"GPGSA,A,{mode},01,02,03,04,05,,,,,,,,2.8,2.6,1.0")
+    gpsd.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
+    wait_until(lambda: has_problem(radio, "three dimensions") or count_handled_fixes(radio))
+    assert radio.get_metric("gnss_samples_total") == 0
+
+
+def test_receiver_whose_gsa_is_missing_still_gives_samples(
+    incident: Incident, gpsd: MockGpsd
+) -> None:
+    def send_epoch(unix_s: int) -> None:
+        # Each GSA precedes the position of its epoch, so none follows a report in time.
+        send_sentence(gpsd, "GPGSA,A,3,01,02,03,04,05,,,,,,,,2.8,2.6,1.0")
+        send_gga(gpsd, unix_s, NEW_LATITUDE_DEG, 5)
+        gpsd.send_fix(unix_s, lat=NEW_LATITUDE_DEG)
+
+    entry = wait_for_own_entry(start_radio(incident, gpsd), send_epoch)
+    assert entry["latitude_deg"] == pytest.approx(NEW_LATITUDE_DEG, abs=1e-4)
+
+
+@pytest.mark.parametrize("own_sentence, other_sentence, cause", [
+    ("PGRMM,NAD27 CONUS", "GPDTM,W84,,0.0,N,0.0,E,0.0,W84", "NAD27 CONUS"),
+    ("GPGSA,A,2,01,02,03,04,,,,,,,,,2.8,2.6,1.0", "GPGSA,A,3,01,02,03,04,,,,,,,,,2.8,2.6,1.0",
+     "three dimensions")])
+def test_sentence_of_another_receiver_does_not_validate_a_fix(
+    incident: Incident, gpsd: MockGpsd, own_sentence: str, other_sentence: str, cause: str
+) -> None:
+    radio = incident.start_radio(0, gpsd=gpsd.address, gpsd_time="host", gpsd_device="mock")
+    gpsd.accept_client(["mock", "other"])
+    send_sentence(gpsd, "GPGSV,1,1,00")
+    for device in "mock", "other":
+        gpsd.send_fix(0, mode=1, device=device)
+    own_output = gpsd.accept_device_watch("mock")
+
+    def send_epoch() -> bool:
+        unix_s = wait_for_next_second()
+        for output in gpsd, own_output:
+            send_gga(output, unix_s, OLD_LATITUDE_DEG, 4)
+            send_sentence(output, own_sentence)
+        send_sentence(gpsd, other_sentence)
+        for output in gpsd, own_output:
+            output.send_fix(unix_s, lat=OLD_LATITUDE_DEG)
+        return has_problem(radio, cause) or radio.get_metric("gnss_samples_total") > 0
+
+    with own_output.connection:
+        wait_until(send_epoch)
+    assert radio.get_metric("gnss_samples_total") == 0
+
+
+@pytest.mark.parametrize("protocol", ["ridgeline", "slotted"])
+def test_receiver_that_skips_the_first_second_of_each_cycle_is_shown(
+    incident: Incident, gpsd: MockGpsd, protocol: str
+) -> None:
+    def send_epoch(unix_s: int) -> None:
+        if (unix_s - incident.start_unix_s) % 5 != 0:
+            gpsd.send_fix(unix_s)
+
+    with (incident.directory / "incident.toml").open("a") as scenario:
+        scenario.write("[protocol]\ncycle_s = 5\n")
+    radio = incident.start_radio(0, gpsd=gpsd.address, gpsd_time="host", protocol=protocol)
+    gpsd.accept_client()
+    # The accuracy of 47 m, and one second at a vehicle's speed limit.
+    assert wait_for_own_entry(radio, send_epoch)["radius_m"] > 47 + 35
 
 
 def test_radius_covers_the_offset_of_a_datum(incident, gpsd):
