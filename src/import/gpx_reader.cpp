@@ -30,6 +30,36 @@ bool has_points(const std::vector<Recording>& recordings) {
                              [](const Recording& recording) { return !recording.points.empty(); });
 }
 
+/// Clears the times of `route` unless they can be times of arrival, as in a converted track. An
+/// editor writes the time at which it created each point.
+void clear_creation_times(Recording& route) {
+  constexpr double max_speed_mps = 70;
+  constexpr double max_interval_s = 86'400;
+  // A converted track has the errors of a recording.
+  constexpr double max_error_share = 0.1;
+  std::size_t leg_count = 0;
+  std::size_t error_count = 0;
+  for (std::size_t index = 1; index < route.points.size(); ++index) {
+    const RecordedPoint& start = route.points[index - 1];
+    const RecordedPoint& end = route.points[index];
+    if (start.time_s && end.time_s) {
+      const double interval_s = *end.time_s - *start.time_s;
+      const double distance_m = get_geodesic_distance_m(start.position, end.position);
+      ++leg_count;
+      error_count += interval_s < 0 || interval_s > max_interval_s ||
+                             distance_m > max_speed_mps * std::max(1.0, interval_s)
+                         ? 1
+                         : 0;
+    }
+  }
+  if (static_cast<double>(error_count) > max_error_share * static_cast<double>(leg_count)) {
+    route.changes.emplace_back("the route's times cannot be times of arrival, and are ignored");
+    for (RecordedPoint& point : route.points) {
+      point.time_s.reset();
+    }
+  }
+}
+
 class GpxReader {
  public:
   explicit GpxReader(const std::filesystem::path& path)
@@ -55,6 +85,7 @@ class GpxReader {
     const bool has_tracks = has_points(recordings);
     if (!has_tracks) {
       read_paths(elements.routes, recordings);
+      std::ranges::for_each(recordings, clear_creation_times);
     }
     if (!has_points(recordings)) {
       throw_error(root.offset_debug(),

@@ -321,6 +321,25 @@ TEST(Import, KeepsTheShortIntervalsOfASparseDrive) {
   }
 }
 
+TEST(ImportTimes, ARouteKeepsOnlyTimesThatCanBeArrivals) {
+  const auto import_route = [](const std::vector<std::string>& times) {
+    std::string points;
+    for (std::size_t index = 0; index < times.size(); ++index) {
+      points += fmt::format("<rtept lat='{}' lon='0'><time>2027-08-{}Z</time></rtept>",
+                            1 + 0.005 * static_cast<double>(index), times[index]);
+    }
+    return import_texts({format_file("<rte>" + points + "</rte>")}).summary;
+  };
+  EXPECT_THAT(import_route({"10T09:00:00", "10T09:10:00", "10T09:20:00", "10T09:30:00"}),
+              HasSubstr("4 points over 1800 s"));
+  for (const std::vector<std::string>& times : std::vector<std::vector<std::string>>{
+           {"10T09:00:00", "10T09:01:00", "12T17:00:00", "12T17:01:00"},
+           {"10T09:00:00", "10T09:20:00", "10T09:10:00", "10T09:30:00"},
+           {"10T09:00:00", "10T09:00:02", "10T09:00:04", "10T09:00:06"}}) {
+    EXPECT_THAT(import_route(times), HasSubstr("4 points over 1382 s\n"));
+  }
+}
+
 TEST(ImportFile, NamesEachTrackThatGetsNoRadio) {
   const std::string text = format_file(
       "<trk><name>Birch</name><trkseg><trkpt lat='0' lon='0'/></trkseg></trk>"
