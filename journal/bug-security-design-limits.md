@@ -6,4 +6,4 @@
 - **Cause:** There is no login and no TLS, and all radios share one key. Flag frames must work without GNSS time, so their nonce has none.
 - **Fix:** **None, and none was tried.** The first two need new features: credentials for clients, and keys for single radios. A radio without time and storage cannot tell a recording from a first transmission.
   [Security](../docs/security.md) states each limit.
-- **Test:** None shows them, since they are outside the threat model or stated in it. Tests cover the loopback default, and the checks of `Host` and `Origin`.
+- **Test:** The expected failures `ExpectedFailureAccessControlTest` and `ExpectedFailureThreatModelTest`. Other tests cover the loopback default, and the checks of `Host` and `Origin`.

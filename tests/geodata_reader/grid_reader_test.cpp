@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 
 #include "geodata_reader/raster_fixture.hpp"
@@ -90,6 +92,16 @@ TEST_F(GridFile, StatePlaneInFeetRequiresTheUnitOfElevation) {
   save_raster(*make_raster({"EPSG:2226", 300, 161, survey_foot_m}));
   EXPECT_THAT([&] { load_grid(); }, throws_input_error("not stated; set terrain.elevation_unit"));
   expect_true_elevations(load_grid("elevation_unit = 'us-ft'"));
+}
+
+using ExpectedFailureGridTest = GridFile;
+
+TEST_F(ExpectedFailureGridTest, FeetWithoutAUnitAreNotReadAsMeters) {
+  place_radios({-500, 0}, {500, 0});
+  save_raster(*make_raster({.side = 41, .meters_per_unit = 0.3048}));
+  ASSERT_NEAR(load_grid("elevation_unit = 'ft'").get_elevation_m({}), get_true_elevation_m({}), 1);
+  const double elevation_m = load_grid().get_elevation_m({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(elevation_m, get_true_elevation_m({}), 1), "elevation_m");
 }
 
 TEST_F(GridFile, AppliesScaleAndNoData) {
