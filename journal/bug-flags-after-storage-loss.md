@@ -29,21 +29,22 @@ The first version had three faults:
 | case | what the radios hold | the other history |
 |---|---|---|
 | K1: the only copy of a synced raise is destroyed | Nothing. The sender shows `none`, and has never shown `echoed` | There was no request |
+| All holders of an echoed raise are killed during slow syncs (found by a model, as tester) | Nothing: no write has reached a disk | There was no request |
 | K12: an isolated radio with restored storage shows its old flag | A stored raise, which is `pending` or `sent`, never `echoed` | No request followed the backup. Even a radio that detected the restore could not tell |
 | A raise and a clear with empty storage, no time and no neighbor, then a restart; or a clear that only a radio without time and notices echoed | A provisional clear, and a raise with a later time and another root | The clear is a restored copy from before a storage loss and the raise |
 | A raise returns from a holder that never had a time | A provisional raise without a bound, and a clear with another root | The raise followed the clear and a storage loss |
 | A clear under a shared time that was ahead, a storage loss, a raise | A raise, and a clear with a later time, on radios that know of no correction | The clear followed the raise |
 | A restored copy lacks the provisional raises of two boots, and the subject dies after another. [Write errors alone](bug-raise-lost-after-slow-or-failed-syncs.md) no longer cause this | A provisional raise, and a clear whose series began at a higher generation | The clear was made two boots after the raise |
 
-The opposite choice loses an emergency in rows 2 to 4, and undoes clears with intact storage in the last two. Those two depend on the
+The opposite choice loses an emergency in rows 3 to 5, and undoes clears with intact storage in the last two. Those two depend on the
 format: a lineage in every raise, and a list of all ancestors in every clear, would settle them. The first cost 58% more control bytes, and
 the second has no bound, while a flag frame has 32 bytes and no spare field. Neither was built.
 
-For K1, acknowledging only on an echo would remove the word but not the loss, and the contract lets a sync acknowledge.
+In the first two rows, a stricter acknowledgement would remove the word but not the loss, and the contract lets either a sync or an echo acknowledge.
 
 ## Seeds of the fault search
 
 | seed | trace |
 |---|---|
 | 30006131, 30000128 | K1: every copy of the last raise is destroyed. An earlier raise of that subject reappears for a moment, so the scorer expects the flag again |
-| 30005125 | Row 4: a radio that crashed before its first fix returns with the raise. The subject supersedes it within seconds |
+| 30005125 | Row 5: a radio that crashed before its first fix returns with the raise. The subject supersedes it within seconds |

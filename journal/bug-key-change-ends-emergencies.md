@@ -32,11 +32,9 @@ advances until the fifth corrected sample.
 **Cost:**
 
 - Forged positions and flags with plausible times survive for radios that never return.
-- If storage missed a clear, or a radio without GNSS missed one, the raise can return, and its person must clear it again.
 - After a lockout, an age has the error from the shift and again from the time error level. If the error's size is unknown,
   all tracks move to the incident's start, and radios no longer know which of two positions is newer.
 - Clients treat any clear under a new key as later. If their radio's storage missed a raise, its older clear hides the
   emergency until a neighbor states the raise.
 
-**Open,** found by a model, as tester (`ExpectedFailureKeyChangeTest`). The conversion cannot tell a radio's own unstored clear from a forged one, nor a raise
-that it stored without GNSS time from one with a forged time. It keeps the raise in both cases, which undoes the clear.
+The first conversion could [revive a cleared emergency](bug-key-change-revives-emergency.md).

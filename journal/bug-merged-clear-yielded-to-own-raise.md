@@ -16,6 +16,4 @@ let the clear of one merge end any later merge, and a raise was absorbed without
 
 **Cost.** A root has 15 random bits instead of 16. Half of the roots that 013f003 stored read as merged, and absorb a raise as they did in that version.
 
-**A regression that is open.** A model, as tester, showed the mirror case: other radios merge the raises under the lost one's lineage, one of them leaves, and the
-subject clears and restarts. The flag returns (`ClearEndsAMergeThatOtherRadiosMadeWhileTheSubjectWasOff`), as the lost raise itself would. A clear holds one lineage.
-Letting every marked clear end every merge would lose later raises again, which is worse, so the fix stays.
+The fix caused [a regression](bug-clear-undone-by-known-raise.md) in the mirror case, where other radios merge the raises under the lost one's lineage.

@@ -4,6 +4,7 @@
 
 #include "link/datagram.hpp"
 #include "protocol/platform/byte_order.hpp"
+#include "protocol/platform/hash.hpp"
 #include "protocol/state/track_store.hpp"
 #include "protocol/tracking/predictor.hpp"
 
@@ -69,34 +70,43 @@ std::vector<StoredRecord> load_records(const core::Context& context) {
   return records;
 }
 
-/// Returns a raise without a time, which only a request under `key` can follow. All radios derive
-/// the same one.
-Notice derive_unordered_raise(const IncidentKey& key) {
+/// Returns a raise without a time, which only a request under `key` can follow, or one after
+/// `latest_time_s` if that is positive. All radios derive the same one from the same arguments.
+Notice derive_unordered_raise(const IncidentKey& key, IncidentTimeS latest_time_s) {
   const DerivedKey digest = derive_key(key, "ridgeline key change lineage");
+  // Raises with different bounds are different requests, and so must be concurrent.
   const auto random_bits =
-      static_cast<std::uint32_t>(core::load_little_endian(std::span(digest).first(4)));
+      static_cast<std::uint32_t>(core::load_little_endian(std::span(digest).first(4)) ^
+                                 (latest_time_s > 0 ? core::mix_bits(latest_time_s) : 0));
   constexpr std::uint32_t generation = 1;
   const std::uint32_t series = (random_bits >> 16U) * core::generation_count + generation;
   return {.time_s = 1,
           .is_raised = true,
           .lineage = series * core::generation_count + generation,
           .lineage_root = static_cast<std::uint16_t>(1 + random_bits % (core::merged_root_bit - 1)),
-          .is_provisional_raise = true};
+          .is_provisional_raise = true,
+          .latest_time_s = latest_time_s};
 }
 
 /// A holder of the previous key can forge a notice whose time outranks all later requests. So no
-/// time survives that the radio's own clock had not reached. Doubt favors a raise.
+/// time survives that the radio's own clock had not reached. Doubt favors a raise. Without GNSS
+/// that clock stops while genuine notices arrive, so the time of a raise remains as its bound.
 void remove_future_notice_times(const Provisioning& provisioning, std::span<StoredRecord> records) {
   StoredRecord& own = records[provisioning.radio_id];
   const IncidentTimeS max_time_s =
       own.clock.reserved_s > 0 ? own.clock.reserved_s : provisioning.incident_duration_s;
-  const Notice unordered_raise = derive_unordered_raise(provisioning.key);
+  const IncidentTimeS max_bound_s =
+      std::min(std::max(max_time_s, provisioning.incident_duration_s), core::max_verified_time_s);
   for (StoredRecord& record : records) {
     Notice& notice = record.notice;
     if (notice.time_s > max_time_s) {
-      notice = notice.is_raised ? unordered_raise : Notice{};
+      const bool is_provisional = notice.is_provisional_raise || record.is_provisional;
+      const IncidentTimeS bound_s = is_provisional ? notice.latest_time_s : notice.time_s;
+      notice = notice.is_raised
+                   ? derive_unordered_raise(provisioning.key, bound_s <= max_bound_s ? bound_s : 0)
+                   : Notice{};
       record.is_provisional = false;
-    } else if (notice.latest_time_s > max_time_s) {
+    } else if (notice.latest_time_s > max_bound_s) {
       notice.latest_time_s = 0;
     }
   }

@@ -44,6 +44,14 @@ class KeyChangeTest : public testing::TestWithParam<bool> {
     }
   }
 
+  /// Restarts `radio` at 60 s, after which its clock record stops advancing.
+  void restart_without_gnss(RadioId radio) {
+    mesh.run_until(60);
+    mesh.crash_radio(radio);
+    mesh.get_radio(radio).filter_sample = [](GnssSample) { return std::nullopt; };
+    mesh.boot_radio(radio);
+  }
+
   /// Replaces a notice in the storage of the stopped `holder`, as a forged frame would.
   void forge_notice(RadioId holder, RadioId subject, const core::Notice& notice) {
     TestRadio& host = mesh.get_radio(holder);
@@ -186,6 +194,46 @@ TEST_P(KeyChangeTest, TrackThatTheOutdatedMarkerSelectsIsNotShownAgain) {
   EXPECT_EQ(mesh.get_entry(1, dead_radio).status, EntryStatus::recovered);
 }
 
+TEST_P(KeyChangeTest, RaiseThatWasStoredWithoutGnssUndoesNoClear) {
+  restart_without_gnss(0);
+  mesh.run_until(100);
+  mesh.set_emergency(1, true);
+  mesh.run_until(140);
+  ASSERT_TRUE(mesh.get_entry(0, 1).has_emergency);
+  mesh.crash_radio(0);
+  mesh.get_radio(0).filter_sample = nullptr;
+  mesh.set_emergency(1, false);
+  mesh.run_until(160);
+  ASSERT_FALSE(mesh.get_entry(2, 1).has_emergency);
+  change_key();
+  mesh.run_until(280);
+  expect_flag(1, false);
+}
+
+/// Radio 0 holds the first raise, radio 1 the second, and the others the clear between them.
+TEST_P(KeyChangeTest, RaiseThatWasStoredWithoutGnssReplacesAnEarlierClear) {
+  restart_without_gnss(0);
+  restart_without_gnss(1);
+  mesh.run_until(100);
+  mesh.set_emergency(dead_radio, true);
+  mesh.run_until(140);
+  mesh.crash_radio(0);
+  mesh.set_emergency(dead_radio, false);
+  mesh.run_until(180);
+  mesh.get_radio(2).is_isolated = mesh.get_radio(3).is_isolated = true;
+  mesh.get_radio(4).is_isolated = true;
+  mesh.set_emergency(dead_radio, true);
+  mesh.run_until(220);
+  mesh.crash_radio(dead_radio);
+  change_key();
+  mesh.run_until(280);
+  for (RadioId radio = 2; radio < dead_radio; ++radio) {
+    mesh.get_radio(radio).is_isolated = false;
+  }
+  mesh.run_until(400);
+  expect_flag(dead_radio, true);
+}
+
 using ExpectedFailureKeyChangeTest = KeyChangeTest;
 
 INSTANTIATE_TEST_SUITE_P(Protocols, ExpectedFailureKeyChangeTest, testing::Bool());
@@ -204,23 +252,20 @@ TEST_P(ExpectedFailureKeyChangeTest, ClearThatOnlyNeighborsStoredLasts) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(mesh.get_entry(0, 1).has_emergency), "has_emergency");
 }
 
-TEST_P(ExpectedFailureKeyChangeTest, RaiseThatWasStoredWithoutGnssUndoesNoClear) {
-  mesh.run_until(60);
-  mesh.crash_radio(0);
-  mesh.get_radio(0).filter_sample = [](GnssSample) { return std::nullopt; };
-  mesh.boot_radio(0);
+TEST_P(ExpectedFailureKeyChangeTest, ClearThatOnlyARadioWithoutGnssStoredLasts) {
+  restart_without_gnss(0);
+  mesh.set_emergency(dead_radio, true);
   mesh.run_until(100);
-  mesh.set_emergency(1, true);
+  stop_radios();
+  mesh.boot_radio(0);
+  mesh.set_emergency(dead_radio, false);
   mesh.run_until(140);
-  ASSERT_TRUE(mesh.get_entry(0, 1).has_emergency);
-  mesh.crash_radio(0);
-  mesh.get_radio(0).filter_sample = nullptr;
-  mesh.set_emergency(1, false);
-  mesh.run_until(160);
-  ASSERT_FALSE(mesh.get_entry(2, 1).has_emergency);
+  ASSERT_FALSE(mesh.get_entry(0, dead_radio).has_emergency);
+  mesh.crash_radio(dead_radio);
   change_key();
-  mesh.run_until(280);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(mesh.get_entry(2, 1).has_emergency), "has_emergency");
+  mesh.run_until(260);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(mesh.get_entry(0, dead_radio).has_emergency),
+                          "has_emergency");
 }
 
 TEST_P(ExpectedFailureKeyChangeTest, ChangeEndsALockoutThatNoRadioHasSeen) {

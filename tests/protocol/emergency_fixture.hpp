@@ -109,6 +109,40 @@ class EmergencyTest : public MeshTest {
     mesh.crash_radio(subject);
   }
 
+  /// `observer` leaves with a raise. `subject` clears it, restarts, gets that clear from the mesh,
+  /// raises and clears its flag again, and restarts. `observer` then returns.
+  void clear_flag_in_the_boot_after_a_holder_left() {
+    request_flags_until_echoed({true});
+    ASSERT_TRUE(get_subject_entry().has_emergency);
+    mesh.crash_radio(observer);
+    request_flags_until_echoed({false});
+    restart_radio(subject, 1);
+    run_for(60);
+    request_flags_until_echoed({true, false});
+    restart_radio(subject, 1);
+    mesh.boot_radio(observer);
+    run_for(120);
+  }
+
+  /// Other radios merge two raises while `subject` is off, under the lineage that its storage has
+  /// lost. `neighbor` crashes with the merge. `subject` receives it, and clears its flag.
+  void clear_flag_after_a_holder_of_a_merge_left() {
+    start_mesh_without_gnss();
+    request_flags_until_echoed({true, false, true});
+    start_partition();
+    restart_empty_without_gnss(neighbor);
+    restart_empty_without_gnss(subject);
+    request_flags_until_echoed({true});
+    mesh.crash_radio(subject);
+    mesh.filter_frame = {};
+    run_for(60);
+    mesh.crash_radio(neighbor);
+    mesh.boot_radio(subject);
+    run_for(60);
+    request_flags_until_echoed({false});
+    ASSERT_FALSE(get_subject_entry().has_emergency);
+  }
+
   void expect_flag_on_all_maps_for(double duration_s) {
     mesh.run_until(mesh.get_time_s() + duration_s,
                    [&] { ASSERT_EQ(count_maps_with_flag(), 5) << "time_s=" << mesh.get_time_s(); });

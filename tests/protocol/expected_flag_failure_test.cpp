@@ -25,6 +25,22 @@ TEST_F(ExpectedFailureFlagTest, SyncedRaiseSurvivesTheLossOfItsOnlyCopy) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 5), "count_maps_with_flag");
 }
 
+TEST_F(ExpectedFailureFlagTest, EchoedRaiseSurvivesARestartOfAllRadiosDuringSlowSyncs) {
+  warm_up_mesh();
+  for (RadioId radio = 0; radio <= subject; ++radio) {
+    mesh.get_radio(radio).sync_duration_us = 60'000'000;
+  }
+  run_for(6);
+  request_flag_until_echoed(true);
+  ASSERT_TRUE(mesh.get_status(subject).is_emergency_acknowledged);
+  for (RadioId radio = 0; radio <= subject; ++radio) {
+    mesh.get_radio(radio).sync_duration_us = 5'000;
+    restart_radio(radio, 0);
+  }
+  run_for(120);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 5), "count_maps_with_flag");
+}
+
 TEST_F(ExpectedFailureFlagTest, RaiseAndClearWithoutStorageTimeAndNeighborsSurviveARestart) {
   raise_flag_after_warm_up();
   subject_radio.is_isolated = true;
@@ -99,24 +115,19 @@ TEST_F(ExpectedFailureFlagTest, RaiseKnownOnlyFromATrackReplacesAnOlderClear) {
 }
 
 /// The merge has the lineage of the raise that storage has lost, and the clear that of the other.
-TEST_F(ExpectedFailureFlagTest, ClearEndsAMergeThatOtherRadiosMadeWhileTheSubjectWasOff) {
-  start_mesh_without_gnss();
-  request_flags_until_echoed({true, false, true});
-  start_partition();
-  restart_empty_without_gnss(neighbor);
-  restart_empty_without_gnss(subject);
-  request_flags_until_echoed({true});
+TEST_F(ExpectedFailureFlagTest, ClearOfADeadRadioEndsAMergeThatOtherRadiosMade) {
+  clear_flag_after_a_holder_of_a_merge_left();
   mesh.crash_radio(subject);
-  mesh.filter_frame = {};
-  run_for(60);
-  mesh.crash_radio(neighbor);
-  mesh.boot_radio(subject);
-  run_for(60);
-  request_flags_until_echoed({false});
-  ASSERT_FALSE(mesh.get_entry(0, subject).has_emergency);
-  restart_radio(subject, 1);
   mesh.boot_radio(neighbor);
   run_for(120);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
+}
+
+TEST_F(ExpectedFailureFlagTest, ClearOnAFullDiskEndsALaterProvisionalRaiseOfAnEarlierBoot) {
+  start_mesh_without_gnss();
+  subject_radio.platform.is_sync_failing = true;
+  request_flags_until_echoed({true, false});
+  clear_flag_in_the_boot_after_a_holder_left();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
 }
 

@@ -2,6 +2,7 @@
 
 #include "protocol/emergency_fixture.hpp"
 #include "protocol/state/notice.hpp"
+#include "protocol/wire/flag_frame.hpp"
 
 namespace ridgeline::harness {
 namespace {
@@ -388,6 +389,52 @@ TEST_P(NoticeReconciliationTest,
   mesh.filter_frame = {};
   run_for(60);
   expect_flag_on_all_maps_for(100);
+}
+
+TEST_P(NoticeReconciliationTest, ClearOnAFullDiskEndsTheFirstProvisionalRaiseOfAnEarlierBoot) {
+  start_mesh_without_gnss();
+  subject_radio.platform.is_sync_failing = true;
+  clear_flag_in_the_boot_after_a_holder_left();
+  EXPECT_EQ(count_maps_with_flag(), 0);
+}
+
+TEST_P(NoticeReconciliationTest, ReissuedClearIsSyncedWithoutWaitingForTheNextTick) {
+  raise_flag_after_warm_up();
+  subject_radio.is_isolated = true;
+  restart_empty_without_gnss(subject);
+  mesh.set_emergency(subject, false);
+  run_for(2.5);
+  ASSERT_FALSE(mesh.get_status(subject).is_emergency_acknowledged);
+  const core::FlagMessage echo{core::FlagMessageKind::echo, subject, {135, true}};
+  mesh.deliver_frame(subject, mesh.get_time_us(),
+                     core::FlagFrameCodec(subject_radio.provisioning).seal_message(echo, 1));
+  run_for(0.1);
+  restart_radio(subject, 1);
+  subject_radio.is_isolated = false;
+  run_for(60);
+  EXPECT_EQ(count_maps_with_flag(), 0);
+}
+
+TEST_P(NoticeReconciliationTest, ClearEndsAMergeThatOtherRadiosMadeWhileTheSubjectWasOff) {
+  clear_flag_after_a_holder_of_a_merge_left();
+  restart_radio(subject, 1);
+  mesh.boot_radio(neighbor);
+  run_for(120);
+  EXPECT_EQ(count_maps_with_flag(), 0);
+}
+
+/// The restored clear follows the lineage of the merge, but not the later raise with its root.
+TEST_P(NoticeReconciliationTest, StoredAncestorsDoNotEndALaterRaiseWithTheirRoot) {
+  clear_flag_after_a_holder_of_a_merge_left();
+  const Bytes old_storage = subject_radio.platform.get_durable_storage();
+  mesh.crash_radio(subject);
+  mesh.boot_radio(neighbor);
+  run_for(60);
+  mesh.boot_radio(subject, Bytes{});
+  run_for(60);
+  request_flags_until_echoed({false, true});
+  restart_radio(subject, 1, old_storage);
+  expect_flag_on_all_maps_for(120);
 }
 
 INSTANTIATE_TEST_SUITE_P(Protocols, NoticeReconciliationTest, testing::Bool());

@@ -109,6 +109,15 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
 }
 
 void RadioNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
+  const Notice own_notice = radio_.emergency.get_notice();
+  dispatch_frame(now_us, frame);
+  // A restart before the sync would let the notice that caused a reissue replace the request.
+  if (radio_.emergency.get_notice() != own_notice) {
+    request_commit(now_us);
+  }
+}
+
+void RadioNode::dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
   if (flags_.receive_frame(now_us, frame) || corrections_.receive_frame(now_us, frame.payload)) {
     return;
   }
@@ -170,6 +179,7 @@ void RadioNode::handle_emergency(LocalTimeUs now_us, bool is_raised) {
 void RadioNode::start_commit(LocalTimeUs now_us) {
   radio_.view.store_clock_record(radio_.clock.update_record(now_us));
   if (radio_.view.has_synced()) {
+    radio_.emergency.write_ancestors();
     radio_.emergency.record_sync_start();
     radio_.clock.get_reservation().record_sync_start();
   }

@@ -57,6 +57,7 @@ class RadioNode : public Node {
 
   void run_tick(LocalTimeUs now_us);
   void plan_tick(LocalTimeUs now_us);
+  void dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame);
   void start_commit(LocalTimeUs now_us);
   /// Commits now, or as soon as the sync in progress ends.
   void request_commit(LocalTimeUs now_us);

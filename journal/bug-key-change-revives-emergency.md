@@ -1,0 +1,24 @@
+# A key change revived a cleared emergency
+
+**Found by** a model, as tester, on real processes.
+
+**Symptom.** A radio stored a raise while it had no GNSS time, and was off during the clear. After a key change, the flag was back on all maps.
+
+**Cause.** The conversion takes a time that the radio's own clock has not reached for forged, and made that raise concurrent with every clear.
+Without GNSS time, the stored clock stops while genuine notices arrive.
+
+**Fix.** The raise still loses its clock value, so it outranks no request. Its time remains as its bound, if it is within the incident, so a later clear ends it.
+The lineage is derived from that bound too. Otherwise two such raises would be one, and the lower bound could let a clear between them end both.
+
+**Tests.** `KeyChangeTest.RaiseThatWasStoredWithoutGnssUndoesNoClear` was an expected failure. `RaiseThatWasStoredWithoutGnssReplacesAnEarlierClear` checks the other order.
+
+**Cost.** A forged raise with a future time within the incident is ended only by a clear that has met it, until that time.
+
+**Open.** The stored state is the same as after a forgery with the previous key, so the raise wins:
+
+| expected failure | the forgery |
+|---|---|
+| `ClearThatOnlyARadioWithoutGnssStoredLasts` | A clear with a future time, which would outrank raises under the new key |
+| `ClearThatOnlyNeighborsStoredLasts` | A clear with a plausible time, which its subject has not heard |
+
+A raise that was stored without GNSS time also survives a clear that has no later time: one in the same second, or without a verified clock.
