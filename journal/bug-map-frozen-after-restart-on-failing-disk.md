@@ -15,8 +15,8 @@ higher commit number, so the marker never has to be removed.
 `test_stored_subject_becomes_live_after_a_restart_on_a_full_disk`. `NoEntryVanishes*`, `InterruptedSyncHidesNoTrack*` and `OldStorageTest` again have
 their form of 013f003, and no radio is exempt from `rebuild`.
 
-**Cost.** After a second restart, a subject whose shown track was lost is `unknown` until a neighbor supplies one. So is one that fell silent
-after the marker's time, if no sync has succeeded since. That neighbor's track may be older, as after any storage loss. A marker that a power loss removes is such a loss too.
+**Cost.** After a second restart, a subject whose shown track was lost is `unknown` until a neighbor supplies one.
+That neighbor's track may be older, as after any storage loss. A marker that a power loss removes is such a loss too.
 
 **Regression,** found by a model, as tester. A selected track that nothing had superseded was never written again, so its subject vanished at a later restart,
 although the disk had been repaired. The first successful sync now rewrites all stored tracks (`RepairedDiskKeepsATrackThatNothingSuperseded`).

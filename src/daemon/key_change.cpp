@@ -60,7 +60,7 @@ std::vector<StoredRecord> load_records(const core::Context& context) {
   bool is_incomplete = false;
   for (RadioId subject = 0; subject < static_cast<RadioId>(records.size()); ++subject) {
     StoredRecord& record = records[subject] = store.load_record(subject);
-    const bool is_outdated = subject != context.get_own_id() && store.is_outdated(record);
+    const bool is_outdated = subject != context.get_own_id() && store.is_outdated(subject, record);
     if (is_outdated || subject == context.get_own_id()) {
       record.track = {};
     }

@@ -450,7 +450,7 @@ void NodeHost::handle_timer(LocalTimeUs now_us) {
 
 void NodeHost::handle_sync_completion(LocalTimeUs now_us, std::error_code error) {
   if (error && statistics_.storage_error.empty()) {
-    spdlog::error("sync failed: {}; no new fix is shown until a sync succeeds", error.message());
+    spdlog::error("sync failed: {}; nothing is stored until a sync succeeds", error.message());
   } else if (!error && !statistics_.storage_error.empty()) {
     spdlog::info("sync succeeds again");
   }

@@ -67,6 +67,7 @@ class NodeHost final : public RadioService, private Platform {
   void write_storage(std::size_t offset, std::span<const std::uint8_t> bytes) override;
   void start_sync() override;
   bool may_have_unsynced_writes() override { return store_.has_loaded_unsynced_writes(); }
+  bool may_keep_failed_writes() override { return store_.has_last_sync_written(); }
   bool has_original_storage() override { return store_.has_loaded_original_file(); }
   void store_outdated_marker(const OutdatedMarker& marker) override {
     store_.get_outdated_marker_file().store_marker(marker);

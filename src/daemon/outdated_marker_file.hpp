@@ -9,6 +9,7 @@ namespace ridgeline {
 
 /// Keeps the `OutdatedMarker` in the name of an empty file, `outdated-COMMIT-TIME`. That needs
 /// neither a free block nor a sync of the state, and a copy of the directory includes it.
+/// A second one, `excluded-COMMIT-TIME-MASK`, has its `excluded_subjects`.
 class OutdatedMarkerFile {
  public:
   /// Reads the marker. Several files give one that selects the records of all.

@@ -335,7 +335,7 @@ std::error_code StateStore::replace_file() {
   }
   file_ = std::move(file);
   file_status_ = get_file_status(file_);
-  has_current_file_ = has_unsynced_writes_ = true;
+  has_current_file_ = has_unsynced_writes_ = has_last_sync_written_ = true;
   unsynced_directories_.push_back(target_path.parent_path());
   return {};
 }
@@ -401,6 +401,7 @@ std::error_code StateStore::undo_writes(std::span<const ByteRange> written_range
 }
 
 std::error_code StateStore::sync() {
+  has_last_sync_written_ = false;
   if (read_error_) {
     return read_error_;
   }
@@ -418,6 +419,7 @@ std::error_code StateStore::sync() {
   if (is_disk_full && !has_current_file_ && can_upgrade_header_ && upgrade_header()) {
     error = update_file(written_ranges);
   }
+  has_last_sync_written_ = has_last_sync_written_ || !written_ranges.empty();
   error = error ? error : sync_directories();
   if (error) {
     has_unsynced_writes_ = undo_writes(written_ranges) || has_unsynced_writes_;

@@ -53,6 +53,8 @@ class StateStore {
   void write(std::size_t offset, std::span<const std::uint8_t> bytes);
   /// Makes all earlier writes durable. After an error, the next call writes them again.
   [[nodiscard]] std::error_code sync();
+  /// True if the last sync has changed the file. An undone write may still be on the disk.
+  [[nodiscard]] bool has_last_sync_written() const { return has_last_sync_written_; }
   /// True if the last process stopped during a sync, whose writes may be readable but not durable.
   [[nodiscard]] bool has_loaded_unsynced_writes() const { return has_loaded_unsynced_writes_; }
   /// True if the file was as the last process left it, and so is no restored backup.
@@ -108,6 +110,7 @@ class StateStore {
   bool has_synced_write_ = false;
   /// The file may read differently than at the last successful sync.
   bool has_unsynced_writes_ = false;
+  bool has_last_sync_written_ = false;
   std::vector<std::uint8_t> synced_image_;
   /// Content of the file, as a whole number of pages. It grows with the highest offset written.
   std::vector<std::uint8_t> image_;

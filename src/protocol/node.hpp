@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <limits>
@@ -66,6 +68,23 @@ struct OutdatedMarker {
   std::uint32_t max_commit_number = 0;
   /// Only tracks that were last confirmed at or after this time.
   IncidentTimeS min_time_s = 0;
+  /// No track of a subject whose `get_subject_index` is set. A host may clear all bits.
+  std::bitset<448> excluded_subjects{};
+
+  /// Subjects of a larger roster share bits.
+  [[nodiscard]] std::size_t get_subject_index(RadioId subject) const {
+    return subject % excluded_subjects.size();
+  }
+  [[nodiscard]] bool selects_track(RadioId subject, std::uint32_t commit_number,
+                                   IncidentTimeS time_s) const {
+    return commit_number <= max_commit_number && time_s >= min_time_s &&
+           !excluded_subjects[get_subject_index(subject)];
+  }
+  /// Makes it select also the tracks of `subject` from `time_s` on.
+  void add_tracks(RadioId subject, IncidentTimeS time_s) {
+    min_time_s = std::min(min_time_s, time_s);
+    excluded_subjects[get_subject_index(subject)] = false;
+  }
   friend bool operator==(const OutdatedMarker&, const OutdatedMarker&) = default;
 };
 
@@ -99,6 +118,8 @@ class Platform {
   /// True if, at the boot, storage may return writes that no successful sync followed. That takes a
   /// write cache that outlives the node, such as an operating system's.
   virtual bool may_have_unsynced_writes() { return false; }
+  /// True if a later boot may read some writes of the sync that has just failed.
+  virtual bool may_keep_failed_writes() { return false; }
   /// True if, at the boot, the host knows that storage is as the last boot left it, and no backup.
   /// A backup counts as original once a sync has made a write to it durable.
   virtual bool has_original_storage() { return false; }

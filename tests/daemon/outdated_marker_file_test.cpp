@@ -42,6 +42,22 @@ TEST_F(OutdatedMarkerFileTest, SeveralFilesSelectTheRecordsOfAll) {
   EXPECT_EQ(read_marker(), (OutdatedMarker{9, 100}));
 }
 
+TEST_F(OutdatedMarkerFileTest, NextProcessReadsTheExcludedSubjects) {
+  OutdatedMarker marker{7, 100};
+  marker.excluded_subjects.set();
+  for (const RadioId subject : {0, 6, 447, 2000}) {
+    marker.add_tracks(subject, subject == 447 ? 50 : 100);
+    OutdatedMarkerFile file(directory.get_path());
+    ASSERT_TRUE(store_marker(file, marker, 6000));
+    EXPECT_EQ(read_marker(), marker);
+    EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory.get_path()), {}), 2);
+  }
+  // Earlier releases rename only this file, and know of no exclusions.
+  std::filesystem::rename(directory.get_path() / "outdated-7-50",
+                          directory.get_path() / "outdated-9-50");
+  EXPECT_EQ(read_marker(), (OutdatedMarker{9, 50}));
+}
+
 TEST_F(OutdatedMarkerFileTest, FileThatCannotBeCreatedIsNotReported) {
   OutdatedMarkerFile file(directory.get_path() / "missing");
   EXPECT_FALSE(store_marker(file, {7, 100}, 10));

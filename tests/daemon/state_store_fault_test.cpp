@@ -164,6 +164,22 @@ TEST_F(ExpectedFailureStateStoreTest, KeyChangeNeedsNoFreeSpace) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(error), "error");
 }
 
+TEST_F(StateStoreFaultTest, FailedSyncReportsWhetherItHasChangedTheFile) {
+  faults.rename = ENOSPC;
+  StateStore store = open_store();
+  store.write(0, Bytes{4});
+  EXPECT_TRUE(store.sync());
+  EXPECT_FALSE(store.has_last_sync_written());
+  faults = {};
+  EXPECT_FALSE(store.sync());
+  faults.sync = EIO;
+  EXPECT_TRUE(store.sync());
+  EXPECT_FALSE(store.has_last_sync_written());
+  store.write(0, Bytes{5});
+  EXPECT_TRUE(store.sync());
+  EXPECT_TRUE(store.has_last_sync_written());
+}
+
 TEST_F(StateStoreFaultTest, WritesOfAFailedSyncAreNotReadAfterARestart) {
   store_durably(0, {9});
   {

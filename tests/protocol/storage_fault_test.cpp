@@ -214,6 +214,21 @@ TEST_P(StorageFaultTest, SecondRestartAfterAFullDiskKeepsASubjectThatWasAlreadyS
   EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered);
 }
 
+TEST_P(StorageFaultTest, ReturnOfALongerSilentSubjectDiscardsNoOtherStoredTrack) {
+  warm_up_mesh();
+  mesh.crash_radio(subject);
+  mesh.run_until(160);
+  mesh.crash_radio(neighbor);
+  mesh.run_until(230);
+  mesh.boot_radio(subject);
+  lose_shown_tracks();
+  observer_radio.is_isolated = true;
+  disk.is_sync_failing = false;
+  mesh.boot_radio(observer);
+  expect_no_older_position(mesh.get_time_s() + 120, EntryStatus::unknown);
+  EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered);
+}
+
 TEST_P(StorageFaultTest, RepairedDiskKeepsATrackThatNothingSuperseded) {
   warm_up_mesh();
   // The neighbor's last report is the newest stored one, so the marker selects it.
@@ -389,40 +404,88 @@ TEST_P(StorageFaultTest, MapIsLiveAfterARestartOnAFullDisk) {
   }
 }
 
-class ExpectedFailureFailedSyncTest : public StorageFaultTest {};
+class FailedSyncTest : public StorageFaultTest {
+ protected:
+  /// The observer's syncs fail from now on, and keep their writes until `end_s`.
+  void keep_failed_writes_until(double end_s) {
+    disk.is_sync_failing = disk.keeps_failed_writes = true;
+    mesh.run_until(end_s);
+    disk.keeps_failed_writes = false;
+  }
 
-INSTANTIATE_TEST_SUITE_P(Protocols, ExpectedFailureFailedSyncTest, testing::Bool());
+  /// Requires that the observer shows no older fix of `radio` after a restart without neighbors.
+  void expect_order_across_restart(RadioId radio) {
+    const IncidentTimeS fix_time_s = mesh.get_entry(observer, radio).fix_time_s;
+    observer_radio.is_isolated = true;
+    mesh.crash_radio(observer);
+    mesh.record_event(observer, RadioEvent::storage_lost);
+    disk.is_sync_failing = disk.is_read_only = false;
+    mesh.boot_radio(observer);
+    mesh.run_until(mesh.get_time_s() + 125, [&] {
+      const MapEntry entry = mesh.get_entry(observer, radio);
+      ASSERT_TRUE(entry.status == EntryStatus::unknown || entry.fix_time_s >= fix_time_s);
+    });
+  }
 
-TEST_P(ExpectedFailureFailedSyncTest, SurvivingWritesRestoreNoOutdatedTrack) {
+  /// Restarts the observer on a working disk, while it hears no other radio.
+  void restart_in_isolation() {
+    observer_radio.is_isolated = true;
+    restart_radio(observer, 0);
+    mesh.run_until(mesh.get_time_s() + 6);
+    observer_radio.is_isolated = false;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Protocols, FailedSyncTest, testing::Bool());
+
+TEST_P(FailedSyncTest, SurvivingWritesRestoreNoOutdatedTrack) {
   warm_up_mesh();
   mesh.run_until(141);
   mesh.crash_radio(neighbor);
   mesh.run_until(147);
-  observer_radio.is_isolated = true;
-  restart_radio(observer, 0);
-  mesh.run_until(153);
-  disk.is_sync_failing = true;
-  observer_radio.is_isolated = false;
-  mesh.run_until(220);
-  Bytes written = disk.get_durable_storage();
-  disk.read_storage(0, written);
+  restart_in_isolation();
+  keep_failed_writes_until(220);
   mesh.boot_radio(neighbor);
   mesh.run_until(300);
-  const MapEntry shown = mesh.get_entry(observer, neighbor);
-  ASSERT_EQ(shown.status, EntryStatus::live);
+  ASSERT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::live);
+  expect_order_across_restart(neighbor);
+}
+
+TEST_P(FailedSyncTest, SurvivingWritesOfASubjectWithoutAStoredTrackAreOutdated) {
   observer_radio.is_isolated = true;
-  mesh.crash_radio(observer);
-  mesh.record_event(observer, RadioEvent::storage_lost);
-  // The writes of the last sync before 220 s have reached the disk, although that sync failed.
+  mesh.run_until(20);
+  observer_radio.is_isolated = false;
+  keep_failed_writes_until(150);
+  mesh.run_until(300);
+  ASSERT_EQ(get_subject_entry().status, EntryStatus::live);
+  expect_order_across_restart(subject);
+}
+
+TEST_P(FailedSyncTest, SurvivingWritesWithoutAMarkerAreNotSuperseded) {
+  observer_radio.is_isolated = true;
+  mesh.run_until(20);
+  observer_radio.is_isolated = false;
+  // For `rebuild`, see `ExpectedFailureStorageTest`.
+  observer_radio.is_view_checked = false;
+  disk.is_read_only = true;
+  keep_failed_writes_until(150);
+  mesh.run_until(300);
+  expect_order_across_restart(subject);
+}
+
+TEST_P(FailedSyncTest, RepairedDiskKeepsTheTracksOfAMarkedCommit) {
+  warm_up_mesh();
+  restart_in_isolation();
+  keep_failed_writes_until(220);
+  mesh.crash_radio(neighbor);
+  mesh.run_until(260);
   disk.is_sync_failing = false;
-  disk.write_storage(0, written);
-  ASSERT_TRUE(disk.complete_sync());
-  mesh.boot_radio(observer);
-  mesh.run_until(425);
-  const MapEntry entry = mesh.get_entry(observer, neighbor);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_TRUE(entry.status == EntryStatus::unknown || entry.fix_time_s >= shown.fix_time_s),
-      "fix_time_s");
+  mesh.run_until(263);
+  last_fix_s = get_subject_entry().fix_time_s;
+  observer_radio.is_isolated = true;
+  restart_radio(observer, 0);
+  expect_no_older_position(385, EntryStatus::recovered);
+  EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered);
 }
 
 TEST(ExpectedFailureStorageTest, PositionShownOnAFullDiskSurvivesARestartWithoutNeighbors) {

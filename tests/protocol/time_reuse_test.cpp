@@ -543,6 +543,33 @@ TEST_P(TimeReuseTest, TwoLeapCorrectionsBetweenTwoReportsMisplaceNobody) {
   EXPECT_TRUE(platform.has_logged_fix(mesh.get_entry(1, 0)));
 }
 
+TEST_P(TimeReuseTest, CorrectionOfAnUnverifiedClockMovesNoOwnFixTimeBack) {
+  for (const bool is_moving : {true, false}) {
+    SCOPED_TRACE(testing::Message() << "is_moving=" << is_moving);
+    TestMesh trio(make_provisioning(3));
+    trio.settings = mesh.settings;
+    // A person who stops before the correction only confirms the first fix after it.
+    trio.get_radio(0).track = is_moving ? make_patrol_track({0, 0}, 1000)
+                                        : make_track({{0, {0, 0}, false},
+                                                      {50, {0, 0}, false},
+                                                      {75, {35, 0}, false},
+                                                      {1000, {35, 0}, false}});
+    // No other radio has this error, so no frame verifies the clock before its correction.
+    add_time_error(trio, 0, 40, 80);
+    trio.run_until(79);
+    ASSERT_EQ(trio.get_entry(0, 0).status, EntryStatus::live);
+    IncidentTimeS last_fix_time_s = trio.get_entry(0, 0).fix_time_s;
+    ASSERT_GT(last_fix_time_s, 100);
+    trio.run_until(200, [&] {
+      const MapEntry entry = trio.get_entry(0, 0);
+      ASSERT_GE(entry.fix_time_s, std::exchange(last_fix_time_s, entry.fix_time_s));
+      ASSERT_LE(trio.get_error_m(0, 0), entry.radius_cm / 100.0);
+      ASSERT_EQ(entry.status, EntryStatus::live);
+    });
+    EXPECT_EQ(trio.get_entry(1, 0).status, EntryStatus::live);
+  }
+}
+
 TEST(ExpectedFailureClockTest, StorageLossInALockoutRepeatsNoNonce) {
   TestMesh mesh(make_provisioning(6));
   lose_storage_in_lockout(mesh);
@@ -574,27 +601,15 @@ TEST(ExpectedFailureClockTest, CorrectionWhileAllRadiosAreOffUnderstatesNoAge) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(mesh.get_entry(0, 1).age_ms, 250'000U), "age_ms");
 }
 
-TEST(ExpectedFailureClockTest, CorrectionOfAnUnverifiedClockMovesNoOwnFixTimeBack) {
-  for (const bool is_slotted : {false, true}) {
-    SCOPED_TRACE(testing::Message() << "is_slotted=" << is_slotted);
-    TestMesh mesh(make_provisioning(3));
-    mesh.settings = {{"slotted_flood", is_slotted ? 1.0 : 0.0}};
-    mesh.get_radio(0).track = make_patrol_track({0, 0}, 1000);
-    // No other radio has this error, so no frame verifies the clock before its correction.
-    add_time_error(mesh, 0, 40, 80);
-    mesh.run_until(79);
-    ASSERT_EQ(mesh.get_entry(0, 0).status, EntryStatus::live);
-    IncidentTimeS last_fix_time_s = mesh.get_entry(0, 0).fix_time_s;
-    IncidentTimeS max_decrease_s = 0;
-    mesh.run_until(200, [&] {
-      if (const MapEntry entry = mesh.get_entry(0, 0); entry.status != EntryStatus::unknown) {
-        max_decrease_s = std::max(max_decrease_s, last_fix_time_s - entry.fix_time_s);
-        last_fix_time_s = entry.fix_time_s;
-      }
-    });
-    ASSERT_EQ(mesh.get_entry(1, 0).status, EntryStatus::live);
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(max_decrease_s, 0), "max_decrease_s");
-  }
+TEST(ExpectedFailureClockTest, LargeCorrectionOfAnUnverifiedClockMovesNoOwnFixTimeBack) {
+  TestMesh mesh(make_provisioning(3));
+  add_time_error(mesh, 0, 600, 80);
+  mesh.run_until(79);
+  const IncidentTimeS earlier_fix_time_s = mesh.get_entry(0, 0).fix_time_s;
+  mesh.run_until(200);
+  ASSERT_EQ(mesh.get_entry(0, 0).status, EntryStatus::live);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(mesh.get_entry(0, 0).fix_time_s, earlier_fix_time_s),
+                          "earlier_fix_time_s");
 }
 
 TEST(ExpectedFailureClockTest, SlottedMapsOfFiveHopsAreLiveAMinuteAfterALeapCorrection) {

@@ -276,6 +276,9 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
       restart_own_chain();
     }
   }
+  if (radio_.view.needs_own_anchor(now_us)) {
+    restart_own_chain();
+  }
   corrections_.update_timer(now_us);
   radio_.view.update_time_errors();
   update_storage(now_us);

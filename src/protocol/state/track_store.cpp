@@ -99,23 +99,42 @@ StoredRecord TrackStore::load_written_record(RadioId subject) const {
   return record.commit_number == commit_number_ ? record : StoredRecord{};
 }
 
-bool TrackStore::is_outdated(const StoredRecord& record) const {
-  const OutdatedMarker marker = context_.platform.get_outdated_marker();
-  return record.commit_number <= marker.max_commit_number &&
-         record.track.confirmed_time_s >= marker.min_time_s;
+bool TrackStore::is_outdated(RadioId subject, const StoredRecord& record) const {
+  return context_.platform.get_outdated_marker().selects_track(subject, record.commit_number,
+                                                               record.track.confirmed_time_s);
 }
 
-bool TrackStore::mark_outdated(IncidentTimeS min_time_s) {
-  OutdatedMarker marker{commit_number_ - 1, min_time_s};
+OutdatedMarker TrackStore::make_empty_marker() const {
+  OutdatedMarker marker{get_readable_commit_number(), max_notice_time_s};
+  marker.excluded_subjects.set();
+  return marker;
+}
+
+void TrackStore::mark_outdated(OutdatedMarker marker) {
+  is_commit_marked_ = has_failed_writes_;
+  const OutdatedMarker stored = context_.platform.get_outdated_marker();
+  // Later writes have replaced the records of a failed sync in memory, but maybe not on the disk.
+  if (stored.max_commit_number == commit_number_) {
+    marker.min_time_s = std::min(marker.min_time_s, stored.min_time_s);
+    marker.excluded_subjects &= stored.excluded_subjects;
+  }
   for (RadioId subject = 0; subject < static_cast<RadioId>(write_copy_.size()); ++subject) {
-    if (const StoredRecord record = load_record(subject); is_outdated(record)) {
-      marker.min_time_s = std::min(marker.min_time_s, record.track.confirmed_time_s);
+    for (const StoredRecord& record : {load_record(subject), load_durable_record(subject)}) {
+      if (stored.selects_track(subject, record.commit_number, record.track.confirmed_time_s)) {
+        marker.add_tracks(subject, record.track.confirmed_time_s);
+      }
     }
   }
-  if (context_.platform.get_outdated_marker() != marker) {
+  if (stored.max_commit_number < marker.max_commit_number ||
+      stored.min_time_s > marker.min_time_s ||
+      (stored.excluded_subjects & ~marker.excluded_subjects).any()) {
     context_.platform.store_outdated_marker(marker);
   }
-  return context_.platform.get_outdated_marker() == marker;
+}
+
+bool TrackStore::is_marked(RadioId subject, IncidentTimeS time_s) const {
+  return context_.platform.get_outdated_marker().selects_track(
+      subject, get_readable_commit_number(), time_s);
 }
 
 bool TrackStore::has_damaged_copy(RadioId subject) const {

@@ -34,17 +34,27 @@ class TrackStore {
   [[nodiscard]] bool has_damaged_copy(RadioId subject) const;
 
   /// True if a newer track than that of `record` may have been shown.
-  [[nodiscard]] bool is_outdated(const StoredRecord& record) const;
-  /// Asks the host for a marker that selects the stored tracks from `min_time_s` on. Returns true
-  /// once it has one.
-  bool mark_outdated(IncidentTimeS min_time_s);
+  [[nodiscard]] bool is_outdated(RadioId subject, const StoredRecord& record) const;
+  /// Returns a marker for all commits that storage may have, which selects no track yet.
+  [[nodiscard]] OutdatedMarker make_empty_marker() const;
+  /// Asks the host for a marker that selects the tracks of both `marker` and the present one.
+  void mark_outdated(OutdatedMarker marker);
+  /// True if the host's marker selects all that storage may have of `subject` from `time_s` on.
+  [[nodiscard]] bool is_marked(RadioId subject, IncidentTimeS time_s) const;
+  /// Call when a sync has failed whose writes a later boot may read.
+  void record_failed_writes() { has_failed_writes_ = true; }
+  /// True if a marker may select the records of the current commit.
+  [[nodiscard]] bool is_commit_marked() const { return is_commit_marked_; }
 
   /// Sets the `commit_number` itself.
   void write_record(RadioId subject, StoredRecord record);
   /// Call when a sync has made the subject's last write durable.
   void mark_durable(RadioId subject) { write_copy_[subject].flip(); }
   /// Call after each successful sync.
-  void advance_commit_number() { ++commit_number_; }
+  void advance_commit_number() {
+    ++commit_number_;
+    has_failed_writes_ = is_commit_marked_ = false;
+  }
 
   /// It has one copy, since its loss only leaves a boot's first sample unchecked. A write requires
   /// the same as `write_record`.
@@ -52,6 +62,10 @@ class TrackStore {
   void write_sample_record(const SampleRecord& record);
 
  private:
+  /// Returns the highest commit number that a later boot may read.
+  [[nodiscard]] std::uint32_t get_readable_commit_number() const {
+    return has_failed_writes_ ? commit_number_ : commit_number_ - 1;
+  }
   [[nodiscard]] std::size_t get_offset(RadioId subject, bool copy) const;
   [[nodiscard]] RecordCodec::Bytes read_bytes(RadioId subject, bool copy) const;
   [[nodiscard]] StoredRecord read_copy(RadioId subject, bool copy) const;
@@ -63,6 +77,9 @@ class TrackStore {
   /// The highest number that the scan found, and the number of the next writes.
   std::uint32_t loaded_commit_number_ = 0;
   std::uint32_t commit_number_ = 0;
+  /// Storage may have records with `commit_number_`, although no sync of them has succeeded.
+  bool has_failed_writes_ = false;
+  bool is_commit_marked_ = false;
 };
 
 }  // namespace ridgeline::core

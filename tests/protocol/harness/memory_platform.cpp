@@ -63,7 +63,7 @@ void MemoryPlatform::count_refusal(Refusal reason, std::uint32_t count) {
 
 bool MemoryPlatform::complete_sync() {
   const bool is_durable = !is_sync_failing && !is_read_only;
-  if (is_durable) {
+  if (is_durable || keeps_failed_writes) {
     for (const Write& write : pending_writes_) {
       write_image(durable_storage_, write.offset, write.bytes);
       has_original_storage_ = true;

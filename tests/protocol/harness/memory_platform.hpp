@@ -32,6 +32,7 @@ class MemoryPlatform : public Platform {
   void write_storage(std::size_t offset, std::span<const std::uint8_t> bytes) override;
   void start_sync() override;
   bool may_have_unsynced_writes() override { return has_write_cache; }
+  bool may_keep_failed_writes() override { return keeps_failed_writes; }
   bool has_original_storage() override { return has_original_storage_; }
   void store_outdated_marker(const OutdatedMarker& marker) override {
     outdated_marker_ = is_read_only ? outdated_marker_ : marker;
@@ -71,6 +72,8 @@ class MemoryPlatform : public Platform {
   core::ViewCache* view_cache = nullptr;
   /// While true, each sync fails and drops its writes, as on a full disk.
   bool is_sync_failing = false;
+  /// While true, the writes of a failed sync reach the disk nevertheless.
+  bool keeps_failed_writes = false;
   /// While true, each sync fails, and `store_outdated_marker` has no effect either.
   bool is_read_only = false;
   /// While true, unsynced writes stay readable after `lose_power`, as when only a process ends.
