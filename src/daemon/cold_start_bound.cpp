@@ -1,5 +1,6 @@
 #include "daemon/cold_start_bound.hpp"
 
+#include <cmath>
 #include <utility>
 
 #include "daemon/nmea_sentence.hpp"
@@ -43,8 +44,8 @@ void ColdStartBound::record_sky_view(HostTimeUs time_us) { extend_search(time_us
 void ColdStartBound::record_receiver_time(std::optional<double> time_of_day_s) {
   const std::optional<double> previous_s = std::exchange(last_time_of_day_s_, time_of_day_s);
   if (previous_s &&
-      (!time_of_day_s ||
-       get_time_of_day_distance_s(*previous_s, *time_of_day_s) * 1e6 >= min_restart_silence_us)) {
+      (!time_of_day_s || std::abs(subtract_times_of_day_s(*previous_s, *time_of_day_s)) * 1e6 >=
+                             min_restart_silence_us)) {
     record_possible_restart();
   }
 }

@@ -23,6 +23,8 @@ constexpr std::int64_t silence_timeout_us = 15 * microseconds_per_second;
 constexpr std::int64_t max_gsa_delay_us = 600'000;
 /// A sample that waits is delivered this long before the end of `gnss.latency_ms`.
 constexpr std::int64_t delivery_margin_us = 200'000;
+/// A position that gpsd reports with a later time is extended by at most this.
+constexpr std::int64_t max_position_age_us = 4 * microseconds_per_second;
 constexpr std::int64_t warning_interval_us = 60 * microseconds_per_second;
 
 std::int64_t convert_to_microseconds(const timespec& time) {
@@ -282,12 +284,19 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
     report_error(error, true);
     return;
   }
+  if (nmea_status.is_current) {
+    last_current_unix_s_ = get_report_second(report.unix_time_us);
+  }
   // gpsd may report an epoch several times, and a receiver may be faster than 1 Hz or frozen.
   const std::int64_t report_unix_s = get_report_second(convert_to_microseconds(fix.time));
   if (report_unix_s == last_report_unix_s_) {
     return;
   }
-  if (status == UbxSolutions::Status::outdated || nmea_status.is_outdated) {
+  const bool was_reported_in_time =
+      nmea_status.age_us > 0 &&
+      get_report_second(report.unix_time_us - nmea_status.age_us) == last_current_unix_s_;
+  if (status == UbxSolutions::Status::outdated || nmea_status.is_outdated || was_reported_in_time ||
+      nmea_status.age_us > max_position_age_us) {
     // A later report of this second usually has the new position.
     handlers_.handle_error("gpsd repeats the position of an earlier second", false);
     return;
@@ -308,6 +317,16 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
     return;
   }
   report.position_spread_m += *datum_offset_m;
+  if (nmea_status.lacks_speed) {
+    const std::int64_t interval_us =
+        report.unix_time_us - (last_sample_ ? last_sample_->report.unix_time_us : 0);
+    report.speed_mps = bound_later_speed_mps(settings_, report.speed_mps, std::abs(interval_us));
+  }
+  // gpsd may report each position only with the time of the next epoch.
+  if (nmea_status.age_us > 0) {
+    report.unix_time_us -= nmea_status.age_us;
+    report = extend_report(settings_, report, nmea_status.age_us);
+  }
   report.min_accuracy_m = cold_start_.get_accuracy_m(report.latest_arrival_us);
   const auto result = convert_gpsd_report(settings_, report, last_pulse_);
   if (const auto* sample = std::get_if<GnssDelivery>(&result)) {
@@ -362,7 +381,8 @@ void GpsdClient::deliver_due_substitute() {
     return;
   }
   substitute_unix_s_ = *unix_s;
-  GpsdReport report = extend_report(settings_, last_report, *unix_s);
+  GpsdReport report = extend_report(settings_, last_report,
+                                    *unix_s * microseconds_per_second - last_report.unix_time_us);
   report.earliest_arrival_us = report.latest_arrival_us = now_us;
   report.wall_clock_offset_us = measure_wall_clock_offset_us();
   const auto result = convert_gpsd_report(settings_, report, last_pulse_);

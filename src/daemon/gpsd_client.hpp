@@ -92,6 +92,8 @@ class GpsdClient {
   /// That of the last report with a time, or 0.
   timespec last_report_time_{};
   std::optional<std::int64_t> last_report_unix_s_;
+  /// The last second with a report whose NMEA position had the report's time.
+  std::optional<std::int64_t> last_current_unix_s_;
   std::optional<HostTimeUs> last_warning_time_us_;
   std::jthread thread_;
 };

@@ -105,18 +105,23 @@ bool is_sample_late(const GnssLimits& limits, const GpsdReport& report,
          report.latest_arrival_us > sample.sample_time_us + get_latency_us(limits);
 }
 
-GpsdReport extend_report(const GpsdConversionSettings& settings, GpsdReport report,
-                         std::int64_t unix_s) {
-  const std::int64_t unix_time_us = unix_s * microseconds_per_second;
-  const double interval_s = static_cast<double>(unix_time_us - report.unix_time_us) / 1e6;
-  const double speed_bound_mps = std::fmax(get_speed_limit_mps(settings), report.speed_mps);
-  report.unix_time_us = unix_time_us;
-  report.position_spread_m += speed_bound_mps * interval_s;
-  // A vehicle's radius grows from its stated speed.
-  if (!settings.is_on_foot) {
-    report.speed_mps = std::fmin(
-        speed_bound_mps, report.speed_mps + settings.motion.vehicle_acceleration_mps2 * interval_s);
+double bound_later_speed_mps(const GpsdConversionSettings& settings, double speed_mps,
+                             std::int64_t interval_us) {
+  // Only a vehicle's radius grows from its stated speed.
+  if (settings.is_on_foot) {
+    return speed_mps;
   }
+  const double gain_mps =
+      settings.motion.vehicle_acceleration_mps2 * static_cast<double>(interval_us) / 1e6;
+  return std::fmin(std::fmax(settings.motion.vehicle_speed_mps, speed_mps), speed_mps + gain_mps);
+}
+
+GpsdReport extend_report(const GpsdConversionSettings& settings, GpsdReport report,
+                         std::int64_t interval_us) {
+  report.unix_time_us += interval_us;
+  report.position_spread_m += std::fmax(get_speed_limit_mps(settings), report.speed_mps) *
+                              static_cast<double>(interval_us) / 1e6;
+  report.speed_mps = bound_later_speed_mps(settings, report.speed_mps, interval_us);
   return report;
 }
 

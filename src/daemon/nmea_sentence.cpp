@@ -63,9 +63,9 @@ std::optional<double> parse_time_of_day_s(std::string_view field) {
          std::fmod(*value, 100);
 }
 
-double get_time_of_day_distance_s(double first_s, double second_s) {
+double subtract_times_of_day_s(double first_s, double second_s) {
   constexpr double seconds_per_day = 86'400;
-  return std::abs(std::remainder(first_s - second_s, seconds_per_day));
+  return std::remainder(first_s - second_s, seconds_per_day);
 }
 
 bool is_same_position(GeodeticPosition first, GeodeticPosition second) {

@@ -18,8 +18,8 @@ std::string_view get_sentence_type(const NmeaFields& fields);
 std::optional<GeodeticPosition> find_sentence_position(const NmeaFields& fields);
 /// Parses hhmmss with an optional fraction.
 std::optional<double> parse_time_of_day_s(std::string_view field);
-/// Returns the shorter interval between two times of day, also across midnight.
-double get_time_of_day_distance_s(double first_s, double second_s);
+/// Returns `first_s - second_s`, within 12 hours of 0.
+double subtract_times_of_day_s(double first_s, double second_s);
 /// Allows for gpsd's rounding.
 bool is_same_position(GeodeticPosition first, GeodeticPosition second);
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "scenario/text_file.hpp"
@@ -31,7 +32,7 @@ std::optional<int> parse_count(std::string_view field) {
 }
 
 bool is_same_time_of_day(double first_s, double second_s) {
-  return get_time_of_day_distance_s(first_s, second_s) <= max_time_rounding_s;
+  return std::abs(subtract_times_of_day_s(first_s, second_s)) <= max_time_rounding_s;
 }
 
 }  // namespace
@@ -48,6 +49,9 @@ void NmeaSolutions::add_sentence(std::string_view line) {
   if (type == "GSA" && !solutions_.empty()) {
     add_used_satellites(fields);
   }
+  if (type == "VTG" && !solutions_.empty() && parse_number(fields[5])) {
+    solutions_.front().has_speed = true;
+  }
   const std::optional<GeodeticPosition> position = find_sentence_position(fields);
   const std::optional<double> time_of_day_s = parse_time_of_day_s(fields.at(type == "GLL" ? 5 : 1));
   if (!position || !time_of_day_s) {
@@ -56,6 +60,7 @@ void NmeaSolutions::add_sentence(std::string_view line) {
   select_solution(*time_of_day_s, *position);
   Solution& solution = solutions_.front();
   solution.precedes_packet = false;
+  solution.has_speed = solution.has_speed || (type == "RMC" && parse_number(fields[7]));
   // A frozen receiver repeats its sentences without end.
   std::erase_if(solution.positions,
                 [&](GeodeticPosition other) { return is_same_position(other, *position); });
@@ -145,6 +150,10 @@ NmeaSolutions::Status NmeaSolutions::find_status(GeodeticPosition position,
   status.is_current =
       is_same_time_of_day(solution->time_of_day_s, static_cast<double>(unix_time_us) / 1e6);
   status.is_outdated = solution->precedes_packet && !status.is_current;
+  const double age_s =
+      subtract_times_of_day_s(static_cast<double>(unix_time_us) / 1e6, solution->time_of_day_s);
+  status.age_us = status.is_current ? 0 : std::llround(std::max(age_s, 0.0) * 1e6);
+  status.lacks_speed = !solution->has_speed;
   const auto own_gsa = solution->qualities.find("GSA");
   status.is_gsa_pending = solution->gsa_count < solution->expected_gsa_count &&
                           (own_gsa == solution->qualities.end() || own_gsa->second.mode != 3);

@@ -23,6 +23,11 @@ class NmeaSolutions {
     bool is_current = false;
     /// True if it has another, and the report's time may be that of a later packet.
     bool is_outdated = false;
+    /// The time by which the sentence precedes the report's time, or 0.
+    std::int64_t age_us = 0;
+    /// True if no sentence of the epoch has stated a speed so far. gpsd then reports an earlier
+    /// speed, or the mean since its last fix.
+    bool lacks_speed = false;
     bool is_two_dimensional = false;
     /// True if GSA sentences that the previous epoch had may still change `is_two_dimensional`.
     bool is_gsa_pending = false;
@@ -58,6 +63,7 @@ class NmeaSolutions {
     Qualities previous_qualities;
     /// The satellites in GSA, by constellation and number.
     std::set<std::string> satellite_ids;
+    bool has_speed = false;
     std::size_t gsa_count = 0;
     /// The `gsa_count` of the previous epoch.
     std::size_t expected_gsa_count = 0;

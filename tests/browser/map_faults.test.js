@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
 import { formatCoordinates } from "../../web/common/format.js";
 import { PHONE, createPage, launchBrowser, waitForText } from "./support/browser.js";
-import { DELIVERY_TIMEOUT_MS, Mesh } from "./support/mesh.js";
+import { DELIVERY_TIMEOUT_MS, Mesh, waitUntil } from "./support/mesh.js";
 
 const SMALL_PHONE = { ...PHONE, viewport: { width: 375, height: 553 } };
 const NO_GNSS_ON_RADIO_1 = '[[fault]]\nkind = "gnss_outage"\nat_s = 0\nradios = [1]\n';
@@ -184,6 +184,31 @@ describe("the page of a radio process in a mesh", { concurrency: 6 }, () => {
     assert.match(await page.innerText("#delivery-notice"), /lost your emergency/);
     await confirmRequest(page, "#withdraw-button");
     await waitForText(page, "#notices .confirmed", "received your clear", DELIVERY_TIMEOUT_MS);
+  });
+
+  test("a restored earlier raise does not hide the loss of the last one", async (context) => {
+    const { mesh, page } = await openMesh(context, { radioCount: 2 });
+    const waitForStorage = () =>
+      waitUntil(async () => (await mesh.getView(0)).own_status.is_emergency_acknowledged);
+    await mesh.waitForEntry(0, 1, isLive);
+    await mesh.setEmergency(0, true);
+    await waitForStorage();
+    const oldState = mesh.readState(0);
+    await mesh.setEmergency(0, false);
+    await mesh.waitForEntry(1, 0, (entry) => !entry.emergency);
+    await waitForRefresh(page);
+    await mesh.killRadio(1);
+    await confirmRequest(page, "text=Raise emergency");
+    await waitForText(page, "#delivery-notice", "reached nobody");
+    await waitForStorage();
+    await waitForRefresh(page);
+    await mesh.killRadio(0);
+    await mesh.startRadio(0, oldState);
+    await waitForRefresh(page);
+    await mesh.startRadio(1);
+    await waitUntil(async () => !(await mesh.getView(0)).own_status.is_emergency_requested);
+    await waitForRefresh(page);
+    assert.match(await page.innerText("#delivery-notice"), /lost your emergency/);
   });
 
   test("a failed raise leaves a warning, and an old clear no notice", async (context) => {

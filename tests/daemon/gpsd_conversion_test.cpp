@@ -40,12 +40,12 @@ class GpsdConversionTest : public testing::Test {
 };
 
 TEST_F(GpsdConversionTest, AnExtendedReportCoversTheMovementAndTheAcceleration) {
-  const GpsdReport vehicle_report = extend_report(settings, report, test_start_unix_s + 2);
+  const GpsdReport vehicle_report = extend_report(settings, report, 2'000'000);
   EXPECT_EQ(vehicle_report.unix_time_us, sample_unix_us + 2'000'000);
   EXPECT_EQ(vehicle_report.position_spread_m, 2 * 35);
   EXPECT_EQ(vehicle_report.speed_mps, 2 + 2 * 3);
   settings.is_on_foot = true;
-  const GpsdReport foot_report = extend_report(settings, report, test_start_unix_s + 2);
+  const GpsdReport foot_report = extend_report(settings, report, 2'000'000);
   EXPECT_EQ(foot_report.position_spread_m, 2 * 5);
   EXPECT_EQ(foot_report.speed_mps, 2);
 }

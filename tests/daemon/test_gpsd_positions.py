@@ -252,6 +252,47 @@ def test_receiver_that_skips_the_first_second_of_each_cycle_is_shown(
     assert wait_for_own_entry(radio, send_epoch)["radius_m"] > 47 + 35
 
 
+@pytest.mark.parametrize("has_second_report", [True, False])
+def test_report_that_precedes_the_position_sentence_is_not_taken_as_current(
+    incident: Incident, gpsd: MockGpsd, has_second_report: bool
+) -> None:
+    def get_latitude_deg(unix_s: int) -> float:
+        step_deg = 0.0002 if has_second_report else 0.000002
+        return OLD_LATITUDE_DEG + (unix_s - incident.start_unix_s) * step_deg
+
+    def send_epoch(unix_s: int) -> None:
+        send_gga(gpsd, unix_s - 1, get_latitude_deg(unix_s - 1))
+        if has_second_report:
+            gpsd.send_fix(unix_s - 1, lat=get_latitude_deg(unix_s - 1))
+        gpsd.send_fix(unix_s, lat=get_latitude_deg(unix_s - 1))
+        if has_second_report:
+            send_gga(gpsd, unix_s, get_latitude_deg(unix_s))
+            gpsd.send_fix(unix_s, lat=get_latitude_deg(unix_s))
+
+    entry = wait_for_own_entry(start_radio(incident, gpsd), send_epoch)
+    if has_second_report:
+        expected_deg = get_latitude_deg(incident.start_unix_s + entry["fix"]["time_s"])
+        expected_m = (expected_deg - OLD_LATITUDE_DEG) * 111_025
+        assert entry["fix"]["north_m"] == pytest.approx(expected_m, abs=10)
+    else:
+        # The accuracy of 47 m, and one second at a vehicle's speed limit.
+        assert entry["radius_m"] > 47 + 35
+
+
+def test_speed_that_no_sentence_states_covers_the_acceleration_since_the_last_fix(
+    incident: Incident, gpsd: MockGpsd
+) -> None:
+    def send_epoch(unix_s: int) -> None:
+        if (unix_s - incident.start_unix_s) % 10 == 0:
+            send_gga(gpsd, unix_s, OLD_LATITUDE_DEG)
+            gpsd.send_fix(unix_s, speed=0.0)
+
+    with (incident.directory / "incident.toml").open("a") as scenario:
+        scenario.write("[protocol]\ncycle_s = 5\nshard_count = 2\n")
+    entry = wait_for_own_entry(start_radio(incident, gpsd), send_epoch)
+    assert entry["motion"]["speed_ceiling_mps"] >= 30
+
+
 def test_radius_covers_the_offset_of_a_datum(incident, gpsd):
     def send_epoch(unix_s):
         send_sentence(gpsd, "GPDTM,999,,0.3,N,0.0,E,0,W84")

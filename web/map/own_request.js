@@ -30,7 +30,10 @@ export class OwnRequest {
   raiseCounter;
   /** @type {import("./api.js").OwnStatus | undefined} */
   #status;
-  /** @type {{bootId: string, version: number, hasTime: boolean} | undefined} Not yet cleared. */
+  /**
+   * Not yet cleared. `bootId` is the last boot that held this raise, and not an earlier one.
+   * @type {{bootId?: string, version: number, hasTime: boolean, isStored: boolean} | undefined}
+   */
   #raise;
   /**
    * A raise that no view shows. Any raise beyond `counter` is this one or a later one.
@@ -97,6 +100,9 @@ export class OwnRequest {
       counter && status.raise_count > (counter.bootId === bootId ? counter.raiseCount : 0);
     this.#status = status;
     this.raiseCounter = { bootId, raiseCount: status.raise_count };
+    // Without a raise in this boot, the radio holds the one from its storage.
+    const isRaiseRestored = this.isRaised && status.raise_count === 0;
+    if (isRaiseRestored && this.#attempt) this.#raise = { version, hasTime: false, isStored: false };
     if (this.isRaised || hasNewRaise) this.#attempt = undefined;
     if (this.#attempt && timeMs >= this.#attempt.timeMs)
       this.#attempt.counter ??= this.raiseCounter;
@@ -112,7 +118,14 @@ export class OwnRequest {
       const hasTime =
         status.emergency_delivery === "echoed" &&
         ["none", "no_report"].includes(status.visibility_fault);
-      this.#raise = { bootId, version: Math.max(this.#raise?.version ?? 0, version), hasTime };
+      const raise = this.#raise;
+      // The clear of an earlier raise, which a neighbor may hold, is not the user's last request.
+      const mayBeEarlier =
+        isRaiseRestored && raise && raise.bootId !== bootId && (!raise.isStored || version < raise.version);
+      if (!mayBeEarlier) {
+        const isStored = status.is_emergency_acknowledged;
+        this.#raise = { bootId, version: Math.max(raise?.version ?? 0, version), hasTime, isStored };
+      }
       this.#isEchoExpected = true;
       return;
     }
