@@ -155,7 +155,7 @@ void GpsdClient::select_receiver_connection(std::optional<GpsdConnection>& conne
   if (connection && connection->get_device_path() != path) {
     connection.reset();
   }
-  if (!connection && path && has_read_sentence_) {
+  if (!connection && path && has_read_raw_line_) {
     connection.emplace(address_, path);
   }
 }
@@ -178,6 +178,7 @@ void GpsdClient::reset_sentences() {
 
 bool GpsdClient::handle_device_message(const gps_data_t& session, std::string_view line) {
   if (!line.starts_with('{')) {
+    has_read_raw_line_ = true;
     has_read_sentence_ = has_read_sentence_ || line.starts_with('$');
     return true;
   }
@@ -245,15 +246,7 @@ void GpsdClient::report_two_dimensional_fix(const NmeaSolutions::Status& status)
 
 void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_arrival_us) {
   gps_fix_t fix = session.fix;
-  // Without a sentence that has a date, the time and the position of an epoch are in two reports.
-  if (fix.time.tv_sec > 0 && fix.time.tv_sec <= std::numeric_limits<std::uint32_t>::max()) {
-    last_report_time_ = fix.time;
-  } else if (nmea_solutions_
-                 .find_status({fix.latitude, fix.longitude},
-                              convert_to_microseconds(last_report_time_))
-                 .is_current) {
-    fix.time = last_report_time_;
-  }
+  correct_time_and_status(fix);
   if (!has_gnss_fix(fix)) {
     cold_start_.record_missing_fix();
     report_error("the receiver has no GNSS fix in three dimensions" + devices_.format_remedy(),
@@ -317,7 +310,34 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
     return;
   }
   report.position_spread_m += *datum_offset_m;
-  if (nmea_status.lacks_speed) {
+  cover_earlier_epoch(report, status == UbxSolutions::Status::current, nmea_status);
+  report.min_accuracy_m = cold_start_.get_accuracy_m(report.latest_arrival_us);
+  queue_sample(report, nmea_status.is_gsa_pending);
+}
+
+void GpsdClient::correct_time_and_status(gps_fix_t& fix) {
+  // Without a sentence that has a date, the time and the position of an epoch are in two reports.
+  if (fix.time.tv_sec > 0 && fix.time.tv_sec <= std::numeric_limits<std::uint32_t>::max()) {
+    last_report_time_ = fix.time;
+  } else if (nmea_solutions_
+                 .find_status({fix.latitude, fix.longitude},
+                              convert_to_microseconds(last_report_time_))
+                 .is_current) {
+    fix.time = last_report_time_;
+  }
+  // gpsd can keep the status of one dead-reckoned epoch for good.
+  if (fix.status == STATUS_DR && ubx_solutions_.has_3d_fix()) {
+    fix.status = STATUS_GNSSDR;
+  }
+}
+
+void GpsdClient::cover_earlier_epoch(GpsdReport& report, bool is_from_packet,
+                                     const NmeaSolutions::Status& nmea_status) const {
+  if (const auto speed = ubx_solutions_.find_speed(); speed && is_from_packet) {
+    // gpsd can keep the speed of any earlier epoch.
+    report.speed_mps = std::fmax(report.speed_mps,
+                                 bound_later_speed_mps(settings_, speed->speed_mps, speed->age_us));
+  } else if (is_from_packet || nmea_status.lacks_speed) {
     const std::int64_t interval_us =
         report.unix_time_us - (last_sample_ ? last_sample_->report.unix_time_us : 0);
     report.speed_mps = bound_later_speed_mps(settings_, report.speed_mps, std::abs(interval_us));
@@ -327,14 +347,16 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
     report.unix_time_us -= nmea_status.age_us;
     report = extend_report(settings_, report, nmea_status.age_us);
   }
-  report.min_accuracy_m = cold_start_.get_accuracy_m(report.latest_arrival_us);
+}
+
+void GpsdClient::queue_sample(const GpsdReport& report, bool is_gsa_pending) {
   const auto result = convert_gpsd_report(settings_, report, last_pulse_);
   if (const auto* sample = std::get_if<GnssDelivery>(&result)) {
-    last_report_unix_s_ = report_unix_s;
+    last_report_unix_s_ = get_report_second(report.unix_time_us);
     gsa_deadline_us_.reset();
     deliver_due_sample();
     pending_sample_ = {report, *sample};
-    if (nmea_status.is_gsa_pending) {
+    if (is_gsa_pending) {
       gsa_deadline_us_ = std::min(report.latest_arrival_us + max_gsa_delay_us,
                                   sample->sample_time_us + get_max_delivery_delay_us());
     }

@@ -19,6 +19,8 @@
 #include "daemon/skipped_seconds.hpp"
 #include "daemon/ubx_solutions.hpp"
 
+struct gps_fix_t;
+
 namespace ridgeline {
 
 /// Reads GNSS samples from gpsd on its own thread, and reopens a failed or silent connection.
@@ -54,6 +56,12 @@ class GpsdClient {
   void check_pending_sample();
   void report_two_dimensional_fix(const NmeaSolutions::Status& status);
   void handle_report(const gps_data_t& session, HostTimeUs earliest_arrival_us);
+  void correct_time_and_status(gps_fix_t& fix);
+  /// Widens the bounds of a `report` whose speed or position may be from an earlier epoch.
+  void cover_earlier_epoch(GpsdReport& report, bool is_from_packet,
+                           const NmeaSolutions::Status& nmea_status) const;
+  /// Converts `report` to `pending_sample_`, or reports why it is unusable.
+  void queue_sample(const GpsdReport& report, bool is_gsa_pending);
   /// Delivers `pending_sample_` if its time has come. Returns how long the caller may block.
   int deliver_due_sample();
   /// Extends `last_sample_` to a second that the receiver regularly skips, if its time has come.
@@ -84,6 +92,8 @@ class GpsdClient {
   /// The last time at which no report was pending. It bounds a report's arrival across a pause.
   HostTimeUs idle_time_us_ = 0;
   HostTimeUs report_time_us_ = 0;
+  /// True once any device has sent a sentence or a packet.
+  bool has_read_raw_line_ = false;
   /// True once any device has sent an NMEA sentence.
   bool has_read_sentence_ = false;
   /// The second of the first fix since the start or `reset_sentences`.

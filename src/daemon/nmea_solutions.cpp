@@ -38,6 +38,7 @@ bool is_same_time_of_day(double first_s, double second_s) {
 }  // namespace
 
 void NmeaSolutions::add_sentence(std::string_view line) {
+  is_last_line_sentence_ = line.starts_with('$');
   if (line.starts_with(packet_prefix)) {
     for (Solution& solution : solutions_) {
       solution.precedes_packet = true;
@@ -152,7 +153,8 @@ NmeaSolutions::Status NmeaSolutions::find_status(GeodeticPosition position,
   status.is_outdated = solution->precedes_packet && !status.is_current;
   const double age_s =
       subtract_times_of_day_s(static_cast<double>(unix_time_us) / 1e6, solution->time_of_day_s);
-  status.age_us = status.is_current ? 0 : std::llround(std::max(age_s, 0.0) * 1e6);
+  status.age_us =
+      status.is_current || !is_last_line_sentence_ ? 0 : std::llround(std::max(age_s, 0.0) * 1e6);
   status.lacks_speed = !solution->has_speed;
   const auto own_gsa = solution->qualities.find("GSA");
   status.is_gsa_pending = solution->gsa_count < solution->expected_gsa_count &&

@@ -80,6 +80,8 @@ class NmeaSolutions {
   std::deque<Solution> solutions_;
   /// True if the receiver is none of those that state mode 2 for every fix.
   bool has_stated_3d_mode_ = false;
+  /// After a binary packet, a position that equals an old sentence's may be that packet's.
+  bool is_last_line_sentence_ = false;
 };
 
 }  // namespace ridgeline

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <cmath>
 #include <span>
 
 #include "protocol/platform/byte_order.hpp"
@@ -18,6 +19,8 @@ constexpr std::size_t max_solution_count = 64;
 /// Covers the rounding to 1 cm or 1e-7 degrees, in the packets and in gpsd's reports.
 constexpr double max_rounding_m = 0.03;
 
+constexpr std::uint8_t fix_type_3d = 3;
+
 enum class Coordinates : std::uint8_t { none, geodetic, geocentric };
 
 /// The offsets in the payload of one message.
@@ -26,7 +29,7 @@ struct Layout {
   std::size_t time_offset = 0;
   Coordinates coordinates = Coordinates::none;
   std::size_t position_offset = 0;
-  /// The byte whose bit 0 is `gnssFixOK`, or 0.
+  /// The byte whose bit 0 is `gnssFixOK`, or 0. The fix type precedes it.
   std::size_t flags_offset = 0;
 };
 
@@ -43,8 +46,8 @@ constexpr std::array layouts = {Layout{0x01, 0, Coordinates::geocentric, 4},    
                                 Layout{0x3c, 4}};                                  // NAV-RELPOSNED
 
 /// Returns the header and the start of the payload, padded with zeros.
-std::array<std::uint8_t, 48> decode_hexadecimal(std::string_view text) {
-  std::array<std::uint8_t, 48> bytes{};
+std::array<std::uint8_t, 72> decode_hexadecimal(std::string_view text) {
+  std::array<std::uint8_t, 72> bytes{};
   for (std::size_t index = 0; index < std::min(bytes.size(), text.size() / 2); ++index) {
     const std::string_view digits = text.substr(2 * index, 2);
     std::from_chars(digits.begin(), digits.end(), bytes.at(index), 16);
@@ -65,6 +68,24 @@ GeodeticPosition load_position(std::span<const std::uint8_t> payload, const Layo
              : convert_geocentric_position(first / 100, second / 100, third / 100);
 }
 
+/// Returns the speed over ground, or the greater one in three dimensions.
+std::optional<double> load_speed_mps(std::span<const std::uint8_t> payload,
+                                     std::uint8_t message_id) {
+  const auto load_mps = [&](std::size_t offset) { return load_integer(payload, offset) / 100.0; };
+  switch (message_id) {
+    case 0x06:  // NAV-SOL
+      return std::hypot(load_mps(28), load_mps(32), load_mps(36));
+    case 0x07:  // NAV-PVT, in mm/s
+      return load_mps(60) / 10;
+    case 0x11:  // NAV-VELECEF
+      return std::hypot(load_mps(4), load_mps(8), load_mps(12));
+    case 0x12:  // NAV-VELNED
+      return load_mps(20);
+    default:
+      return std::nullopt;
+  }
+}
+
 }  // namespace
 
 void UbxSolutions::add_packet(std::string_view line) {
@@ -79,11 +100,25 @@ void UbxSolutions::add_packet(std::string_view line) {
   time_of_week_ms_ = load_integer(payload, layout.time_offset);
   if (layout.flags_offset != 0) {
     is_fix_valid_ = (payload[layout.flags_offset] & 1U) != 0;
+    const bool is_3d = is_fix_valid_ && payload[layout.flags_offset - 1] == fix_type_3d;
+    fix_3d_time_of_week_ms_ = is_3d ? time_of_week_ms_ : std::nullopt;
+  }
+  if (const auto speed_mps = load_speed_mps(payload, bytes[message_id_offset])) {
+    speed_mps_ = speed_mps;
+    speed_time_of_week_ms_ = *time_of_week_ms_;
   }
   if (layout.coordinates != Coordinates::none) {
     solutions_.push_front({*time_of_week_ms_, load_position(payload, layout), is_fix_valid_});
     solutions_.resize(std::min(solutions_.size(), max_solution_count));
   }
+}
+
+std::optional<UbxSolutions::Speed> UbxSolutions::find_speed() const {
+  if (!speed_mps_ || !time_of_week_ms_) {
+    return std::nullopt;
+  }
+  return Speed{*speed_mps_,
+               std::abs(std::int64_t{*time_of_week_ms_} - speed_time_of_week_ms_) * 1000};
 }
 
 UbxSolutions::Status UbxSolutions::find_status(GeodeticPosition position) const {

@@ -83,6 +83,12 @@ TEST(NmeaSolutionsTest, APositionIsOutdatedAtThePacketOfALaterEpoch) {
       find_status({format_gga(0, 8), "b5620120", format_gga(1, 8)}, unix_time_us).is_outdated);
 }
 
+TEST(NmeaSolutionsTest, APositionHasAnAgeOnlyIfASentenceCausedTheReport) {
+  EXPECT_EQ(find_status({format_gga(0, 8), "$GPZDA,000009.00"}, 9'000'000).age_us, 9'000'000);
+  EXPECT_EQ(find_status({format_gga(0, 8), "a0a2005b29"}, 9'000'000).age_us, 0);
+  EXPECT_EQ(find_status({format_gga(9, 8)}, 9'000'000).age_us, 0);
+}
+
 TEST(NmeaSolutionsTest, GsaIsPendingUntilModeThreeOrThePreviousEpochsSentenceCount) {
   std::vector lines = {format_gga(0, 4), format_gsa("A,3", 4), format_gsa("A,3", 0, 3)};
   EXPECT_FALSE(find_status(lines).is_gsa_pending);

@@ -88,6 +88,18 @@ def test_report_with_a_new_time_waits_for_the_position_of_its_epoch(incident, gp
     assert entry["latitude_deg"] == pytest.approx(NEW_LATITUDE_DEG, abs=1e-4)
 
 
+def test_packets_outweigh_the_status_and_speed_of_an_earlier_epoch(
+    incident: Incident, gpsd: MockGpsd
+) -> None:
+    def send_epoch(unix_s: int) -> None:
+        send_packet(gpsd, 0x06, unix_s, struct.pack(
+            "<6xBB3i4x3i12x", 3, 13, *convert_to_geocentric_cm(OLD_LATITUDE_DEG), 2000, 0, 0))
+        gpsd.send_fix(unix_s, status=5, speed=0.0)
+
+    entry = wait_for_own_entry(start_radio(incident, gpsd), send_epoch)
+    assert entry["motion"]["speed_ceiling_mps"] >= 20
+
+
 def test_packet_without_its_validity_flag_is_no_sample(incident, gpsd):
     radio = start_radio(incident, gpsd)
     unix_s = wait_for_next_second()
@@ -141,7 +153,7 @@ def test_cold_start_after_a_restart_without_silence_is_covered(incident, gpsd):
     radio = start_radio(incident, gpsd)
     # This fix ends the first start. Its date is refused, so it is in no report of the radio.
     gpsd.send_fix(1000)
-    send_sentence(gpsd, "GPRMC,001640.00,A,3930.0,N,12100.0,W,0,0,010170,,,A")
+    send_sentence(gpsd, "GPRMC,001640.00,A,3930.1,N,12100.0,W,0,0,010170,,,A")
     for _ in range(5):
         send_sentence(gpsd, "GPRMC,,V,,,,,,,,,,N")
         gpsd.send_fix(0, mode=1)

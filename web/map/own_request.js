@@ -102,7 +102,8 @@ export class OwnRequest {
     this.raiseCounter = { bootId, raiseCount: status.raise_count };
     // Without a raise in this boot, the radio holds the one from its storage.
     const isRaiseRestored = this.isRaised && status.raise_count === 0;
-    if (isRaiseRestored && this.#attempt) this.#raise = { version, hasTime: false, isStored: false };
+    if (isRaiseRestored && this.#attempt)
+      this.#raise = { version, hasTime: false, isStored: false };
     if (this.isRaised || hasNewRaise) this.#attempt = undefined;
     if (this.#attempt && timeMs >= this.#attempt.timeMs)
       this.#attempt.counter ??= this.raiseCounter;
@@ -121,10 +122,18 @@ export class OwnRequest {
       const raise = this.#raise;
       // The clear of an earlier raise, which a neighbor may hold, is not the user's last request.
       const mayBeEarlier =
-        isRaiseRestored && raise && raise.bootId !== bootId && (!raise.isStored || version < raise.version);
+        isRaiseRestored &&
+        raise &&
+        raise.bootId !== bootId &&
+        (!raise.isStored || version < raise.version);
       if (!mayBeEarlier) {
         const isStored = status.is_emergency_acknowledged;
-        this.#raise = { bootId, version: Math.max(raise?.version ?? 0, version), hasTime, isStored };
+        this.#raise = {
+          bootId,
+          version: Math.max(raise?.version ?? 0, version),
+          hasTime,
+          isStored,
+        };
       }
       this.#isEchoExpected = true;
       return;
