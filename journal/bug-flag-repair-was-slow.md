@@ -35,4 +35,6 @@ A third of the spacing at full power, twice that at low power, and a lower prior
 `OnlyAnOutageThatOutlastsABootAsksForShortGaps`.
 
 **Fault search.** Seed 30009912 now passes. In seed 30007048, 333 radios raise, clear and raise again within a minute. 344 entries lose the flag after the second
-raise, against 20 with bitmaps. The probable cause is a clear that arrives between the two raises' notices, after the second request; it was not traced.
+raise, against 20 with bitmaps. In the traced entry, the clear arrives after 41 s, which is 7 s after the second raise, and that raise 12 s later. The observer shows the requests
+in their order, and cannot know of one that has not arrived (`LateClearHidesNoLaterRaise`). `ClearsOf400ProvisionalRaisesReachAllMapsWithin120Seconds` is the expected failure for the
+late clears: 8,637 to 18,569 entries on three seeds.

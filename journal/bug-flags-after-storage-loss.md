@@ -42,9 +42,29 @@ the second has no bound, while a flag frame has 32 bytes and no spare field. Nei
 
 In the first two rows, a stricter acknowledgement would remove the word but not the loss, and the contract lets either a sync or an echo acknowledge.
 
+## Failed attempts for the lost raises
+
+Each attempt made its expected failure pass, and broke the other history. The counts are undone clears in 4,000 random histories, 184 without the attempt.
+
+| lost raise | attempt | result |
+|---|---|---|
+| After a restore, or with a lineage from a stale radio | Draw a new root unless the lineage is from the original storage | 206, and `ClearOnAFullDiskEndsTheFirstProvisionalRaiseOfAnEarlierBoot` fails. A restored disk image cannot be detected at all |
+| Absorbed by an older merged raise | The merge takes the lineage of the unmarked raise | 200, and the raise is lost if the merge is the later one: `MergeOfTheLatestRaiseSurvivesAStaleRaiseAndTheClearOfThatOnesMerge`. An observer cannot tell which is later, and a notice holds one lineage |
+| A clear under a time that was ahead | A radio with a verified clock keeps a raise against a clear from its future | A clear with all storage intact is ignored for as long as the error is large: `ClearWhoseTimeWasAheadEndsAnEarlierRaise` |
+
+A radio that knows a raise only from a track holds no version or lineage. A clear without a verified time can precede that track in
+clock value and still be the later request, so its state is the same in both orders. [Removing the track's bit](bug-bitmap-raise-lost-to-older-clear.md) failed.
+
 ## Seeds of the fault search
+
+These are the 14 `emergency` failures among seeds 30000001 to 30010000 at commit 6805f4c. The first seven were traced notice by notice, after `--minimize`.
 
 | seed | trace |
 |---|---|
+| 30007789 | [Fixed](bug-reissued-clear-waited-for-sync.md) |
 | 30006131, 30000128 | K1: every copy of the last raise is destroyed. An earlier raise of that subject reappears for a moment, so the scorer expects the flag again |
 | 30005125 | Row 5: a radio that crashed before its first fix returns with the raise. The subject supersedes it within seconds |
+| 30004997, 30007102 | Row 4: the subject clears with empty storage and no time, and supersedes an early version of its raise. An observer gets that clear, then the raise's final version, and seconds later the next clear (`OlderRaiseNeverFollowsAClearWithoutStorageAndTime`) |
+| 30007649 | Row 5: all radios lose a provisional raise, the subject clears, and its restored storage has the raise without a bound (`RestoredProvisionalRaiseYieldsToAClearAfterAllCopiesWereLost`) |
+| 30007048 | [A late clear among 333 requests](bug-flag-repair-was-slow.md) |
+| 30000426, 30001259, 30003828, 30005437, 30006324, 30006987 | All of 197 to 327 radios make a request at once, and 3 to 273 entries are late. Only their faults and first violations were read |

@@ -11,22 +11,35 @@
 namespace ridgeline {
 namespace {
 
-TEST(ExpectedFailureMassFlagTest, SlottedFloodBuildsAllMapsAfter400FlagsBeforeTheFirstFix) {
-  const std::vector<std::string> overrides = {"duration_s=125"};
+/// All 400 radios raise their flags at 5 s, before the first fix, and clear them after
+/// `flag_duration_s`.
+Report simulate_early_flags(const std::string& protocol_name, int duration_s,
+                            double flag_duration_s) {
+  const std::vector<std::string> overrides = {"duration_s=" + std::to_string(duration_s)};
   Scenario scenario = load_scenario(
       std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY).parent_path() / "lumen-ridge.toml",
       overrides);
   Fault flags;
   flags.kind = FaultKind::emergency;
   flags.at_s = 5;
-  flags.duration_s = 200;
+  flags.duration_s = flag_duration_s;
   flags.selection = RadioSelection::all;
   scenario.faults = {flags};
   SimulationOptions options;
   options.thread_count = 1;
-  const Report report = run_simulation(scenario, Protocol("slotted"), options);
-  const std::uint64_t rebuild_count = report.violations.get_count(Check::rebuild);
+  return run_simulation(scenario, Protocol(protocol_name), options);
+}
+
+TEST(ExpectedFailureMassFlagTest, SlottedFloodBuildsAllMapsAfter400FlagsBeforeTheFirstFix) {
+  const std::uint64_t rebuild_count =
+      simulate_early_flags("slotted", 125, 200).violations.get_count(Check::rebuild);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
+}
+
+TEST(ExpectedFailureMassFlagTest, ClearsOf400ProvisionalRaisesReachAllMapsWithin120Seconds) {
+  const std::uint64_t late_count =
+      simulate_early_flags("ridgeline", 275, 145).violations.get_count(Check::emergency);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
 }
 
 /// In both scenarios, over 350 radios raise their flags and then clear them together.

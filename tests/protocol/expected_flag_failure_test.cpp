@@ -89,6 +89,37 @@ TEST_F(ExpectedFailureFlagTest, ClearEchoedWithoutNoticesAndTimeSurvivesARestart
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
 }
 
+TEST_F(ExpectedFailureFlagTest, OlderRaiseNeverFollowsAClearWithoutStorageAndTime) {
+  raise_flag_after_warm_up();
+  start_partition();
+  restart_empty_without_gnss(subject);
+  restart_empty_without_gnss(neighbor);
+  request_flags_until_echoed({false});
+  mesh.filter_frame = {};
+  subject_radio.is_isolated = true;
+  run_for(60);
+  const bool has_emergency = mesh.get_entry(neighbor, subject).has_emergency;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_emergency), "has_emergency");
+  subject_radio.is_isolated = false;
+  run_for(120);
+  EXPECT_EQ(count_maps_with_flag(), 0);
+}
+
+TEST_F(ExpectedFailureFlagTest, RestoredProvisionalRaiseYieldsToAClearAfterAllCopiesWereLost) {
+  start_mesh_without_gnss();
+  request_flags_until_echoed({true});
+  const Bytes old_storage = subject_radio.platform.get_durable_storage();
+  for (RadioId radio = 0; radio <= subject; ++radio) {
+    enable_gnss(radio);
+    restart_radio(radio, 0, Bytes{});
+  }
+  run_for(60);
+  request_flags_until_echoed({false});
+  restart_radio(subject, 1, old_storage);
+  run_for(120);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
+}
+
 TEST_F(ExpectedFailureFlagTest, RaiseKnownOnlyFromATrackReplacesAnOlderClear) {
   core::FlagFrameCodec codec(subject_radio.provisioning);
   mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
@@ -129,6 +160,45 @@ TEST_F(ExpectedFailureFlagTest, ClearOnAFullDiskEndsALaterProvisionalRaiseOfAnEa
   request_flags_until_echoed({true, false});
   clear_flag_in_the_boot_after_a_holder_left();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
+}
+
+/// The observer holds an earlier raise, and the clear passes it before the last raise does.
+TEST_F(ExpectedFailureFlagTest, LateClearHidesNoLaterRaise) {
+  raise_flag_after_warm_up();
+  mesh.get_radio(observer).is_isolated = true;
+  request_flags_until_echoed({false});
+  mesh.get_radio(observer + 1).is_isolated = true;
+  request_flags_until_echoed({true});
+  ASSERT_TRUE(get_subject_entry().has_emergency);
+  mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
+    return (frame.sender <= observer + 1) == (receiver <= observer + 1);
+  };
+  mesh.get_radio(observer).is_isolated = mesh.get_radio(observer + 1).is_isolated = false;
+  run_for(60);
+  const bool has_emergency = get_subject_entry().has_emergency;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_emergency), "has_emergency");
+}
+
+/// The observer's summaries of the first 9 s are lost, as are those of its neighbors.
+TEST_F(ExpectedFailureFlagTest, RestartedObserverGetsAMissedClearSoonAfterLostSummaries) {
+  raise_flag_after_warm_up();
+  mesh.crash_radio(observer);
+  request_flags_until_echoed({false});
+  core::FlagFrameCodec codec(subject_radio.provisioning);
+  const double boot_time_s = mesh.get_time_s();
+  mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
+    return frame.sender == observer
+               ? mesh.get_time_s() > boot_time_s + 9
+               : receiver != observer || !codec.open_table_message(frame.payload) ||
+                     codec.open_table_message(frame.payload)->notices.size() > 0;
+  };
+  disable_gnss(observer);
+  mesh.boot_radio(observer);
+  run_for(19);
+  const bool has_emergency = get_subject_entry().has_emergency;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_emergency), "has_emergency");
+  run_for(60);
+  EXPECT_FALSE(get_subject_entry().has_emergency);
 }
 
 /// The subject has lost its storage twice, and a radio still holds the first merge.

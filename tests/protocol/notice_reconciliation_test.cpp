@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/emergency_fixture.hpp"
+#include "protocol/harness/time_error.hpp"
 #include "protocol/state/notice.hpp"
 #include "protocol/wire/flag_frame.hpp"
 
@@ -453,6 +454,37 @@ TEST(LineageTest, RaiseSurvivesItsOwnAncestorAndThenThatOnesClear) {
   const core::Notice joined =
       core::join_notices({900, true, 0, 0x5'0101, 5, true}, {1, true, 2, 0x6'0202, 5, true});
   EXPECT_TRUE(core::join_notices(joined, {900, false, 1, 0x5'0101, 5}).is_raised);
+}
+
+TEST(LineageTest, MergeOfTheLatestRaiseSurvivesAStaleRaiseAndTheClearOfThatOnesMerge) {
+  const core::Notice stale{1, true, 0, 0x5'0101, 5, true};
+  const core::Notice clear{1, false, 9, stale.lineage, 5 | core::merged_root_bit};
+  const core::Notice merged =
+      core::join_notices({1, true, 0, 0x6'0101, 6, true}, {1, true, 2, 0x7'0101, 7, true});
+  EXPECT_TRUE(core::join_notices(core::join_notices(merged, stale), clear).is_raised);
+}
+
+TEST(FlagTimeTest, ClearWhoseTimeWasAheadEndsAnEarlierRaise) {
+  TestMesh mesh(make_provisioning(4));
+  mesh.run_until(60);
+  mesh.set_emergency(0, true);
+  mesh.run_until(75);
+  mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
+    return frame.sender / 2 == receiver / 2;
+  };
+  for (const RadioId radio : {0, 1}) {
+    mesh.crash_radio(radio);
+    add_time_error(mesh, radio, 3600, 1000);
+    mesh.boot_radio(radio);
+  }
+  mesh.run_until(200);
+  mesh.set_emergency(0, false);
+  mesh.run_until(215);
+  ASSERT_GT(mesh.get_entry(1, 0).flag_version, core::Notice{3600}.get_version());
+  mesh.crash_radio(0);
+  mesh.filter_frame = {};
+  mesh.run_until(335);
+  EXPECT_FALSE(mesh.get_entry(2, 0).has_emergency);
 }
 
 TEST(LongShiftTest, EachRequestCrossesThreeHopsWithoutGnssWithin30Seconds) {
