@@ -1,6 +1,6 @@
-# After a boot with a read error, the next boot shows an older position
+# After a boot with a read error, the next boot showed an older position
 
-Open. Found by a model, as tester of storage.
+Found by a model, as tester of storage.
 
 **Symptom.** The read of `state.bin` fails with EIO at one boot. The radio runs without storage, and shows a neighbor live with a fix of 230 s.
 After a restart with a working disk and no neighbor, it shows that person's stored fix of 110 s. Both protocols are affected.
@@ -8,9 +8,15 @@ After a restart with a working disk and no neighbor, it shows that person's stor
 **Cause.** `StateStore` keeps the unread file, and reads as empty. `MapView::release_superseded_records` then finds no superseded record,
 and so stores no outdated marker. The next boot treats the file like a restored backup, whose tracks it shows if no neighbor has newer ones.
 
-**Fix.** None was attempted. Left to try: tell the core that its storage was unreadable, and store a marker that selects all records of the file
-before the first track is shown. The marker's commit number is unknown in that boot, so the next one has to bound it. People who were already silent
-would then be `unknown` until a neighbor supplies them.
+**Fix.** While the store has no readable file, it writes each subject's shown fix time to `shown-fixes.json` before the map shows the track. A later boot treats a stored
+track with an earlier fix as lost. A missing person, whose fix is the same, keeps the stored track. This also covers a disk that is mounted late.
 
-**Test.** `ExpectedFailureStorageTest.RestartAfterABootWithAReadErrorShowsNoOlderPosition`. It models the read error as empty storage whose syncs
-fail, so a fix that extends `Platform` must also report the error there.
+**Test.** `StorageFaultTest.RestartAfterABootWithAReadErrorShowsNoOlderPosition`, `StateStoreFaultTest.FixTimeThatIsShownAfterAReadErrorReachesTheNextProcess`.
+
+**Cost.** In such a boot, each subject's first fix is a second later. After the next restart, people who moved meanwhile are `unknown` until a neighbor supplies them.
+
+**Rejected.** An outdated marker for all records of the file would also discard the positions of missing people, after a single read error.
+
+**Still open: a disk that accepts no write either** (`ExpectedFailureStorageTest.RestartAfterAnUnreadable*`). The next boot cannot tell that boot from a radio that was off
+([the argument](bug-map-frozen-after-restart-on-failing-disk.md)). Since the radio does not know whose tracks are stored, only an empty map would be safe,
+on every radio with a dead disk. It shows the live map instead.

@@ -75,6 +75,13 @@ class NodeHost final : public RadioService, private Platform {
   OutdatedMarker get_outdated_marker() override {
     return store_.get_outdated_marker_file().get_marker();
   }
+  bool store_shown_fix_time(RadioId subject, IncidentTimeS time_s) override {
+    // A disk on which a sync hangs would not store the time either.
+    return statistics_.sync_start_us || store_.store_shown_fix_time(subject, time_s);
+  }
+  IncidentTimeS get_shown_fix_time_s(RadioId subject) override {
+    return store_.get_shown_fix_time_s(subject);
+  }
   std::optional<std::int64_t> get_wall_clock_offset_us() override;
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;

@@ -15,6 +15,7 @@
 
 #include "daemon/file_descriptor.hpp"
 #include "daemon/outdated_marker_file.hpp"
+#include "daemon/shown_fix_file.hpp"
 #include "protocol/core.hpp"
 
 namespace ridgeline {
@@ -62,6 +63,13 @@ class StateStore {
   /// Records the status of the file and the directory for that. Each sync does so; call it if the
   /// directory may have changed since the last one. Requires that no sync is in progress.
   void update_marker_time() const;
+  /// See `Platform`. The next sync writes the time. Both require that none is in progress.
+  bool store_shown_fix_time(RadioId subject, IncidentTimeS time_s) {
+    return (has_current_file_ && !read_error_) || shown_fix_file_.add_time(subject, time_s);
+  }
+  [[nodiscard]] IncidentTimeS get_shown_fix_time_s(RadioId subject) const {
+    return shown_fix_file_.get_time_s(subject);
+  }
   /// Usable during a sync.
   OutdatedMarkerFile& get_outdated_marker_file() { return outdated_marker_file_; }
 
@@ -93,6 +101,7 @@ class StateStore {
   std::filesystem::path path_;
   FileDescriptor directory_;
   OutdatedMarkerFile outdated_marker_file_;
+  ShownFixFile shown_fix_file_;
   FileDescriptor file_;
   /// The file's status after this process last read or wrote it.
   struct stat file_status_ {};

@@ -129,6 +129,12 @@ class Platform {
   virtual void store_outdated_marker(const OutdatedMarker& /*marker*/) {}
   /// Returns the marker that the next boot would read.
   virtual OutdatedMarker get_outdated_marker() { return {}; }
+  /// The node is about to show an unsynced track of `subject` whose fix is from `time_s` or later.
+  /// A host whose storage may have records that it could not read keeps that time for later boots,
+  /// and returns false until it has done so or has failed. The node then repeats the call.
+  virtual bool store_shown_fix_time(RadioId /*subject*/, IncidentTimeS /*time_s*/) { return true; }
+  /// Returns the highest such time, or 0. A boot treats a stored track with an earlier fix as lost.
+  virtual IncidentTimeS get_shown_fix_time_s(RadioId /*subject*/) { return 0; }
   /// Returns a clock that also runs while the radio is off, minus the local clock. It need not be
   /// correct. It reveals a GNSS time that was corrected between two boots.
   virtual std::optional<std::int64_t> get_wall_clock_offset_us() { return std::nullopt; }

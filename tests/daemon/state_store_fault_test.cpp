@@ -120,6 +120,33 @@ TEST_F(StateStoreFaultTest, UnreadableFileIsNeverOverwritten) {
   EXPECT_EQ(read_after_restart(0, 2), (Bytes{9, 8}));
 }
 
+TEST_F(StateStoreFaultTest, FixTimeThatIsShownAfterAReadErrorReachesTheNextProcess) {
+  store_durably(0, {9});
+  EXPECT_TRUE(open_store().store_shown_fix_time(0, 300));
+  for (const RadioId subject : {0, 1}) {
+    faults.read = EIO;
+    StateStore store = open_store();
+    faults = {};
+    EXPECT_FALSE(store.store_shown_fix_time(subject, 200 + subject));
+    EXPECT_TRUE(store.sync());
+    EXPECT_TRUE(store.store_shown_fix_time(subject, 200 + subject));
+  }
+  EXPECT_EQ(open_store().get_shown_fix_time_s(0), 200);
+  EXPECT_EQ(open_store().get_shown_fix_time_s(1), 201);
+  std::filesystem::remove(path);
+  ++provisioning.incident_start_unix_s;
+  EXPECT_EQ(open_store().get_shown_fix_time_s(0), 0);
+}
+
+TEST_F(StateStoreFaultTest, UnreadableAndUnwritableDiskDelaysAFixByOneSync) {
+  store_durably(0, {9});
+  faults = {.read = EIO, .rename = EIO};
+  StateStore store = open_store();
+  EXPECT_FALSE(store.store_shown_fix_time(1, 200));
+  EXPECT_TRUE(store.sync());
+  EXPECT_TRUE(store.store_shown_fix_time(1, 200));
+}
+
 TEST_F(StateStoreFaultTest, UpgradeNeedsNoSpaceForASecondFile) {
   store_durably(0, {9, 8});
   write_version_2_header();

@@ -246,6 +246,23 @@ TEST_P(StorageFaultTest, RepairedDiskKeepsATrackThatNothingSuperseded) {
   EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered);
 }
 
+TEST_P(StorageFaultTest, RestartAfterABootWithAReadErrorShowsNoOlderPosition) {
+  warm_up_mesh();
+  mesh.crash_radio(neighbor);
+  mesh.run_until(160);
+  // After a read error, `StateStore` reads as empty, fails each sync, and keeps the file.
+  const Bytes unread_storage = disk.get_durable_storage();
+  disk.is_sync_failing = disk.has_read_error = true;
+  restart_radio(observer, 0, Bytes{});
+  expect_no_older_position(300, EntryStatus::live);
+  ASSERT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered);
+  observer_radio.is_isolated = true;
+  disk.is_sync_failing = disk.has_read_error = false;
+  restart_radio(observer, 0, unread_storage);
+  expect_no_older_position(425, EntryStatus::unknown);
+  EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered);
+}
+
 TEST_P(StorageFaultTest, RecentBackupOnAFullDiskShowsNoOlderPosition) {
   warm_up_mesh();
   const Bytes backup = disk.get_durable_storage();
@@ -504,34 +521,27 @@ TEST(ExpectedFailureStorageTest, PositionShownOnAFullDiskSurvivesARestartWithout
   EXPECT_NONFATAL_FAILURE(EXPECT_NE(mesh.get_entry(0, 1).status, EntryStatus::unknown), "status");
 }
 
-TEST(ExpectedFailureStorageTest, RestartAfterABootWithAReadErrorShowsNoOlderPosition) {
-  for (const bool is_slotted : {false, true}) {
-    SCOPED_TRACE(testing::Message() << "is_slotted=" << is_slotted);
-    TestMesh mesh(make_provisioning(2));
-    mesh.settings = {{"slotted_flood", is_slotted ? 1.0 : 0.0}};
-    mesh.get_radio(1).track = make_patrol_track({50, 0}, 1000);
-    MemoryPlatform& disk = mesh.get_radio(0).platform;
-    mesh.run_until(warm_up_s);
-    mesh.crash_radio(0);
-    // After a read error, `StateStore` reads as empty, fails each sync, and keeps the file.
-    const Bytes unread_storage = disk.get_durable_storage();
-    disk.is_sync_failing = true;
-    mesh.boot_radio(0, Bytes{});
-    mesh.run_until(240);
-    const MapEntry shown_entry = mesh.get_entry(0, 1);
-    ASSERT_EQ(shown_entry.status, EntryStatus::live);
-    mesh.crash_radio(1);
-    mesh.crash_radio(0);
-    disk.is_sync_failing = false;
-    mesh.boot_radio(0, unread_storage);
-    IncidentTimeS min_fix_time_s = shown_entry.fix_time_s;
-    mesh.run_until(365, [&] {
-      if (const MapEntry entry = mesh.get_entry(0, 1); entry.status != EntryStatus::unknown) {
-        min_fix_time_s = std::min(min_fix_time_s, entry.fix_time_s);
-      }
-    });
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(min_fix_time_s, shown_entry.fix_time_s), "min_fix_time_s");
-  }
+TEST(ExpectedFailureStorageTest, RestartAfterAnUnreadableAndUnwritableDiskShowsNoOlderPosition) {
+  TestMesh mesh(make_provisioning(2));
+  mesh.get_radio(1).track = make_patrol_track({50, 0}, 1000);
+  MemoryPlatform& disk = mesh.get_radio(0).platform;
+  mesh.run_until(warm_up_s);
+  mesh.crash_radio(0);
+  const Bytes unread_storage = disk.get_durable_storage();
+  disk.is_read_only = true;
+  mesh.boot_radio(0, Bytes{});
+  mesh.run_until(240);
+  const MapEntry shown = mesh.get_entry(0, 1);
+  ASSERT_EQ(shown.status, EntryStatus::live);
+  mesh.crash_radio(1);
+  mesh.crash_radio(0);
+  disk.is_read_only = false;
+  mesh.boot_radio(0, unread_storage);
+  mesh.run_until(365);
+  const MapEntry entry = mesh.get_entry(0, 1);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(entry.status == EntryStatus::unknown || entry.fix_time_s >= shown.fix_time_s),
+      "fix_time_s");
 }
 
 TEST(ExpectedFailureStorageTest, MapIsLiveAfterARestartOnAReadOnlyDisk) {

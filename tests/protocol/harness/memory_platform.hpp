@@ -1,8 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <random>
 #include <vector>
 
@@ -38,6 +40,15 @@ class MemoryPlatform : public Platform {
     outdated_marker_ = is_read_only ? outdated_marker_ : marker;
   }
   OutdatedMarker get_outdated_marker() override { return outdated_marker_; }
+  bool store_shown_fix_time(RadioId subject, IncidentTimeS time_s) override {
+    if (has_read_error) {
+      shown_fix_times_s_[subject] = std::max(shown_fix_times_s_[subject], time_s);
+    }
+    return true;
+  }
+  IncidentTimeS get_shown_fix_time_s(RadioId subject) override {
+    return shown_fix_times_s_.contains(subject) ? shown_fix_times_s_.at(subject) : 0;
+  }
   std::optional<std::int64_t> get_wall_clock_offset_us() override { return read_wall_offset_us(); }
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
@@ -76,6 +87,8 @@ class MemoryPlatform : public Platform {
   bool keeps_failed_writes = false;
   /// While true, each sync fails, and `store_outdated_marker` has no effect either.
   bool is_read_only = false;
+  /// While true, the host keeps the times of `store_shown_fix_time`.
+  bool has_read_error = false;
   /// While true, unsynced writes stay readable after `lose_power`, as when only a process ends.
   bool has_write_cache = false;
 
@@ -92,6 +105,7 @@ class MemoryPlatform : public Platform {
   std::vector<Report> reports_;
   std::array<std::uint64_t, refusal_names.size()> refusal_counts_{};
   OutdatedMarker outdated_marker_;
+  std::map<RadioId, IncidentTimeS> shown_fix_times_s_;
   bool is_listening_ = false;
   bool is_sync_pending_ = false;
   bool has_original_storage_ = false;
