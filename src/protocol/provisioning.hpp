@@ -79,6 +79,9 @@ struct Budget {
   double initial_charge = 1;
 };
 
+/// An age in milliseconds of up to this fits 32 bits.
+inline constexpr IncidentTimeS max_incident_duration_s = 40 * 24 * 3600;
+
 /// Everything that a radio knows at boot, apart from its protocol settings and its storage.
 struct Provisioning {
   RadioId radio_id = 0;

@@ -170,6 +170,42 @@ TEST_P(StorageFaultTest, RaiseSurvivesABootWithAShorterIncident) {
   EXPECT_TRUE(mesh.get_status(observer).is_emergency_requested);
 }
 
+TEST_P(StorageFaultTest, RestartAfterTheIncidentsEndShowsTheStoredPositions) {
+  warm_up_mesh();
+  mesh.crash_radio(subject);
+  mesh.run_until(200);
+  const MapEntry stale_entry = get_subject_entry();
+  observer_radio.provisioning.incident_duration_s = 200;
+  // The scorer expects a live map.
+  observer_radio.is_view_checked = false;
+  for (const double boot_s : {210.0, 400.0}) {
+    mesh.run_until(boot_s);
+    restart_radio(observer, 0);
+    mesh.run_until(boot_s + 120);
+    const MapEntry entry = get_subject_entry();
+    EXPECT_EQ(entry.status, EntryStatus::recovered);
+    EXPECT_EQ(entry.fix_time_s, stale_entry.fix_time_s);
+    EXPECT_EQ(entry.fix_position, stale_entry.fix_position);
+    EXPECT_NEAR(entry.age_ms, stale_entry.age_ms + (boot_s - 80) * 1000, 100);
+    EXPECT_LE(mesh.get_error_m(observer, subject), entry.radius_cm / 100.0);
+  }
+}
+
+TEST_P(StorageFaultTest, WrongTimeAfterTheIncidentsEndShowsNoTrackOfABackup) {
+  warm_up_mesh();
+  const Bytes backup = disk.get_durable_storage();
+  mesh.run_until(200);
+  last_fix_s = get_subject_entry().fix_time_s;
+  observer_radio.is_view_checked = false;
+  observer_radio.filter_sample = [this](GnssSample sample) {
+    sample.unix_time_s +=
+        mesh.get_time_s() < 290 ? observer_radio.provisioning.incident_duration_s : 0;
+    return sample;
+  };
+  restart_radio(observer, 0, backup);
+  expect_no_older_position(400, EntryStatus::live);
+}
+
 TEST_P(StorageFaultTest, LossOfOnePageLeavesACopyOfEachRecord) {
   constexpr std::size_t page_bytes = 4096;
   warm_up_mesh();

@@ -10,7 +10,6 @@ namespace ridgeline {
 namespace {
 
 /// Keeps ages in milliseconds within 32 bits.
-constexpr IncidentTimeS max_incident_duration_s = 40 * 24 * 3600;
 constexpr std::uint32_t min_payload_bytes = 32;
 
 }  // namespace

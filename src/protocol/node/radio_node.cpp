@@ -282,6 +282,10 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
   corrections_.update_timer(now_us);
   radio_.view.update_time_errors();
   update_storage(now_us);
+  // No radio answers a query after the incident's end.
+  if (radio_.clock.has_only_late_time()) {
+    radio_.view.show_stored_tracks();
+  }
   if (!radio_.clock.has_time()) {
     radio_.budget.update_energy(now_us, std::nullopt);
     return;

@@ -23,6 +23,8 @@ constexpr std::int64_t stale_age_us = std::int64_t{stale_age_ms} * 1000;
 constexpr std::int64_t max_correction_us = 5000;
 /// A real-time clock has a resolution of 1 s, and drifts by half of that in seven hours.
 constexpr std::int64_t wall_clock_error_us = 1'500'000;
+/// A time after the incident's end may be wrong, so it gets as long as a catch-up to be corrected.
+constexpr std::int64_t min_late_time_duration_us = 110 * microseconds_per_second;
 
 /// Makes `step` include the reports up to `time_us`, and at least `size_us`.
 void extend_step(BackwardStep& step, IncidentTimeUs time_us, std::int64_t size_us) {
@@ -42,12 +44,16 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
   last_input_us_ = sample.local_time_us;
   lockout_remaining_s_ = 0;
   if (sample.unix_time_s < incident_start_unix_s_ ||
-      sample.unix_time_s > incident_start_unix_s_ + incident_duration_s_) {
+      sample.unix_time_s > incident_start_unix_s_ + max_incident_duration_s) {
     return Update::refused;
   }
   const IncidentTimeUs time_us =
       (sample.unix_time_s - incident_start_unix_s_) * microseconds_per_second;
   const Mapping mapping{time_us - sample.local_time_us, sample.local_time_us};
+  if (time_us > incident_duration_s_ * microseconds_per_second) {
+    record_late_sample(mapping);
+    return Update::refused;
+  }
   if (!current_ && !check_step_time(mapping)) {
     record_candidate(mapping);
     return Update::refused;
@@ -77,6 +83,27 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
   candidate_count_ = 0;
   slot_correction_us_ = 0;
   return result;
+}
+
+void GnssClock::record_late_sample(const Mapping& sample) {
+  if (!is_consistent(late_candidate_, sample)) {
+    late_candidate_start_us_ = sample.sampled_us;
+  }
+  late_candidate_ = sample;
+  if (sample.sampled_us - late_candidate_start_us_ >= min_late_time_duration_us) {
+    late_mapping_ = sample;
+  }
+}
+
+std::optional<GnssClock::AgeReference> GnssClock::find_age_reference(LocalTimeUs local_us) const {
+  if (current_) {
+    return AgeReference{get_time_us(local_us), get_age_margin_us(local_us), backward_step_};
+  }
+  if (!late_mapping_) {
+    return std::nullopt;
+  }
+  return AgeReference{local_us + late_mapping_->offset_us, get_error_us(*late_mapping_, local_us),
+                      find_step(*late_mapping_)};
 }
 
 bool GnssClock::check_step_time(const Mapping& sample) {

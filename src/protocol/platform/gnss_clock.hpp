@@ -104,6 +104,17 @@ class GnssClock {
     return is_verified() && reservation_.is_usable(time_us) &&
            time_us >= reservation_.get_first_unused_us(current_->offset_us);
   }
+  /// True if the clock has no time, because its receiver persistently states one after the
+  /// incident's end. Such a time serves only for the ages of stored tracks.
+  [[nodiscard]] bool has_only_late_time() const { return !current_ && late_mapping_; }
+  struct AgeReference {
+    IncidentTimeUs time_us = 0;
+    /// See `get_age_margin_us`.
+    std::int64_t margin_us = 0;
+    BackwardStep step;
+  };
+  /// Returns a value if `has_time` or `has_only_late_time`.
+  [[nodiscard]] std::optional<AgeReference> find_age_reference(LocalTimeUs local_us) const;
   /// The methods below require `has_time`.
   [[nodiscard]] IncidentTimeUs get_time_us(LocalTimeUs local_us) const {
     return local_us + current_->offset_us;
@@ -139,6 +150,7 @@ class GnssClock {
   bool check_step_time(const Mapping& sample);
   bool accept_shift(const Mapping& sample);
   void record_candidate(const Mapping& sample);
+  void record_late_sample(const Mapping& sample);
   /// Returns the `BackwardStep` that results if the clock steps to `sample`.
   [[nodiscard]] BackwardStep find_step(const Mapping& sample) const;
   /// Returns by how much `sample` lies before the last verified mapping, or 0.
@@ -157,6 +169,11 @@ class GnssClock {
   Mapping candidate_;
   int candidate_count_ = 0;
   bool is_candidate_confirmed_ = false;
+  /// The last sample after the incident's end, the start of the consistent samples before it, and
+  /// the last one of a sufficient series.
+  Mapping late_candidate_;
+  LocalTimeUs late_candidate_start_us_ = 0;
+  std::optional<Mapping> late_mapping_;
   /// A new mapping must start at or after this time.
   IncidentTimeUs earliest_step_us_ = 0;
   IncidentTimeUs stored_time_us_ = 0;
