@@ -1,13 +1,18 @@
-# A disk that hangs in a read keeps the radio from starting
+# A disk that hangs in a read kept the radio from starting
 
-Open. Found by a model, as tester of the connectors.
+Found by a model, as tester of the connectors.
 
 **Symptom.** While a read of `state.bin` blocks, the radio has no HTTP server, and sends no report or flag.
 
 **Cause.** Only syncs run in the background.
 
 **Failed attempt.** The radio started without storage after 20 s. A model, as tester, then showed that one read of 22 s kept a stored, acknowledged raise
-from being sent for the whole boot, and moved a position back at the next one. That is worse than a late start, so it was undone. A fix has to merge
-a late state into the running node.
+from being sent for the whole boot, and moved a position back at the next one. That is worse than a late start, so it was undone.
 
-**Test.** `test_radio_starts_while_its_disk_hangs_in_a_read` is an expected failure. `test_slow_read_at_the_start_keeps_a_stored_raise` guards against the attempt's fault.
+**Fix.** The state is read on another thread. After 5 s, a node without storage serves HTTP and exchanges flags. It gets no GNSS samples, so it uses no slot time and shows
+no position that the state could contradict. When the read ends, a second node boots from the state, and gets the first one's last request.
+
+**Test.** `test_radio_starts_while_its_disk_hangs_in_a_read`, `test_request_during_a_slow_read_replaces_the_stored_one` and `test_slow_read_at_the_start_keeps_a_stored_raise`.
+
+**Cost.** Until the read ends, a flag has no position, and a state that the radio must refuse is not detected. Clients see the second boot as a restart, which forgets the flags
+of others until a neighbor states them. Another `--state-directory` makes a radio with such a disk visible.

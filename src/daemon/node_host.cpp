@@ -250,6 +250,16 @@ void NodeHost::handle_emergency_request(LocalTimeUs now_us, bool is_raised) {
   raise_count_ += is_raised ? 1 : 0;
 }
 
+std::optional<bool> NodeHost::find_emergency_request() const {
+  return has_emergency_request_
+             ? std::optional(node_->get_status(get_local_time_us()).is_emergency_requested)
+             : std::nullopt;
+}
+
+void NodeHost::repeat_emergency_request(bool is_raised) {
+  dispatch_event([&](LocalTimeUs now_us) { handle_emergency_request(now_us, is_raised); });
+}
+
 void NodeHost::begin_shutdown() {
   const LocalTimeUs now_us = get_local_time_us();
   {

@@ -46,6 +46,11 @@ class NodeHost final : public RadioService, private Platform {
   /// echoed, or after 20 s. A second call ends the wait for the echo. Call on the thread of
   /// `io_context`.
   void begin_shutdown();
+  /// Returns the flag of the last emergency request since the boot. Call while `io_context` is not
+  /// running, like `repeat_emergency_request`.
+  [[nodiscard]] std::optional<bool> find_emergency_request() const;
+  /// Applies a request that an earlier host of this process has accepted.
+  void repeat_emergency_request(bool is_raised);
   /// Returns false if a sync is still in progress after `timeout`. The destructor waits for it.
   bool wait_for_sync(std::chrono::milliseconds timeout);
   /// Thread-safe.

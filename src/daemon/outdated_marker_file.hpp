@@ -12,6 +12,7 @@ namespace ridgeline {
 /// A second one, `excluded-COMMIT-TIME-MASK`, has its `excluded_subjects`.
 class OutdatedMarkerFile {
  public:
+  OutdatedMarkerFile() = default;
   /// Reads the marker. Several files give one that selects the records of all.
   explicit OutdatedMarkerFile(std::filesystem::path directory);
 

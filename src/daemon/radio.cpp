@@ -11,6 +11,7 @@
 #include <functional>
 
 #include "daemon/background_writer.hpp"
+#include "daemon/detached_task.hpp"
 #include "daemon/gpsd_client.hpp"
 #include "daemon/node_host.hpp"
 #include "daemon/radio_lock.hpp"
@@ -22,6 +23,9 @@ namespace {
 
 /// A disk that hangs delays the start and the exit by at most this.
 constexpr std::chrono::seconds max_sync_wait(2);
+/// If reading the state takes longer, the radio exchanges flags meanwhile.
+constexpr std::chrono::seconds max_read_wait(5);
+constexpr std::chrono::milliseconds read_poll_interval(100);
 
 /// Returns the provisioning with GNSS limits no tighter than the GNSS source supports.
 Provisioning get_checked_provisioning(const RadioConfiguration& configuration) {
@@ -56,6 +60,73 @@ std::optional<GpsdClient> start_gpsd_client(const RadioConfiguration& configurat
                            std::bind_front(&NodeHost::set_gnss_error, &host)});
 }
 
+/// Begins the shutdown of `host` at the first signal, and shortens it at the second.
+void stop_on_signals(asio::signal_set& signals, NodeHost& host, bool& has_signal) {
+  signals.async_wait([&](const asio::error_code& /*error*/, int signal_number) {
+    spdlog::info("stopping on {}", signal_number == SIGINT ? "SIGINT" : "SIGTERM");
+    has_signal = true;
+    host.begin_shutdown();
+    signals.async_wait(
+        [&](const asio::error_code& /*error*/, int /*signal_number*/) { host.begin_shutdown(); });
+  });
+}
+
+void announce_address(BackgroundWriter& standard_output, const HttpServer& server) {
+  standard_output.write_line(
+      fmt::format("listening on http://{}\n", format_network_address(server.get_address())));
+}
+
+struct LoadedState {
+  std::unique_ptr<StateStore> store;
+  /// The address that the radio has announced while it waited for `store`, and its last request.
+  std::optional<NetworkAddress> http_address = std::nullopt;
+  std::optional<bool> is_emergency_requested = std::nullopt;
+};
+
+/// Reads the state. While that takes too long, it runs a node without storage, which gets no GNSS
+/// samples: only the state tells which times the radio has used, and which fixes it has shown.
+/// A signal in that time ends the process.
+LoadedState load_state(const RadioConfiguration& configuration, const Provisioning& provisioning,
+                       BackgroundWriter& standard_output) {
+  asio::io_context io_context(1);
+  asio::signal_set signals(io_context, SIGINT, SIGTERM);
+  auto store = start_detached_task([configuration, provisioning] {
+    return std::make_unique<StateStore>(
+        configuration.state_directory, provisioning, configuration.protocol.get_name(),
+        configuration.protocol.list_stored_parameters(provisioning), configuration.key_change);
+  });
+  if (wait_for_result(store, max_read_wait)) {
+    return {store.get()};
+  }
+  const std::string cause =
+      fmt::format("the radio exchanges only emergency flags until it has read {}",
+                  configuration.state_directory.string());
+  spdlog::error("{}", cause);
+  StateStore empty_store(provisioning);
+  NodeHost host(io_context, {provisioning, configuration.medium, false}, empty_store,
+                std::bind_front(&Protocol::create_node, &configuration.protocol));
+  host.set_gnss_error(cause, false);
+  const HttpServer server(configuration.http, configuration.incident, host);
+  host.start(server.get_address().port);
+  bool has_signal = false;
+  stop_on_signals(signals, host, has_signal);
+  announce_address(standard_output, server);
+  while (!has_signal && !wait_for_result(store)) {
+    io_context.run_for(read_poll_interval);
+  }
+  if (!has_signal) {
+    // The next node repeats the request, so this one need not wait for its echo.
+    host.begin_shutdown();
+    host.begin_shutdown();
+  }
+  io_context.run();
+  if (has_signal) {
+    std::_Exit(EXIT_SUCCESS);
+  }
+  spdlog::info("the state has been read");
+  return {store.get(), server.get_address(), host.find_emergency_request()};
+}
+
 }  // namespace
 
 void run_radio(const RadioConfiguration& configuration) {
@@ -71,15 +142,19 @@ void run_radio(const RadioConfiguration& configuration) {
   asio::signal_set signals(io_context, SIGINT, SIGTERM);
 
   const FileDescriptor radio_id_lock = lock_radio_id(provisioning, configuration.medium);
-  StateStore store(configuration.state_directory, provisioning, configuration.protocol.get_name(),
-                   configuration.protocol.list_stored_parameters(provisioning),
-                   configuration.key_change);
+  const LoadedState state = load_state(configuration, provisioning, standard_output);
+  StateStore& store = *state.store;
   NodeHost host(io_context, {provisioning, configuration.medium, !configuration.gpsd}, store,
                 std::bind_front(&Protocol::create_node, &configuration.protocol));
+  if (state.is_emergency_requested) {
+    host.repeat_emergency_request(*state.is_emergency_requested);
+  }
   // On a working disk, the first view already includes the result of the boot's sync.
   host.wait_for_sync(max_sync_wait);
   io_context.poll();
-  const HttpServer server(configuration.http, configuration.incident, host);
+  const HttpServer server(
+      {state.http_address.value_or(configuration.http.address), configuration.http.host_names},
+      configuration.incident, host);
   const std::optional<GpsdClient> gpsd = start_gpsd_client(configuration, provisioning, host);
   std::optional<CotSender> cot_sender;
   if (configuration.cot) {
@@ -87,14 +162,11 @@ void run_radio(const RadioConfiguration& configuration) {
                        configuration.state_directory, host);
   }
   host.start(server.get_address().port);
-  signals.async_wait([&](const asio::error_code& /*error*/, int signal_number) {
-    spdlog::info("stopping on {}", signal_number == SIGINT ? "SIGINT" : "SIGTERM");
-    host.begin_shutdown();
-    signals.async_wait(
-        [&](const asio::error_code& /*error*/, int /*signal_number*/) { host.begin_shutdown(); });
-  });
-  standard_output.write_line(
-      fmt::format("listening on http://{}\n", format_network_address(server.get_address())));
+  bool has_signal = false;
+  stop_on_signals(signals, host, has_signal);
+  if (!state.http_address) {
+    announce_address(standard_output, server);
+  }
   io_context.run();
   cot_sender.reset();
   if (!host.wait_for_sync(max_sync_wait)) {

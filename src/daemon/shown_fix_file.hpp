@@ -11,6 +11,11 @@ namespace ridgeline {
 /// Keeps the times of `Platform::store_shown_fix_time` in the file `shown-fixes.json`.
 class ShownFixFile {
  public:
+  /// Has no file and no times.
+  explicit ShownFixFile(const Provisioning& provisioning)
+      : incident_start_unix_s_(provisioning.incident_start_unix_s),
+        times_s_(provisioning.radio_count),
+        next_times_s_(times_s_) {}
   /// Reads the file. One that is unreadable or from another incident has no times.
   ShownFixFile(const std::filesystem::path& directory, const Provisioning& provisioning);
 

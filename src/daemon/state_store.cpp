@@ -184,6 +184,10 @@ StateStore::StateStore(const std::filesystem::path& directory, const Provisionin
   }
 }
 
+StateStore::StateStore(const Provisioning& provisioning)
+    : shown_fix_file_(provisioning),
+      read_error_(std::make_error_code(std::errc::operation_in_progress)) {}
+
 std::error_code StateStore::lock_directory() {
   const std::filesystem::path directory = path_.parent_path();
   std::error_code error;

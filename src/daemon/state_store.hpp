@@ -49,6 +49,9 @@ class StateStore {
   StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
              std::string_view protocol_name, std::span<const SettingValue> parameters = {},
              const std::optional<KeyChange>& key_change = std::nullopt);
+  /// Stands in for a store whose constructor has yet to return. It reads as empty, fails each sync,
+  /// and never touches the disk.
+  explicit StateStore(const Provisioning& provisioning);
 
   void read(std::size_t offset, std::span<std::uint8_t> bytes) const;
   void write(std::size_t offset, std::span<const std::uint8_t> bytes);

@@ -2,10 +2,9 @@
 
 import contextlib
 import fcntl
+import http.client
 import os
-import select
 import signal
-import subprocess
 import time
 
 import pytest
@@ -25,36 +24,63 @@ def test_radio_starts_sends_its_flag_and_stops_while_its_disk_hangs(incident):
 
 
 @contextlib.contextmanager
-def start_radio_with_blocked_read(incident):
-    """Yield radio 1's process, whose state has a raise, and the file that blocks its read."""
+def start_radio_with_blocked_read(incident, is_stored_raised):
+    """Yield radio 1, whose state has a raise or a clear, and the file that blocks its read."""
     radio = incident.start_radio(1)
     radio.send_request("/api/emergency", "PUT")
     wait_until(lambda: radio.get_entry(1)["emergency"])
+    if not is_stored_raised:
+        radio.send_request("/api/emergency", "DELETE")
+        wait_until(lambda: not radio.get_entry(1)["emergency"])
     radio.kill_process()
     with incident.get_state_path(1).open("rb") as file:
         # A write lease blocks each other `open` for 45 s, the default of fs.lease-break-time.
         fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
         fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-        with subprocess.Popen(incident.get_arguments(1), stdout=subprocess.PIPE) as process:
-            try:
-                yield process, file
-            finally:
-                process.kill()
+        radio = incident.start_radio(1)
+        assert "only emergency flags" in " ".join(radio.get_json("/health")["problems"])
+        yield radio, file
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the start waits for the read")
+def wait_for_stored_request(radio, earlier_boot_id):
+    """Wait until `radio` has booted with its state, at the same address, and has synced."""
+    def is_stored():
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            view = radio.get_json("/api/view")
+            return (view["boot_id"] != earlier_boot_id
+                    and view["own_status"]["is_emergency_acknowledged"])
+        return False
+    wait_until(is_stored)
+
+
 def test_radio_starts_while_its_disk_hangs_in_a_read(incident):
-    with start_radio_with_blocked_read(incident) as (process, _):
-        if not select.select([process.stdout], [], [], 10)[0]:
-            raise TimeoutError
+    observer = incident.start_radio(0)
+    with start_radio_with_blocked_read(incident, is_stored_raised=False) as (radio, _):
+        assert radio.send_request("/api/emergency", "PUT")[0] == 202
+        wait_until(lambda: radio.get_json("/api/view")["own_status"]["emergency_delivery"] == "echoed")
+        wait_until(lambda: observer.get_entry(1)["emergency"])
+        radio.process.terminate()
+        assert radio.process.wait(timeout=60) == 0
+
+
+@pytest.mark.parametrize("is_raised", [True, False])
+def test_request_during_a_slow_read_replaces_the_stored_one(incident, is_raised):
+    with start_radio_with_blocked_read(incident, not is_raised) as (radio, leased_file):
+        boot_id = radio.get_json("/api/view")["boot_id"]
+        assert radio.send_request("/api/emergency", "PUT" if is_raised else "DELETE")[0] == 202
+        leased_file.close()
+        wait_for_stored_request(radio, boot_id)
+        radio.kill_process()
+    assert incident.start_radio(1).get_entry(1)["emergency"] == is_raised
 
 
 def test_slow_read_at_the_start_keeps_a_stored_raise(incident):
-    with start_radio_with_blocked_read(incident) as (_, leased_file):
+    with start_radio_with_blocked_read(incident, is_stored_raised=True) as (_, leased_file):
         time.sleep(25)
         leased_file.close()
         observer = incident.start_radio(0)
         wait_until(lambda: observer.get_entry(1)["emergency"])
+        observer.wait_for_live_entry(1)
 
 
 def test_stored_subject_becomes_live_after_a_restart_on_a_full_disk(incident):
