@@ -123,7 +123,9 @@ std::error_code write_bytes(const FileDescriptor& file, std::span<const std::uin
 StateStore::StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
                        std::string_view protocol_name, std::span<const SettingValue> parameters,
                        const std::optional<KeyChange>& key_change)
-    : path_(directory / file_name), outdated_marker_file_(directory), shown_fix_file_(directory, provisioning) {
+    : path_(directory / file_name),
+      outdated_marker_file_(directory),
+      shown_fix_file_(directory, provisioning) {
   std::error_code error = lock_directory();
   if (error == std::errc::operation_would_block) {
     throw InputError(fmt::format(

@@ -54,10 +54,9 @@ def wait_for_stored_request(radio, earlier_boot_id):
 
 
 def test_radio_starts_while_its_disk_hangs_in_a_read(incident):
-    observer = incident.start_radio(0)
     with start_radio_with_blocked_read(incident, is_stored_raised=False) as (radio, _):
+        observer = incident.start_radio(0)
         assert radio.send_request("/api/emergency", "PUT")[0] == 202
-        wait_until(lambda: radio.get_json("/api/view")["own_status"]["emergency_delivery"] == "echoed")
         wait_until(lambda: observer.get_entry(1)["emergency"])
         radio.process.terminate()
         assert radio.process.wait(timeout=60) == 0

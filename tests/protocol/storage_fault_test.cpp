@@ -580,6 +580,32 @@ TEST(ExpectedFailureStorageTest, RestartAfterAnUnreadableAndUnwritableDiskShowsN
       "fix_time_s");
 }
 
+TEST(ExpectedFailureStorageTest, ReturnToAReadOnlyDirectoryShowsNoOlderPosition) {
+  TestMesh mesh(make_provisioning(3));
+  mesh.get_radio(1).track = make_patrol_track({50, 0}, 1000);
+  MemoryPlatform& disk = mesh.get_radio(0).platform;
+  mesh.run_until(warm_up_s);
+  mesh.crash_radio(0);
+  const Bytes first_directory = disk.get_durable_storage();
+  mesh.boot_radio(0, Bytes{});
+  mesh.run_until(240);
+  const MapEntry shown = mesh.get_entry(0, 1);
+  ASSERT_EQ(shown.status, EntryStatus::live);
+  mesh.crash_radio(1);
+  mesh.crash_radio(0);
+  // Nothing has touched the first directory, so it is still original.
+  disk.replace_storage({});
+  disk.write_storage(0, first_directory);
+  ASSERT_TRUE(disk.complete_sync());
+  disk.is_read_only = true;
+  mesh.boot_radio(0);
+  mesh.run_until(365);
+  const MapEntry entry = mesh.get_entry(0, 1);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(entry.status == EntryStatus::unknown || entry.fix_time_s >= shown.fix_time_s),
+      "fix_time_s");
+}
+
 TEST(ExpectedFailureStorageTest, MapIsLiveAfterARestartOnAReadOnlyDisk) {
   const EntryStatus status = get_status_on_failing_disk(StorageState::original, false, true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, EntryStatus::live), "status");
