@@ -41,11 +41,16 @@ TEST(ExpectedFailureSlottedTest, EveryMapIsCompleteWithinTwoMinutesBehindSingleR
 }
 
 TEST(ExpectedFailureSlottedTest, NoEntryTurnsStaleIfAllBatteriesAreLow) {
-  const Report report = simulate_suite_case(
-      "reference.toml",
-      {"duration_s=900", "generator.departure_s=800", "budget.initial_charge=0.5"}, "slotted");
-  const auto stale_count = report.recovery.connected_stale.count;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stale_count, 0), "stale_count");
+  const auto count_stale_entries = [](const std::string& charge) {
+    const std::vector<std::string> overrides = {"duration_s=900", "generator.departure_s=800",
+                                                "budget.initial_charge=" + charge};
+    return simulate_suite_case("reference.toml", overrides, "slotted")
+        .recovery.connected_stale.count;
+  };
+  // Frame loss makes a few entries stale with full batteries too.
+  const auto control_count = count_stale_entries("1");
+  const auto stale_count = count_stale_entries("0.5");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stale_count, control_count), "stale_count");
 }
 
 }  // namespace
