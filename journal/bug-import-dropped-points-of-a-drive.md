@@ -6,3 +6,5 @@
 - **Fix:** The speed is the highest of that one and the mean over the suspected points, or for a first point that of an adjacent interval.
 - **Test:** `Import.KeepsTheShortIntervalsOfASparseDrive`.
 - **Cost:** Scattered first points that a vehicle could connect are kept.
+- **Follow-up:** Another model found that two converging first fixes then passed for a drive. A speed now counts only over at least 15 s
+  (`Import.DropsConvergingFirstFixes`).

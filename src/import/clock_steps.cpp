@@ -7,9 +7,11 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "import/timestamp.hpp"
+#include "protocol/provisioning.hpp"
 
 namespace ridgeline {
 namespace {
@@ -94,8 +96,19 @@ bool is_elsewhere_at_same_time(const Run& run, const Run& other) {
   return distant_count > std::max(max_outlier_run_length, covered_count / 2);
 }
 
-/// Returns the time that the carrier needs for `junction_m` between the runs, at its speed next to
-/// them, but at least at walking speed.
+/// Returns the distance from the end of `earlier` to the start of `later`, apart from outliers.
+double get_least_junction_m(const Run& earlier, const Run& later) {
+  double junction_m = HUGE_VAL;
+  for (const RecordedPoint* end : std::span(earlier).last(max_outlier_run_length + 1)) {
+    for (const RecordedPoint* start : std::span(later).first(max_outlier_run_length + 1)) {
+      junction_m = std::min(junction_m, get_geodesic_distance_m(end->position, start->position));
+    }
+  }
+  return junction_m;
+}
+
+/// Returns the time that the carrier needs between the runs, at its speed next to them, but at
+/// least at walking speed.
 double estimate_junction_s(const Run& earlier, const Run& later, double junction_m) {
   // Whoever covers more than an hour's walk has probably driven.
   constexpr double max_junction_s = 3600;
@@ -107,6 +120,14 @@ double estimate_junction_s(const Run& earlier, const Run& later, double junction
   const double speed_mps = std::max(
       {walking_speed_mps, get_speed_mps(earlier, earlier.size() - 1), get_speed_mps(later, 1)});
   return std::min(max_junction_s, junction_m / speed_mps);
+}
+
+/// True if two time zones differ by `step_s`, within `tolerance_s`.
+bool is_zone_difference(double step_s, double tolerance_s) {
+  constexpr double unit_s = 1800;
+  constexpr double max_difference_s = 14 * 3600;
+  return step_s > unit_s / 2 && step_s < max_difference_s + unit_s / 2 &&
+         std::abs(std::remainder(step_s, unit_s)) <= tolerance_s;
 }
 
 /// True if the time steps forward by about `step_s` before `run[index]`, but the position does not.
@@ -185,12 +206,14 @@ double resolve_backward_step(const Run& earlier, const Run& later,
   const bool is_continuous = is_large && is_adjacent;
   const bool jumps_if_sorted =
       is_large && is_farther(get_sorted_junction_m(earlier, later), junction_m);
-  const bool is_contradictory =
-      is_farther(std::min(get_simultaneous_distance_m(earlier, later),
-                          get_simultaneous_distance_m(later, earlier)),
-                 junction_m) ||
-      (is_elsewhere_at_same_time(earlier, later) && is_elsewhere_at_same_time(later, earlier));
-  if (!is_contradictory && !is_continuous && !jumps_if_sorted) {
+  const double simultaneous_m = std::min(get_simultaneous_distance_m(earlier, later),
+                                         get_simultaneous_distance_m(later, earlier));
+  const bool is_elsewhere =
+      is_elsewhere_at_same_time(earlier, later) && is_elsewhere_at_same_time(later, earlier);
+  // A much longer junction results from two loggers of one carrier whose clocks differ a little.
+  const bool is_contradictory = is_farther(simultaneous_m, junction_m) ||
+                                (is_elsewhere && !is_farther(junction_m, simultaneous_m));
+  if (!is_contradictory && !is_continuous && !jumps_if_sorted && !is_elsewhere) {
     return 0;
   }
   const auto add_ambiguity = [&, time_s = get_time_s(earlier.back())](std::string_view causes) {
@@ -205,12 +228,21 @@ double resolve_backward_step(const Run& earlier, const Run& later,
         "an equal step forward is either the same clock error (assumed) or a pause of the logger");
     return 0;
   }
-  const double pause_s =
+  double pause_s =
       is_adjacent ? 0 : std::max(0.0, estimate_junction_s(earlier, later, junction_m) - interval_s);
+  const bool is_long_interval = pause_s <= max_logger_interval_s &&
+                                is_zone_difference(step_s + pause_s, max_logger_interval_s);
   if (!is_contradictory &&
-      !(is_one_segment && jumps_if_sorted && pause_s <= max_logger_interval_s)) {
+      !(is_one_segment && jumps_if_sorted && (is_adjacent || is_long_interval))) {
     add_ambiguity("either the order of the points is wrong (assumed) or the clock");
     return 0;
+  }
+  // The junction can also result from outliers after a reset, or from a drive in one interval.
+  if (is_farther(junction_m, get_least_junction_m(earlier, later)) ||
+      (is_one_segment && !is_long_interval &&
+       (is_zone_difference(step_s, interval_s) ||
+        junction_m <= MotionLimits().vehicle_speed_mps * interval_s))) {
+    pause_s = 0;
   }
   add_ambiguity(fmt::format(
       "the clock is wrong either in the shorter part (assumed) or in the longer one{}{}",
@@ -222,9 +254,14 @@ double resolve_backward_step(const Run& earlier, const Run& later,
 }
 
 /// `runs[index]` is `offsets_s[index]` behind the clock of the first.
-void shift_runs(std::span<const Run> runs, std::span<const double> offsets_s) {
+void shift_runs(std::span<const Run> runs, std::span<const double> offsets_s,
+                const TimeWindow& window) {
+  const auto get_rank = [&](const Run& run) {
+    const auto first = std::ranges::lower_bound(run, window.since_s, {}, get_time_s);
+    return std::pair(first != run.end() && get_time_s(*first) <= window.until_s, run.size());
+  };
   const double kept_offset_s =
-      offsets_s[std::ranges::max_element(runs, {}, &Run::size) - runs.begin()];
+      offsets_s[std::ranges::max_element(runs, {}, get_rank) - runs.begin()];
   for (std::size_t index = 0; index < runs.size(); ++index) {
     shift_points(runs[index], offsets_s[index] - kept_offset_s);
   }
@@ -253,7 +290,7 @@ void describe_shifts(std::span<RecordedPoint* const> points,
 
 }  // namespace
 
-void remove_clock_steps(Recording& recording) {
+void remove_clock_steps(Recording& recording, const TimeWindow& window) {
   std::vector<Run> runs;
   std::vector<RecordedPoint*> timed_points;
   std::vector<double> recorded_times_s;
@@ -273,7 +310,7 @@ void remove_clock_steps(Recording& recording) {
                         resolve_backward_step(runs[index - 1], runs[index], recording.changes));
   }
   if (offsets_s.back() > 0) {
-    shift_runs(runs, offsets_s);
+    shift_runs(runs, offsets_s, window);
   }
   describe_shifts(timed_points, recorded_times_s, recording.changes);
 }

@@ -30,29 +30,45 @@ bool has_points(const std::vector<Recording>& recordings) {
                              [](const Recording& recording) { return !recording.points.empty(); });
 }
 
-/// Clears the times of `route` unless they can be times of arrival, as in a converted track. An
-/// editor writes the time at which it created each point.
-void clear_creation_times(Recording& route) {
+/// False if the times of `route` can be times of arrival, as in a converted track with the usual
+/// errors of a recording. An editor writes the time at which it created each point.
+bool has_creation_times(const Recording& route) {
   constexpr double max_speed_mps = 70;
   constexpr double max_interval_s = 86'400;
-  // A converted track has the errors of a recording.
-  constexpr double max_error_share = 0.1;
-  std::size_t leg_count = 0;
-  std::size_t error_count = 0;
-  for (std::size_t index = 1; index < route.points.size(); ++index) {
-    const RecordedPoint& start = route.points[index - 1];
-    const RecordedPoint& end = route.points[index];
-    if (start.time_s && end.time_s) {
-      const double interval_s = *end.time_s - *start.time_s;
-      const double distance_m = get_geodesic_distance_m(start.position, end.position);
-      ++leg_count;
-      error_count += interval_s < 0 || interval_s > max_interval_s ||
-                             distance_m > max_speed_mps * std::max(1.0, interval_s)
-                         ? 1
-                         : 0;
+  std::vector<double> times_s;
+  std::size_t backward_count = 0;
+  std::size_t fast_count = 0;
+  const RecordedPoint* start = nullptr;
+  for (const RecordedPoint& end : route.points) {
+    if (!end.time_s || (start != nullptr && *end.time_s == times_s.back())) {
+      continue;
     }
+    if (start != nullptr) {
+      const double interval_s = *end.time_s - times_s.back();
+      const double distance_m = get_geodesic_distance_m(start->position, end.position);
+      backward_count += interval_s < 0 ? 1 : 0;
+      fast_count += distance_m > max_speed_mps * std::abs(interval_s) ? 1 : 0;
+    }
+    times_s.push_back(*end.time_s);
+    start = &end;
   }
-  if (static_cast<double>(error_count) > max_error_share * static_cast<double>(leg_count)) {
+  if (times_s.size() < 2) {
+    return false;
+  }
+  std::ranges::sort(times_s);
+  // The first or the last time alone may be an outlier.
+  std::size_t gap_count = 0;
+  for (std::size_t index = 2; index + 1 < times_s.size(); ++index) {
+    gap_count += times_s[index] - times_s[index - 1] > max_interval_s ? 1 : 0;
+  }
+  const std::size_t leg_count = times_s.size() - 1;
+  const std::size_t unsorted_count = std::min(backward_count, leg_count - backward_count);
+  return 2 * fast_count > leg_count || 10 * gap_count > leg_count ||
+         (unsorted_count > 1 && 4 * unsorted_count > leg_count);
+}
+
+void clear_creation_times(Recording& route) {
+  if (has_creation_times(route)) {
     route.changes.emplace_back("the route's times cannot be times of arrival, and are ignored");
     for (RecordedPoint& point : route.points) {
       point.time_s.reset();

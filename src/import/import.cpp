@@ -48,7 +48,7 @@ void repair_within_window(Recording& recording, const TimeWindow& window,
   std::size_t dropped_count =
       crop_recording(recording, {window.since_s - max_duration_s, window.until_s + max_duration_s});
   if (!recording.points.empty()) {
-    repair_recording(recording, limits);
+    repair_recording(recording, window, limits);
     dropped_count += recording.has_clock ? crop_recording(recording, window) : 0;
   }
   recording.add_change("points outside --since and --until dropped", dropped_count);

@@ -114,9 +114,13 @@ bool is_jump(const RecordedPoint& start, const RecordedPoint& end, double speed_
   return get_distance_m(start, end) > (limit_mps + limits.foot_speed_mps) * interval_s + noise_m;
 }
 
+/// Returns 0 for an interval that is too short to tell a drive from converging fixes.
 double get_drive_speed_mps(const RecordedPoint& start, const RecordedPoint& end,
                            const MotionLimits& limits) {
-  return std::min(limits.vehicle_speed_mps, get_speed_mps(start, end));
+  constexpr double min_drive_s = 15;
+  return get_interval_s(start, end) < min_drive_s
+             ? 0
+             : std::min(limits.vehicle_speed_mps, get_speed_mps(start, end));
 }
 
 /// Returns the number of points from `index` on that jump away from `kept` and then jump back or
@@ -128,7 +132,7 @@ std::size_t count_outliers(const Points& points, std::size_t index, const Record
   }
   // `speed_mps` may be the mean of a long interval, at whose end a drive began.
   const auto get_highest_speed_mps = [&](const RecordedPoint& start, const RecordedPoint& end) {
-    return std::max(speed_mps, &start == &end ? 0 : get_drive_speed_mps(start, end, limits));
+    return std::max(speed_mps, get_drive_speed_mps(start, end, limits));
   };
   for (std::size_t end = index + 1; end <= index + max_outlier_run_length; ++end) {
     if (end == points.size()) {
@@ -230,7 +234,7 @@ void drop_outliers(Recording& recording, const MotionLimits& limits) {
 
 }  // namespace
 
-void repair_recording(Recording& recording, const MotionLimits& limits) {
+void repair_recording(Recording& recording, const TimeWindow& window, const MotionLimits& limits) {
   const auto missing_count =
       std::count_if(recording.points.begin(), recording.points.end(),
                     [](const RecordedPoint& point) { return !point.time_s; });
@@ -242,7 +246,7 @@ void repair_recording(Recording& recording, const MotionLimits& limits) {
     had_time.push_back(point.time_s.has_value());
   }
   clear_time_outliers(recording);
-  remove_clock_steps(recording);
+  remove_clock_steps(recording, window);
   drop_untimed_outliers(recording, had_time, limits);
   assign_missing_times(recording);
   sort_by_time(recording);

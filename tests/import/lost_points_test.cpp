@@ -330,14 +330,65 @@ TEST(ImportTimes, ARouteKeepsOnlyTimesThatCanBeArrivals) {
     }
     return import_texts({format_file("<rte>" + points + "</rte>")}).summary;
   };
-  EXPECT_THAT(import_route({"10T09:00:00", "10T09:10:00", "10T09:20:00", "10T09:30:00"}),
-              HasSubstr("4 points over 1800 s"));
+  // In order, reversed, with a repeated time, and with a wrong one.
   for (const std::vector<std::string>& times : std::vector<std::vector<std::string>>{
-           {"10T09:00:00", "10T09:01:00", "12T17:00:00", "12T17:01:00"},
-           {"10T09:00:00", "10T09:20:00", "10T09:10:00", "10T09:30:00"},
-           {"10T09:00:00", "10T09:00:02", "10T09:00:04", "10T09:00:06"}}) {
-    EXPECT_THAT(import_route(times), HasSubstr("4 points over 1382 s\n"));
+           {"10T09:00:00", "10T09:10:00", "10T09:20:00", "10T09:30:00", "10T09:40:00"},
+           {"10T09:40:00", "10T09:30:00", "10T09:20:00", "10T09:10:00", "10T09:00:00"},
+           {"10T09:00:00", "10T09:10:00", "10T09:10:00", "10T09:30:00", "10T09:40:00"},
+           {"10T09:00:00", "10T09:10:00", "01T09:20:00", "10T09:30:00", "10T09:40:00"}}) {
+    EXPECT_THAT(import_route(times), HasSubstr("5 points over 2400 s"));
   }
+  for (const std::vector<std::string>& times : std::vector<std::vector<std::string>>{
+           {"10T09:00:00", "10T09:01:00", "12T17:00:00", "12T17:01:00", "12T17:02:00"},
+           {"10T09:20:00", "10T09:00:00", "10T09:40:00", "10T09:10:00", "10T09:30:00"},
+           {"10T09:00:00", "10T09:00:02", "10T09:00:04", "10T09:00:06", "10T09:00:08"}}) {
+    EXPECT_THAT(import_route(times), HasSubstr("5 points over 1843 s\n"));
+  }
+}
+
+TEST(ImportTimes, AssumesNoPauseForOutliersOrADriveAtAClockStep) {
+  for (const int step_s : {3600, 2500}) {
+    std::string outliers;
+    for (int time_s = 9000; time_s < 9015; time_s += 5) {
+      outliers += format_point(1.2 * time_s + 800, 7200 + time_s - step_s);
+    }
+    const ImportResult result = import_points(format_sparse_walk(0, 9000, 5, 0) + outliers +
+                                              format_sparse_walk(9015, 14'400, 5, -step_s));
+    EXPECT_THAT(result.summary, HasSubstr("2877 points over 14395 s")) << step_s;
+    std::string points = format_sparse_walk(0, 18'000, 120, 0);
+    for (int time_s = 18'000; time_s < 28'800; time_s += 120) {
+      points += format_point(1.2 * time_s + 1200, 7200 + time_s - step_s);
+    }
+    EXPECT_THAT(import_points(points).summary, HasSubstr("240 points over 28680 s")) << step_s;
+  }
+}
+
+TEST(ImportTimes, ShiftsNeitherASecondLoggerWithAnOffsetNorAReversedRoundTrip) {
+  std::string return_trip;
+  for (int time_s = 0; time_s < 5790; time_s += 5) {
+    return_trip += format_point(7000 - 1.2 * time_s, 40'000 + time_s);
+  }
+  for (const std::string& points : {format_sparse_walk(0, 7200, 5, 0) + "</trkseg><trkseg>" +
+                                        format_sparse_walk(3600, 9000, 5, 120),
+                                    return_trip + format_sparse_walk(0, 7200, 5, 0)}) {
+    EXPECT_THAT(import_points(points).summary,
+                testing::AllOf(HasSubstr("ambiguous"), Not(HasSubstr("shifted"))));
+  }
+}
+
+TEST(ImportTimes, AWindowOnOneSideOfAClockStepKeepsItsTimes) {
+  const std::string text = format_file(
+      format_track(format_sparse_walk(0, 9000, 5, 0) + format_sparse_walk(9000, 14'400, 5, -3600)));
+  EXPECT_THAT(
+      import_texts({text}, {.window = parse_time_window("2027-08-14T04:40:00Z", "")}).summary,
+      HasSubstr("240 points over 1195 s from 2027-08-14T04:40:00Z"));
+}
+
+TEST(Import, DropsConvergingFirstFixes) {
+  EXPECT_THAT(import_points(format_point(210, 7200) + format_point(104, 7203) +
+                            format_sparse_walk(6, 300, 3, 0))
+                  .summary,
+              HasSubstr("98 points"));
 }
 
 TEST(ImportFile, NamesEachTrackThatGetsNoRadio) {
