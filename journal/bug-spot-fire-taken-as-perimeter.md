@@ -8,3 +8,6 @@
   or dozer lines, and the warning names the lines.
 - **Test:** `WarnsOfALineThatAPolygonDisplaces` and `AKmlFolderIncludesItsSubfolders` in `IncidentFiles`.
 - **Cost:** A KML file is parsed twice. Folders of documents that a KMZ file only links to are not nested.
+- **Follow-up:** Another model found that a folder with the name of the perimeter's polygon then added the whole incident. A feature with the name now
+  precedes subfolders, and several layers cause the warning. A root folder and UTF-16 work too, and a warning names further folders with the
+  name (`ANamedFeaturePrecedesTheSubfoldersOfAFolderWithItsName`).

@@ -4,8 +4,11 @@
 #include <ogrsf_frmts.h>
 
 #include <cstddef>
+#include <memory>
 #include <string_view>
 #include <utility>
+
+#include "scenario/text_file.hpp"
 
 namespace ridgeline {
 namespace {
@@ -26,6 +29,17 @@ std::string find_document_path(const std::string& path) {
     }
   }
   return path;
+}
+
+/// Returns the text in UTF-8, or an empty string if `path` is no file.
+std::string read_document(const std::string& path) {
+  GByte* bytes = nullptr;
+  vsi_l_offset size = 0;
+  if (VSIIngestFile(nullptr, path.c_str(), &bytes, &size, -1) == 0) {
+    return {};
+  }
+  const std::unique_ptr<GByte, decltype(&VSIFree)> owner(bytes, VSIFree);
+  return decode_file_content(std::string(bytes, bytes + size), "UTF-8", path);
 }
 
 /// Returns the depth of each `Document` and `Folder` from `first` on, in document order.
@@ -58,7 +72,7 @@ std::vector<std::vector<std::string>> list_parent_layers(GDALDataset& dataset) {
     return parents;
   }
   const CPLXMLTreeCloser document(
-      CPLParseXMLFile(find_document_path(dataset.GetDescription()).c_str()));
+      CPLParseXMLString(read_document(find_document_path(dataset.GetDescription())).c_str()));
   CPLStripXMLNamespace(document.get(), nullptr, TRUE);
   std::vector<std::size_t> depths = list_container_depths(document.get());
   // The root is a layer only if it has features of its own.
@@ -69,14 +83,12 @@ std::vector<std::vector<std::string>> list_parent_layers(GDALDataset& dataset) {
   if (depths.size() != parents.size()) {
     return parents;
   }
-  // The root is no parent: its name is that of the file, and often that of the perimeter too.
+  // An empty name stands for a root that is no layer.
   std::vector<std::string> names;
   for (std::size_t index = 0; index < depths.size(); ++index) {
-    if (depths[index] > 0) {
-      names.resize(depths[index] - 1);
-      parents[index] = names;
-      names.emplace_back(dataset.GetLayer(static_cast<int>(index))->GetName());
-    }
+    names.resize(depths[index]);
+    parents[index] = names;
+    names.emplace_back(dataset.GetLayer(static_cast<int>(index))->GetName());
   }
   return parents;
 }

@@ -98,16 +98,19 @@ TEST_F(IncidentFiles, WarnsOfALineThatAPolygonDisplaces) {
   EXPECT_THAT(load_incident({"incident.perimeter_name=Fire"}).warnings, testing::IsEmpty());
 }
 
+std::string format_polygon(double longitude_deg, std::string_view name = "") {
+  return fmt::format(
+      "<Placemark><name>{2}</name><Polygon><outerBoundaryIs><LinearRing><coordinates>{0},40.5 "
+      "{0},40.501 "
+      "{1},40.5 {0},40.5</coordinates></LinearRing></outerBoundaryIs></Polygon></Placemark>",
+      longitude_deg, longitude_deg + 0.001, name);
+}
+
+std::string format_folder(std::string_view name, const std::string& content) {
+  return fmt::format("<Folder><name>{}</name>{}</Folder>", name, content);
+}
+
 TEST_F(IncidentFiles, AKmlFolderIncludesItsSubfolders) {
-  const auto format_polygon = [](double longitude_deg) {
-    return fmt::format(
-        "<Placemark><Polygon><outerBoundaryIs><LinearRing><coordinates>{0},40.5 {0},40.501 "
-        "{1},40.5 {0},40.5</coordinates></LinearRing></outerBoundaryIs></Polygon></Placemark>",
-        longitude_deg, longitude_deg + 0.001);
-  };
-  const auto format_folder = [](std::string_view name, const std::string& content) {
-    return fmt::format("<Folder><name>{}</name>{}</Folder>", name, content);
-  };
   for (const std::string& root_content : {std::string(), format_polygon(-120.9)}) {
     const std::string text =
         "<kml xmlns='http://www.opengis.net/kml/2.2'><Document>" + root_content +
@@ -130,6 +133,32 @@ TEST_F(IncidentFiles, AKmlFolderIncludesItsSubfolders) {
           << extension;
     }
   }
+}
+
+TEST_F(IncidentFiles, ANamedFeaturePrecedesTheSubfoldersOfAFolderWithItsName) {
+  const auto load_folder = [&](const std::string& content, bool is_utf16 = false) {
+    const std::string text =
+        "<kml xmlns='http://www.opengis.net/kml/2.2'>" + format_folder("Oak", content) + "</kml>";
+    std::string wide_text = "\xFF\xFE";
+    for (const char character : text) {
+      wide_text += {character, '\0'};
+    }
+    directory.write_file("fire.kml", is_utf16 ? wide_text : text);
+    return load_incident({"incident.perimeter=fire.kml", "incident.perimeter_name=Oak"});
+  };
+  const std::string zones = format_folder("Zones", format_polygon(-120.4));
+  const Scenario named = load_folder(format_folder("Main", format_polygon(-120.5, "Oak")) + zones);
+  EXPECT_EQ(named.origin.longitude_deg, -120.5);
+  EXPECT_THAT(named.warnings, testing::IsEmpty());
+  for (const bool is_utf16 : {false, true}) {
+    const Scenario whole = load_folder(format_polygon(-120.5) + zones, is_utf16);
+    EXPECT_EQ(whole.origin.longitude_deg, -120.45);
+    EXPECT_THAT(whole.warnings, ElementsAre(HasSubstr(R"(consists of "Oak", "Zones")")));
+  }
+  EXPECT_THAT(load_folder(format_folder("Oak", format_polygon(-120.5)) +
+                          format_folder("Oak", format_polygon(-120.4)))
+                  .warnings,
+              ElementsAre(HasSubstr(R"text(the others are "Oak (#2)")text")));
 }
 
 TEST_F(IncidentFiles, InvalidTablesNameTheCause) {

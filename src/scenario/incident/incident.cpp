@@ -2,10 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <functional>
+
 #include "scenario/geodata_client.hpp"
 #include "scenario/incident/perimeter.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/input_path.hpp"
+#include "scenario/text_file.hpp"
 
 namespace ridgeline {
 namespace {
@@ -37,11 +41,18 @@ std::vector<Feature> read_feature_file(TableReader& table, const std::string& ke
 std::vector<Feature> read_perimeter(TableReader& table, Scenario& scenario) {
   const std::string name = table.find_string("perimeter_name").value_or("");
   std::vector<Feature> features = read_feature_file(table, "perimeter", scenario);
+  if (const auto layers = list_homonymous_layers(features, name); !layers.empty()) {
+    scenario.warnings.push_back(fmt::format(
+        "{}: several folders are named {}, and this selects the first; the others are {}",
+        table.get_location("perimeter_name"), quote_text(name), fmt::join(layers, ", ")));
+  }
   features =
       read_for_key(table, "perimeter", [&] { return select_perimeter(std::move(features), name); });
+  const bool has_several_layers = std::ranges::adjacent_find(features, std::not_equal_to<>(),
+                                                             &Feature::layer) != features.end();
   const auto line_names = list_feature_names(extract_unused_lines(features));
   if (const auto names = list_feature_names(features);
-      !line_names.empty() || (name.empty() && names.size() > 1)) {
+      !line_names.empty() || ((name.empty() || has_several_layers) && names.size() > 1)) {
     scenario.warnings.push_back(fmt::format(
         "{}: the perimeter consists of {}; set incident.perimeter_name to select one{}",
         table.get_location("perimeter"), fmt::join(names, ", "),

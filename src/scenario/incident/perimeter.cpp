@@ -24,9 +24,11 @@ std::vector<Feature> select_perimeter(std::vector<Feature> features, std::string
     const auto is_match = [key = normalize_name(name)](const std::string& candidate) {
       return normalize_name(candidate) == key;
     };
+    // A folder with the name of the perimeter's feature usually holds the whole incident.
+    const bool has_named_feature = std::ranges::any_of(features, is_match, &Feature::name);
     std::erase_if(features, [&](const Feature& feature) {
       return !is_match(feature.name) && !is_match(feature.layer) &&
-             std::ranges::none_of(feature.parent_layers, is_match);
+             (has_named_feature || std::ranges::none_of(feature.parent_layers, is_match));
     });
     if (features.empty()) {
       throw InputError(fmt::format("no feature or layer matches perimeter_name = {}; found {}",
@@ -34,6 +36,25 @@ std::vector<Feature> select_perimeter(std::vector<Feature> features, std::string
     }
   }
   return features;
+}
+
+std::vector<std::string> list_homonymous_layers(const std::vector<Feature>& features,
+                                                std::string_view name) {
+  std::set<std::string> names;
+  const auto add_if_homonymous = [&, key = normalize_name(name)](const std::string& layer) {
+    if (const std::size_t offset = layer.rfind(" (#");
+        offset != std::string::npos && !key.empty() &&
+        normalize_name(layer.substr(0, offset)) == key) {
+      names.insert(quote_text(layer));
+    }
+  };
+  for (const Feature& feature : features) {
+    if (feature.kind != GeometryKind::point) {
+      add_if_homonymous(feature.layer);
+      std::ranges::for_each(feature.parent_layers, add_if_homonymous);
+    }
+  }
+  return {names.begin(), names.end()};
 }
 
 std::vector<Feature> extract_unused_lines(std::vector<Feature>& perimeter) {

@@ -10,8 +10,13 @@
 namespace ridgeline {
 
 /// Returns the polygons and lines of `features`. Unless `name` is empty, considers only features
-/// with that name, or in that layer or its sublayers. Throws `InputError` if there are none.
+/// with that name or in that layer, and those in its sublayers if no feature has the name. Throws
+/// `InputError` if there are none.
 std::vector<Feature> select_perimeter(std::vector<Feature> features, std::string_view name);
+
+/// Returns the further KML folders with `name`, as GDAL numbers them, in quotes.
+std::vector<std::string> list_homonymous_layers(const std::vector<Feature>& features,
+                                                std::string_view name);
 
 /// If `perimeter` has a polygon, removes its lines and returns them.
 std::vector<Feature> extract_unused_lines(std::vector<Feature>& perimeter);
