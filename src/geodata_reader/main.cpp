@@ -13,14 +13,24 @@
 #include "geodata_reader/vector_file.hpp"
 #include "scenario/geodata_protocol.hpp"
 #include "scenario/input_error.hpp"
+#include "scenario/text_file.hpp"
 
 namespace ridgeline {
 namespace {
 
+void allow_input(const std::filesystem::path& path) {
+  allow_dataset(path);
+  // SQLite resolves a symbolic link before it opens a file.
+  if (std::error_code error; to_lowercase(path.extension().native()) == ".gpkg" &&
+                             std::filesystem::is_regular_file(path, error)) {
+    allow_dataset(std::filesystem::canonical(path));
+  }
+}
+
 /// Returns the exit status.
 int run_command(std::string_view command, const std::vector<std::string>& arguments) {
   if (const auto request = parse_grid_request(arguments); request && command == grid_command) {
-    allow_dataset(request->path);
+    allow_input(request->path);
     const SourceRaster source(*request);
     const GridResponse response = place_grid(source, *request);
     fmt::print("{}", format_opened_paths());
@@ -28,7 +38,7 @@ int run_command(std::string_view command, const std::vector<std::string>& argume
   }
   if (const auto request = parse_feature_request(arguments);
       request && command == features_command) {
-    allow_dataset(request->path);
+    allow_input(request->path);
     const std::string response = format_feature_response(read_features(*request));
     fmt::print("{}{}", format_opened_paths(), response);
     return EXIT_SUCCESS;

@@ -54,8 +54,11 @@ std::optional<OGRSpatialReference> find_crs(GDALDataset& dataset, const std::str
     crs = *requested_crs;
   } else if (const OGRSpatialReference* stated_crs = dataset.GetSpatialRef()) {
     crs = *stated_crs;
-  } else if (read_projection_file(dataset).empty()) {
+  } else if (CPLStringList lines = read_projection_file(dataset); lines.empty()) {
     return std::nullopt;
+  } else if (crs.importFromESRI(lines.List()) != OGRERR_NONE) {
+    // Some drivers, such as that of TIFF, leave this file to their caller.
+    crs.Clear();
   }
   if (crs.IsProjected() == 0 && crs.IsGeographic() == 0) {
     throw InputError(

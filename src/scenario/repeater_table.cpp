@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <iomanip>
+#include <regex>
 #include <sstream>
 
 #include "scenario/text_file.hpp"
@@ -66,8 +67,10 @@ std::string format_repeater(const Repeater& repeater) {
   return fmt::format(
       "[[repeater]]\nname = {}\nlatitude_deg = {}\nlongitude_deg = {}\nmast_height_m = {}\n"
       "tx_power_dbm = {}\nbattery_wh = {}\n",
-      name.str(), repeater.position.latitude_deg, repeater.position.longitude_deg,
-      repeater.mast_height_m, repeater.tx_power_dbm, repeater.battery_wh);
+      // TOML allows no literal DEL, and a name has no other control character.
+      std::regex_replace(name.str(), std::regex("\x7F"), "\\u007F"), repeater.position.latitude_deg,
+      repeater.position.longitude_deg, repeater.mast_height_m, repeater.tx_power_dbm,
+      repeater.battery_wh);
 }
 
 }  // namespace ridgeline

@@ -94,6 +94,14 @@ TEST_F(GridFile, StatePlaneInFeetRequiresTheUnitOfElevation) {
   expect_true_elevations(load_grid("elevation_unit = 'us-ft'"));
 }
 
+TEST_F(GridFile, ATiffWithoutACoordinateSystemHasThatOfItsProjectionFile) {
+  const GDALDatasetUniquePtr raster = make_raster({});
+  save_raster(*raster, "AAIGrid", "grid.asc");
+  raster->SetSpatialRef(nullptr);
+  save_raster(*raster);
+  expect_true_elevations(load_grid());
+}
+
 using ExpectedFailureGridTest = GridFile;
 
 TEST_F(ExpectedFailureGridTest, FeetWithoutAUnitAreNotReadAsMeters) {

@@ -215,6 +215,12 @@ TEST_F(IncidentFormats, AllFormatsGiveTheSamePositions) {
                      convert_file("points", "drops.gpx")}));
 }
 
+TEST_F(IncidentFormats, FollowsASymbolicLinkToAGeoPackage) {
+  convert_file("perimeter", "target.gpkg");
+  std::filesystem::create_symlink("target.gpkg", directory.get_path() / "link.gpkg");
+  expect_true_positions(load_incident({"incident.perimeter=link.gpkg"}));
+}
+
 TEST_F(IncidentFormats, AShapefileWithoutProjectionNeedsTheCrsKey) {
   const std::string assignment = convert_file("points", "drops.shp", "-t_srs EPSG:32610");
   std::filesystem::remove(directory.get_path() / "drops.prj");

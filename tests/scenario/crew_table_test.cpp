@@ -17,7 +17,7 @@ TEST(Coordinates, AllNotationsGiveTheSamePosition) {
         "N 39° 30.600' / W 121° 01.500'", "39°30'36\"N 121°1'30\"W", "39 30 36 n, 121 1 30 w",
         "39° 30.6′ N, 121° 1.5′ W", "N39,51 W121,025", "W121.025, N39.51", "39 30.6, -121 1.5",
         "39.51, \u2212121.025", "3.951E+01, -1.21025E+02", "N39\u00A030.6 W121\u00A01.5",
-        "10S FJ 69791 75235", "10S FJ 69 791 75 235"}) {
+        "10S FJ 69791 75235", "10S FJ 69 791 75 235", "10 S FJ 69791 75235"}) {
     SCOPED_TRACE(text);
     EXPECT_LT(get_geodesic_distance_m(parse_position(text).value_or(GeodeticPosition{}),
                                       {39.51, -121.025}),

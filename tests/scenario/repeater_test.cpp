@@ -69,6 +69,13 @@ TEST_F(RepeaterTest, WrittenScenarioLoadsToEqualValues) {
   EXPECT_THAT(copy.faults.at(0).radios, ElementsAre(3));
 }
 
+TEST_F(RepeaterTest, WrittenScenarioKeepsADeleteCharacterInAName) {
+  const Scenario scenario = load_scenario(
+      write_files(two_repeaters), std::vector<std::string>{R"(repeater.0.name="A\u007FB")"});
+  EXPECT_EQ(load_scenario(write_scenario(scenario, directory.get_path() / "copy")).repeaters,
+            scenario.repeaters);
+}
+
 TEST_F(RepeaterTest, BadInputNamesItsCause) {
   directory.write_file(
       "grid.asc", "ncols 2\nnrows 2\nxllcorner -100\nyllcorner -100\ncellsize 100\n1 1\n1 1\n");

@@ -81,7 +81,7 @@ std::optional<GeodeticPosition> parse_position(std::string_view latitude,
 
 std::optional<GeodeticPosition> parse_position(std::string_view text) {
   // A grid reference with at least three digits per axis.
-  static const std::regex grid_reference(R"(\d{1,2}[a-z] *[a-z]{2}( *\d){6,10})");
+  static const std::regex grid_reference(R"(\d{1,2} *[a-z] *[a-z]{2}( *\d){6,10})");
   // Two angles with one separator, leading hemispheres, trailing hemispheres, or decimals only.
   static const std::array<std::regex, 4> angle_pairs = {
       std::regex("([^,;/]+)[,;/]([^,;/]+)"), std::regex("([ns][^ew]+)([ew].+)"),
