@@ -52,8 +52,7 @@ class StorageImage final : public Platform {
 };
 
 /// Returns each subject's record, without the tracks that a boot would treat as lost.
-std::vector<StoredRecord> load_records(const core::Context& context) {
-  core::TrackStore store(context);
+std::vector<StoredRecord> load_records(const core::Context& context, core::TrackStore& store) {
   store.scan_records();
   store.migrate_records();
   std::vector<StoredRecord> records(context.provisioning.radio_count);
@@ -159,7 +158,8 @@ std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
   previous_provisioning.key = previous_key;
   StorageImage previous_image(storage, marker);
   const core::Context previous_context(previous_provisioning, resolved, previous_image);
-  std::vector<StoredRecord> records = load_records(previous_context);
+  core::TrackStore previous_store(previous_context);
+  std::vector<StoredRecord> records = load_records(previous_context, previous_store);
   remove_future_notice_times(provisioning, records);
   end_lockout(previous_context, records);
 
@@ -172,12 +172,32 @@ std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
   const core::Context context(provisioning, resolved, image);
   core::TrackStore store(context);
   store.scan_records();
+  store.copy_write_targets(previous_store);
   for (RadioId subject = 0; subject < static_cast<RadioId>(records.size()); ++subject) {
     if (records[subject].commit_number > 0 || records[subject].is_incomplete) {
       store.write_record(subject, records[subject]);
     }
   }
   return image.get_bytes();
+}
+
+std::vector<std::uint8_t> combine_storages(const Provisioning& provisioning,
+                                           std::span<const SettingValue> settings,
+                                           std::span<const std::uint8_t> previous_storage,
+                                           std::span<const std::uint8_t> reencoded_storage) {
+  StorageImage image(reencoded_storage, {});
+  const core::Context context(provisioning, core::resolve_settings(provisioning, settings), image);
+  core::TrackStore store(context);
+  store.scan_records();
+  StorageImage combined_image(previous_storage, {});
+  for (RadioId subject = 0; subject < static_cast<RadioId>(provisioning.radio_count); ++subject) {
+    if (store.load_record(subject).commit_number > 0) {
+      const std::size_t offset = store.get_record_offset(subject);
+      combined_image.write_storage(offset,
+                                   reencoded_storage.subspan(offset, core::stored_record_bytes));
+    }
+  }
+  return combined_image.get_bytes();
 }
 
 }  // namespace ridgeline

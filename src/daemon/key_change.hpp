@@ -18,4 +18,11 @@ std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
                                            std::span<const std::uint8_t> storage,
                                            const OutdatedMarker& marker);
 
+/// Returns a storage that has each subject's newest record under both keys. `reencoded_storage` is
+/// the result of `reencode_storage` for `previous_storage`, which must have no version 1 records.
+std::vector<std::uint8_t> combine_storages(const Provisioning& provisioning,
+                                           std::span<const SettingValue> settings,
+                                           std::span<const std::uint8_t> previous_storage,
+                                           std::span<const std::uint8_t> reencoded_storage);
+
 }  // namespace ridgeline

@@ -157,7 +157,8 @@ StateStore::StateStore(const std::filesystem::path& directory, const Provisionin
         (file_header.has_same_key(page) ? file_header : header).check_page(path_, page);
     is_file_corrupt_ = version == StateHeader::Version::corrupt;
     has_current_file_ = version == StateHeader::Version::current && !has_other_key;
-    can_upgrade_header_ = version == StateHeader::Version::outdated && !has_other_key &&
+    can_upgrade_header_ = version == (has_other_key ? StateHeader::Version::current
+                                                    : StateHeader::Version::outdated) &&
                           header.format_text().size() < sector_bytes;
     has_loaded_original_file_ =
         version == StateHeader::Version::current && has_matching_marker(path_);
@@ -259,7 +260,10 @@ void StateStore::convert_storage(const Provisioning& provisioning, const KeyChan
     const std::vector<std::uint8_t> storage =
         reencode_storage(provisioning, key_change.settings, key_change.previous_key,
                          std::span(image_).subspan(page_bytes), outdated_marker_file_.get_marker());
-    image_.resize(page_bytes);
+    combined_storage_ = combine_storages(provisioning, key_change.settings,
+                                         std::span(image_).subspan(page_bytes), storage);
+    combined_storage_.resize(get_page_count(combined_storage_.size()) * page_bytes);
+    write_image(page_bytes, std::vector<std::uint8_t>(combined_storage_.size()));
     write_image(page_bytes, storage);
   }
 }
@@ -346,13 +350,30 @@ std::error_code StateStore::replace_file() {
   return {};
 }
 
+std::error_code StateStore::write_combined_storage() {
+  std::vector<std::uint8_t> image(page_bytes);
+  image.insert(image.end(), combined_storage_.begin(), combined_storage_.end());
+  for (std::size_t page = 1; page < get_page_count(image.size()); ++page) {
+    std::size_t offset = page * page_bytes;
+    // A page of zeros is the same under both keys, and may have no block.
+    if (std::ranges::max(std::span(image).subspan(offset, page_bytes)) == 0) {
+      dirty_pages_.reset(page);
+    } else if (const std::error_code error =
+                   write_bytes(file_, image, offset, offset + page_bytes)) {
+      return error;
+    }
+  }
+  return combined_storage_.empty() ? std::error_code() : check_result(fdatasync(file_.get()));
+}
+
 bool StateStore::upgrade_header() {
   file_ = FileDescriptor(open(path_.c_str(), O_WRONLY | O_CLOEXEC));
   if (is_file_unchanged()) {
     std::size_t offset = 0;
     // No record of the current version may become durable under the earlier header.
-    has_current_file_ =
-        !write_bytes(file_, image_, offset, sector_bytes) && fdatasync(file_.get()) == 0;
+    has_current_file_ = !write_combined_storage() &&
+                        !write_bytes(file_, image_, offset, sector_bytes) &&
+                        fdatasync(file_.get()) == 0;
     file_status_ = get_file_status(file_);
   }
   if (has_current_file_) {

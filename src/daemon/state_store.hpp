@@ -92,8 +92,10 @@ class StateStore {
   [[nodiscard]] bool is_file_unchanged() const;
   /// Atomically replaces the file with `image_`.
   [[nodiscard]] std::error_code replace_file();
-  /// Overwrites the header of an earlier version, which needs no free block. Returns true, with
-  /// the file open, once that is durable.
+  /// Durably writes `combined_storage_`, so that the header alone selects the key.
+  [[nodiscard]] std::error_code write_combined_storage();
+  /// Overwrites the header of an earlier version or key, which needs no free block. Returns true,
+  /// with the file open, once that is durable.
   [[nodiscard]] bool upgrade_header();
   /// Syncs the dirty pages, and appends the ranges that it has changed to `written_ranges`.
   [[nodiscard]] std::error_code update_file(std::vector<ByteRange>& written_ranges);
@@ -113,7 +115,7 @@ class StateStore {
   bool is_file_corrupt_ = false;
   /// The file was read, and has the current version.
   bool has_current_file_ = false;
-  /// The file differs from the current version only in its header, and the new one fits a sector.
+  /// The file needs only `combined_storage_` and a new header, which fits a sector.
   bool can_upgrade_header_ = false;
   bool has_loaded_unsynced_writes_ = false;
   bool has_loaded_original_file_ = false;
@@ -123,6 +125,8 @@ class StateStore {
   /// The file may read differently than at the last successful sync.
   bool has_unsynced_writes_ = false;
   bool has_last_sync_written_ = false;
+  /// After a key change, the result of `combine_storages` as a whole number of pages.
+  std::vector<std::uint8_t> combined_storage_;
   std::vector<std::uint8_t> synced_image_;
   /// Content of the file, as a whole number of pages. It grows with the highest offset written.
   std::vector<std::uint8_t> image_;

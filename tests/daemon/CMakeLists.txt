@@ -1,7 +1,7 @@
 find_package(nlohmann_json REQUIRED)
 find_package(pugixml REQUIRED)
 ridgeline_add_process_tests(daemon cot http own_status)
-ridgeline_add_tests(daemon ridgeline_daemon nlohmann_json::nlohmann_json pugixml::pugixml
+ridgeline_add_tests(daemon ridgeline_daemon ridgeline_harness nlohmann_json::nlohmann_json pugixml::pugixml
                     PkgConfig::httplib)
 ridgeline_add_process_tests(daemon command_line emergency fixture gpsd mesh)
 ridgeline_add_process_tests(daemon alert_history key_change option_values)

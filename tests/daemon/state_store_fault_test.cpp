@@ -10,6 +10,8 @@
 #include "daemon/state_header.hpp"
 #include "daemon/state_store_fixture.hpp"
 #include "link/datagram.hpp"
+#include "protocol/harness/test_mesh.hpp"
+#include "protocol/state/track_store.hpp"
 
 namespace ridgeline {
 namespace {
@@ -20,8 +22,9 @@ struct DiskFaults {
   int sync = 0;
   int rename = 0;
   int mkdir = 0;
-  /// `fdatasync` throws `ProcessStop`.
+  /// `fdatasync` throws `ProcessStop`, after `sync_count_before_stop` calls.
   bool stops_in_sync = false;
+  int sync_count_before_stop = 0;
 };
 
 struct ProcessStop : std::exception {};
@@ -52,7 +55,7 @@ ssize_t read_with_fault(int file, void* bytes, std::size_t size) {
 }
 
 int sync_with_fault(int file) {
-  if (get_faults().stops_in_sync) {
+  if (get_faults().stops_in_sync && get_faults().sync_count_before_stop-- <= 0) {
     throw ProcessStop();
   }
   return get_faults().sync != 0 ? fail_call(get_faults().sync) : sync_without_fault(file);
@@ -179,10 +182,57 @@ TEST_F(StateStoreFaultTest, KeyChangeOnAFullDiskKeepsTheFileOfThePreviousKey) {
   EXPECT_EQ(read_after_restart(0, 1), Bytes{9});
 }
 
+TEST_F(StateStoreFaultTest, KeyChangeNeedsNoFreeSpaceAndSurvivesEachInterruption) {
+  harness::TestMesh mesh(harness::make_provisioning(6));
+  mesh.run_until(60);
+  mesh.set_emergency(1, true);
+  mesh.run_until(100);
+  provisioning = mesh.get_radio(0).provisioning;
+  const Bytes storage = mesh.get_radio(0).platform.get_durable_storage();
+  Provisioning changed = provisioning;
+  ++changed.key[0];
+  const auto open_changed_store = [&] {
+    return StateStore(directory, changed, "ridgeline", {}, KeyChange{provisioning.key});
+  };
+  const auto load_records = [&](const Provisioning& owner, const Bytes& bytes) {
+    harness::MemoryPlatform platform(1);
+    platform.replace_storage(bytes);
+    const core::Context context(owner, core::resolve_settings(owner, {}), platform);
+    core::TrackStore store(context);
+    store.scan_records();
+    std::vector<std::pair<core::Track, core::Notice>> records;
+    for (RadioId subject = 1; subject < mesh.get_radio_count(); ++subject) {
+      records.emplace_back(store.load_record(subject).track, store.load_record(subject).notice);
+    }
+    return records;
+  };
+  const auto expected_records = load_records(provisioning, storage);
+  ASSERT_TRUE(expected_records[0].second.is_raised);
+  ASSERT_NE(expected_records.back().first, core::Track{});
+  // The syncs are those of the second file, the combined records, the header and the new records.
+  for (int sync_count = 0; sync_count <= 4; ++sync_count) {
+    SCOPED_TRACE(testing::Message() << "sync_count=" << sync_count);
+    faults = {};
+    std::filesystem::remove_all(directory);
+    store_durably(0, storage);
+    faults = {.rename = ENOSPC, .stops_in_sync = true, .sync_count_before_stop = sync_count};
+    if (sync_count < 4) {
+      EXPECT_THROW(std::ignore = open_changed_store().sync(), ProcessStop);
+    } else {
+      EXPECT_FALSE(open_changed_store().sync());
+      EXPECT_NO_THROW(StateStore(directory, changed, "ridgeline"));
+    }
+    Bytes converted(storage.size());
+    open_changed_store().read(0, converted);
+    EXPECT_EQ(load_records(changed, converted), expected_records);
+  }
+}
+
 using ExpectedFailureStateStoreTest = StateStoreFaultTest;
 
-TEST_F(ExpectedFailureStateStoreTest, KeyChangeNeedsNoFreeSpace) {
+TEST_F(ExpectedFailureStateStoreTest, KeyChangeWithAnUpgradeNeedsNoFreeSpace) {
   store_durably(0, {9});
+  write_version_2_header();
   faults.rename = ENOSPC;
   Provisioning changed = provisioning;
   ++changed.key[0];

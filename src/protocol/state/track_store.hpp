@@ -50,6 +50,12 @@ class TrackStore {
   void write_record(RadioId subject, StoredRecord record);
   /// Call when a sync has made the subject's last write durable.
   void mark_durable(RadioId subject) { write_copy_[subject].flip(); }
+  /// Makes each subject's next write go to the copy that `other` would write.
+  void copy_write_targets(const TrackStore& other) { write_copy_ = other.write_copy_; }
+  /// Returns where `load_record` reads.
+  [[nodiscard]] std::size_t get_record_offset(RadioId subject) const {
+    return get_offset(subject, !write_copy_[subject]);
+  }
   /// Call after each successful sync.
   void advance_commit_number() {
     ++commit_number_;
