@@ -11,10 +11,11 @@
   fit its order better than its times gets an `ambiguous:` line. Cropping uses the repaired times.
 - **Test:** `KeepsAPauseOfTheLoggerDuringWhichItsClockStepsBack`, `FindsAClockStepInAnIntervalThatIsLongerThanItsNeighbors`,
   `NamesAPossibleClockStepInAPauseIfTheTimesCanBeRight` and `SinceAndUntilApplyToTheShiftedTimes` in `ImportTimes`.
-- **Cost:** The length of the pause is an estimate, which the output states. Of 2,500 random damaged tracks, 15 instead of 19 differ from
+- **Cost:** The length of the pause is an estimate, which the output states; it ends at a step of the next whole hour. Of 2,500 random damaged tracks, 15 instead of 19 differ from
   the true track; 11 of them because wrong first times of a drive are extrapolated at walking speed.
 - **Follow-up:** Another model found five regressions of the first fix. Outliers or a drive at an exact step got a pause; the junction now skips
   outliers, and a running logger gets none. Two loggers with clocks 120 s apart, and two days in reverse order, were shifted; the ends must now be
   within twice the simultaneous distance, and a long interval needs a step of whole half hours. A step on another day shifted the selected one; a
   side without a point in the window no longer sets the clock. The tests are `AssumesNoPauseForOutliersOrADriveAtAClockStep`,
   `ShiftsNeitherASecondLoggerWithAnOffsetNorAReversedRoundTrip` and `AWindowOnOneSideOfAClockStepKeepsItsTimes`.
+- **Comparison:** On 2,400 random files with steps, pauses, unsorted parts and second loggers, 71 tracks are closer to the truth than before the fixes, and 1 is farther.

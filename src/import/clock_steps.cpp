@@ -110,8 +110,6 @@ double get_least_junction_m(const Run& earlier, const Run& later) {
 /// Returns the time that the carrier needs between the runs, at its speed next to them, but at
 /// least at walking speed.
 double estimate_junction_s(const Run& earlier, const Run& later, double junction_m) {
-  // Whoever covers more than an hour's walk has probably driven.
-  constexpr double max_junction_s = 3600;
   const auto get_speed_mps = [](const Run& run, std::size_t index) {
     // Equal times give no speed, and small intervals mostly noise.
     return get_step_m(run, index) /
@@ -119,7 +117,7 @@ double estimate_junction_s(const Run& earlier, const Run& later, double junction
   };
   const double speed_mps = std::max(
       {walking_speed_mps, get_speed_mps(earlier, earlier.size() - 1), get_speed_mps(later, 1)});
-  return std::min(max_junction_s, junction_m / speed_mps);
+  return junction_m / speed_mps;
 }
 
 /// True if two time zones differ by `step_s`, within `tolerance_s`.
@@ -237,6 +235,8 @@ double resolve_backward_step(const Run& earlier, const Run& later,
     add_ambiguity("either the order of the points is wrong (assumed) or the clock");
     return 0;
   }
+  // Most steps are whole hours, so whoever would need longer on foot has probably driven.
+  pause_s = std::min(pause_s, std::ceil(step_s / 3600) * 3600 - step_s);
   // The junction can also result from outliers after a reset, or from a drive in one interval.
   if (is_farther(junction_m, get_least_junction_m(earlier, later)) ||
       (is_one_segment && !is_long_interval &&

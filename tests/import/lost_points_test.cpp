@@ -271,6 +271,14 @@ TEST(ImportTimes, KeepsAPauseOfTheLoggerDuringWhichItsClockStepsBack) {
   }
 }
 
+TEST(ImportTimes, TakesNoDriveInAPauseForAWalkBeyondAStepOfAWholeHour) {
+  std::string points = format_sparse_walk(0, 7200, 5, 0) + "</trkseg><trkseg>";
+  for (int time_s = 7800; time_s < 12'000; time_s += 5) {
+    points += format_point(1.2 * time_s + 3000, 3600 + time_s);
+  }
+  EXPECT_THAT(import_points(points).summary, HasSubstr("shifted by +3600 s"));
+}
+
 TEST(ImportTimes, FindsAClockStepInAnIntervalThatIsLongerThanItsNeighbors) {
   const ImportResult result =
       import_points(format_sparse_walk(0, 1800, 4, 0) + format_sparse_walk(1816, 3000, 4, -3600));
