@@ -91,7 +91,7 @@ Notice derive_unordered_raise(const IncidentKey& key, IncidentTimeS latest_time_
 /// time survives that the radio's own clock had not reached. Doubt favors a raise. Without GNSS
 /// that clock stops while genuine notices arrive, so the time of a raise remains as its bound.
 void remove_future_notice_times(const Provisioning& provisioning, std::span<StoredRecord> records) {
-  StoredRecord& own = records[provisioning.radio_id];
+  const StoredRecord& own = records[provisioning.radio_id];
   const IncidentTimeS max_time_s =
       own.clock.reserved_s > 0 ? own.clock.reserved_s : provisioning.incident_duration_s;
   const IncidentTimeS max_bound_s =
@@ -109,8 +109,6 @@ void remove_future_notice_times(const Provisioning& provisioning, std::span<Stor
       notice.latest_time_s = 0;
     }
   }
-  // The radio reissues a provisional raise when it meets a clear that it has not made.
-  own.is_provisional = own.is_provisional || own.notice.is_raised;
 }
 
 /// Moves `track` back in time by at least `error_s`, or as far as its position allows. Reports
@@ -152,7 +150,7 @@ std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
                                            std::span<const SettingValue> settings,
                                            const IncidentKey& previous_key,
                                            std::span<const std::uint8_t> storage,
-                                           const OutdatedMarker& marker) {
+                                           const OutdatedMarker& marker, bool has_unsynced_clear) {
   const core::Settings resolved = core::resolve_settings(provisioning, settings);
   Provisioning previous_provisioning = provisioning;
   previous_provisioning.key = previous_key;
@@ -161,6 +159,9 @@ std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
   core::TrackStore previous_store(previous_context);
   std::vector<StoredRecord> records = load_records(previous_context, previous_store);
   remove_future_notice_times(provisioning, records);
+  // The radio reissues a provisional raise when it meets a clear, which may be forged.
+  StoredRecord& own = records[provisioning.radio_id];
+  own.is_provisional = own.is_provisional || (own.notice.is_raised && !has_unsynced_clear);
   end_lockout(previous_context, records);
 
   // The commit numbers continue, so a marker of the next boot also covers `storage`, which remains

@@ -240,6 +240,7 @@ EmergencyResult NodeHost::check_request(LocalTimeUs now_us, const EmergencyReque
 
 void NodeHost::handle_emergency_request(LocalTimeUs now_us, bool is_raised) {
   const bool was_raised = node_->get_status(now_us).is_emergency_requested;
+  store_.record_request(is_raised);
   node_->handle_emergency(now_us, is_raised);
   if (is_raised != was_raised ||
       node_->get_status(now_us).emergency_delivery == EmergencyDelivery::pending) {

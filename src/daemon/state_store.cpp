@@ -21,6 +21,7 @@ namespace ridgeline {
 namespace {
 
 constexpr std::string_view marker_name = "unsynced";
+constexpr std::string_view clear_marker_name = "unsynced-clear";
 constexpr mode_t file_mode = 0600;
 /// A power loss does not tear a write to one sector.
 constexpr std::size_t sector_bytes = 512;
@@ -259,7 +260,8 @@ void StateStore::convert_storage(const Provisioning& provisioning, const KeyChan
   if (image_.size() > page_bytes) {
     const std::vector<std::uint8_t> storage =
         reencode_storage(provisioning, key_change.settings, key_change.previous_key,
-                         std::span(image_).subspan(page_bytes), outdated_marker_file_.get_marker());
+                         std::span(image_).subspan(page_bytes), outdated_marker_file_.get_marker(),
+                         access((path_.parent_path() / clear_marker_name).c_str(), F_OK) == 0);
     combined_storage_ = combine_storages(provisioning, key_change.settings,
                                          std::span(image_).subspan(page_bytes), storage);
     combined_storage_.resize(get_page_count(combined_storage_.size()) * page_bytes);
@@ -298,6 +300,15 @@ std::error_code StateStore::set_unsynced_marker(bool is_set) const {
       open((path_.parent_path() / marker_name).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, file_mode));
   return marker.is_open() ? check_result(ftruncate(marker.get(), is_set ? 1 : 0))
                           : get_last_error();
+}
+
+void StateStore::update_clear_marker(bool has_sync_failed) const {
+  const std::filesystem::path path = path_.parent_path() / clear_marker_name;
+  if (const Request request = last_request_; request == Request::raise) {
+    unlink(path.c_str());
+  } else if (request == Request::clear && has_sync_failed) {
+    const FileDescriptor marker(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, file_mode));
+  }
 }
 
 bool StateStore::is_file_unchanged() const {
@@ -441,6 +452,7 @@ std::error_code StateStore::sync() {
     // A copy from a backup may be readable by others. Not all file systems have modes.
     fchmod(file_.get(), file_mode);
   }
+  update_clear_marker(false);
   std::vector<ByteRange> written_ranges;
   std::error_code error = is_file_unchanged() ? update_file(written_ranges) : replace_file();
   const bool is_disk_full = error.value() == ENOSPC || error.value() == EDQUOT;
@@ -450,6 +462,7 @@ std::error_code StateStore::sync() {
   has_last_sync_written_ = has_last_sync_written_ || !written_ranges.empty();
   error = error ? error : sync_directories();
   if (error) {
+    update_clear_marker(true);
     has_unsynced_writes_ = undo_writes(written_ranges) || has_unsynced_writes_;
   } else {
     has_unsynced_writes_ = false;

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <atomic>
 #include <bitset>
 #include <cstddef>
 #include <cstdint>
@@ -55,6 +56,11 @@ class StateStore {
 
   void read(std::size_t offset, std::span<std::uint8_t> bytes) const;
   void write(std::size_t offset, std::span<const std::uint8_t> bytes);
+  /// Call with each emergency request, also during a sync. From a failed sync after a clear until
+  /// the next raise, the empty file `unsynced-clear` tells a key change that the clear is genuine.
+  void record_request(bool is_raised) {
+    last_request_ = is_raised ? Request::raise : Request::clear;
+  }
   /// Makes all earlier writes durable. After an error, the next call writes them again.
   [[nodiscard]] std::error_code sync();
   /// True if the last sync has changed the file. An undone write may still be on the disk.
@@ -77,6 +83,7 @@ class StateStore {
   OutdatedMarkerFile& get_outdated_marker_file() { return outdated_marker_file_; }
 
  private:
+  enum class Request : std::uint8_t { none, raise, clear };
   struct ByteRange {
     std::size_t offset = 0;
     std::size_t byte_count = 0;
@@ -88,6 +95,8 @@ class StateStore {
   void convert_storage(const Provisioning& provisioning, const KeyChange& key_change);
   void write_image(std::size_t file_offset, std::span<const std::uint8_t> bytes);
   [[nodiscard]] std::error_code set_unsynced_marker(bool is_set) const;
+  /// Creates or removes the file of `record_request`. Errors are ignored.
+  void update_clear_marker(bool has_sync_failed) const;
   /// True if the open file is at `path_`, and nobody else has written to it.
   [[nodiscard]] bool is_file_unchanged() const;
   /// Atomically replaces the file with `image_`.
@@ -112,6 +121,7 @@ class StateStore {
   struct stat file_status_ {};
   /// Why the file could not be read. It fails every sync.
   std::error_code read_error_;
+  std::atomic<Request> last_request_ = Request::none;
   bool is_file_corrupt_ = false;
   /// The file was read, and has the current version.
   bool has_current_file_ = false;

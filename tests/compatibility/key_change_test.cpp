@@ -4,6 +4,9 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include <fstream>
+
+#include "daemon/state_store_fixture.hpp"
 #include "protocol/harness/test_mesh.hpp"
 #include "protocol/harness/time_error.hpp"
 #include "protocol/state/track_store.hpp"
@@ -32,7 +35,7 @@ class KeyChangeTest : public testing::TestWithParam<bool> {
   }
 
   /// Restarts all radios but `dead_radio` with a new key.
-  void change_key() {
+  void change_key(std::optional<RadioId> radio_with_unsynced_clear = std::nullopt) {
     stop_radios();
     for (RadioId radio = 0; radio < dead_radio; ++radio) {
       TestRadio& host = mesh.get_radio(radio);
@@ -40,7 +43,8 @@ class KeyChangeTest : public testing::TestWithParam<bool> {
       ++host.provisioning.key[0];
       mesh.boot_radio(radio, reencode_storage(host.provisioning, mesh.settings, previous_key,
                                               host.platform.get_durable_storage(),
-                                              host.platform.get_outdated_marker()));
+                                              host.platform.get_outdated_marker(),
+                                              radio == radio_with_unsynced_clear));
     }
   }
 
@@ -50,6 +54,16 @@ class KeyChangeTest : public testing::TestWithParam<bool> {
     mesh.crash_radio(radio);
     mesh.get_radio(radio).filter_sample = [](GnssSample) { return std::nullopt; };
     mesh.boot_radio(radio);
+  }
+
+  void clear_flag_while_syncs_fail(RadioId subject) {
+    mesh.run_until(60);
+    mesh.set_emergency(subject, true);
+    mesh.run_until(80);
+    mesh.get_radio(subject).platform.is_sync_failing = true;
+    mesh.set_emergency(subject, false);
+    mesh.run_until(100);
+    expect_flag(subject, false);
   }
 
   /// Replaces a notice in the storage of the stopped `holder`, as a forged frame would.
@@ -234,18 +248,44 @@ TEST_P(KeyChangeTest, RaiseThatWasStoredWithoutGnssReplacesAnEarlierClear) {
   expect_flag(dead_radio, true);
 }
 
+TEST_P(KeyChangeTest, ClearThatOnlyNeighborsStoredLasts) {
+  clear_flag_while_syncs_fail(1);
+  change_key(1);
+  mesh.get_radio(1).platform.is_sync_failing = false;
+  mesh.run_until(220);
+  expect_flag(1, false);
+}
+
+using KeyChangeStoreTest = StateStoreTest;
+
+TEST_F(KeyChangeStoreTest, ConversionReadsTheClearMarker) {
+  TestMesh mesh(make_provisioning(2));
+  mesh.run_until(60);
+  mesh.set_emergency(0, true);
+  mesh.run_until(62);
+  const Bytes storage = mesh.get_radio(0).platform.get_durable_storage();
+  provisioning = mesh.get_radio(0).provisioning;
+  store_durably(0, storage);
+  Provisioning changed = provisioning;
+  ++changed.key[0];
+  for (const bool has_marker : {false, true}) {
+    if (has_marker) {
+      const std::ofstream marker(directory / "unsynced-clear");
+    }
+    const Bytes expected = reencode_storage(changed, {}, provisioning.key, storage, {}, has_marker);
+    Bytes actual(expected.size());
+    StateStore(directory, changed, "ridgeline", {}, KeyChange{provisioning.key}).read(0, actual);
+    EXPECT_EQ(actual, expected) << "has_marker=" << has_marker;
+  }
+}
+
 using ExpectedFailureKeyChangeTest = KeyChangeTest;
 
 INSTANTIATE_TEST_SUITE_P(Protocols, ExpectedFailureKeyChangeTest, testing::Bool());
 
-TEST_P(ExpectedFailureKeyChangeTest, ClearThatOnlyNeighborsStoredLasts) {
-  mesh.run_until(60);
-  mesh.set_emergency(1, true);
-  mesh.run_until(80);
-  mesh.get_radio(1).platform.is_sync_failing = true;
-  mesh.set_emergency(1, false);
-  mesh.run_until(100);
-  expect_flag(1, false);
+/// A read-only disk does not record that the clear is unsynced.
+TEST_P(ExpectedFailureKeyChangeTest, ClearOnAReadOnlyDiskLasts) {
+  clear_flag_while_syncs_fail(1);
   change_key();
   mesh.get_radio(1).platform.is_sync_failing = false;
   mesh.run_until(220);

@@ -172,6 +172,24 @@ TEST_F(StateStoreFaultTest, NoRecordIsWrittenBeforeTheUpgradedHeaderIsDurable) {
   EXPECT_EQ(std::ifstream(path).seekg(StateStore::page_bytes).get(), 4);
 }
 
+TEST_F(StateStoreFaultTest, ClearMarkerLastsFromAFailedSyncAfterAClearUntilTheNextRaise) {
+  const auto has_marker_after_sync = [&](std::optional<bool> is_raised, int sync_error) {
+    StateStore store = open_store();
+    if (is_raised) {
+      store.record_request(*is_raised);
+    }
+    faults.sync = sync_error;
+    store.write(0, Bytes{4});
+    EXPECT_EQ(store.sync().value(), sync_error);
+    return std::filesystem::exists(directory / "unsynced-clear");
+  };
+  EXPECT_FALSE(has_marker_after_sync(false, 0));
+  EXPECT_FALSE(has_marker_after_sync(std::nullopt, ENOSPC));
+  EXPECT_TRUE(has_marker_after_sync(false, ENOSPC));
+  EXPECT_TRUE(has_marker_after_sync(std::nullopt, 0));
+  EXPECT_FALSE(has_marker_after_sync(true, ENOSPC));
+}
+
 TEST_F(StateStoreFaultTest, KeyChangeOnAFullDiskKeepsTheFileOfThePreviousKey) {
   store_durably(0, {9});
   write_version_2_header();
