@@ -248,6 +248,27 @@ TEST_F(ExpectedFailureFlagTest, IsolatedRadioWithOldStorageShowsNoClearedFlag) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_emergency), "has_emergency");
 }
 
+/// See journal/bug-old-clears-arrive-late.md.
+TEST(ExpectedFailureTableCrowdTest, SlottedRadioWithEmptyStorageGets100ClearsWithin120Seconds) {
+  constexpr RadioId radio_count = 101;
+  TestMesh mesh(make_provisioning(radio_count), 5);
+  mesh.settings.assign(flood_settings.begin(), flood_settings.end());
+  mesh.run_until(60);
+  for (const bool is_raised : {true, false}) {
+    for (RadioId radio = 1; radio < radio_count; ++radio) {
+      mesh.set_emergency(radio, is_raised);
+    }
+    mesh.run_until(mesh.get_time_s() + 90);
+  }
+  mesh.crash_radio(0);
+  mesh.boot_radio(0, Bytes{});
+  mesh.run_until(mesh.get_time_s() + 120);
+  const std::vector<MapEntry> view = mesh.get_view(0);
+  const auto missing_count = std::count_if(
+      view.begin() + 1, view.end(), [](const MapEntry& entry) { return entry.flag_version == 0; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
+}
+
 /// See journal/bug-bitmap-raise-lost-to-older-clear.md.
 TEST(ExpectedFailureTableCrowdTest, SoleHolderPassesOn2000RaisesWithLineagesWithin60Seconds) {
   const std::ptrdiff_t flag_count =
