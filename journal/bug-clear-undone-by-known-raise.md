@@ -11,7 +11,8 @@
 | On a full disk, a series claimed no generation at all | It claims generation 1, which only the raise that draws the root can have | `ClearOnAFullDiskEndsTheFirstProvisionalRaiseOfAnEarlierBoot` |
 
 The stored lineages cover only their own series, and are dropped when the subject adopts a notice from the mesh. So they end no later raise
-(`StoredAncestorsDoNotEndALaterRaiseWithTheirRoot`). In 4,000 random histories of one subject with storage faults, partitions and little or no GNSS time,
+(`StoredAncestorsDoNotEndALaterRaiseWithTheirRoot`). The first version also ended an ancestor with a higher clock value than the stored clear, and with it a later raise
+that this ancestor had replaced (`StoredAncestorsDoNotEndAMergeThatReplacedALaterRaise`, found by reading). In 4,000 random histories of one subject with storage faults, partitions and little or no GNSS time,
 undone clears fell from 219 to 184. Neither version lost a raise.
 
 **Cost.** One more stored record, in space that was unused, and about 60 bytes of RAM. In the first case the flag shows again until the subject has heard the raise.

@@ -438,6 +438,22 @@ TEST_P(NoticeReconciliationTest, StoredAncestorsDoNotEndALaterRaiseWithTheirRoot
   expect_flag_on_all_maps_for(120);
 }
 
+/// The merge takes the clock value of the later raise, and then stands for it.
+TEST_P(NoticeReconciliationTest, StoredAncestorsDoNotEndAMergeThatReplacedALaterRaise) {
+  clear_flag_after_a_holder_of_a_merge_left();
+  for (const RadioId radio : {0, 1, 2, 3, 5}) {
+    enable_gnss(radio);
+  }
+  subject_radio.platform.is_sync_failing = true;
+  run_for(120);
+  request_flags_until_echoed({true});
+  mesh.crash_radio(subject);
+  mesh.boot_radio(neighbor);
+  run_for(60);
+  mesh.boot_radio(subject);
+  expect_flag_on_all_maps_for(120);
+}
+
 INSTANTIATE_TEST_SUITE_P(Protocols, NoticeReconciliationTest, testing::Bool());
 
 TEST(LineageTest, MergedRaiseReplacesTheClearOfAnEarlierMergedRaise) {

@@ -127,13 +127,17 @@ bool OwnEmergency::should_supersede(const Notice& notice) const {
   if (has_request()) {
     return true;
   }
+  // With a higher clock value, an ancestor may have replaced a later raise that storage has missed.
+  const bool is_superseded_ancestor = notice.time_s == own.notice.time_s &&
+                                      notice.sequence == own.notice.sequence &&
+                                      ancestors_.has_descendant_of(notice);
   // The lineages cannot tell which of two unrelated requests is newer, so a raise wins.
   return own.notice.is_raised
              ? own.is_provisional &&
                    (!notice.is_descendant_of(own.notice) ||
                     (notice.is_provisional_raise && notice.lineage == own.notice.lineage))
              : notice.is_provisional_raise &&
-                   (own.notice.is_descendant_of(notice) || ancestors_.has_descendant_of(notice));
+                   (own.notice.is_descendant_of(notice) || is_superseded_ancestor);
 }
 
 /// Other radios' reports are a lower bound on the time, since their frames were authentic.
