@@ -129,14 +129,16 @@ INSTANTIATE_TEST_SUITE_P(ProtocolsAndSeeds, FinalPositionTest,
 /// Most of the roster is switched off, which makes each comparison long.
 class AbsentRosterFinalPositionTest : public FinalPositionTest {
  protected:
-  AbsentRosterFinalPositionTest() : FinalPositionTest(120) {}
+  explicit AbsentRosterFinalPositionTest(std::uint32_t radio_count = 120)
+      : FinalPositionTest(radio_count) {
+    mesh.run_until(0);
+    for (RadioId radio = subject + 1; radio < radio_count; ++radio) {
+      mesh.crash_radio(radio);
+    }
+  }
 };
 
 TEST_P(AbsentRosterFinalPositionTest, ReachesACrewThatHasComparedDuringThePartition) {
-  mesh.run_until(0);
-  for (RadioId radio = subject + 1; radio < mesh.get_radio_count(); ++radio) {
-    mesh.crash_radio(radio);
-  }
   mesh.run_until(150);
   start_partition(6);
   crash_subject();
@@ -144,6 +146,25 @@ TEST_P(AbsentRosterFinalPositionTest, ReachesACrewThatHasComparedDuringThePartit
 }
 
 INSTANTIATE_TEST_SUITE_P(ProtocolsAndSeeds, AbsentRosterFinalPositionTest,
+                         testing::Combine(testing::Bool(), testing::Range(1, 4)));
+
+class LargeAbsentRosterFinalPositionTest : public AbsentRosterFinalPositionTest {
+ protected:
+  LargeAbsentRosterFinalPositionTest() : AbsentRosterFinalPositionTest(500) {}
+};
+
+TEST_P(LargeAbsentRosterFinalPositionTest, ReachesACrewAfterItsSecondPartition) {
+  mesh.run_until(100);
+  start_partition(6);
+  mesh.run_until(175);
+  mesh.filter_frame = [](const AirFrame&, RadioId) { return true; };
+  mesh.run_until(220);
+  start_partition(6);
+  crash_subject();
+  expect_final_position();
+}
+
+INSTANTIATE_TEST_SUITE_P(ProtocolsAndSeeds, LargeAbsentRosterFinalPositionTest,
                          testing::Combine(testing::Bool(), testing::Range(1, 4)));
 
 }  // namespace

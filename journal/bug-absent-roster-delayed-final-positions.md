@@ -1,0 +1,18 @@
+# Radios that were never switched on delayed final positions
+
+**Found by** a model, as tester, on real processes. It is a regression of the [rate limit on comparisons](bug-comparisons-filled-the-channel.md).
+
+**Symptom.** With `slotted` and six of 180 radios on, a crew got a dead person's final position up to 180 s after its second partition. Among 600, it mostly took over 310 s.
+The default protocol was late too, on one of three seeds among 500.
+
+**Cause.** The interval between comparisons grew with the subjects that had never been heard. The first partition then used up the comparisons that the second one needed.
+
+**Fix.** `slotted` counts only the silent subjects that have a track. One without a track adds about a bit to a query, and leaves its own airtime unused.
+The default protocol compares the subjects without a track separately, at their former rate.
+
+**Test.** `LargeAbsentRosterFinalPositionTest`.
+
+| `slotted`, six radios on, 20 seeds: delay after the return | roster of 6 | 180 | 600 |
+|---|---|---|---|
+| 6805f4c | 6 to 31 s | 61 to 171 s | 218 s to over 310 s |
+| Fixed | 6 to 31 s | 6 to 27 s | 7 to 33 s |
