@@ -16,3 +16,5 @@ The default protocol compares the subjects without a track separately, at their 
 |---|---|---|---|
 | 6805f4c | 6 to 31 s | 61 to 171 s | 218 s to over 310 s |
 | Fixed | 6 to 31 s | 6 to 27 s | 7 to 33 s |
+
+**Cost.** On `ridges-c` with 300 of 400 radios off (five seeds of 1,200 s), traffic rose from 119 to 126 B per radio per minute, and from 67 to 77 B with `slotted`. Runs in which every subject has been heard are unchanged.

@@ -1,30 +1,69 @@
 # Late maps in the fault search
 
-**Found by** `ridgeline fuzz --first-seed 30000001 --seed-count 10000` at 67e69d7, in which 19 seeds failed `rebuild`, `recovery` or `vanished`, and by three earlier seeds. **Most are not fixed.**
+**Found by** `ridgeline fuzz --first-seed 30000001 --seed-count 10000`, in which 17 seeds fail `rebuild`, `recovery`, `vanished` or `outdated` at 6805f4c. **They are not fixed.**
 
-Each scenario was run once more, with the [backoff of slot reuse](bug-slot-reuse-collapse.md). Any protocol change redraws a run, so a marginal seed that passes is no evidence of a fix.
-*Traced* means that the state of a late radio was followed cycle by cycle, or that a rule was switched off. The other causes are inferred from the faults and the channel's load.
+Each cause below was traced at 6805f4c, by following the radios' state cycle by cycle, or by switching a fault or a rule off.
+Counts are totals over three channel seeds per scenario, and most runs end soon after the first violation. Any protocol change redraws a run, so one seed that passes is no evidence of a fix.
 
-| seed | radios | now | cause | attempt |
+## Notices displace positions
+
+After most radios change their flags, each anchor carries its subject's notice, which is at least as long. Without their `emergency` faults, none of these eight scenarios violates `rebuild`.
+
+| seed | radios | `rebuild` | with the best attempt | wrong flags, before and with it |
 |---|---|---|---|---|
-| 30009743 | 24 | 1 vanished | Traced: an empty radio has one neighbor on a weak link, at 30% to 60% loss. Its queries bring nothing, although that neighbor holds the track | Showing first tracks until the deadline: 4 of 20 seeds before and after |
-| 30005401 | 129 | 300 `rebuild`, 1 vanished | All radios restart, and raise their flags 21 s later | None |
-| 30000549 | 133 | 125 `rebuild`, 1 vanished | All flags are cleared during a restart, with three frames on air | No lending, no shared turns or uniform owners: equal or worse |
-| 30006671 | 154 | 218 `rebuild`, unrecovered | 113 radios restart while all flags change | None |
-| 20001493 | 159 | 403 `rebuild` | All radios restart at 50% corruption; see [the chain](bug-chain-waited-for-needs.md) | None |
-| 30003230 | 160 | 108,122 `rebuild`, unrecovered | A sparse mesh with 86 relays at 50% corruption | No lending, no shared turns or uniform owners each repair the cold start, but the last two make 30000549 worse |
-| 30002109 | 165 | 1 vanished | Traced: at 90% loss, reports without a base keep resetting the evidence. A newer track exists, so the stored one is withheld | None: late is the contract's choice |
-| 30008229 | 169 | Passes | Traced: among 110 neighbors at 50% loss, a radio's query rarely wins a slot | See below |
-| 30007602, 30006563, 30001074 | 176 to 299 | Pass | Restarts with kept storage at 50% loss | |
-| 30005437 | 197 | 69,935 `rebuild`, unrecovered | All flags change during restarts and pauses, at 65% loss and corruption. The backoff made it worse | [No backoff among many notices](bug-slot-reuse-collapse.md) |
-| 30001635 | 232 | 4.0 million `rebuild` | Traced: slot reuse, at a path loss exponent of 2.5 | The backoff: from 63% to 79% live, and it now recovers |
-| 30001259 | 252 | 791,814 `rebuild`, unrecovered | Traced: all radios restart with new flags, and seven frames are on air | Any limit on reuse is worse: the backoff took it from 66% to 43% live |
-| 30003828, 30004141 | 277, 325 | Recover | 65% loss and corruption | The backoff |
-| 203913 | 285 | 730,188 `rebuild`, unrecovered | Traced: slot reuse | The backoff: from 288,263 to 50,202 unrecovered entries |
-| 201039, 30007117 | 348, 349 | Pass | Traced: slot reuse | The backoff |
-| 30007511 | 366 | 2,600 `rebuild` | Traced: slot reuse | The backoff, from 70,657 |
-| 30002463 | 381 | Passes | One restarted radio at 57% loss and corruption | |
-| 30005381 | 390 | 4,222 vanished | Traced: as 30008229. 223 radios are off, and the neighbors' queries state newer tracks, so they are no evidence | See below |
+| 30000426 (two seeds) | 327 | 18 | 22 | 177, 251 |
+| 30000549 | 133 | 157 | 0 | 0, 0 |
+| 30001259 | 252 | 1,304,788 | 57,134 | 936, 873 |
+| 30005401 | 129 | 794 | 1,089 | 0, 0 |
+| 30005437 | 197 | 2,532 | 647 | 37, 129 |
+| 30006324 | 293 | 2 | 0 | 0, 0 |
+| 30006656 | 197 | 554 | 85 | 0, 0 |
+| 30006671 | 154 | 220 | 0 | 0, 0 |
+
+**Failed attempts.** The best one omits an anchor's notice during a backlog, unless it is queued or no frame has carried it for eight cycles. It makes flags later on two scenarios, and a flag matters more than a position.
+Omitting every such notice took 30001259 from 38% to 99% live, but doubled its wrong flags. A limit of 12 notices changed little. Ten or 16 queued notices per frame instead of six
+cut that scenario's wrong flags to 110 to 185, but left those of 30005437 at 87 to 128.
+
+**Test.** `ExpectedFailureRebuildTest.EveryMapIsCompleteAfterAllFlagsChangeDuringARestart`.
+
+## Reused slots collide
+
+In 30001635 and 30007511, interference reaches far, and [the backoff](bug-slot-reuse-collapse.md) converges too slowly. A radio of 30001635 still lacks 129 of 232 tracks after 105 s.
+Its `outdated` entries are a final position in the same congestion.
+
+**Failed attempt.** Without any reuse, `rebuild` falls from 4.5 to 1.0 million and from 5,728 to 5. But 30007511 then falls from 97.0% to 95.3% live, and [ridges need reuse](bug-slot-reuse-feedback.md).
+
+**Test.** `ExpectedFailureRebuildTest.EveryMapIsCompleteWhereInterferenceReachesFar`.
+
+## Owned slots are too few
+
+A radio reuses no slots among at most 189 radios, or after a storage loss. In 30003230 and 30003807 a partition heals, most radios then have a backlog, and the missing anchors need over a minute.
+
+| seed | failed attempt | `rebuild`, before and with it | why it was not kept |
+|---|---|---|---|
+| 30003230 | Reuse during a backlog in a small roster too | 304,285, 168,378 | All seeds still fail. It repairs 30006671, but 30000549 gains a wrong flag |
+| 30003807 | Reuse after a storage loss too | 233, 163 | All seeds still fail, and entries that are not live double |
+
+**Test.** `ExpectedFailureRebuildTest.EveryMapIsCompleteInASparseSmallRosterAtHighLoss`.
+
+## A neighbor gets the position seconds before the deadline
+
+| seed | trace |
+|---|---|
+| 30002771 | The only holder is isolated. The track reaches the first neighbor 4 to 9 s before the deadline |
+| 30005401 | The track crosses the congested mesh for 60 s, and reaches the neighbor 2 to 7 s before |
+| 30009743 | The only neighbor gets it 6 to 11 s before, and their link is weak |
+
+No protocol can deliver a position in no time, and `vanished` allows none. [Showing first tracks until the deadline](bug-first-track-withheld-at-deadline.md) left 4 of 20 seeds of 30009743 failing, as before.
+The `vanished` entries of 30000549 and 30001259 disappear with their flags, and those of 30003230 are last known positions that wait behind its backlog.
+
+**Test.** `ExpectedFailureVanishedTest.HolderReceivesThePositionJustBeforeTheDeadline`.
+
+## A stored position is withheld because a newer one exists
+
+In 30001509, the evidence is complete until a report without a base arrives, about a second before the release. Its anchor takes 30 s.
+In 30002109, at 90% loss, such reports keep resetting the evidence. In 30005381, the neighbors' queries state newer tracks, and the radio's own query rarely wins a slot among 110 neighbors at 50% loss.
+Showing the stored position would violate `ordering` if the storage is a backup.
 
 **Failed attempts** to get a late radio's query out, with the vanished entries of 30005381, 30008229 and 20001304 on 2, 4 and 6 seeds:
 
@@ -35,20 +74,4 @@ Each scenario was run once more, with the [backoff of slot reuse](bug-slot-reuse
 | Also, a query omits what a neighbor has just asked for | 241, 73, 38 |
 | Also, every second query lists only withheld tracks | 268, 85, 123 |
 
-**Tests.** `ExpectedFailureRebuildTest` and `ExpectedFailureVanishedTest`.
-
-**Not examined.** The remote crew of `lookout-chain` is live 62% to 74% of the time as subjects, on seed 501, although no promise breaks. The backoff does not help `range-2000`: 99.76% live against 99.78%, on two hours at a 5 ms lead.
-
-## The same 10,000 seeds at d1a4edc
-
-28 seeds fail again, under a stricter scorer: ten of the earlier ones pass, and these ten are new. None of them is traced.
-
-| seed | radios | failure | with the protocol of b9750ae and the stricter flag check |
-|---|---|---|---|
-| 30007789 | 39 | 38 entries show a cleared flag | Passes |
-| 30004997 | 45 | 10 entries show a flag again after its clear | Passes |
-| 30007649, 30007102 | 57, 135 | 5 and 30 entries show a flag again after its clear | 17 and 1,267 |
-| 30007895 | 58 | 1 `ordering` | Passes, but with the former grace period |
-| 30002771, 30001509 | 52, 308 | 2 and 1 vanished | Not run |
-| 30006656, 30003807 | 197, 331 | 36 and 41 `rebuild` | Not run |
-| 30000426 | 327 | 84 late flags, 30 unrecovered | Not run |
+**Test.** `ExpectedFailureVanishedTest.StoredPositionsAreShownInTimeUnderCongestion`.

@@ -32,3 +32,6 @@ On two seeds of 310781, the 492 violations divide as follows. Overload is not th
 
 The last rule would be right for a radio that knows that its storage is a backup. `Platform::has_original_storage` does not tell that: it is also false after a power loss, an upgrade or a copy of intact state.
 The simulator does not implement it, because the protocol must not rely on telling a backup from current storage.
+
+**Under a collapse,** a track from another radio's old storage counts as the newer one, while the subjects' new anchors have yet to arrive. Seed 42000181 shows it: 274 radios restart with old storage after a mass clear.
+Withholding during each backlog changed its `ordering` violations on two seeds from 2,160 to 2,436, and doing so only while entries still become live to 1,796. Both rules doubled the vanished entries.

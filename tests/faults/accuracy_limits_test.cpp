@@ -15,13 +15,23 @@ void expect_missed_limit(const Report& report, std::string_view key) {
   const auto row = std::ranges::find(report.contract, key, &ContractRow::key);
   ASSERT_NE(row, report.contract.end());
   ASSERT_FALSE(std::isnan(row->value));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(row->value, row->limit), "row->limit");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(row->is_met) << "value=" << row->value, "row->is_met");
 }
 
 TEST(ExpectedFailureAccuracyTest, RadiiKeepTheirLimitAtSixHops) {
   expect_missed_limit(
       simulate_suite_case("range-1500.toml", {"duration_s=600", "generator.departure_s=300"}),
       "foot_radius_p95_m");
+}
+
+TEST(ExpectedFailureAccuracyTest, MedianRadiusKeepsItsLimitOverRidges) {
+  expect_missed_limit(simulate_suite_case("ridges-c.toml", {"duration_s=420"}),
+                      "foot_radius_p50_m");
+}
+
+TEST(ExpectedFailureAccuracyTest, CrewBehindFiveSingleRelaysStaysLive) {
+  expect_missed_limit(simulate_suite_case("lookout-chain.toml", {"duration_s=420"}),
+                      "worst_subject_live_share");
 }
 
 TEST(ExpectedFailureAccuracyTest, RadiiKeepTheirLimitAmongTwoThousandRadios) {

@@ -223,6 +223,38 @@ TEST(ExpectedFailureOrderingTest, HolderReceivesThePositionAfterItsLastLink) {
   expect_known_violation(scenario, "slotted", Check::ordering);
 }
 
+/// Returns a scenario in which only the fourth radio keeps the subject's last position. It reaches
+/// the holder from `contact_s` on, and never the observer, whose map is due at 501 s.
+Scenario make_late_contact_scenario(CrashStorage storage, double contact_s) {
+  Scenario scenario = make_scenario(4, 510,
+                                    {make_crash({observer, holder}, 380, 1, storage),
+                                     make_partition(fourth_radio, 370, contact_s - 370)},
+                                    700);
+  scenario.channel.range_m = 2000;
+  scenario.channel.shadowing_db = 0;
+  return scenario;
+}
+
+TEST(ExpectedFailureOrderingTest, HolderReceivesThePositionJustBeforeTheRelease) {
+  Scenario scenario = make_late_contact_scenario(CrashStorage::old, 495);
+  scenario.channel.loss = 0.3;
+  expect_known_violation(scenario, "ridgeline", Check::ordering, 200);
+}
+
+TEST(ExpectedFailureVanishedTest, HolderReceivesThePositionJustBeforeTheDeadline) {
+  expect_known_violation(make_late_contact_scenario(CrashStorage::empty, 495), "ridgeline",
+                         Check::vanished, 200);
+}
+
+using EarlyContactTest = StorageLossOrderingTest;
+
+TEST_P(EarlyContactTest, PositionCrossesTwoHopsInTime) {
+  expect_newest_position_in_time(make_late_contact_scenario(CrashStorage::old, 430));
+  expect_newest_position_in_time(make_late_contact_scenario(CrashStorage::empty, 430));
+}
+
+INSTANTIATE_TEST_SUITE_P(Protocols, EarlyContactTest, testing::Values("ridgeline"));
+
 // 321 radios restart with old storage and disperse, while 57% of the frames are lost or corrupted.
 TEST(ExpectedFailureOrderingTest, NoPositionMovesBackAfterAMassRestartOnAnOverloadedChannel) {
   Scenario scenario = draw_scenario(310781);

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "faults/suite_case.hpp"
+#include "fuzz/random_scenario.hpp"
 
 namespace ridgeline {
 namespace {
@@ -26,6 +27,33 @@ TEST(ExpectedFailureRebuildTest, EveryMapIsCompleteWithinTwoMinutesOnAnOverloade
       simulate_suite_case("ridges-c.toml", {"duration_s=130", "radio.bitrate_bps=5000"});
   const std::uint64_t rebuild_count = report.violations.get_count(Check::rebuild);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
+}
+
+/// Expects a `rebuild` violation in the first `duration_s` of the fault search scenario `seed`.
+void expect_late_rebuild(std::uint64_t seed, IncidentTimeS duration_s) {
+  Scenario scenario = draw_scenario(seed);
+  scenario.duration_s = duration_s;
+  SimulationOptions options;
+  options.thread_count = 1;
+  const std::uint64_t rebuild_count =
+      run_simulation(scenario, Protocol(default_protocol_name), options)
+          .violations.get_count(Check::rebuild);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
+}
+
+// 252 radios raise their flags for the second time while they restart.
+TEST(ExpectedFailureRebuildTest, EveryMapIsCompleteAfterAllFlagsChangeDuringARestart) {
+  expect_late_rebuild(30001259, 305);
+}
+
+// 232 radios start at a path loss exponent of 2.5 and a capture threshold of 14 dB.
+TEST(ExpectedFailureRebuildTest, EveryMapIsCompleteWhereInterferenceReachesFar) {
+  expect_late_rebuild(30001635, 125);
+}
+
+// 160 radios with 16 neighbors each resume after a partition, while half of the frames are corrupt.
+TEST(ExpectedFailureRebuildTest, EveryMapIsCompleteInASparseSmallRosterAtHighLoss) {
+  expect_late_rebuild(30003230, 700);
 }
 
 TEST(BlackoutTest, RadiosDoNotVolunteerWhileNoFrameArrives) {

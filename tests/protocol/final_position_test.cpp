@@ -132,7 +132,7 @@ class AbsentRosterFinalPositionTest : public FinalPositionTest {
   explicit AbsentRosterFinalPositionTest(std::uint32_t radio_count = 120)
       : FinalPositionTest(radio_count) {
     mesh.run_until(0);
-    for (RadioId radio = subject + 1; radio < radio_count; ++radio) {
+    for (RadioId radio = subject + 1; radio < mesh.get_radio_count(); ++radio) {
       mesh.crash_radio(radio);
     }
   }
