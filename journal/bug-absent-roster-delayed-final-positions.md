@@ -18,3 +18,4 @@ The default protocol compares the subjects without a track separately, at their 
 | Fixed | 6 to 31 s | 6 to 27 s | 7 to 33 s |
 
 **Cost.** On `ridges-c` with 300 of 400 radios off (five seeds of 1,200 s), traffic rose from 119 to 126 B per radio per minute, and from 67 to 77 B with `slotted`. Runs in which every subject has been heard are unchanged.
+On 1,000 new fault search seeds, 3 fail before and after, and 21 with `slotted`.
