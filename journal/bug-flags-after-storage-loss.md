@@ -44,7 +44,8 @@ In the first two rows, a stricter acknowledgement would remove the word but not 
 
 ## Failed attempts for the lost raises
 
-Each attempt made its expected failure pass, and broke the other history. The counts are undone clears in 4,000 random histories, 184 without the attempt.
+Each attempt made its expected failure pass, and broke the other history. The counts are undone clears in 4,000 random histories, against 184 for the version that they were applied to, which had
+[stored lineages](bug-clear-undone-by-known-raise.md).
 
 | lost raise | attempt | result |
 |---|---|---|

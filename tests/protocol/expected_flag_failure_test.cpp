@@ -146,9 +146,9 @@ TEST_F(ExpectedFailureFlagTest, RaiseKnownOnlyFromATrackReplacesAnOlderClear) {
 }
 
 /// The merge has the lineage of the raise that storage has lost, and the clear that of the other.
-TEST_F(ExpectedFailureFlagTest, ClearOfADeadRadioEndsAMergeThatOtherRadiosMade) {
+TEST_F(ExpectedFailureFlagTest, ClearEndsAMergeThatOtherRadiosMadeWhileTheSubjectWasOff) {
   clear_flag_after_a_holder_of_a_merge_left();
-  mesh.crash_radio(subject);
+  restart_radio(subject, 1);
   mesh.boot_radio(neighbor);
   run_for(120);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");

@@ -416,30 +416,8 @@ TEST_P(NoticeReconciliationTest, ReissuedClearIsSyncedWithoutWaitingForTheNextTi
   EXPECT_EQ(count_maps_with_flag(), 0);
 }
 
-TEST_P(NoticeReconciliationTest, ClearEndsAMergeThatOtherRadiosMadeWhileTheSubjectWasOff) {
-  clear_flag_after_a_holder_of_a_merge_left();
-  restart_radio(subject, 1);
-  mesh.boot_radio(neighbor);
-  run_for(120);
-  EXPECT_EQ(count_maps_with_flag(), 0);
-}
-
-/// The restored clear follows the lineage of the merge, but not the later raise with its root.
-TEST_P(NoticeReconciliationTest, StoredAncestorsDoNotEndALaterRaiseWithTheirRoot) {
-  clear_flag_after_a_holder_of_a_merge_left();
-  const Bytes old_storage = subject_radio.platform.get_durable_storage();
-  mesh.crash_radio(subject);
-  mesh.boot_radio(neighbor);
-  run_for(60);
-  mesh.boot_radio(subject, Bytes{});
-  run_for(60);
-  request_flags_until_echoed({false, true});
-  restart_radio(subject, 1, old_storage);
-  expect_flag_on_all_maps_for(120);
-}
-
 /// The merge takes the clock value of the later raise, and then stands for it.
-TEST_P(NoticeReconciliationTest, StoredAncestorsDoNotEndAMergeThatReplacedALaterRaise) {
+TEST_P(NoticeReconciliationTest, StoredClearDoesNotEndAMergeThatReplacedALaterRaise) {
   clear_flag_after_a_holder_of_a_merge_left();
   for (const RadioId radio : {0, 1, 2, 3, 5}) {
     enable_gnss(radio);
@@ -452,6 +430,25 @@ TEST_P(NoticeReconciliationTest, StoredAncestorsDoNotEndAMergeThatReplacedALater
   run_for(60);
   mesh.boot_radio(subject);
   expect_flag_on_all_maps_for(120);
+}
+
+/// The merge absorbs the later raise without a change, so the stored clear must not end it.
+TEST_P(NoticeReconciliationTest, RaiseOfABootWithoutStorageSurvivesAMergeThatTheSubjectHadCleared) {
+  constexpr RadioId holder = 3;
+  clear_flag_after_a_holder_of_a_merge_left();
+  const Bytes old_storage = subject_radio.platform.get_durable_storage();
+  for (RadioId radio = 0; radio < holder; ++radio) {
+    mesh.crash_radio(radio);
+  }
+  restart_empty_without_gnss(holder);
+  restart_empty_without_gnss(subject);
+  request_flags_until_echoed({true});
+  mesh.crash_radio(subject);
+  mesh.boot_radio(neighbor);
+  run_for(60);
+  mesh.boot_radio(subject, old_storage);
+  run_for(120);
+  EXPECT_TRUE(mesh.get_entry(holder, subject).has_emergency);
 }
 
 INSTANTIATE_TEST_SUITE_P(Protocols, NoticeReconciliationTest, testing::Bool());

@@ -179,7 +179,6 @@ void RadioNode::handle_emergency(LocalTimeUs now_us, bool is_raised) {
 void RadioNode::start_commit(LocalTimeUs now_us) {
   radio_.view.store_clock_record(radio_.clock.update_record(now_us));
   if (radio_.view.has_synced()) {
-    radio_.emergency.write_ancestors();
     radio_.emergency.record_sync_start();
     radio_.clock.get_reservation().record_sync_start();
   }

@@ -14,7 +14,6 @@ constexpr std::uint32_t no_request_number = UINT32_MAX;
 }  // namespace
 
 void OwnEmergency::load_notice() {
-  ancestors_.load_record(table_.hash_notice(context_.get_own_id()));
   mark_provisional_raise();
   request_ = acknowledged_ = {0, get_notice().is_raised, get_notice().get_version()};
   acknowledged_.number = needs_echo() ? no_request_number : 0;
@@ -51,9 +50,10 @@ void OwnEmergency::advance_lineage(Notice& notice) {
   const bool continues_series =
       boot_lineage_ != 0 && notice.lineage == boot_lineage_ && generation > notice.get_generation();
   // A later boot can issue any generation above the durable one again. Only the raise that draws
-  // the root has generation 1, so that one is unique even if it was never synced.
+  // the root has generation 1, even if it was never synced, but its merge can stand for any raise.
+  const std::uint32_t unsynced_generation = (notice.lineage_root & merged_root_bit) == 0 ? 1 : 0;
   const std::uint32_t unique_generation =
-      notice.has_root_of(durable_notice_) ? durable_notice_.get_generation() : 1;
+      notice.has_root_of(durable_notice_) ? durable_notice_.get_generation() : unsynced_generation;
   const std::uint32_t first_generation = std::min(generation, unique_generation + 1);
   const std::uint32_t series =
       continues_series
@@ -87,16 +87,10 @@ void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
         previous.lineage_root |= rival.lineage_root & merged_root_bit;
       }
     }
-    for (const Notice& superseded : {get_notice(), notice}) {
-      if (!previous.is_descendant_of(superseded)) {
-        ancestors_.add_lineage(superseded);
-      }
-    }
     issue_notice(previous, rival.time_s);
     return;
   }
   if (table_.merge_notice(context_.get_own_id(), notice)) {
-    ancestors_.clear_lineages();
     get_notice_state().is_provisional &= request_.is_raised && joined.is_raised;
     request_ = acknowledged_ = {0, joined.is_raised, joined.get_version()};
     delivery_ = EmergencyDelivery::sent;
@@ -127,17 +121,12 @@ bool OwnEmergency::should_supersede(const Notice& notice) const {
   if (has_request()) {
     return true;
   }
-  // With a higher clock value, an ancestor may have replaced a later raise that storage has missed.
-  const bool is_superseded_ancestor = notice.time_s == own.notice.time_s &&
-                                      notice.sequence == own.notice.sequence &&
-                                      ancestors_.has_descendant_of(notice);
   // The lineages cannot tell which of two unrelated requests is newer, so a raise wins.
   return own.notice.is_raised
              ? own.is_provisional &&
                    (!notice.is_descendant_of(own.notice) ||
                     (notice.is_provisional_raise && notice.lineage == own.notice.lineage))
-             : notice.is_provisional_raise &&
-                   (own.notice.is_descendant_of(notice) || is_superseded_ancestor);
+             : notice.is_provisional_raise && own.notice.is_descendant_of(notice);
 }
 
 /// Other radios' reports are a lower bound on the time, since their frames were authentic.

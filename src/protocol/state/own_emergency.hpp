@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <optional>
 
-#include "protocol/state/ancestor_store.hpp"
 #include "protocol/state/subject_table.hpp"
 #include "protocol/tracking/context.hpp"
 
@@ -35,8 +34,6 @@ class OwnEmergency {
   /// Call after `load_notice`. If that notice is newer than `notice`, it is not yet acknowledged.
   void set_durable_notice(const Notice& notice);
   void record_transmission();
-  /// Call before each commit that can write records.
-  void write_ancestors() { ancestors_.write_record(table_.hash_notice(context_.get_own_id())); }
   /// Call when a sync starts that includes the current notice, and when any sync ends.
   void record_sync_start();
   void record_sync_result(bool is_durable);
@@ -84,7 +81,6 @@ class OwnEmergency {
 
   const Context& context_;
   SubjectTable& table_;
-  AncestorStore ancestors_{context_};
   Request request_;
   Request acknowledged_;
   std::optional<Request> syncing_;

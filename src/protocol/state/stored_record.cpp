@@ -14,9 +14,8 @@ namespace {
 
 constexpr std::uint8_t storage_format_version = 2;
 constexpr std::uint8_t storage_key_domain = 0x80;
-/// The numbers in the checksums of the `SampleRecord` and the `AncestorRecord`. No radio has them.
+/// The number in the checksum of the `SampleRecord`. No radio has it.
 constexpr RadioId sample_record_subject = max_radio_count;
-constexpr RadioId ancestor_record_subject = max_radio_count + 1;
 /// A version 1 record that states no error bound is from a release whose default was at most this.
 constexpr int legacy_error_bound_m = 40;
 /// The field of `ClockRecord::shared_error_s` saturates at this value.
@@ -173,30 +172,6 @@ std::optional<SampleRecord> RecordCodec::decode_sample_record(const Bytes& bytes
   return SampleRecord{sample, unpack_bit(words[0], 12)
                                   ? std::optional(static_cast<std::int64_t>(words[3]))
                                   : std::nullopt};
-}
-
-RecordCodec::Bytes RecordCodec::encode_ancestor_record(const AncestorRecord& record) const {
-  std::array<std::uint64_t, stored_record_bytes / 8> words = {storage_format_version,
-                                                              record.notice_hash};
-  std::ranges::transform(record.lineages, words.begin() + 2, [](const auto& ancestor) {
-    return ancestor.lineage | std::uint64_t{ancestor.root} << 32U;
-  });
-  return store_words(checksum_seed_, ancestor_record_subject, words);
-}
-
-std::optional<AncestorRecord> RecordCodec::decode_ancestor_record(const Bytes& bytes) const {
-  const auto words = load_words(bytes);
-  if (bytes[0] != storage_format_version ||
-      words.back() != compute_checksum(checksum_seed_, ancestor_record_subject, words)) {
-    return std::nullopt;
-  }
-  AncestorRecord record{.notice_hash = words[1]};
-  std::transform(words.begin() + 2, words.end() - 1, record.lineages.begin(),
-                 [](std::uint64_t word) {
-                   return AncestorRecord::Lineage{static_cast<std::uint32_t>(word),
-                                                  static_cast<std::uint16_t>(word >> 32U)};
-                 });
-  return record;
 }
 
 std::optional<StoredRecord> RecordCodec::decode_record(RadioId subject, const Bytes& bytes) const {

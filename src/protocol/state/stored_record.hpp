@@ -44,19 +44,6 @@ struct SampleRecord {
   std::optional<std::int64_t> wall_to_incident_us;
 };
 
-/// The content of an `AncestorStore`.
-struct AncestorRecord {
-  /// The fields of `Notice`. 0 stands for an unused entry.
-  struct Lineage {
-    std::uint32_t lineage = 0;
-    std::uint16_t root = 0;
-  };
-
-  std::uint64_t notice_hash = 0;
-  /// The latest comes first.
-  std::array<Lineage, 3> lineages{};
-};
-
 /// Records of another incident, key or subject, or with other position parameters, are invalid.
 class RecordCodec {
  public:
@@ -67,9 +54,7 @@ class RecordCodec {
 
   [[nodiscard]] Bytes encode_record(RadioId subject, const StoredRecord& record) const;
   [[nodiscard]] Bytes encode_sample_record(const SampleRecord& record) const;
-  [[nodiscard]] Bytes encode_ancestor_record(const AncestorRecord& record) const;
   /// These return `nullopt` for an invalid record.
-  [[nodiscard]] std::optional<AncestorRecord> decode_ancestor_record(const Bytes& bytes) const;
   [[nodiscard]] std::optional<SampleRecord> decode_sample_record(const Bytes& bytes) const;
   [[nodiscard]] std::optional<StoredRecord> decode_record(RadioId subject,
                                                           const Bytes& bytes) const;
