@@ -15,5 +15,5 @@
 **Still open** for TAK if `cot-alerts.json` missed the clear too (`ExpectedFailureCotTest`), and for a page that is opened later. No fix is possible:
 both files are then byte for byte those of a run without the clear, in which the alert is required.
 
-The same holds for a clear that the sender missed while it was down (K11 a). It waits for a neighbor's notice. Clients still hold
+The same holds for a clear that the sender missed while it was down (K11 a). It waits for a neighbor's notice, which took 5 to 8 s in eight runs and 12 s in one under load. Clients still hold
 that alert, and withholding it after a boot would hide a real one from a new client.

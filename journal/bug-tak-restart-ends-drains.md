@@ -6,6 +6,6 @@
 - **Fix:** `CotDrainPolicy` repeats the load with probes, whose refusal interrupts no view. Drains resume once more probes have succeeded than
   connections preceded the refusal. A failed probe is retried with backoff.
 - **Test:** `test_drains_resume_after_an_outage_that_follows_a_drain` in tests/daemon/test_cot.py, and `CotDrainPolicyTest`.
-- **Cost:** Up to 12 probes, or a minute without drains, after the first such outage, and twice that after each further one. A limit that admits
-  more connections than that costs another gap. In 420 s, a server that accepts three connections a minute had one gap of 15 s, as before.
+- **Cost:** After such an outage, regular drains pause for about as long as they had run, and for at most 768 probes. A first version stopped at 12 probes, and another model
+  showed that a server with a limit of 15 connections then got a second gap. A limit above 768 still does. In 420 s, a server that accepts three connections a minute had one gap of 15 s, as before.
   One that keeps only its newest connection got three probes instead of one, and each delayed a view by 1 s.

@@ -40,7 +40,7 @@ Five radios, a period of 1 s, 240 s, and a reader at a third of the output rate:
 | Closes its own direction | 141 s | 141 s |
 
 The cost is a new connection every 6 s for a fast server without pongs, and one probe per connection otherwise, which stalls FreeTAKServer once. The
-mock of K11 c accepts exactly two connections, so it now takes the probe for the restarted sender.
+mock of K11 c accepts exactly two connections, so it now takes the probe for the restarted sender, and ends with an error. With an accept loop it shows the open bug above.
 
 A model then found two regressions. Each drain moved to the next address of the server's name, which caused gaps of 16 s if that was unreachable; the
 address is now kept (`NetworkFaultTest.TheConnectionAfterADrainKeepsTheAddress`). A server that keeps only its newest connection, or accepts three a minute, lost
@@ -52,6 +52,17 @@ views again and again. Such a failure now suspends regular drains until [further
 - A server that serves one connection at a time sends the same segments as one that accepts only one, until the sender ends its output. For the second, that
   ends all output.
 - A server that has closed its own direction can give no receipt, and below 52 KB a slow one sends the same segments as a fast one.
+
+**A limit on the send rate failed.** A prototype doubled the interval of views, up to 16 periods, whenever the window showed a backlog. Five radios, a period of 1 s, 400 s:
+
+| server | worst lateness | with the limit | final interval of views | with the limit |
+|---|---|---|---|---|
+| Slow, serves one connection at a time | 82 s | 84 s | 3.7 s | 4.7 s |
+| Slow, closes its own direction | 242 s | 82 s | 2.6 s | 16 s |
+| Fast, closes its own direction, stalls once for 60 s | 59 s | 59 s | 1 s | 16 s |
+
+The first backlog still exceeds the 60 s of a live entry, since it is invisible until it is that large. The limit ends the later one of a half-closed server. But no
+signal shows when to lift it, so after one stall a fast server's markers are stale for 13 of every 16 s. The prototype was discarded.
 
 At its exit, the sender also skipped the last view if a pong or a drain was pending. It now opens a new connection for it
 (`test_shutdown_sends_a_raise_to_a_server_that_owes_a_pong`).

@@ -8,7 +8,7 @@ namespace {
 /// At every period, probes are then at least as frequent as regular drains.
 constexpr std::chrono::milliseconds min_probe_interval{4500};
 constexpr std::chrono::seconds max_probe_retry_delay = std::chrono::hours(1);
-/// Probes for about an hour.
+/// Probes for about an hour, which spans the window of a limit on connections.
 constexpr int max_probe_count = 768;
 
 }  // namespace
@@ -26,8 +26,7 @@ void CotDrainPolicy::record_probe_failure(TimePoint time) {
 void CotDrainPolicy::record_stream_failure(bool follows_drain) {
   if (follows_drain) {
     required_close_count_ =
-        std::clamp(prompt_close_count_ + 1, required_close_count_, max_required_close_count_);
-    max_required_close_count_ = std::min(2 * max_required_close_count_, max_probe_count);
+        std::clamp(prompt_close_count_ + 1, required_close_count_, max_probe_count);
   }
   prompt_close_count_ = 0;
 }

@@ -28,8 +28,6 @@ class CotDrainPolicy {
   /// Since the last failure.
   int prompt_close_count_ = 0;
   int required_close_count_ = 1;
-  /// Limits `required_close_count_` after the next failure. The first value spans a minute.
-  int max_required_close_count_ = 12;
   std::chrono::seconds probe_retry_delay_{60};
   TimePoint next_probe_time_;
 };

@@ -1,13 +1,17 @@
 import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import {
   PHONE,
+  createPage,
   hasCountOverflow,
   hasHorizontalOverflow,
   launchBrowser,
+  waitForText,
 } from "./support/browser.js";
 import { createCrewEntries, createCrewRoster, createEntryAt } from "./support/crews.js";
 import { MapFixture } from "./support/map_fixture.js";
+import { Mesh, waitUntil } from "./support/mesh.js";
 import { startRadio } from "./support/ridgeline.js";
 
 const PORTRAIT = { width: 375, height: 553 };
@@ -258,4 +262,49 @@ test("long names in the banner keep their ends", async (context) => {
     '"uad #1 (radio 4)"',
     '"uad #1 (radio 5)"',
   ]);
+});
+
+test("a phone shows seven emergencies of a real mesh in order, distinct and beside a card", async (context) => {
+  const people = ["#11", "#12", "#13", "#14", "#15", "#16", "#17", "#18"].map((suffix, index) => ({
+    name: `Sugar Pine Interagency Hotshot Crew ${suffix}`,
+    crew: index === 3 ? "Crew 12A" : "Crew 12",
+    role: "",
+  }));
+  const mesh = await Mesh.start(context, { radioCount: people.length, people });
+  const raiseOrder = [4, 1, 7, 2, 6, 3, 5];
+  for (const radioId of raiseOrder)
+    await mesh.waitForEntry(0, radioId, (entry) => entry.status === "live");
+  for (const radioId of raiseOrder) {
+    await mesh.setEmergency(radioId, true);
+    await mesh.waitForEntry(0, radioId, (entry) => entry.emergency);
+    // A request's version has a resolution of 1 s.
+    await sleep(2000);
+  }
+  const page = await createPage(context, browser, mesh.radios[0].url, {
+    ...PHONE,
+    viewport: PORTRAIT,
+  });
+  await page.goto(mesh.radios[0].url);
+  await waitForText(page, '#emergencies [data-radio="5"]', "Sugar Pine");
+  const rows = await page
+    .locator("#emergencies .person")
+    .evaluateAll((elements) =>
+      elements.map((row) => [
+        Number(row.closest("[data-radio]").dataset.radio),
+        getComputedStyle(row, "::after").content,
+      ]),
+    );
+  assert.deepEqual(
+    rows,
+    raiseOrder.toReversed().map((radioId) => [radioId, `"ew #1${radioId + 1}"`]),
+  );
+
+  await page.tap("#everyone-tab");
+  await page.tap('#emergencies [data-radio="5"]');
+  // A notice may take the row's place for a while.
+  await waitUntil(() => countVisible(page, "#people li"));
+  await assertMapAndCardVisible(page, 160);
+  await page.tap("#details-close");
+  await page.fill("#search", "crew 12a");
+  assert.deepEqual(await page.locator("#people .row-name").allTextContents(), [people[3].name]);
 });

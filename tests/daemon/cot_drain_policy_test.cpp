@@ -32,10 +32,10 @@ TEST(CotDrainPolicyTest, ProbesMustExceedTheConnectionsBeforeARefusal) {
   EXPECT_EQ(count_required_probes(policy), 4);
 }
 
-TEST(CotDrainPolicyTest, TheProbeCountAfterManyDrainsDoublesWithEachRefusal) {
-  CotDrainPolicy policy;
-  for (const int expected_count : {12, 24, 48, 96, 192, 384, 768, 768}) {
-    record_drains_and_refusal(policy, 1000);
+TEST(CotDrainPolicyTest, TheProbesAfterARefusalSpanAtMostAnHour) {
+  for (const auto& [drain_count, expected_count] : {std::pair{15, 16}, {10'000, 768}}) {
+    CotDrainPolicy policy;
+    record_drains_and_refusal(policy, drain_count);
     EXPECT_EQ(count_required_probes(policy), expected_count);
   }
 }

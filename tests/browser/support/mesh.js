@@ -4,7 +4,13 @@ import { readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
-import { EXECUTABLE, createDirectory, runRidgeline, startServer } from "./ridgeline.js";
+import {
+  EXECUTABLE,
+  createDirectory,
+  formatRosterCsv,
+  runRidgeline,
+  startServer,
+} from "./ridgeline.js";
 
 export const DELIVERY_TIMEOUT_MS = 200_000;
 
@@ -29,14 +35,16 @@ export class Mesh {
   #medium;
   #mediumAddress;
 
-  /** `tracks` has the rows of tracks.csv. By default, the radios stand 100 m apart. */
-  static async start(context, { radioCount, tables = "", tracks = undefined }) {
+  /** `tracks` has the rows of tracks.csv. By default, the radios stand 100 m apart, and have no names. */
+  static async start(context, { radioCount, tables = "", tracks = undefined, people = undefined }) {
     const mesh = new Mesh();
     const ids = [...Array(radioCount).keys()];
     const rows = tracks ?? ids.map((radio) => `0,${radio},${100 * radio},0,0`);
+    const rosterKey = people ? 'roster = "roster.csv"\n' : "";
     mesh.#directory = createDirectory({
-      "scenario.toml": `duration_s = 3600\ntracks = "tracks.csv"\ngnss.first_fix_s = 0\nchannel.loss = 0\n${tables}`,
+      "scenario.toml": `duration_s = 3600\ntracks = "tracks.csv"\ngnss.first_fix_s = 0\nchannel.loss = 0\n${rosterKey}${tables}`,
       "tracks.csv": `time_s,radio,east_m,north_m,aboard\n${rows.join("\n")}\n`,
+      ...(people && { "roster.csv": formatRosterCsv(people) }),
     });
     runRidgeline(mesh.#directory, "keygen incident.key");
     mesh.#options = `scenario.toml --key-file incident.key --transmit-lead-ms 50 --incident-start ${Math.floor(Date.now() / 1000)}`;
