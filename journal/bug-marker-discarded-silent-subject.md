@@ -9,3 +9,6 @@
 - **Test:** `StorageFaultTest.ReturnOfALongerSilentSubjectDiscardsNoOtherStoredTrack` and `OutdatedMarkerFileTest.NextProcessReadsTheExcludedSubjects`.
 - **Cost:** While a disk fails, up to one rename a second, and each subject becomes live a second later. A file name limits the mask to 448 bits,
   which the subjects of a larger roster share.
+- **Regressions,** found by a model, as tester. After a key change on a full disk, a new marker omitted the subjects whose tracks the conversion had dropped only in memory. It now
+  keeps them (`KeyChangeTest.MarkerKeepsItsSubjectsWhileTheConvertedStateIsUnsynced`). **Open:** 6805f4c can show an excluded subject without renaming a file, so a rollback and
+  another upgrade, all on the same full disk, restore the older track (`ExpectedFailureFailedSyncTest.RollbackOnAFullDisk*`). The fix stays, since the lost position needed no rollback.

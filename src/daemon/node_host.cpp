@@ -31,6 +31,8 @@ constexpr std::int64_t max_echo_wait_us = 20 * microseconds_per_second;
 constexpr std::chrono::milliseconds shutdown_poll_interval{10};
 /// A radio has compared its stored flags with its neighbors this long after its first frame.
 constexpr std::int64_t flag_comparison_timeout_us = 60 * microseconds_per_second;
+/// Bounds the memory of a `FlagHistory` to a few megabytes.
+constexpr std::size_t max_flag_frame_count = 20'000;
 
 std::uint64_t read_entropy() {
   std::uint64_t value = 0;
@@ -251,14 +253,21 @@ void NodeHost::handle_emergency_request(LocalTimeUs now_us, bool is_raised) {
   raise_count_ += is_raised ? 1 : 0;
 }
 
-std::optional<bool> NodeHost::find_emergency_request() const {
-  return has_emergency_request_
-             ? std::optional(node_->get_status(get_local_time_us()).is_emergency_requested)
-             : std::nullopt;
+NodeHost::FlagHistory NodeHost::get_flag_history() const {
+  const bool is_raised = node_->get_status(get_local_time_us()).is_emergency_requested;
+  return {has_emergency_request_ ? std::optional(is_raised) : std::nullopt, flag_frames_};
 }
 
-void NodeHost::repeat_emergency_request(bool is_raised) {
-  dispatch_event([&](LocalTimeUs now_us) { handle_emergency_request(now_us, is_raised); });
+void NodeHost::replay_flag_history(const FlagHistory& history) {
+  dispatch_event([&](LocalTimeUs now_us) {
+    // The request comes first, so that it supersedes the notices of the earlier node.
+    if (history.is_emergency_requested) {
+      handle_emergency_request(now_us, *history.is_emergency_requested);
+    }
+    for (const FrameDelivery& frame : history.frames) {
+      node_->handle_frame(now_us, {now_us, frame.payload, frame.rssi_dbm});
+    }
+  });
 }
 
 void NodeHost::begin_shutdown() {
@@ -506,7 +515,12 @@ void NodeHost::handle_frame(LocalTimeUs now_us, const FrameDelivery& delivery) {
   }
   ++statistics_.received_frame_count;
   first_frame_time_us_ = first_frame_time_us_.value_or(now_us);
+  const auto refusal_counts = statistics_.refusal_counts;
   node_->handle_frame(now_us, {start_us, delivery.payload, delivery.rssi_dbm});
+  if (options_.keeps_flag_frames && refusal_counts == statistics_.refusal_counts &&
+      flag_frames_.size() < max_flag_frame_count) {
+    flag_frames_.push_back(delivery);
+  }
 }
 
 void NodeHost::handle_transmit_result(LocalTimeUs now_us, const TransmitResult& result) {

@@ -32,6 +32,15 @@ class NodeHost final : public RadioService, private Platform {
     NetworkAddress medium;
     /// False if samples come from `post_gnss_sample` instead.
     bool uses_medium_gnss = true;
+    /// Keeps `FlagHistory::frames`. Requires that the node gets no GNSS samples.
+    bool keeps_flag_frames = false;
+  };
+
+  struct FlagHistory {
+    /// The flag of the last emergency request since the boot.
+    std::optional<bool> is_emergency_requested;
+    /// The frames that the node has accepted. They are valid at any time.
+    std::vector<FrameDelivery> frames;
   };
 
   /// Creates and boots the node. `io_context` and `store` must outlive the host, and `io_context`
@@ -46,11 +55,10 @@ class NodeHost final : public RadioService, private Platform {
   /// echoed, or after 20 s. A second call ends the wait for the echo. Call on the thread of
   /// `io_context`.
   void begin_shutdown();
-  /// Returns the flag of the last emergency request since the boot. Call while `io_context` is not
-  /// running, like `repeat_emergency_request`.
-  [[nodiscard]] std::optional<bool> find_emergency_request() const;
-  /// Applies a request that an earlier host of this process has accepted.
-  void repeat_emergency_request(bool is_raised);
+  /// Call these two while `io_context` is not running.
+  [[nodiscard]] FlagHistory get_flag_history() const;
+  /// Gives the node the input of an earlier host of this process.
+  void replay_flag_history(const FlagHistory& history);
   /// Returns false if a sync is still in progress after `timeout`. The destructor waits for it.
   bool wait_for_sync(std::chrono::milliseconds timeout);
   /// Thread-safe.
@@ -141,6 +149,7 @@ class NodeHost final : public RadioService, private Platform {
   /// True once the medium has confirmed a frame with the last emergency request.
   bool is_request_transmitted_ = false;
   bool has_emergency_request_ = false;
+  std::vector<FrameDelivery> flag_frames_;
   /// When a shutdown stops waiting for the echo of that request.
   LocalTimeUs echo_deadline_us_ = 0;
   std::uint64_t raise_count_ = 0;

@@ -78,9 +78,10 @@ void announce_address(BackgroundWriter& standard_output, const HttpServer& serve
 
 struct LoadedState {
   std::unique_ptr<StateStore> store;
-  /// The address that the radio has announced while it waited for `store`, and its last request.
+  /// The address that the radio has announced while it waited for `store`, and its input in that
+  /// time.
   std::optional<NetworkAddress> http_address = std::nullopt;
-  std::optional<bool> is_emergency_requested = std::nullopt;
+  NodeHost::FlagHistory flag_history{};
 };
 
 /// Reads the state. While that takes too long, it runs a node without storage, which gets no GNSS
@@ -103,7 +104,7 @@ LoadedState load_state(const RadioConfiguration& configuration, const Provisioni
                   configuration.state_directory.string());
   spdlog::error("{}", cause);
   StateStore empty_store(provisioning);
-  NodeHost host(io_context, {provisioning, configuration.medium, false}, empty_store,
+  NodeHost host(io_context, {provisioning, configuration.medium, false, true}, empty_store,
                 std::bind_front(&Protocol::create_node, &configuration.protocol));
   host.set_gnss_error(cause, false);
   const HttpServer server(configuration.http, configuration.incident, host);
@@ -124,7 +125,7 @@ LoadedState load_state(const RadioConfiguration& configuration, const Provisioni
     std::_Exit(EXIT_SUCCESS);
   }
   spdlog::info("the state has been read");
-  return {store.get(), server.get_address(), host.find_emergency_request()};
+  return {store.get(), server.get_address(), host.get_flag_history()};
 }
 
 }  // namespace
@@ -146,9 +147,7 @@ void run_radio(const RadioConfiguration& configuration) {
   StateStore& store = *state.store;
   NodeHost host(io_context, {provisioning, configuration.medium, !configuration.gpsd}, store,
                 std::bind_front(&Protocol::create_node, &configuration.protocol));
-  if (state.is_emergency_requested) {
-    host.repeat_emergency_request(*state.is_emergency_requested);
-  }
+  host.replay_flag_history(state.flag_history);
   // On a working disk, the first view already includes the result of the boot's sync.
   host.wait_for_sync(max_sync_wait);
   io_context.poll();

@@ -197,6 +197,21 @@ TEST_P(KeyChangeTest, ChangeEndsALockoutOfUnknownSize) {
   expect_end_of_lockout(position);
 }
 
+TEST_P(KeyChangeTest, MarkerKeepsItsSubjectsWhileTheConvertedStateIsUnsynced) {
+  mesh.get_radio(1).track = make_patrol_track({50, 0}, 1000);
+  mesh.run_until(120);
+  MemoryPlatform& disk = mesh.get_radio(0).platform;
+  OutdatedMarker marker{.max_commit_number = 1000, .min_time_s = 50};
+  marker.excluded_subjects.set();
+  marker.add_tracks(dead_radio, 50);
+  disk.store_outdated_marker(marker);
+  disk.is_sync_failing = true;
+  change_key();
+  mesh.run_until(220);
+  ASSERT_NE(disk.get_outdated_marker(), marker);
+  EXPECT_TRUE(disk.get_outdated_marker().selects_track(dead_radio, 1000, 50));
+}
+
 TEST_P(KeyChangeTest, TrackThatTheOutdatedMarkerSelectsIsNotShownAgain) {
   mesh.run_until(100);
   mesh.crash_radio(dead_radio);

@@ -73,6 +73,18 @@ def test_request_during_a_slow_read_replaces_the_stored_one(incident, is_raised)
     assert incident.start_radio(1).get_entry(1)["emergency"] == is_raised
 
 
+def test_raise_that_a_radio_shows_during_a_slow_read_outlasts_it(incident):
+    with start_radio_with_blocked_read(incident, is_stored_raised=True) as (radio, leased_file):
+        boot_id = radio.get_json("/api/view")["boot_id"]
+        sender = incident.start_radio(0)
+        sender.send_request("/api/emergency", "PUT")
+        wait_until(lambda: radio.get_entry(0)["emergency"])
+        sender.kill_process()
+        leased_file.close()
+        wait_for_stored_request(radio, boot_id)
+        wait_until(lambda: radio.get_entry(0)["emergency"])
+
+
 def test_slow_read_at_the_start_keeps_a_stored_raise(incident):
     with start_radio_with_blocked_read(incident, is_stored_raised=True) as (_, leased_file):
         time.sleep(25)

@@ -191,6 +191,34 @@ TEST_P(StorageFaultTest, RestartAfterTheIncidentsEndShowsTheStoredPositions) {
   }
 }
 
+TEST_P(StorageFaultTest, BackupShowsNoOlderPositionAfterTheIncidentsEnd) {
+  warm_up_mesh();
+  const Bytes backup = disk.get_durable_storage();
+  mesh.run_until(200);
+  last_fix_s = get_subject_entry().fix_time_s;
+  observer_radio.provisioning.incident_duration_s = 200;
+  observer_radio.is_view_checked = false;
+  restart_radio(observer, 10, backup);
+  expect_no_older_position(340, EntryStatus::unknown);
+}
+
+TEST_P(StorageFaultTest, BootWithAReadErrorDiscardsNoTrackThatItHasNotShown) {
+  warm_up_mesh();
+  mesh.crash_radio(observer);
+  mesh.run_until(200);
+  mesh.crash_radio(subject);
+  mesh.run_until(210);
+  const Bytes unread_storage = disk.get_durable_storage();
+  disk.is_sync_failing = disk.has_read_error = true;
+  mesh.boot_radio(observer, Bytes{});
+  expect_no_older_position(300, EntryStatus::unknown);
+  ASSERT_TRUE(observer_radio.node->find_held_position(subject));
+  observer_radio.is_isolated = true;
+  disk.is_sync_failing = disk.has_read_error = false;
+  restart_radio(observer, 0, unread_storage);
+  expect_no_older_position(425, EntryStatus::recovered);
+}
+
 TEST_P(StorageFaultTest, WrongTimeAfterTheIncidentsEndShowsNoTrackOfABackup) {
   warm_up_mesh();
   const Bytes backup = disk.get_durable_storage();
@@ -466,18 +494,20 @@ class FailedSyncTest : public StorageFaultTest {
     disk.keeps_failed_writes = false;
   }
 
-  /// Requires that the observer shows no older fix of `radio` after a restart without neighbors.
-  void expect_order_across_restart(RadioId radio) {
+  /// Returns true if the observer shows an older fix of `radio` after a restart without neighbors.
+  bool does_restart_show_older_fix(RadioId radio) {
     const IncidentTimeS fix_time_s = mesh.get_entry(observer, radio).fix_time_s;
     observer_radio.is_isolated = true;
     mesh.crash_radio(observer);
     mesh.record_event(observer, RadioEvent::storage_lost);
     disk.is_sync_failing = disk.is_read_only = false;
     mesh.boot_radio(observer);
+    bool has_older_fix = false;
     mesh.run_until(mesh.get_time_s() + 125, [&] {
       const MapEntry entry = mesh.get_entry(observer, radio);
-      ASSERT_TRUE(entry.status == EntryStatus::unknown || entry.fix_time_s >= fix_time_s);
+      has_older_fix |= entry.status != EntryStatus::unknown && entry.fix_time_s < fix_time_s;
     });
+    return has_older_fix;
   }
 
   /// Restarts the observer on a working disk, while it hears no other radio.
@@ -501,7 +531,7 @@ TEST_P(FailedSyncTest, SurvivingWritesRestoreNoOutdatedTrack) {
   mesh.boot_radio(neighbor);
   mesh.run_until(300);
   ASSERT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::live);
-  expect_order_across_restart(neighbor);
+  EXPECT_FALSE(does_restart_show_older_fix(neighbor));
 }
 
 TEST_P(FailedSyncTest, SurvivingWritesOfASubjectWithoutAStoredTrackAreOutdated) {
@@ -511,19 +541,16 @@ TEST_P(FailedSyncTest, SurvivingWritesOfASubjectWithoutAStoredTrackAreOutdated) 
   keep_failed_writes_until(150);
   mesh.run_until(300);
   ASSERT_EQ(get_subject_entry().status, EntryStatus::live);
-  expect_order_across_restart(subject);
+  EXPECT_FALSE(does_restart_show_older_fix(subject));
 }
 
-TEST_P(FailedSyncTest, SurvivingWritesWithoutAMarkerAreNotSuperseded) {
+TEST_P(FailedSyncTest, SubjectWithoutAStoredTrackIsLiveWithoutAMarker) {
   observer_radio.is_isolated = true;
   mesh.run_until(20);
   observer_radio.is_isolated = false;
-  // For `rebuild`, see `ExpectedFailureStorageTest`.
-  observer_radio.is_view_checked = false;
   disk.is_read_only = true;
   keep_failed_writes_until(150);
-  mesh.run_until(300);
-  expect_order_across_restart(subject);
+  expect_no_older_position(300, EntryStatus::live);
 }
 
 TEST_P(FailedSyncTest, RepairedDiskKeepsTheTracksOfAMarkedCommit) {
@@ -539,6 +566,47 @@ TEST_P(FailedSyncTest, RepairedDiskKeepsTheTracksOfAMarkedCommit) {
   restart_radio(observer, 0);
   expect_no_older_position(385, EntryStatus::recovered);
   EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered);
+}
+
+using ExpectedFailureFailedSyncTest = FailedSyncTest;
+
+INSTANTIATE_TEST_SUITE_P(Protocols, ExpectedFailureFailedSyncTest, testing::Bool());
+
+TEST_P(ExpectedFailureFailedSyncTest, SurvivingWritesWithoutAMarkerRestoreNoOlderTrack) {
+  observer_radio.is_isolated = true;
+  mesh.run_until(20);
+  observer_radio.is_isolated = false;
+  disk.is_read_only = true;
+  keep_failed_writes_until(150);
+  mesh.run_until(300);
+  const bool has_older_fix = does_restart_show_older_fix(subject);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_older_fix), "has_older_fix");
+}
+
+TEST_P(ExpectedFailureFailedSyncTest, RollbackOnAFullDiskRestoresNoOlderTrack) {
+  warm_up_mesh();
+  mesh.crash_radio(neighbor);
+  mesh.run_until(125);
+  lose_shown_tracks();
+  // 6805f4c reads no exclusions, and renames no file while its marker selects the subject's time.
+  const OutdatedMarker marker = disk.get_outdated_marker();
+  disk.store_outdated_marker({marker.max_commit_number, 0});
+  mesh.boot_radio(observer);
+  mesh.boot_radio(neighbor);
+  mesh.run_until(mesh.get_time_s() + 100);
+  ASSERT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::live);
+  disk.store_outdated_marker(marker);
+  const bool has_older_fix = does_restart_show_older_fix(neighbor);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_older_fix), "has_older_fix");
+}
+
+TEST_P(ExpectedFailureFailedSyncTest, CopiedStateShowsItsPositionsAfterTheIncidentsEnd) {
+  warm_up_mesh();
+  observer_radio.provisioning.incident_duration_s = 120;
+  restart_radio(observer, 10, disk.get_durable_storage());
+  observer_radio.is_view_checked = false;
+  mesh.run_until(260);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered), "status");
 }
 
 TEST(ExpectedFailureStorageTest, PositionShownOnAFullDiskSurvivesARestartWithoutNeighbors) {

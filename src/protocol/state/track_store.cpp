@@ -123,6 +123,11 @@ void TrackStore::mark_outdated(OutdatedMarker marker) {
       if (stored.selects_track(subject, record.commit_number, record.track.confirmed_time_s)) {
         marker.add_tracks(subject, record.track.confirmed_time_s);
       }
+      // A key change drops the selected tracks, but the disk keeps them until a sync succeeds.
+      if (record.track.confirmed_time_s == no_time && record.commit_number > 0 &&
+          subject != context_.get_own_id() && stored.selects_track(subject, 1, stored.min_time_s)) {
+        marker.add_tracks(subject, stored.min_time_s);
+      }
     }
   }
   if (stored.max_commit_number < marker.max_commit_number ||
