@@ -19,3 +19,5 @@ no position that the state could contradict. When the read ends, a second node b
 
 **Cost.** Until the read ends, a flag has no position, and a state that the radio must refuse is not detected. Clients see the second boot as a restart.
 A raise that no radio echoed in that time is like one before a storage loss. Another `--state-directory` makes a radio with such a disk visible.
+
+**Still open.** A stored raise is known only from the unread state (`test_radio_requests_its_stored_raise_while_its_disk_hangs_in_a_read`). Positions in that time were the failed attempt.

@@ -62,6 +62,17 @@ def test_radio_starts_while_its_disk_hangs_in_a_read(incident):
         assert radio.process.wait(timeout=60) == 0
 
 
+class StoredRaiseMissingError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=StoredRaiseMissingError, reason="the state is unread")
+def test_radio_requests_its_stored_raise_while_its_disk_hangs_in_a_read(incident):
+    with start_radio_with_blocked_read(incident, is_stored_raised=True) as (radio, _):
+        if not radio.get_json("/api/view")["own_status"]["is_emergency_requested"]:
+            raise StoredRaiseMissingError
+
+
 @pytest.mark.parametrize("is_raised", [True, False])
 def test_request_during_a_slow_read_replaces_the_stored_one(incident, is_raised):
     with start_radio_with_blocked_read(incident, not is_raised) as (radio, leased_file):
