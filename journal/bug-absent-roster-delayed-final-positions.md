@@ -10,7 +10,7 @@ The default protocol was late too, on one of three seeds among 500.
 **Fix.** `slotted` counts only the silent subjects that have a track. One without a track adds about a bit to a query, and leaves its own airtime unused.
 The default protocol compares the subjects without a track separately, at their former rate.
 
-**Test.** `LargeAbsentRosterFinalPositionTest`.
+**Test.** `LargeAbsentRosterFinalPositionTest`. On real processes with `slotted`, ten runs of the tester's script took 15 to 45 s.
 
 | `slotted`, six radios on, 20 seeds: delay after the return | roster of 6 | 180 | 600 |
 |---|---|---|---|

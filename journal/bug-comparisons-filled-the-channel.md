@@ -14,7 +14,7 @@ three more comparisons, or ten while a silent subject's flag is raised. It waits
 
 **Regressions on the way,** found by a model as tester. With a fixed interval, a comparison during a partition delayed the one after it, by up to 18 minutes if most of the roster was switched off.
 The 120 cycles at first applied to both protocols and up to 0.007, which delayed a final position by 511 s instead of 35 s. `AbsentRosterFinalPositionTest` and
-`SlottedFinalPositionTest` cover both. With the default protocol at 0.005, the position takes over 120 s on 3 of 60 seeds, and on 1 at b9750ae.
+`SlottedFinalPositionTest` cover both. A [second partition](bug-absent-roster-delayed-final-positions.md) showed a further one. With the default protocol at 0.005, the position takes over 120 s on 3 of 60 seeds, and on 1 at b9750ae.
 
 **Test.** `ComparisonTrafficTest`, and `CatchUpEvidenceTest.OnlyRaisedFlagsAreComparedAfterEachContactAmongManySilentSubjects`.
 
@@ -26,8 +26,7 @@ The 120 cycles at first applied to both protocols and up to 0.007, which delayed
 
 **Cost.** While 200 subjects are silent, a radio compares them only every 17 minutes. The relays' own comparison is unchanged. With `slotted` below 0.0045, a final position without a flag can take 10 minutes.
 
-**Not restored.** Over the hour of `ridges-c` at a 5 ms lead, the traffic is within 10% of 013f003, but the median foot radius is larger on four of five seeds. The cause is not traced.
-Without comparisons and offers it was 839 m in the first 900 s, against 695 m.
+**Not restored.** Over the hour of `ridges-c` at a 5 ms lead, the traffic is within 10% of 013f003, but the median foot radius is larger on four of five seeds. That has [another cause](bug-ridge-radius-grew.md).
 
 | seed | 502 | 503 | 504 | 505 | 506 |
 |---|---|---|---|---|---|
