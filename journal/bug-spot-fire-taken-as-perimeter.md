@@ -11,3 +11,4 @@
 - **Follow-up:** Another model found that a folder with the name of the perimeter's polygon then added the whole incident. A feature with the name now
   precedes subfolders, and several layers cause the warning. A root folder and UTF-16 work too, and a warning names further folders with the
   name (`ANamedFeaturePrecedesTheSubfoldersOfAFolderWithItsName`).
+- **Cost of subfolders:** A file whose selection grows gets another derived origin, and a radio with state then refuses to start until `[origin]` has the earlier value.
