@@ -4,8 +4,10 @@
 - **Symptom:** After 103 accepted fixes, the person was `unknown` on every map. At 4,800 baud, the receiver's report was late in each epoch with GSV
   sentences. An output interval of 3 s had the same effect in two of three phases.
 - **Cause:** A radio reports only the sample of a cycle's first second, and a report has no field for another time.
-- **Fix:** `SkippedSeconds` predicts a gap that has recurred. If no sample arrives for such a second, the last one is extended to it, as for
-  a receiver that samples between whole seconds. Its accuracy and speed cover all movement within the limits.
-- **Test:** `test_receiver_that_skips_the_first_second_of_each_cycle_is_shown` in tests/daemon/test_gpsd_positions.py, and `SkippedSecondsTest`.
-- **Cost:** The radius grows by the speed limit times the gap. The age counts from the second for which that radius holds, which is up to 4 s after
-  the receiver's measurement. A receiver with an output interval above 5 s can still miss every report.
+- **Fix:** None. The attempt below was undone. A true time needs a new field in every report, and a later sample misses the radio's slot.
+- **Test:** `test_receiver_that_skips_the_first_second_of_each_cycle_is_shown` in tests/daemon/test_gpsd_positions.py, an expected failure.
+
+**The attempt.** The radio predicted a gap that had recurred, and extended the last sample to its seconds, with an accuracy that covered all movement. Both receivers were then
+live, with both protocols. Another model found two wrong answers. The age was understated by up to 4 s, so an entry was live 61.5 s after the receiver's last output. And the
+substitutes of one outlier passed as a lasting jump: live 5 km off, with a radius of 1.7 km. The second could be repaired, but not the first. Without the attempt,
+`/health` at least reports that the radio sends no position.

@@ -41,12 +41,15 @@ void ColdStartBound::record_sentence(HostTimeUs time_us) {
 
 void ColdStartBound::record_sky_view(HostTimeUs time_us) { extend_search(time_us); }
 
-void ColdStartBound::record_receiver_time(std::optional<double> time_of_day_s) {
-  const std::optional<double> previous_s = std::exchange(last_time_of_day_s_, time_of_day_s);
-  if (previous_s &&
-      (!time_of_day_s || std::abs(subtract_times_of_day_s(*previous_s, *time_of_day_s)) * 1e6 >=
-                             min_restart_silence_us)) {
-    record_possible_restart();
+void ColdStartBound::record_receiver_time(HostTimeUs time_us, std::optional<double> time_of_day_s) {
+  const std::optional<double> previous_s = std::exchange(receiver_offset_s_, std::nullopt);
+  if (time_of_day_s) {
+    receiver_offset_s_ = *time_of_day_s - static_cast<double>(time_us) / 1e6;
+  }
+  if (previous_s && (!receiver_offset_s_ ||
+                     std::abs(subtract_times_of_day_s(*previous_s, *receiver_offset_s_)) * 1e6 >=
+                         min_restart_silence_us)) {
+    time_loss_us_ = time_loss_us_.value_or(time_us);
   }
 }
 
@@ -69,7 +72,11 @@ void ColdStartBound::record_missing_fix() {
 }
 
 void ColdStartBound::record_fix(HostTimeUs time_us) {
-  if (std::exchange(is_starting_, false) && startup_.is_cold) {
+  // Some receivers omit the time in every outage.
+  const bool follows_time_loss =
+      time_us - std::exchange(time_loss_us_, std::nullopt).value_or(time_us) >=
+      min_cold_start_duration_us;
+  if ((std::exchange(is_starting_, false) && startup_.is_cold) || follows_time_loss) {
     first_fix_us_ = time_us;
   }
 }

@@ -24,7 +24,7 @@ class ColdStartBound {
   /// Call for each sky view of the receiver.
   void record_sky_view(HostTimeUs time_us);
   /// Call for each RMC sentence. A receiver that omits or steps its time may have restarted.
-  void record_receiver_time(std::optional<double> time_of_day_s);
+  void record_receiver_time(HostTimeUs time_us, std::optional<double> time_of_day_s);
   void record_missing_fix();
   void record_fix(HostTimeUs time_us);
   /// Returns the least error bound for a fix at `time_us`, or 0.
@@ -51,7 +51,10 @@ class ColdStartBound {
   std::optional<HostTimeUs> last_report_us_;
   std::optional<HostTimeUs> last_sentence_us_;
   HostTimeUs last_output_us_;
-  std::optional<double> last_time_of_day_s_;
+  /// The last RMC sentence's time of day minus its host time.
+  std::optional<double> receiver_offset_s_;
+  /// When the receiver first omitted or stepped its time since its last fix.
+  std::optional<HostTimeUs> time_loss_us_;
   /// The first fix of the last cold start.
   std::optional<HostTimeUs> first_fix_us_;
 };

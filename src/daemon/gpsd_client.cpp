@@ -143,7 +143,6 @@ void GpsdClient::read_reports(const std::stop_token& stop_token) {
       }
       if (connection.is_idle() && (!receiver_connection || receiver_connection->is_idle())) {
         idle_time_us_ = poll_time_us;
-        deliver_due_substitute();
       }
       connection.wait_for_input(receiver_connection, std::chrono::microseconds(timeout_us));
     }
@@ -207,7 +206,7 @@ void GpsdClient::handle_receiver_output(const gps_data_t& session, std::string_v
     datum_.add_sentence(line);
     cold_start_.record_sentence(get_host_time_us());
     if (const NmeaFields fields = split_sentence(line); get_sentence_type(fields) == "RMC") {
-      cold_start_.record_receiver_time(parse_time_of_day_s(fields[1]));
+      cold_start_.record_receiver_time(get_host_time_us(), parse_time_of_day_s(fields[1]));
     }
     ubx_solutions_.add_packet(line);
     check_pending_sample();
@@ -224,8 +223,8 @@ void GpsdClient::check_pending_sample() {
   if (!gsa_deadline_us_) {
     return;
   }
-  const NmeaSolutions::Status status = nmea_solutions_.find_status(
-      pending_sample_->report.position, pending_sample_->report.unix_time_us);
+  const NmeaSolutions::Status status =
+      nmea_solutions_.find_status(pending_report_.position, pending_report_.unix_time_us);
   if (status.is_gsa_pending) {
     return;
   }
@@ -325,8 +324,8 @@ void GpsdClient::correct_time_and_status(gps_fix_t& fix) {
                  .is_current) {
     fix.time = last_report_time_;
   }
-  // gpsd can keep the status of one dead-reckoned epoch for good.
-  if (fix.status == STATUS_DR && ubx_solutions_.has_3d_fix()) {
+  // gpsd can keep the status of one dead-reckoned or time-only epoch for good.
+  if ((fix.status == STATUS_DR || fix.status == STATUS_TIME) && ubx_solutions_.has_3d_fix()) {
     fix.status = STATUS_GNSSDR;
   }
 }
@@ -338,8 +337,7 @@ void GpsdClient::cover_earlier_epoch(GpsdReport& report, bool is_from_packet,
     report.speed_mps = std::fmax(report.speed_mps,
                                  bound_later_speed_mps(settings_, speed->speed_mps, speed->age_us));
   } else if (is_from_packet || nmea_status.lacks_speed) {
-    const std::int64_t interval_us =
-        report.unix_time_us - (last_sample_ ? last_sample_->report.unix_time_us : 0);
+    const std::int64_t interval_us = report.unix_time_us - last_sample_unix_us_;
     report.speed_mps = bound_later_speed_mps(settings_, report.speed_mps, std::abs(interval_us));
   }
   // gpsd may report each position only with the time of the next epoch.
@@ -355,10 +353,12 @@ void GpsdClient::queue_sample(const GpsdReport& report, bool is_gsa_pending) {
     last_report_unix_s_ = get_report_second(report.unix_time_us);
     gsa_deadline_us_.reset();
     deliver_due_sample();
-    pending_sample_ = {report, *sample};
+    pending_sample_ = *sample;
+    pending_report_ = report;
     if (is_gsa_pending) {
-      gsa_deadline_us_ = std::min(report.latest_arrival_us + max_gsa_delay_us,
-                                  sample->sample_time_us + get_max_delivery_delay_us());
+      gsa_deadline_us_ =
+          std::min(report.latest_arrival_us + max_gsa_delay_us,
+                   sample->sample_time_us + get_latency_us(settings_.gnss) - delivery_margin_us);
     }
     deliver_due_sample();
     // Each change of the rounding skips or repeats a second, so it is never changed back.
@@ -371,52 +371,17 @@ void GpsdClient::queue_sample(const GpsdReport& report, bool is_gsa_pending) {
 
 int GpsdClient::deliver_due_sample() {
   if (pending_sample_) {
-    const GnssDelivery& sample = pending_sample_->sample;
     const std::int64_t remaining_us =
-        std::max(sample.sample_time_us, gsa_deadline_us_.value_or(0)) - get_host_time_us();
+        std::max(pending_sample_->sample_time_us, gsa_deadline_us_.value_or(0)) -
+        get_host_time_us();
     if (remaining_us > 0 || gsa_deadline_us_) {
       return static_cast<int>(std::clamp<std::int64_t>(remaining_us, 0, poll_timeout_us));
     }
-    const bool had_substitute = sample.unix_time_s <= substitute_unix_s_ &&
-                                sample.unix_time_s > last_sample_->sample.unix_time_s;
-    if (!had_substitute) {
-      substitute_unix_s_ = 0;
-      handlers_.handle_sample(sample);
-    }
-    skipped_seconds_.record_sample(sample.unix_time_s);
-    last_sample_ = std::exchange(pending_sample_, std::nullopt);
+    handlers_.handle_sample(*pending_sample_);
+    last_sample_unix_us_ = pending_report_.unix_time_us;
+    pending_sample_.reset();
   }
   return poll_timeout_us;
-}
-
-void GpsdClient::deliver_due_substitute() {
-  const std::optional<std::int64_t> unix_s = skipped_seconds_.find_next_second(substitute_unix_s_);
-  // A substitute has no arrival to take its time from.
-  if (!unix_s || pending_sample_ || settings_.time_source == GnssTimeSource::arrival) {
-    return;
-  }
-  const auto& [last_report, last_sample] = *last_sample_;
-  const HostTimeUs now_us = get_host_time_us();
-  if (now_us < last_sample.sample_time_us +
-                   (*unix_s - last_sample.unix_time_s) * microseconds_per_second +
-                   get_max_delivery_delay_us()) {
-    return;
-  }
-  substitute_unix_s_ = *unix_s;
-  GpsdReport report = extend_report(settings_, last_report,
-                                    *unix_s * microseconds_per_second - last_report.unix_time_us);
-  report.earliest_arrival_us = report.latest_arrival_us = now_us;
-  report.wall_clock_offset_us = measure_wall_clock_offset_us();
-  const auto result = convert_gpsd_report(settings_, report, last_pulse_);
-  if (const auto* sample = std::get_if<GnssDelivery>(&result)) {
-    handlers_.handle_sample(*sample);
-  }
-}
-
-std::int64_t GpsdClient::get_max_delivery_delay_us() const {
-  // The next second's sample must follow, also with a longer latency.
-  return std::clamp(get_latency_us(settings_.gnss), delivery_margin_us, microseconds_per_second) -
-         delivery_margin_us;
 }
 
 void GpsdClient::report_error(const std::string& cause, bool has_dropped_sample) {

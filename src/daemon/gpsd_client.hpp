@@ -16,7 +16,6 @@
 #include "daemon/nmea_solutions.hpp"
 #include "daemon/pulse_filter.hpp"
 #include "daemon/receiver_datum.hpp"
-#include "daemon/skipped_seconds.hpp"
 #include "daemon/ubx_solutions.hpp"
 
 struct gps_fix_t;
@@ -36,11 +35,6 @@ class GpsdClient {
              const GpsdConversionSettings& settings, Handlers handlers);
 
  private:
-  struct ConvertedReport {
-    GpsdReport report;
-    GnssDelivery sample;
-  };
-
   void run(const std::stop_token& stop_token);
   void read_reports(const std::stop_token& stop_token);
   /// Opens `connection` if gpsd has several receivers, and closes it if the selection has changed.
@@ -64,10 +58,6 @@ class GpsdClient {
   void queue_sample(const GpsdReport& report, bool is_gsa_pending);
   /// Delivers `pending_sample_` if its time has come. Returns how long the caller may block.
   int deliver_due_sample();
-  /// Extends `last_sample_` to a second that the receiver regularly skips, if its time has come.
-  void deliver_due_substitute();
-  /// Returns how long after its time a sample can wait and still be in time for its slot.
-  [[nodiscard]] std::int64_t get_max_delivery_delay_us() const;
   void report_error(const std::string& cause, bool has_dropped_sample);
 
   const NetworkAddress address_;
@@ -80,12 +70,11 @@ class GpsdClient {
   UbxSolutions ubx_solutions_;
   ColdStartBound cold_start_;
   PulseFilter pulse_filter_;
-  SkippedSeconds skipped_seconds_;
-  std::optional<ConvertedReport> pending_sample_;
-  /// The last one that was due.
-  std::optional<ConvertedReport> last_sample_;
-  /// The second of the last substitute, or 0 if a later sample has been delivered.
-  std::int64_t substitute_unix_s_ = 0;
+  std::optional<GnssDelivery> pending_sample_;
+  /// The source of `pending_sample_`.
+  GpsdReport pending_report_;
+  /// The report time of the last delivered sample, or 0.
+  std::int64_t last_sample_unix_us_ = 0;
   /// `pending_sample_` waits for the GSA sentences of its epoch until then, and while input is
   /// unread.
   std::optional<HostTimeUs> gsa_deadline_us_;

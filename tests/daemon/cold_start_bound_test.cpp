@@ -97,16 +97,27 @@ TEST(ColdStartBoundTest, CoversAReceiverThatIsSilentUntilItsFirstFix) {
 }
 
 TEST(ColdStartBoundTest, CoversASearchAfterTheReceiverHasLostItsTime) {
-  const auto get_accuracy_m = [](std::optional<double> next_time_of_day_s) {
+  const auto get_accuracy_m = [](std::optional<double> next_time_of_day_s, int search_s = 30) {
     ColdStartBound bound;
-    bound.record_receiver_time(86'399);
+    bound.record_receiver_time(0, 86'399);
     EXPECT_EQ(record_search(bound, 0, 0), 0);
-    bound.record_receiver_time(next_time_of_day_s);
-    return record_search(bound, 2, 30);
+    bound.record_receiver_time(2 * second_us, next_time_of_day_s);
+    return record_search(bound, 2, search_s);
   };
   EXPECT_GT(get_accuracy_m(std::nullopt), 517);
   EXPECT_GT(get_accuracy_m(43'200), 517);
   EXPECT_EQ(get_accuracy_m(1), 0);
+  EXPECT_EQ(get_accuracy_m(std::nullopt, 8), 0);
+}
+
+TEST(ColdStartBoundTest, ALongCycleWhoseTimeFollowsTheReportIsNoRestart) {
+  ColdStartBound bound;
+  for (int time_s = 0; time_s < 100; time_s += 5) {
+    bound.record_sentence(time_s * second_us);
+    EXPECT_EQ(record_search(bound, time_s, 0), 0);
+    bound.record_receiver_time(time_s * second_us, time_s);
+    bound.record_sentence(time_s * second_us);
+  }
 }
 
 TEST(ExpectedFailureColdStartTest, CoversASearchAfterARestartWithTwoSecondsOfSilence) {

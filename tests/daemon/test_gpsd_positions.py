@@ -88,13 +88,14 @@ def test_report_with_a_new_time_waits_for_the_position_of_its_epoch(incident, gp
     assert entry["latitude_deg"] == pytest.approx(NEW_LATITUDE_DEG, abs=1e-4)
 
 
+@pytest.mark.parametrize("status", [5, 7], ids=["dead_reckoning", "time_only"])
 def test_packets_outweigh_the_status_and_speed_of_an_earlier_epoch(
-    incident: Incident, gpsd: MockGpsd
+    incident: Incident, gpsd: MockGpsd, status: int
 ) -> None:
     def send_epoch(unix_s: int) -> None:
         send_packet(gpsd, 0x06, unix_s, struct.pack(
             "<6xBB3i4x3i12x", 3, 13, *convert_to_geocentric_cm(OLD_LATITUDE_DEG), 2000, 0, 0))
-        gpsd.send_fix(unix_s, status=5, speed=0.0)
+        gpsd.send_fix(unix_s, status=status, speed=0.0)
 
     entry = wait_for_own_entry(start_radio(incident, gpsd), send_epoch)
     assert entry["motion"]["speed_ceiling_mps"] >= 20
@@ -154,9 +155,11 @@ def test_cold_start_after_a_restart_without_silence_is_covered(incident, gpsd):
     # This fix ends the first start. Its date is refused, so it is in no report of the radio.
     gpsd.send_fix(1000)
     send_sentence(gpsd, "GPRMC,001640.00,A,3930.1,N,12100.0,W,0,0,010170,,,A")
-    for _ in range(5):
+    for _ in range(21):
         send_sentence(gpsd, "GPRMC,,V,,,,,,,,,,N")
         gpsd.send_fix(0, mode=1)
+        wait_until(lambda: has_problem(radio, "three dimensions"))
+        time.sleep(1)
     assert wait_for_own_entry(radio, gpsd.send_fix)["radius_m"] > 517
 
 
@@ -248,20 +251,27 @@ def test_sentence_of_another_receiver_does_not_validate_a_fix(
     assert radio.get_metric("gnss_samples_total") == 0
 
 
-@pytest.mark.parametrize("protocol", ["ridgeline", "slotted"])
+class MissingReportError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=MissingReportError,
+                   reason="a report has no field for a time other than its cycle's first second")
 def test_receiver_that_skips_the_first_second_of_each_cycle_is_shown(
-    incident: Incident, gpsd: MockGpsd, protocol: str
+    incident: Incident, gpsd: MockGpsd
 ) -> None:
-    def send_epoch(unix_s: int) -> None:
+    def send_epoch() -> bool:
+        unix_s = wait_for_next_second()
         if (unix_s - incident.start_unix_s) % 5 != 0:
             gpsd.send_fix(unix_s)
+        return radio.get_metric("gnss_samples_total") >= 40
 
     with (incident.directory / "incident.toml").open("a") as scenario:
         scenario.write("[protocol]\ncycle_s = 5\n")
-    radio = incident.start_radio(0, gpsd=gpsd.address, gpsd_time="host", protocol=protocol)
-    gpsd.accept_client()
-    # The accuracy of 47 m, and one second at a vehicle's speed limit.
-    assert wait_for_own_entry(radio, send_epoch)["radius_m"] > 47 + 35
+    radio = start_radio(incident, gpsd)
+    wait_until(send_epoch, 300)
+    if radio.get_entry(0)["status"] != "live":
+        raise MissingReportError
 
 
 @pytest.mark.parametrize("has_second_report", [True, False])
