@@ -8,4 +8,7 @@
   the epoch has stated grows by the acceleration limit since the last sample.
 - **Test:** `test_report_that_precedes_the_position_sentence_is_not_taken_as_current` and
   `test_speed_that_no_sentence_states_covers_the_acceleration_since_the_last_fix` in tests/daemon/test_gpsd_positions.py.
-- **Cost:** While gpsd reports before RMC, a vehicle's speed counts as 3 m/s higher, and as the limit in the first sample. The age of an extended position counts from the report's time.
+- **Cost:** While gpsd reports before RMC, a vehicle's speed counts as 3 m/s higher, and as the limit in the first sample.
+
+**Still open** (`test_position_that_gpsd_reports_only_in_the_next_epoch_keeps_its_time`, an expected failure): the age of an extended position counts from the report's time, as it did
+before. With its own time, every sample of such a receiver would be too late. Only a mock of gpsd has shown this order.

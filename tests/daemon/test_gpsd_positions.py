@@ -301,6 +301,25 @@ def test_report_that_precedes_the_position_sentence_is_not_taken_as_current(
         assert entry["radius_m"] > 47 + 35
 
 
+class FixTimeError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=FixTimeError,
+                   reason="with its own time, the position would be too late for its slot")
+def test_position_that_gpsd_reports_only_in_the_next_epoch_keeps_its_time(
+    incident: Incident, gpsd: MockGpsd
+) -> None:
+    def send_epoch(unix_s: int) -> None:
+        latitude_deg = OLD_LATITUDE_DEG + (unix_s - 1 - incident.start_unix_s) * 0.0002
+        send_gga(gpsd, unix_s - 1, latitude_deg)
+        gpsd.send_fix(unix_s, lat=latitude_deg)
+
+    fix = wait_for_own_entry(start_radio(incident, gpsd), send_epoch)["fix"]
+    if abs(fix["north_m"] - fix["time_s"] * 0.0002 * 111_025) > 10:
+        raise FixTimeError
+
+
 def test_speed_that_no_sentence_states_covers_the_acceleration_since_the_last_fix(
     incident: Incident, gpsd: MockGpsd
 ) -> None:
