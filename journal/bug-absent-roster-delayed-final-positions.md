@@ -7,8 +7,10 @@ The default protocol was late too, on one of three seeds among 500.
 
 **Cause.** The interval between comparisons grew with the subjects that had never been heard. The first partition then used up the comparisons that the second one needed.
 
-**Fix.** `slotted` counts only the silent subjects that have a track. One without a track adds about a bit to a query, and leaves its own airtime unused.
+**Fix.** `slotted` counts no more subjects without a track than there are running radios, because only those query.
 The default protocol compares the subjects without a track separately, at their former rate.
+
+**Regression on the way.** Not counting them at all raised the traffic of `slotted` from 85 to 187 B per radio per minute, with 1,000 of 2,000 radios off and repeated partitions. Those three runs now equal 6805f4c.
 
 **Test.** `LargeAbsentRosterFinalPositionTest`. On real processes with `slotted`, ten runs of the tester's script took 15 to 45 s.
 
@@ -17,5 +19,6 @@ The default protocol compares the subjects without a track separately, at their 
 | 6805f4c | 6 to 31 s | 61 to 171 s | 218 s to over 310 s |
 | Fixed | 6 to 31 s | 6 to 27 s | 7 to 33 s |
 
-**Cost.** On `ridges-c` with 300 of 400 radios off (five seeds of 1,200 s), traffic rose from 119 to 126 B per radio per minute, and from 67 to 77 B with `slotted`. Runs in which every subject has been heard are unchanged.
-On 1,000 new fault search seeds, 3 fail before and after, and 21 with `slotted`.
+**Cost.** On `ridges-c` with 300 of 400 radios off (five and three seeds of 1,200 s), traffic rose from 119 to 126 B per radio per minute, and from 60 to 71 B with `slotted`.
+With `slotted` and 1,600 of 2,000 off, it rose from 36 to 41 B, and the live share fell from 99.73% to 99.60%. Runs in which every subject has been heard are unchanged.
+On 1,000 new fault search seeds, 3 fail before and after, and with `slotted` 21 before and 20 after.

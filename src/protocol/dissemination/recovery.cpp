@@ -29,6 +29,8 @@ constexpr int usual_burst_count = 3;
 constexpr int emergency_burst_count = 10;
 /// With slow answers, a query suspends forwarding at both ends, which silences more subjects.
 constexpr int slow_interval_cycles = 120;
+/// In a query, this many subjects without a track are about as long as one with a track.
+constexpr int absent_subjects_per_track = 8;
 
 }  // namespace
 
@@ -98,17 +100,21 @@ void Recovery::record_last_known_news(RadioId sender) {
 
 void Recovery::update_offer_rate() {
   int track_count = 0;
+  int absent_count = 0;
   bool has_raised_flag = false;
   for (RadioId subject = 0; subject < table_.get_size(); ++subject) {
     if (silence_.is_silent(subject)) {
-      // A subject without a track adds about a bit to a query, and leaves its own airtime unused.
-      track_count += table_[subject].track.confirmed_time_s != no_time ? 1 : 0;
+      ++(table_[subject].track.confirmed_time_s == no_time ? absent_count : track_count);
       has_raised_flag |= table_.get_notice(subject).notice.is_raised;
     }
   }
+  // Only running radios query, so a few of them cannot load the channel of a large roster.
+  const int running_count = table_.get_size() - track_count - absent_count;
+  const int weight =
+      track_count + std::min(absent_count, running_count) / absent_subjects_per_track;
   const bool is_slow = has_slow_answers(context_);
   const int burst_count = is_slow ? 0 : usual_burst_count;
-  witnesses_.update_offer_rate(std::max(track_count, is_slow ? slow_interval_cycles : 1),
+  witnesses_.update_offer_rate(std::max(weight, is_slow ? slow_interval_cycles : 1),
                                has_raised_flag ? emergency_burst_count : burst_count);
 }
 
