@@ -12,7 +12,7 @@ The default protocol compares the subjects without a track separately, at their 
 
 **Regression on the way.** Not counting them at all raised the traffic of `slotted` from 85 to 187 B per radio per minute, with 1,000 of 2,000 radios off and repeated partitions. Those three runs now equal 6805f4c.
 
-**Test.** `LargeAbsentRosterFinalPositionTest`. On real processes with `slotted`, ten runs of the tester's script took 15 to 45 s.
+**Test.** `LargeAbsentRosterFinalPositionTest` and `ComparisonRateTest`. On real processes with `slotted`, ten runs of the tester's script took 15 to 45 s.
 
 | `slotted`, six radios on, 20 seeds: delay after the return | roster of 6 | 180 | 600 |
 |---|---|---|---|
