@@ -15,8 +15,8 @@ track with an earlier fix as lost. A missing person, whose fix is the same, keep
 
 **Cost.** In such a boot, each subject's first fix is a second later. After the next restart, people who moved meanwhile are `unknown` until a neighbor supplies them.
 
-**Regression,** found by a model, as tester. Tracks that the catch-up still withheld were recorded too. An unsynced track now waits for its release
-(`BootWithAReadErrorDiscardsNoTrackThatItHasNotShown`), which delays last known positions on a failing disk by a second.
+**Regression,** found by a model, as tester. Tracks that the catch-up still withheld were recorded too. Their times are now recorded within two seconds after
+their release (`BootWithAReadErrorDiscardsNoTrackThatItHasNotShown`). Waiting for that made them 25 s late if syncs failed slowly (`SyncsThatFailSlowlyDelayNoLastKnownPosition`).
 
 **Rejected.** An outdated marker for all records of the file would also discard the positions of missing people, after a single read error.
 

@@ -9,5 +9,5 @@
 - **Cost:** 48 bytes of RAM. A time over 40 days after the incident's start is still refused, since an age in milliseconds has 32 bits.
 - **Regression,** found by a model, as tester: a restored backup showed an older position, which no neighbor can correct after the end. Only original storage is now shown
   (`BackupShowsNoOlderPositionAfterTheIncidentsEnd`).
-- **Still open:** A state that was copied, upgraded or converted counts as a backup, and shows no position until `duration_s` is raised (`CopiedStateShowsItsPositionsAfterTheIncidentsEnd`).
+- **Still open:** A state that was copied, upgraded or converted counts as a backup, as does one whose first catch-up the end interrupted, and shows no position until `duration_s` is raised (`CopiedStateShowsItsPositionsAfterTheIncidentsEnd`).
   A radio without any GNSS time shows none either, since it knows no age.

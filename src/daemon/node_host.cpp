@@ -260,12 +260,12 @@ NodeHost::FlagHistory NodeHost::get_flag_history() const {
 
 void NodeHost::replay_flag_history(const FlagHistory& history) {
   dispatch_event([&](LocalTimeUs now_us) {
-    // The request comes first, so that it supersedes the notices of the earlier node.
-    if (history.is_emergency_requested) {
-      handle_emergency_request(now_us, *history.is_emergency_requested);
-    }
     for (const FrameDelivery& frame : history.frames) {
       node_->handle_frame(now_us, {now_us, frame.payload, frame.rssi_dbm});
+    }
+    // The request comes last, so that it continues the lineage of the earlier node's echoed raise.
+    if (history.is_emergency_requested) {
+      handle_emergency_request(now_us, *history.is_emergency_requested);
     }
   });
 }

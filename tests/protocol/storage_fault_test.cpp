@@ -124,6 +124,16 @@ TEST_P(StorageFaultTest, RadioThatHasStoredNothingShowsItsNeighborsLastKnownPosi
   EXPECT_GE(get_subject_entry().fix_time_s, fix_time_s);
 }
 
+TEST_P(StorageFaultTest, SyncsThatFailSlowlyDelayNoLastKnownPosition) {
+  disk.is_sync_failing = true;
+  warm_up_mesh();
+  mesh.crash_radio(subject);
+  observer_radio.sync_duration_us = 23 * microseconds_per_second;
+  restart_radio(observer, 1);
+  mesh.run_until(241);
+  EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
+}
+
 TEST_P(StorageFaultTest, ShownFlagSurvivesAnImmediatePowerLoss) {
   warm_up_mesh();
   for (const bool is_raised : {true, false}) {
