@@ -18,6 +18,7 @@ Sentences without a report for 4 s are a search too. Counting sky views failed: 
 as after a brief restart (`CoversAReceiverThatIsSilentUntilItsFirstFix`, `test_cold_start_with_only_sky_views_is_covered`, `test_cold_start_after_a_restart_without_silence_is_covered`).
 Another model showed that a first version took an output interval of 5 s for a step, and each short outage of a recorded Quectel receiver for a restart.
 The wide radius now also follows a pause of the radio or of gpsd for 20 s, and an outage of 20 s in which a receiver omits the time.
+After such a pause the radio reopens its connection and discards the queued reports, so it cannot tell that the fix lasted (`APauseOfTheRadioIsNoColdStart`, an expected failure).
 
 **No fix is possible** without any of these signs (`ExpectedFailureColdStartTest`). A restart with under 2.5 s of silence that keeps the time has the output of an ordinary outage, and a search that
 ended before the radio started has none. Covering them takes a radius of 600 m after every outage and every start.

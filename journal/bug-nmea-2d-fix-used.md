@@ -16,7 +16,7 @@ fewer satellites.
 
 **Second fix.** All three of those receivers never state mode 3, so mode 2 now counts with any number of satellites once a receiver has stated mode 3. A sample
 also waits up to 0.6 s for GSA sentences that follow gpsd's report. Through gpsd 3.22, a receiver that changed to mode 2 with eight satellites gave 60 further samples in 60 s before, and none after
-(`test_two_dimensional_fix_whose_gsa_follows_the_report_is_no_sample`). A receiver with that habit that stated mode 3 once would be refused; none is recorded.
+(`test_two_dimensional_fix_whose_gsa_follows_the_report_is_no_sample`). A receiver with that habit that stated mode 3 once is refused (`AcceptsAReceiverThatStatesModeTwoForAllFixesButOne`, an expected failure); none is recorded.
 For several receivers, see [their entry](bug-sentences-of-another-receiver.md).
 
 **No fix is possible** for two cases (`ExpectedFailureNmeaTest`):

@@ -120,6 +120,14 @@ TEST(ColdStartBoundTest, ALongCycleWhoseTimeFollowsTheReportIsNoRestart) {
   }
 }
 
+TEST(ExpectedFailureColdStartTest, APauseOfTheRadioIsNoColdStart) {
+  ColdStartBound bound;
+  EXPECT_EQ(record_search(bound, 0, 0), 0);
+  // The radio reads no report during its pause, although the receiver keeps its fix.
+  const double accuracy_m = record_search(bound, 22, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accuracy_m, 0), "accuracy_m");
+}
+
 TEST(ExpectedFailureColdStartTest, CoversASearchAfterARestartWithTwoSecondsOfSilence) {
   ColdStartBound bound;
   EXPECT_EQ(record_search(bound, 0, 0), 0);

@@ -113,6 +113,14 @@ TEST(ExpectedFailureNmeaTest, DetectsATwoDimensionalFixWithFiveSatellitesBeforeA
   expect_missed_two_dimensional_fix({format_gga(0, 5), format_gsa("A,2", 5)});
 }
 
+TEST(ExpectedFailureNmeaTest, AcceptsAReceiverThatStatesModeTwoForAllFixesButOne) {
+  const bool is_two_dimensional =
+      find_status({format_gga(0, 8), format_gsa("A,2", 8), format_gga(1, 8), format_gsa("A,3", 8),
+                   format_gga(2, 8), format_gsa("A,2", 8)})
+          .is_two_dimensional;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_two_dimensional), "is_two_dimensional");
+}
+
 TEST(ExpectedFailureNmeaTest, DetectsATwoDimensionalFixInAnEpochWithoutGsa) {
   expect_missed_two_dimensional_fix(
       {format_gga(0, 4), format_gsa("A,3", 4), format_gga(1, 4), format_gga(2, 4)});
