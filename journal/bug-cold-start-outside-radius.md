@@ -14,3 +14,7 @@ Both values rest on this one recording.
 **Cost.** A radius of about 600 m in the first minute of each cold start, also of a good one.
 
 **Still open.** A larger or longer error, and a receiver that has its first fix before the radio starts (`ExpectedFailureReceiverTest`).
+
+A restart of the radio within the minute ends the bound (`TheMinuteOutlastsARestartOfTheRadio`). A model found this by reading, and another showed it with real gpsd:
+both maps were 518 m off with a radius of 66 to 136 m, against 664 m without the restart. No fix was attempted. The bound's end would have to be
+stored, which changes the state format; otherwise every start of a radio would cost a minute at 600 m.

@@ -39,16 +39,23 @@ void InvalidFixes::add_sentence(std::string_view line) {
     return;
   }
   const std::string name(fields[0]);
+  const std::string_view type = get_sentence_type(fields);
+  const std::string time_field(fields.at(type == "GLL" ? 5 : 1));
   if (is_marked_invalid(fields)) {
-    positions_[name] = *position;
-  } else if (positions_.contains(name) && is_same_position(positions_[name], *position)) {
-    positions_.erase(name);
+    fixes_[name] = {*position, time_field};
+    return;
   }
+  // A receiver may change its talker with its fix, such as from GP to GN.
+  std::erase_if(fixes_, [&](const auto& entry) {
+    const auto& [invalid_name, fix] = entry;
+    return is_same_position(fix.position, *position) &&
+           (invalid_name == name || (invalid_name.ends_with(type) && fix.time_field != time_field));
+  });
 }
 
 bool InvalidFixes::contains(GeodeticPosition position) const {
   return std::ranges::any_of(
-      positions_, [&](const auto& entry) { return is_same_position(entry.second, position); });
+      fixes_, [&](const auto& entry) { return is_same_position(entry.second.position, position); });
 }
 
 }  // namespace ridgeline

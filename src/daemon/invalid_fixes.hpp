@@ -17,8 +17,13 @@ class InvalidFixes {
   [[nodiscard]] bool contains(GeodeticPosition position) const;
 
  private:
-  /// The last such position, by talker and sentence type.
-  std::map<std::string, GeodeticPosition> positions_;
+  struct InvalidFix {
+    GeodeticPosition position;
+    std::string time_field;
+  };
+
+  /// The last such fix, by talker and sentence type.
+  std::map<std::string, InvalidFix> fixes_;
 };
 
 }  // namespace ridgeline

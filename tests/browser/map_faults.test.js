@@ -1,30 +1,28 @@
 import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
 import { formatCoordinates } from "../../web/common/format.js";
-import { PHONE, createPage, launchBrowser, waitForText } from "./support/browser.js";
-import { DELIVERY_TIMEOUT_MS, Mesh, waitUntil } from "./support/mesh.js";
+import {
+  PHONE,
+  createPage,
+  launchBrowser,
+  waitForRefresh,
+  waitForText,
+} from "./support/browser.js";
+import { DELIVERY_TIMEOUT_MS, waitUntil } from "./support/mesh.js";
+import {
+  NO_GNSS_ON_RADIO_1,
+  getCardPosition,
+  getConfirmationTimeS,
+  isLive,
+  openMeshPage,
+} from "./support/mesh_page.js";
 
 const SMALL_PHONE = { ...PHONE, viewport: { width: 375, height: 553 } };
-const NO_GNSS_ON_RADIO_1 = '[[fault]]\nkind = "gnss_outage"\nat_s = 0\nradios = [1]\n';
 
 const browser = await launchBrowser();
 after(() => browser.close());
 
-const isLive = (entry) => entry.status === "live";
-
-/** Waits until `page` shows a view that it requested after this call. */
-async function waitForRefresh(page) {
-  for (let count = 0; count < 3; count++) await page.waitForResponse("**/api/view");
-}
-
-/** Starts a mesh, and opens the page of radio 0. */
-async function openMesh(context, options, device = undefined) {
-  const mesh = await Mesh.start(context, options);
-  const page = await createPage(context, browser, mesh.radios[0].url, device);
-  await page.goto(mesh.radios[0].url);
-  await waitForRefresh(page);
-  return { mesh, page };
-}
+const openMesh = (context, options, device) => openMeshPage(context, browser, options, device);
 
 async function confirmRequest(page, selector) {
   await page.click(selector);
@@ -35,8 +33,6 @@ function waitForEmergency(page, radio) {
   return waitForText(page, `#emergencies [data-radio="${radio}"]`, "Radio", DELIVERY_TIMEOUT_MS);
 }
 
-const getCardPosition = (page) => page.locator("#details dd").nth(1).innerText();
-
 describe("the page of a radio process in a mesh", { concurrency: 6 }, () => {
   test("old storage removes no emergency and moves nobody back", async (context) => {
     const tracks = ["0,0,0,0,0", "0,1,0,0,0", "300,1,900,0,0"];
@@ -46,7 +42,6 @@ describe("the page of a radio process in a mesh", { concurrency: 6 }, () => {
     const oldEntry = await mesh.waitForEntry(0, 1, isLive);
     const oldState = mesh.readState(0);
     await mesh.setEmergency(1, true);
-    const getConfirmationTimeS = (entry) => entry.estimate_time_s - entry.age_s;
     await mesh.waitForEntry(
       0,
       1,
@@ -188,11 +183,9 @@ describe("the page of a radio process in a mesh", { concurrency: 6 }, () => {
 
   test("a restored earlier raise does not hide the loss of the last one", async (context) => {
     const { mesh, page } = await openMesh(context, { radioCount: 2 });
-    const waitForStorage = () =>
-      waitUntil(async () => (await mesh.getView(0)).own_status.is_emergency_acknowledged);
     await mesh.waitForEntry(0, 1, isLive);
     await mesh.setEmergency(0, true);
-    await waitForStorage();
+    await mesh.waitForStorage(0);
     const oldState = mesh.readState(0);
     await mesh.setEmergency(0, false);
     await mesh.waitForEntry(1, 0, (entry) => !entry.emergency);
@@ -200,7 +193,7 @@ describe("the page of a radio process in a mesh", { concurrency: 6 }, () => {
     await mesh.killRadio(1);
     await confirmRequest(page, "text=Raise emergency");
     await waitForText(page, "#delivery-notice", "reached nobody");
-    await waitForStorage();
+    await mesh.waitForStorage(0);
     await waitForRefresh(page);
     await mesh.killRadio(0);
     await mesh.startRadio(0, oldState);

@@ -51,8 +51,11 @@ TEST(ColdStartBoundTest, AReconnectEndsNeitherTheSearchNorTheMinute) {
     bound.record_possible_restart();
   }
   EXPECT_GT(record_search(bound, 0, 0), 517);
-  bound.record_possible_restart();
-  EXPECT_GT(record_search(bound, 15, 0), 517);
+  // A silence of 20 s would be another cold start.
+  for (const int reconnect_s : {15, 30, 45, 59}) {
+    bound.record_possible_restart();
+    EXPECT_GT(record_search(bound, reconnect_s, 0), 517);
+  }
   EXPECT_EQ(bound.get_accuracy_m(60 * second_us), 0);
 }
 
@@ -126,6 +129,15 @@ TEST(ExpectedFailureColdStartTest, APauseOfTheRadioIsNoColdStart) {
   // The radio reads no report during its pause, although the receiver keeps its fix.
   const double accuracy_m = record_search(bound, 22, 0);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accuracy_m, 0), "accuracy_m");
+}
+
+TEST(ExpectedFailureColdStartTest, TheMinuteOutlastsARestartOfTheRadio) {
+  ColdStartBound bound;
+  EXPECT_GT(record_search(bound, 0, 10), 517);
+  // The next boot takes nothing of `bound` from storage.
+  ColdStartBound restarted_bound(20 * second_us);
+  const double accuracy_m = record_search(restarted_bound, 21, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(accuracy_m, 517), "accuracy_m");
 }
 
 TEST(ExpectedFailureColdStartTest, CoversASearchAfterARestartWithTwoSecondsOfSilence) {

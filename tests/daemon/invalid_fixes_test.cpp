@@ -21,5 +21,17 @@ TEST(InvalidFixesTest, EachSentenceMarksAndReleasesOnlyItsOwnPosition) {
   }
 }
 
+TEST(InvalidFixesTest, AnotherTalkerReleasesAPositionOnlyInALaterEpoch) {
+  InvalidFixes fixes;
+  fixes.add_sentence("$GPRMC,1,V,3930.0,N,12100.0,W");
+  for (const char* sentence : {"$GNRMC,1,A,3930.0,N,12100.0,W", "$GNGGA,2,3930.0,N,12100.0,W,1,08",
+                               "$GNRMC,2,A,3930.1,N,12100.0,W"}) {
+    fixes.add_sentence(sentence);
+    EXPECT_TRUE(fixes.contains({39.5, -121})) << sentence;
+  }
+  fixes.add_sentence("$GNRMC,3,A,3930.0,N,12100.0,W");
+  EXPECT_FALSE(fixes.contains({39.5, -121}));
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -110,6 +110,30 @@ def test_packet_without_its_validity_flag_is_no_sample(incident, gpsd):
     assert radio.get_metric("gnss_samples_total") == 0
 
 
+class UnconfirmedPositionError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=UnconfirmedPositionError,
+                   reason="a receiver may state its status less often than its position")
+def test_packet_whose_epoch_lacks_its_status_is_no_sample(
+    incident: Incident, gpsd: MockGpsd
+) -> None:
+    def send_epoch() -> bool:
+        unix_s = wait_for_next_second()
+        send_pvt(gpsd, unix_s - 1, OLD_LATITUDE_DEG)
+        # NAV-POSECEF has no status, and the NAV-PVT that marks it as dead-reckoned is lost.
+        send_packet(gpsd, 0x01, unix_s,
+                    struct.pack("<3i4x", *convert_to_geocentric_cm(NEW_LATITUDE_DEG)))
+        gpsd.send_fix(unix_s, lat=NEW_LATITUDE_DEG)
+        return has_problem(radio, "as invalid") or radio.get_metric("gnss_samples_total") > 0
+
+    radio = start_radio(incident, gpsd)
+    wait_until(send_epoch)
+    if radio.get_metric("gnss_samples_total") > 0:
+        raise UnconfirmedPositionError
+
+
 def test_radius_covers_the_recorded_error_of_a_cold_start(incident, gpsd):
     radio = start_radio(incident, gpsd)
     for _ in range(5):

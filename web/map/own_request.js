@@ -89,9 +89,9 @@ export class OwnRequest {
   applyView({ boot_id: bootId, key_id: keyId, own_status: status, entries }, observer, timeMs) {
     if (timeMs < this.#clearTimeMs) return;
     if (keyId !== this.#keyId) {
-      for (const request of [this.#raise, this.#echoedClear]) {
-        if (request) request.version = getVersionUnderNewKey(request.version, entries[observer]);
-      }
+      // `#raise` keeps its version, because a neighbor's state can hold an older clear.
+      const clear = this.#echoedClear;
+      if (clear) clear.version = getVersionUnderNewKey(clear.version, entries[observer]);
       this.#keyId = keyId;
     }
     const version = entries[observer].emergency_version ?? 0;

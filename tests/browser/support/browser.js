@@ -29,9 +29,9 @@ function recordScene() {
     };
   };
   observeCalls("scale", () => (window.scene = { labels: [], labelOrigins: [], circles: [] }));
-  observeCalls("fillText", (_, text, x, y) => {
+  observeCalls("fillText", (context, text, x, y) => {
     window.scene.labels.push(text.replace(/[\u2068\u2069]/g, ""));
-    window.scene.labelOrigins.push({ x, y });
+    window.scene.labelOrigins.push({ x, y, width: context.measureText(text).width });
   });
   observeCalls("arc", (_, x, y, radius) => window.scene.circles.push({ x, y, radius }));
 }
@@ -79,4 +79,9 @@ export function hasCountOverflow(page) {
       (element) => element.scrollWidth > element.clientWidth,
     );
   });
+}
+
+/** Waits until `page` shows a view that it requested after this call. */
+export async function waitForRefresh(page) {
+  for (let count = 0; count < 3; count++) await page.waitForResponse("**/api/view");
 }

@@ -75,8 +75,8 @@ export class Mesh {
     throw new Error("ridgeline medium logged no address");
   }
 
-  /** Restarts the medium and all radios with a new key, and with `states` or without any. */
-  async replaceKey(states = undefined) {
+  /** Stops all radios. Starts the medium and `radios` with a new key, and with `states` or without any. */
+  async replaceKey(states = undefined, radios = [...this.radios.keys()]) {
     for (const radio of this.radios.keys()) await this.killRadio(radio);
     this.#medium.kill("SIGKILL");
     await once(this.#medium, "exit");
@@ -84,7 +84,7 @@ export class Mesh {
     runRidgeline(this.#directory, "keygen incident.key");
     await this.#startMedium();
     if (states) this.#options += " --previous-key-file previous.key";
-    for (const radio of this.radios.keys()) await this.startRadio(radio, states?.[radio] ?? null);
+    for (const radio of radios) await this.startRadio(radio, states?.[radio] ?? null);
   }
 
   /** A restart keeps the address. `state` replaces the state file, and `null` removes it. */
@@ -130,6 +130,10 @@ export class Mesh {
     return waitUntil(
       async () => (await this.getView(radio)).own_status.emergency_delivery === "echoed",
     );
+  }
+
+  waitForStorage(radio) {
+    return waitUntil(async () => (await this.getView(radio)).own_status.is_emergency_acknowledged);
   }
 
   /** Raises or clears the flag of `radio`, and waits for the echo. */
