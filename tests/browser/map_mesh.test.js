@@ -55,6 +55,7 @@ describe("key changes, notices and labels in a mesh of radio processes", { concu
     await waitForRefresh(page);
     assert.match(await page.innerText("#delivery-notice"), /lost your emergency/);
     await mesh.setEmergency(0, true);
+    await waitForRefresh(page);
     await mesh.setEmergency(0, false);
     await waitForText(page, "#notices .confirmed", "received your clear", DELIVERY_TIMEOUT_MS);
   });
