@@ -15,7 +15,7 @@ The lineage is derived from that bound too. Otherwise two such raises would be o
 **Cost.** A forged raise with a future time within the incident is ended only by a clear that has met it, until that time.
 
 **A clear on a full disk** was undone too, because the conversion lets the stored own raise outrank every clear. A failed sync after a clear now creates the
-empty file `unsynced-clear`, which needs no data block, and the next raise removes it. With that file, the raise yields to a later clear as after any restart.
+empty file `unsynced-clear`, which needs no data block, and the clear's sync or the next raise removes it. With that file, the raise yields to a later clear as after any restart.
 `KeyChangeTest.ClearThatOnlyNeighborsStoredLasts` was an expected failure. The outdated marker was rejected for this: it exists without a clear too, so a forged one would then end an emergency.
 
 **Open.** The stored state is the same as after a forgery with the previous key, so the raise wins:
@@ -26,3 +26,6 @@ empty file `unsynced-clear`, which needs no data block, and the next raise remov
 | `ClearOnAReadOnlyDiskLasts`; also a hanging disk or a restored backup | A clear with a plausible time, which its subject has not heard |
 
 A raise that was stored without GNSS time also survives a clear that has no later time: one in the same second, or without a verified clock.
+
+A model, as tester, found that `unsynced-clear` outlasted the clear's sync, so that a later raise from a neighbor lost its protection, and that a boot with a read error never created it
+(`ClearMarkerEndsWithTheSyncOfTheClear`, `ClearAfterAReadErrorCreatesTheClearMarker`). If the radio restarts before that sync, the file still stays until its next request.

@@ -8,7 +8,7 @@ After a restart with a working disk and no neighbor, it shows that person's stor
 **Cause.** `StateStore` keeps the unread file, and reads as empty. `MapView::release_superseded_records` then finds no superseded record,
 and so stores no outdated marker. The next boot treats the file like a restored backup, whose tracks it shows if no neighbor has newer ones.
 
-**Fix.** While the store has no readable file, it writes each subject's shown fix time to `shown-fixes.json` before the map shows the track. A later boot treats a stored
+**Fix.** While the store has no readable file, it writes each subject's shown fix time to `shown-fixes-ID.json` before the map shows the track. A later boot treats a stored
 track with an earlier fix as lost. A missing person, whose fix is the same, keeps the stored track. This also covers a disk that is mounted late.
 
 **Test.** `StorageFaultTest.RestartAfterABootWithAReadErrorShowsNoOlderPosition`, `StateStoreFaultTest.FixTimeThatIsShownAfterAReadErrorReachesTheNextProcess`.
@@ -18,8 +18,13 @@ track with an earlier fix as lost. A missing person, whose fix is the same, keep
 **Regression,** found by a model, as tester. Tracks that the catch-up still withheld were recorded too. Their times are now recorded within two seconds after
 their release (`BootWithAReadErrorDiscardsNoTrackThatItHasNotShown`). Waiting for that made them 25 s late if syncs failed slowly (`SyncsThatFailSlowlyDelayNoLastKnownPosition`).
 
+A key change that ended a lockout moved the stored tracks back, but not these times, which then discarded them. Each key now has its own file, and the conversion applies
+that of the previous key (`KeyChangeAppliesTheShownFixTimesOnce`).
+
 **Rejected.** An outdated marker for all records of the file would also discard the positions of missing people, after a single read error.
 
 **Still open: a disk that accepts no write either** (`ExpectedFailureStorageTest.RestartAfterAnUnreadable*`). The next boot cannot tell that boot from a radio that was off
 ([the argument](bug-map-frozen-after-restart-on-failing-disk.md)). Since the radio does not know whose tracks are stored, only an empty map would be safe,
 on every radio with a dead disk. It shows the live map instead.
+
+**Still open: a crash in the two seconds after a release** (`ExpectedFailureFailedSyncTest.CrashAtARelease*`). Both orders of release and recording were built; the other one caused the lateness above.

@@ -20,8 +20,11 @@ constexpr IncidentTimeS max_step_detection_s = 20;
 /// Storage in memory for a `TrackStore`, which uses no other service of its platform.
 class StorageImage final : public Platform {
  public:
-  StorageImage(std::span<const std::uint8_t> bytes, const OutdatedMarker& marker)
-      : bytes_(bytes.begin(), bytes.end()), marker_(marker) {}
+  StorageImage(std::span<const std::uint8_t> bytes, const OutdatedMarker& marker,
+               std::span<const IncidentTimeS> shown_fix_times_s = {})
+      : bytes_(bytes.begin(), bytes.end()),
+        marker_(marker),
+        shown_fix_times_s_(shown_fix_times_s) {}
 
   void read_storage(std::size_t offset, std::span<std::uint8_t> bytes) override {
     std::ranges::copy(get_range(offset, bytes.size()), bytes.begin());
@@ -30,6 +33,9 @@ class StorageImage final : public Platform {
     std::ranges::copy(bytes, get_range(offset, bytes.size()).begin());
   }
   OutdatedMarker get_outdated_marker() override { return marker_; }
+  IncidentTimeS get_shown_fix_time_s(RadioId subject) override {
+    return shown_fix_times_s_.empty() ? 0 : shown_fix_times_s_[subject];
+  }
   [[nodiscard]] const std::vector<std::uint8_t>& get_bytes() const { return bytes_; }
 
  private:
@@ -49,6 +55,7 @@ class StorageImage final : public Platform {
 
   std::vector<std::uint8_t> bytes_;
   OutdatedMarker marker_;
+  std::span<const IncidentTimeS> shown_fix_times_s_;
 };
 
 /// Returns each subject's record, without the tracks that a boot would treat as lost.
@@ -150,11 +157,12 @@ std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
                                            std::span<const SettingValue> settings,
                                            const IncidentKey& previous_key,
                                            std::span<const std::uint8_t> storage,
-                                           const OutdatedMarker& marker, bool has_unsynced_clear) {
+                                           const OutdatedMarker& marker, bool has_unsynced_clear,
+                                           std::span<const IncidentTimeS> shown_fix_times_s) {
   const core::Settings resolved = core::resolve_settings(provisioning, settings);
   Provisioning previous_provisioning = provisioning;
   previous_provisioning.key = previous_key;
-  StorageImage previous_image(storage, marker);
+  StorageImage previous_image(storage, marker, shown_fix_times_s);
   const core::Context previous_context(previous_provisioning, resolved, previous_image);
   core::TrackStore previous_store(previous_context);
   std::vector<StoredRecord> records = load_records(previous_context, previous_store);

@@ -1,6 +1,7 @@
 #include "daemon/shown_fix_file.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -9,11 +10,20 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/file_descriptor.hpp"
+#include "link/datagram.hpp"
 
 namespace ridgeline {
+namespace {
+
+std::string format_file_name(const IncidentKey& key) {
+  const DerivedKey digest = derive_key(key, "ridgeline shown fixes");
+  return fmt::format("shown-fixes-{:02x}.json", fmt::join(std::span(digest).first(4), ""));
+}
+
+}  // namespace
 
 ShownFixFile::ShownFixFile(const std::filesystem::path& directory, const Provisioning& provisioning)
-    : path_(directory / "shown-fixes.json"),
+    : path_(directory / format_file_name(provisioning.key)),
       incident_start_unix_s_(provisioning.incident_start_unix_s) {
   if (std::ifstream file(path_); file) {
     try {

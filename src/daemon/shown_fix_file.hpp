@@ -8,7 +8,8 @@
 
 namespace ridgeline {
 
-/// Keeps the times of `Platform::store_shown_fix_time` in the file `shown-fixes.json`.
+/// Keeps the times of `Platform::store_shown_fix_time` in the file `shown-fixes-ID.json`.
+/// Each key has its own, because a key change can move the stored times back.
 class ShownFixFile {
  public:
   /// Has no file and no times.
@@ -21,6 +22,7 @@ class ShownFixFile {
 
   /// Returns 0 if the file has no time for `subject`.
   [[nodiscard]] IncidentTimeS get_time_s(RadioId subject) const { return times_s_.at(subject); }
+  [[nodiscard]] const std::vector<IncidentTimeS>& get_times_s() const { return times_s_; }
   /// Adds the time to the next `write_times`. Returns true if the file has it, or if the last write
   /// has failed.
   bool add_time(RadioId subject, IncidentTimeS time_s);

@@ -258,10 +258,14 @@ std::error_code StateStore::rename_corrupt_file() {
 void StateStore::convert_storage(const Provisioning& provisioning, const KeyChange& key_change) {
   spdlog::info("{}: converting the state of the previous key", path_.string());
   if (image_.size() > page_bytes) {
+    Provisioning previous_provisioning = provisioning;
+    previous_provisioning.key = key_change.previous_key;
+    const ShownFixFile shown_fixes(path_.parent_path(), previous_provisioning);
     const std::vector<std::uint8_t> storage =
         reencode_storage(provisioning, key_change.settings, key_change.previous_key,
                          std::span(image_).subspan(page_bytes), outdated_marker_file_.get_marker(),
-                         access((path_.parent_path() / clear_marker_name).c_str(), F_OK) == 0);
+                         access((path_.parent_path() / clear_marker_name).c_str(), F_OK) == 0,
+                         shown_fixes.get_times_s());
     combined_storage_ = combine_storages(provisioning, key_change.settings,
                                          std::span(image_).subspan(page_bytes), storage);
     combined_storage_.resize(get_page_count(combined_storage_.size()) * page_bytes);
@@ -282,6 +286,7 @@ void StateStore::write(std::size_t offset, std::span<const std::uint8_t> bytes) 
   check_range(offset, bytes.size());
   write_image(page_bytes + offset, bytes);
   has_write_ = true;
+  written_request_count_ = request_count_;
 }
 
 void StateStore::write_image(std::size_t file_offset, std::span<const std::uint8_t> bytes) {
@@ -304,7 +309,9 @@ std::error_code StateStore::set_unsynced_marker(bool is_set) const {
 
 void StateStore::update_clear_marker(bool has_sync_failed) const {
   const std::filesystem::path path = path_.parent_path() / clear_marker_name;
-  if (const Request request = last_request_; request == Request::raise) {
+  const bool is_request_synced = synced_request_count_ == request_count_;
+  if (const Request request = last_request_;
+      request == Request::raise || (request == Request::clear && is_request_synced)) {
     unlink(path.c_str());
   } else if (request == Request::clear && has_sync_failed) {
     const FileDescriptor marker(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, file_mode));
@@ -442,6 +449,9 @@ std::error_code StateStore::sync() {
   has_last_sync_written_ = false;
   shown_fix_file_.write_times();
   if (read_error_) {
+    if (!path_.empty()) {
+      update_clear_marker(true);
+    }
     return read_error_;
   }
   if (has_current_file_ && !file_.is_open() && directory_.is_open()) {
@@ -467,6 +477,8 @@ std::error_code StateStore::sync() {
   } else {
     has_unsynced_writes_ = false;
     has_synced_write_ = has_write_;
+    synced_request_count_ = written_request_count_;
+    update_clear_marker(false);
     synced_image_ = image_;
     dirty_pages_.reset();
   }

@@ -57,8 +57,10 @@ class StateStore {
   void read(std::size_t offset, std::span<std::uint8_t> bytes) const;
   void write(std::size_t offset, std::span<const std::uint8_t> bytes);
   /// Call with each emergency request, also during a sync. From a failed sync after a clear until
-  /// the next raise, the empty file `unsynced-clear` tells a key change that the clear is genuine.
+  /// its sync or the next raise, the empty file `unsynced-clear` tells a key change that the clear
+  /// is genuine.
   void record_request(bool is_raised) {
+    ++request_count_;
     last_request_ = is_raised ? Request::raise : Request::clear;
   }
   /// Makes all earlier writes durable. After an error, the next call writes them again.
@@ -122,6 +124,10 @@ class StateStore {
   /// Why the file could not be read. It fails every sync.
   std::error_code read_error_;
   std::atomic<Request> last_request_ = Request::none;
+  /// The number of requests so far, before the last `write`, and before the last durable one.
+  std::atomic<std::uint64_t> request_count_ = 0;
+  std::uint64_t written_request_count_ = 0;
+  std::uint64_t synced_request_count_ = 0;
   bool is_file_corrupt_ = false;
   /// The file was read, and has the current version.
   bool has_current_file_ = false;

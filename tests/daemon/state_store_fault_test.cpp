@@ -190,6 +190,58 @@ TEST_F(StateStoreFaultTest, ClearMarkerLastsFromAFailedSyncAfterAClearUntilTheNe
   EXPECT_FALSE(has_marker_after_sync(true, ENOSPC));
 }
 
+TEST_F(StateStoreFaultTest, ClearMarkerEndsWithTheSyncOfTheClear) {
+  store_durably(0, {9});
+  StateStore store = open_store();
+  store.record_request(false);
+  const auto has_marker_after_sync = [&](int sync_error) {
+    faults.sync = sync_error;
+    EXPECT_EQ(store.sync().value(), sync_error);
+    return std::filesystem::exists(directory / "unsynced-clear");
+  };
+  EXPECT_TRUE(has_marker_after_sync(EIO));
+  EXPECT_TRUE(has_marker_after_sync(0));
+  store.write(0, Bytes{4});
+  EXPECT_FALSE(has_marker_after_sync(0));
+  EXPECT_FALSE(has_marker_after_sync(EIO));
+}
+
+TEST_F(StateStoreFaultTest, ClearAfterAReadErrorCreatesTheClearMarker) {
+  store_durably(0, {9});
+  faults.read = EIO;
+  StateStore store = open_store();
+  store.record_request(false);
+  EXPECT_TRUE(store.sync());
+  EXPECT_TRUE(std::filesystem::exists(directory / "unsynced-clear"));
+}
+
+TEST_F(StateStoreFaultTest, KeyChangeAppliesTheShownFixTimesOnce) {
+  harness::TestMesh mesh(harness::make_provisioning(3));
+  mesh.run_until(100);
+  provisioning = mesh.get_radio(0).provisioning;
+  Bytes storage = mesh.get_radio(0).platform.get_durable_storage();
+  store_durably(0, storage);
+  {
+    faults.read = EIO;
+    StateStore store = open_store();
+    faults = {};
+    store.store_shown_fix_time(1, 200);
+    EXPECT_TRUE(store.sync());
+  }
+  Provisioning changed = provisioning;
+  ++changed.key[0];
+  const StateStore store(directory, changed, "ridgeline", {}, KeyChange{provisioning.key});
+  EXPECT_EQ(store.get_shown_fix_time_s(1), 0);
+  store.read(0, storage);
+  harness::MemoryPlatform platform(1);
+  platform.replace_storage(storage);
+  const core::Context context(changed, core::resolve_settings(changed, {}), platform);
+  core::TrackStore tracks(context);
+  tracks.scan_records();
+  EXPECT_EQ(tracks.load_record(1).track, core::Track{});
+  EXPECT_NE(tracks.load_record(2).track, core::Track{});
+}
+
 TEST_F(StateStoreFaultTest, KeyChangeOnAFullDiskKeepsTheFileOfThePreviousKey) {
   store_durably(0, {9});
   write_version_2_header();

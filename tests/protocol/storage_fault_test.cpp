@@ -610,6 +610,30 @@ TEST_P(ExpectedFailureFailedSyncTest, RollbackOnAFullDiskRestoresNoOlderTrack) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_older_fix), "has_older_fix");
 }
 
+TEST_P(ExpectedFailureFailedSyncTest, CrashAtAReleaseAfterAReadErrorRestoresNoOlderTrack) {
+  warm_up_mesh();
+  mesh.crash_radio(observer);
+  mesh.run_until(200);
+  mesh.crash_radio(subject);
+  mesh.run_until(210);
+  const Bytes unread_storage = disk.get_durable_storage();
+  disk.is_sync_failing = disk.has_read_error = true;
+  mesh.boot_radio(observer, Bytes{});
+  while (get_subject_entry().status == EntryStatus::unknown) {
+    ASSERT_LT(mesh.get_time_s(), 340);
+    mesh.run_until(mesh.get_time_s() + 0.001);
+  }
+  const IncidentTimeS fix_time_s = get_subject_entry().fix_time_s;
+  observer_radio.is_isolated = true;
+  disk.is_sync_failing = disk.has_read_error = false;
+  restart_radio(observer, 0, unread_storage);
+  mesh.run_until(mesh.get_time_s() + 125);
+  const MapEntry entry = get_subject_entry();
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(entry.status == EntryStatus::unknown || entry.fix_time_s >= fix_time_s),
+      "fix_time_s");
+}
+
 TEST_P(ExpectedFailureFailedSyncTest, CopiedStateShowsItsPositionsAfterTheIncidentsEnd) {
   warm_up_mesh();
   observer_radio.provisioning.incident_duration_s = 120;

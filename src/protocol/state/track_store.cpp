@@ -101,7 +101,9 @@ StoredRecord TrackStore::load_written_record(RadioId subject) const {
 
 bool TrackStore::is_outdated(RadioId subject, const StoredRecord& record) const {
   return context_.platform.get_outdated_marker().selects_track(subject, record.commit_number,
-                                                               record.track.confirmed_time_s);
+                                                               record.track.confirmed_time_s) ||
+         (record.track.confirmed_time_s != no_time &&
+          record.track.fix_time_s < context_.platform.get_shown_fix_time_s(subject));
 }
 
 OutdatedMarker TrackStore::make_empty_marker() const {
