@@ -1,0 +1,31 @@
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "medium/test_scenario.hpp"
+#include "simulator/simulation.hpp"
+
+namespace ridgeline {
+namespace {
+
+std::uint64_t count_rebuild_violations(double first_fix_s) {
+  Scenario scenario =
+      make_static_scenario({{0, 0}, {50, 0}, {100, 0}, {150, 0}, {200, 0}, {250, 0}}, 130);
+  scenario.gnss_error.first_fix_s = first_fix_s;
+  SimulationOptions options;
+  options.thread_count = 1;
+  std::uint64_t violation_count = 0;
+  for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) {
+    violation_count +=
+        run_simulation(scenario, Protocol("slotted"), options).violations.get_count(Check::rebuild);
+  }
+  return violation_count;
+}
+
+TEST(ExpectedFailureFirstFixTest, SlottedFloodRebuildsAfterTheLatestAcceptedFirstFix) {
+  ASSERT_EQ(count_rebuild_violations(30), 0U);
+  const std::uint64_t violation_count = count_rebuild_violations(104.5);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
+}
+
+}  // namespace
+}  // namespace ridgeline

@@ -1,0 +1,63 @@
+// Settings and conditions that the core accepts, but under which it breaks a promise.
+#include <gtest/gtest-spi.h>
+
+#include <array>
+
+#include "protocol/emergency_fixture.hpp"
+#include "protocol/platform/settings.hpp"
+#include "protocol/sole_holder.hpp"
+
+namespace ridgeline::harness {
+namespace {
+
+TEST(ExpectedFailureSettingTest, FractionOfAnIntegerSettingIsRefused) {
+  ASSERT_TRUE(core::find_setting_error(std::array{SettingValue{"cycle_s", 5}}).empty());
+  const bool is_accepted =
+      core::find_setting_error(std::array{SettingValue{"cycle_s", 5.5}}).empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
+}
+
+/// Returns how many of 10 runs deliver a missed flag late, to a radio that returns to its holder.
+int count_late_flags(IncidentTimeS shift_s) {
+  int late_count = 0;
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Provisioning provisioning = make_provisioning(3);
+    provisioning.budget.shift_s = shift_s;
+    TestMesh mesh(provisioning, 50, seed);
+    start_without_gnss(mesh);
+    mesh.get_radio(0).is_isolated = true;
+    mesh.set_emergency(2, true);
+    mesh.run_until(30);
+    EXPECT_TRUE(mesh.get_entry(1, 2).has_emergency);
+    mesh.crash_radio(2);
+    mesh.run_until(1800);
+    mesh.get_radio(0).is_isolated = false;
+    mesh.run_until(1920);
+    late_count += mesh.get_entry(0, 2).has_emergency ? 0 : 1;
+  }
+  return late_count;
+}
+
+TEST(ExpectedFailureLongShiftTest, MissedFlagArrivesWithin120Seconds) {
+  ASSERT_EQ(count_late_flags(50'400), 0);
+  const int late_count = count_late_flags(59'760);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+}
+
+using ExpectedFailureNoTimeTest = EmergencyTest;
+
+TEST_F(ExpectedFailureNoTimeTest, RestartWithoutGnssShowsTheStoredPositions) {
+  warm_up_mesh();
+  mesh.crash_radio(subject);
+  disable_gnss(observer);
+  restart_radio(observer, 1);
+  run_for(700);
+  const EntryStatus status = get_subject_entry().status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, EntryStatus::unknown), "status");
+  enable_gnss(observer);
+  run_for(120);
+  EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
+}
+
+}  // namespace
+}  // namespace ridgeline::harness
