@@ -9,4 +9,4 @@
 | `slotted` violates `rebuild` among six radios with `first_fix_s = 104.5` | The limit leaves only one round, with no time for a lost frame | `SlottedFloodRebuildsAfterTheLatestAcceptedFirstFix` |
 | A missed flag takes over 120 s with `shift_s = 59760` | Table frames use only spare power | `MissedFlagArrivesWithin120Seconds` |
 | A restarted radio without GNSS time shows no stored position | It cannot bound the position's age | `RestartWithoutGnssShowsTheStoredPositions` |
-| With `cluster` stopped for 12 s, a radio still ran 7 s after its recorded crash, and the run passed | The launcher applies faults, and records the medium's time for them | None |
+| With `cluster` stopped for 12 s, a radio still ran 7 s after its recorded crash, and the run passed | The launcher applies faults, and records the medium's time for them | `test_late_crash_is_recorded_at_its_actual_time` |

@@ -1,4 +1,4 @@
 find_package(ZLIB REQUIRED)
 ridgeline_add_tests(cluster ridgeline_cluster ZLIB::ZLIB)
-ridgeline_add_process_tests(cluster commands one_host records rejoin several_hosts)
+ridgeline_add_process_tests(cluster commands late_faults one_host records rejoin several_hosts)
 ridgeline_use_geodata_reader(cluster_tests)
