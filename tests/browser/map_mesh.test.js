@@ -15,7 +15,7 @@ import {
 const browser = await launchBrowser();
 after(() => browser.close());
 
-describe("key changes, notices and labels in a mesh of radio processes", { concurrency: 4 }, () => {
+describe("key changes, notices and labels in a mesh of radio processes", { concurrency: 3 }, () => {
   test("across a change of the key, an older stored position moves nobody back", async (context) => {
     const tracks = ["0,0,0,0,0", "0,1,0,0,0", "300,1,900,0,0"];
     const { mesh, page } = await openMeshPage(context, browser, { radioCount: 2, tracks });
@@ -36,28 +36,6 @@ describe("key changes, notices and labels in a mesh of radio processes", { concu
     await waitForText(page, "#details", /Stale|Recovered/, DELIVERY_TIMEOUT_MS);
     assert.match(await page.innerText("#details"), /Stale/);
     assert.notEqual(await getCardPosition(page), formatCoordinates(stored));
-  });
-
-  test("after a change of the key, a neighbor's older clear hides no lost raise", async (context) => {
-    const { mesh, page } = await openMeshPage(context, browser, { radioCount: 2 });
-    await mesh.waitForEntry(1, 0, isLive);
-    await mesh.setEmergency(0, true);
-    await mesh.setEmergency(0, false);
-    await mesh.waitForEntry(1, 0, (entry) => !entry.emergency);
-    await mesh.radios[1].stop();
-    const oldState = mesh.readState(1);
-    await mesh.startRadio(1);
-    await mesh.setEmergency(0, true);
-    await waitUntil(async () => (await mesh.getView(0)).own_status.visibility_fault === "none");
-    await waitForRefresh(page);
-    await mesh.replaceKey([null, oldState]);
-    await mesh.waitForEntry(0, 0, (entry) => entry.emergency_version && !entry.emergency);
-    await waitForRefresh(page);
-    assert.match(await page.innerText("#delivery-notice"), /lost your emergency/);
-    await mesh.setEmergency(0, true);
-    await waitForRefresh(page);
-    await mesh.setEmergency(0, false);
-    await waitForText(page, "#notices .confirmed", "received your clear", DELIVERY_TIMEOUT_MS);
   });
 
   test("a restarted radio with a fix but no report does not blame GNSS", async (context) => {

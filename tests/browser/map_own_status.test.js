@@ -120,6 +120,25 @@ test("an older clear does not end the warning about a lost raise out of range", 
   assert.match(await map.page.innerText("#delivery-notice"), /lost your emergency/);
 });
 
+test("after a change of the key, a neighbor's older clear hides no lost raise", async (context) => {
+  const map = await openMap(context);
+  const createOwnEntry = (emergency, version) => ({
+    ...UNKNOWN,
+    emergency,
+    emergency_version: version,
+  });
+  map.ownStatus = { emergency_delivery: "echoed", raise_count: 1 };
+  await map.pollAgain([createOwnEntry(true, 200), UNKNOWN]);
+  map.keyId = "second";
+  map.ownStatus = {};
+  await map.pollAgain([UNKNOWN, UNKNOWN], "second");
+  map.ownStatus = { emergency_delivery: "echoed" };
+  await map.pollAgain([createOwnEntry(false, 100), UNKNOWN], "second");
+  assert.match(await map.page.innerText("#delivery-notice"), /lost your emergency/);
+  await map.pollAgain([createOwnEntry(false, 300), UNKNOWN], "second");
+  assert.match(await map.page.innerText("#delivery-notice"), /received your clear/);
+});
+
 /** Starts a radio of its own, opens its page and raises its emergency. */
 async function openRaisedRadio(context) {
   const ownRadio = await startRadio(PEOPLE);
