@@ -13,7 +13,7 @@ from being sent for the whole boot, and moved a position back at the next one. T
 no position that the state could contradict. When the read ends, a second node boots from the state, and gets the first one's last request and flag frames.
 
 **Regression,** found by a model, as tester. The second node at first got only the request. It lost raises that the first had echoed, and the lineage of its own raise
-(`test_raise_that_a_radio_shows_during_a_slow_read_outlasts_it`).
+(`test_raise_that_a_radio_shows_during_a_slow_read_outlasts_it`, `test_raise_during_a_slow_read_does_not_undo_a_later_clear`).
 
 **Test.** `test_radio_starts_while_its_disk_hangs_in_a_read`, `test_request_during_a_slow_read_replaces_the_stored_one` and `test_slow_read_at_the_start_keeps_a_stored_raise`.
 

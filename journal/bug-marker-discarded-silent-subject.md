@@ -12,3 +12,5 @@
 - **Regressions,** found by a model, as tester. After a key change on a full disk, a new marker omitted the subjects whose tracks the conversion had dropped only in memory. It now
   keeps them (`KeyChangeTest.MarkerKeepsItsSubjectsWhileTheConvertedStateIsUnsynced`). **Open:** 6805f4c can show an excluded subject without renaming a file, so a rollback and
   another upgrade, all on the same full disk, restore the older track (`ExpectedFailureFailedSyncTest.RollbackOnAFullDisk*`). The fix stays, since the lost position needed no rollback.
+- **Open:** A marker that 6805f4c wrote does not say which subjects it showed, so it still selects the silent ones after an upgrade. Keeping them could show an older position
+  (`ExpectedFailureFailedSyncTest.MarkerWithoutExclusions*`).

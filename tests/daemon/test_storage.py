@@ -96,6 +96,33 @@ def test_raise_that_a_radio_shows_during_a_slow_read_outlasts_it(incident):
         wait_until(lambda: radio.get_entry(0)["emergency"])
 
 
+def wait_for_echo(radio):
+    wait_until(lambda: radio.get_json("/api/view")["own_status"]["emergency_delivery"] == "echoed")
+
+
+def test_raise_during_a_slow_read_does_not_undo_a_later_clear(incident):
+    with start_radio_with_blocked_read(incident, is_stored_raised=False) as (radio, leased_file):
+        boot_id = radio.get_json("/api/view")["boot_id"]
+        holder = incident.start_radio(0)
+        radio.send_request("/api/emergency", "PUT")
+        wait_for_echo(radio)
+        wait_until(lambda: holder.get_entry(1)["emergency"])
+        holder.kill_process()
+        leased_file.close()
+        wait_for_stored_request(radio, boot_id)
+    witness = incident.start_radio(2)
+    witness.wait_for_live_entry(1)
+    radio.wait_for_live_entry(2)
+    radio.send_request("/api/emergency", "DELETE")
+    wait_until(lambda: not witness.get_entry(1)["emergency"])
+    wait_for_echo(radio)
+    time.sleep(3)
+    radio.kill_process()
+    radio, holder = incident.start_radio(1), incident.start_radio(0)
+    holder.wait_for_live_entry(1)
+    wait_until(lambda: not any(each.get_entry(1)["emergency"] for each in (radio, holder, witness)))
+
+
 def test_slow_read_at_the_start_keeps_a_stored_raise(incident):
     with start_radio_with_blocked_read(incident, is_stored_raised=True) as (_, leased_file):
         time.sleep(25)

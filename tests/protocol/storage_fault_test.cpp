@@ -610,6 +610,25 @@ TEST_P(ExpectedFailureFailedSyncTest, RollbackOnAFullDiskRestoresNoOlderTrack) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_older_fix), "has_older_fix");
 }
 
+TEST_P(ExpectedFailureFailedSyncTest, MarkerWithoutExclusionsDiscardsNoSilentSubject) {
+  warm_up_mesh();
+  mesh.crash_radio(subject);
+  mesh.run_until(160);
+  mesh.crash_radio(neighbor);
+  mesh.run_until(230);
+  mesh.boot_radio(subject);
+  lose_shown_tracks();
+  // 6805f4c stores only these two fields.
+  const auto [max_commit_number, min_time_s, excluded_subjects] = disk.get_outdated_marker();
+  disk.store_outdated_marker({max_commit_number, min_time_s});
+  observer_radio.is_isolated = true;
+  disk.is_sync_failing = false;
+  mesh.boot_radio(observer);
+  mesh.run_until(mesh.get_time_s() + 120);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered), "status");
+}
+
 TEST_P(ExpectedFailureFailedSyncTest, CrashAtAReleaseAfterAReadErrorRestoresNoOlderTrack) {
   warm_up_mesh();
   mesh.crash_radio(observer);
