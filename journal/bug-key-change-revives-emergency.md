@@ -28,4 +28,5 @@ empty file `unsynced-clear`, which needs no data block, and the clear's sync or 
 A raise that was stored without GNSS time also survives a clear that has no later time: one in the same second, or without a verified clock.
 
 A model, as tester, found that `unsynced-clear` outlasted the clear's sync, so that a later raise from a neighbor lost its protection, and that a boot with a read error never created it
-(`ClearMarkerEndsWithTheSyncOfTheClear`, `ClearAfterAReadErrorCreatesTheClearMarker`). If the radio restarts before that sync, the file still stays until its next request.
+(`ClearMarkerEndsWithTheSyncOfTheClear`, `ClearAfterAReadErrorCreatesTheClearMarker`). Another found that it stayed if a later boot stored the clear from a neighbor.
+Two successful syncs without an own raise now remove it (`test_clear_marker_ends_once_a_later_boot_stores_the_clear_from_a_neighbor`). A raise before the second of them, on a hanging disk, still finds the file.

@@ -28,3 +28,6 @@ that of the previous key (`KeyChangeAppliesTheShownFixTimesOnce`).
 on every radio with a dead disk. It shows the live map instead.
 
 **Still open: a crash in the two seconds after a release** (`ExpectedFailureFailedSyncTest.CrashAtARelease*`). Both orders of release and recording were built; the other one caused the lateness above.
+
+**Open regression,** found by a model, as tester. The file of shown fix times outlives a deleted `state.bin`. If its times were ahead, later starts discard correct positions up to those times
+(`ShownFixTimesEndWithADeletedState`). Removing it with the state was not tried: a state that is copied back could then show an older position, which is worse.

@@ -477,6 +477,12 @@ void NodeHost::handle_sync_completion(LocalTimeUs now_us, std::error_code error)
   statistics_.storage_error = error ? error.message() : "";
   statistics_.failed_sync_count += error ? 1 : 0;
   statistics_.sync_start_us.reset();
+  // The first such sync may have begun before the clear arrived. The second one has stored it.
+  const bool is_raised = node_->get_status(now_us).is_emergency_requested;
+  sync_count_without_raise_ = error || is_raised ? 0 : sync_count_without_raise_ + 1;
+  if (sync_count_without_raise_ == 2) {
+    asio::post(sync_thread_, [this] { store_.remove_clear_marker(); });
+  }
   node_->handle_sync_result(now_us, !error);
 }
 

@@ -149,6 +149,8 @@ class NodeHost final : public RadioService, private Platform {
   /// True once the medium has confirmed a frame with the last emergency request.
   bool is_request_transmitted_ = false;
   bool has_emergency_request_ = false;
+  /// Consecutive successful syncs that ended while this radio had no raise.
+  std::uint64_t sync_count_without_raise_ = 0;
   std::vector<FrameDelivery> flag_frames_;
   /// When a shutdown stops waiting for the echo of that request.
   LocalTimeUs echo_deadline_us_ = 0;

@@ -307,6 +307,10 @@ std::error_code StateStore::set_unsynced_marker(bool is_set) const {
                           : get_last_error();
 }
 
+void StateStore::remove_clear_marker() const {
+  unlink((path_.parent_path() / clear_marker_name).c_str());
+}
+
 void StateStore::update_clear_marker(bool has_sync_failed) const {
   const std::filesystem::path path = path_.parent_path() / clear_marker_name;
   const bool is_request_synced = synced_request_count_ == request_count_;

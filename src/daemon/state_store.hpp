@@ -63,6 +63,8 @@ class StateStore {
     ++request_count_;
     last_request_ = is_raised ? Request::raise : Request::clear;
   }
+  /// Call once a clear is durable, also one from a neighbor. Requires that no sync is in progress.
+  void remove_clear_marker() const;
   /// Makes all earlier writes durable. After an error, the next call writes them again.
   [[nodiscard]] std::error_code sync();
   /// True if the last sync has changed the file. An undone write may still be on the disk.

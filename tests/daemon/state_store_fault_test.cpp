@@ -215,6 +215,22 @@ TEST_F(StateStoreFaultTest, ClearAfterAReadErrorCreatesTheClearMarker) {
   EXPECT_TRUE(std::filesystem::exists(directory / "unsynced-clear"));
 }
 
+using ExpectedFailureShownFixTest = StateStoreFaultTest;
+
+TEST_F(ExpectedFailureShownFixTest, ShownFixTimesEndWithADeletedState) {
+  store_durably(0, {9});
+  {
+    faults.read = EIO;
+    StateStore store = open_store();
+    faults = {};
+    store.store_shown_fix_time(1, 200);
+    EXPECT_TRUE(store.sync());
+  }
+  ASSERT_TRUE(std::filesystem::remove(directory / "state.bin"));
+  const IncidentTimeS fix_time_s = open_store().get_shown_fix_time_s(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fix_time_s, 0), "fix_time_s");
+}
+
 TEST_F(StateStoreFaultTest, KeyChangeAppliesTheShownFixTimesOnce) {
   harness::TestMesh mesh(harness::make_provisioning(3));
   mesh.run_until(100);

@@ -132,6 +132,31 @@ def test_slow_read_at_the_start_keeps_a_stored_raise(incident):
         observer.wait_for_live_entry(1)
 
 
+def test_clear_marker_ends_once_a_later_boot_stores_the_clear_from_a_neighbor(incident):
+    observer, radio = incident.start_radio(0), incident.start_radio(1)
+    state_path = incident.get_state_path(1)
+    radio.send_request("/api/emergency", "PUT")
+    observer.wait_for_live_entry(1)
+    wait_until(lambda: observer.get_entry(1)["emergency"])
+    radio.kill_process()
+    state_with_raise = state_path.read_bytes()
+    radio = incident.start_radio(1)
+    radio.send_request("/api/emergency", "DELETE")
+    wait_until(lambda: not observer.get_entry(1)["emergency"])
+    radio.kill_process()
+    # The directory as it is after a failed sync of the clear.
+    state_path.write_bytes(state_with_raise)
+    marker_path = state_path.with_name("unsynced-clear")
+    marker_path.touch()
+    incident.medium.unheard_senders.add(0)
+    radio = incident.start_radio(1)
+    time.sleep(30)
+    assert radio.get_entry(1)["emergency"] and marker_path.exists()
+    incident.medium.unheard_senders.clear()
+    wait_until(lambda: not radio.get_entry(1)["emergency"])
+    wait_until(lambda: not marker_path.exists())
+
+
 def test_stored_subject_becomes_live_after_a_restart_on_a_full_disk(incident):
     observer = incident.start_radio(0)
     incident.start_radio(1)
