@@ -16,7 +16,7 @@ A gap starts up to 60 s after its cause and ends after it, so a cause stays in f
 scored pairs also allow. Congestion is the remainder. The scorer cannot see the protocol's energy
 state, so it blames a running radio's battery only near the limits of the `energy` promise. In the
 last hours of a shift the protocol repays its lead and sheds load earlier, which the scorer
-[estimates](bug-shedding-relay-read-as-congestion.md).
+[estimates](bugs/shedding-relay-read-as-congestion.md).
 
 ## Cost
 

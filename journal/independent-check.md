@@ -289,7 +289,7 @@ overlapping faults (`write_fault_scenario.py`, seeds 8301 to 8314), each with 19
 | Six with 400 radios, 80% driving, a range of 1,200 m, 30% loss and restarts | **`rebuild` 15,345 to 221,774** | 749 to 4,335 |
 
 Its review found two defects before that commit. One equal anchor released an old last known position under
-overload, and a congested gossip frame skipped urgent notices. Both are fixed, and got their [regression tests](bug-fixes-without-regression-tests.md) later.
+overload, and a congested gossip frame skipped urgent notices. Both are fixed, and got their [regression tests](bugs/fixes-without-regression-tests.md) later.
 The first fix raised the vanished entries of three overload seeds from at most 35 to at least 749. With 1,000 radios,
 a radio that resumed from a 600 s pause lacked two raised flags for about 150 s; that is open.
 

@@ -207,7 +207,7 @@ The longer backoff and the lower limit of needs during a backlog were measured o
 about 20 bytes per radio per minute over a 305 s cold start. Peer requests that ignore the carrier after
 a cycle without an idle slot showed no gain beyond the noise on four seeds. In one run a radio showed a
 peer's stale track as a last known position, which violated `ordering`. It now withholds a track while
-later steps of its subject are logged. That case got its [test](bug-fixes-without-regression-tests.md) later.
+later steps of its subject are logged. That case got its [test](bugs/fixes-without-regression-tests.md) later.
 
 ### What failed
 

@@ -55,4 +55,4 @@ The default terrain model needs 0 to 2 repeaters where the pessimistic one needs
 model matters more than the search. Neither was compared with field measurements.
 
 One simulated hour of 400 radios on ridges takes about 110 s of CPU time, hence `--max-simulated-s`.
-Its first default of 1,800 s [missed what happens later](bug-plan-confirmed-half-an-hour.md).
+Its first default of 1,800 s [missed what happens later](bugs/plan-confirmed-half-an-hour.md).

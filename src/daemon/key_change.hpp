@@ -10,7 +10,7 @@ namespace ridgeline {
 
 /// Returns the core protocol's `storage`, which was written under `previous_key`, for the key of
 /// `provisioning`. It keeps flags and last known positions, but no time that would lock the radio
-/// out or outrank a later request; see journal/bug-key-change-ends-emergencies.md.
+/// out or outrank a later request; see journal/bugs/key-change-ends-emergencies.md.
 /// `marker` is the one of `storage`, and selects no record of the result.
 /// `shown_fix_times_s` is empty, or has `Platform::get_shown_fix_time_s` for each subject.
 /// `has_unsynced_clear` states that the radio's last request was a clear whose sync failed.

@@ -9,7 +9,7 @@
 namespace ridgeline::harness {
 namespace {
 
-/// See journal/bug-flags-after-storage-loss.md.
+/// See journal/bugs/flags-after-storage-loss.md.
 class ExpectedFailureFlagTest : public EmergencyTest {};
 
 TEST_F(ExpectedFailureFlagTest, SyncedRaiseSurvivesTheLossOfItsOnlyCopy) {
@@ -248,7 +248,7 @@ TEST_F(ExpectedFailureFlagTest, IsolatedRadioWithOldStorageShowsNoClearedFlag) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_emergency), "has_emergency");
 }
 
-/// See journal/bug-old-clears-arrive-late.md.
+/// See journal/bugs/old-clears-arrive-late.md.
 TEST(ExpectedFailureTableCrowdTest, SlottedRadioWithEmptyStorageGets100ClearsWithin120Seconds) {
   constexpr RadioId radio_count = 101;
   TestMesh mesh(make_provisioning(radio_count), 5);
@@ -269,7 +269,7 @@ TEST(ExpectedFailureTableCrowdTest, SlottedRadioWithEmptyStorageGets100ClearsWit
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
 }
 
-/// See journal/bug-bitmap-raise-lost-to-older-clear.md.
+/// See journal/bugs/bitmap-raise-lost-to-older-clear.md.
 TEST(ExpectedFailureTableCrowdTest, SoleHolderPassesOn2000RaisesWithLineagesWithin60Seconds) {
   const std::ptrdiff_t flag_count =
       count_passed_flags(2000, 255, {30'000, true, 0, 0x10101, 9, false, true}, 60);
