@@ -189,6 +189,20 @@ struct NodeStatus {
   std::optional<std::uint32_t> battery_runtime_s;
 };
 
+/// A radio with this radio's key and another value of a setting that all radios must share.
+struct SettingMismatch {
+  /// It can exceed this radio's roster.
+  RadioId radio = 0;
+  /// The number of radios that have `value` and hear each other, including those not listed.
+  std::uint16_t group_size = 0;
+  bool has_emergency = false;
+  /// The first setting that differs.
+  std::string_view setting;
+  double value = 0;
+  double own_value = 0;
+};
+inline constexpr std::size_t max_setting_mismatch_count = 48;
+
 inline constexpr LocalTimeUs no_timeout = std::numeric_limits<LocalTimeUs>::max();
 
 /// One radio's protocol between a boot and a crash. It reads no clock and performs no I/O of its
@@ -228,6 +242,11 @@ class Node {
     return std::nullopt;
   }
   [[nodiscard]] virtual NodeStatus get_status(LocalTimeUs /*now_us*/) const { return {}; }
+  /// Fills the start of `mismatches`, and returns the number of entries that it has written.
+  [[nodiscard]] virtual std::size_t get_setting_mismatches(
+      LocalTimeUs /*now_us*/, std::span<SettingMismatch> /*mismatches*/) const {
+    return 0;
+  }
   /// True while the node forwards other radios' state as an elected relay.
   [[nodiscard]] virtual bool is_relay() const = 0;
   /// A simulator's hint that calls follow, among them frames of `senders`. It changes no result.
