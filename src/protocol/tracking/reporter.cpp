@@ -44,6 +44,8 @@ std::uint8_t select_turn(Cell movement, Velocity velocity) {
   return best_turn;
 }
 
+}  // namespace
+
 bool can_confirm(const Context& context, const Track& track, const Observation& sample,
                  std::uint8_t slack_level) {
   const TrackModel& model = context.model;
@@ -66,7 +68,28 @@ bool is_keyframe_due(const Context& context, IncidentTimeS time_s) {
          (round + context.get_own_id() / context.schedule.get_shard_count()) % period == 0;
 }
 
-}  // namespace
+bool can_step(const Context& context, const Track& track, IncidentTimeS time_s) {
+  return track.confirmed_time_s != no_time &&
+         track.confirmed_time_s + context.schedule.get_round_s() == time_s;
+}
+
+Step make_step(const Context& context, const Track& base, const Observation& sample,
+               const Attributes& attributes, bool is_delta_required) {
+  Step step{.motion = sample.motion};
+  step.is_delta = is_delta_required || !can_confirm(context, base, sample, attributes.slack_level);
+  if (step.is_delta) {
+    const Cell cell = find_nearest_cell(sample.position);
+    step.residual = cell - context.model.get_expected_cell(base);
+    step.turn = has_known_speed(step.motion) ? select_turn(cell - base.cell, sample.velocity) : 0;
+  } else if (step.motion == base.motion) {
+    step.motion = foot_motion;
+  }
+  if (attributes != base.attributes) {
+    step.has_attributes = true;
+    step.attributes = attributes;
+  }
+  return step;
+}
 
 std::uint8_t get_load_level(const Context& context, int aboard_count, int live_count) {
   const double round_bits =
@@ -94,26 +117,15 @@ std::optional<Uplink> make_report(const Context& context, const Track& own_track
   const Cell cell = find_nearest_cell(sample.position);
   Uplink report;
   const Track anchor{sample.time_s, sample.time_s, cell, {}, motion, true, attributes};
-  if (own_track.confirmed_time_s == no_time ||
-      own_track.confirmed_time_s + context.schedule.get_round_s() != sample.time_s) {
+  if (!can_step(context, own_track, sample.time_s)) {
     report.anchor = anchor;
     return report;
   }
 
   const bool needs_anchor = input.is_anchor_required || is_keyframe_due(context, sample.time_s);
-  Step& step = report.step;
-  step.motion = motion;
-  step.is_delta = needs_anchor || !can_confirm(context, own_track, sample, attributes.slack_level);
-  if (step.is_delta) {
-    step.residual = cell - model.get_expected_cell(own_track);
-    step.turn = has_known_speed(motion) ? select_turn(cell - own_track.cell, sample.velocity) : 0;
-  } else if (motion == own_track.motion) {
-    step.motion = foot_motion;
-  }
-  if (attributes != own_track.attributes) {
-    step.has_attributes = true;
-    step.attributes = attributes;
-  }
+  Observation claimed = sample;
+  claimed.motion = motion;
+  Step& step = report.step = make_step(context, own_track, claimed, attributes, needs_anchor);
   if (needs_anchor || (step.is_delta && context.settings.deltas == 0)) {
     report.anchor = model.apply_step(own_track, step);
     report.anchor->is_chain_start = true;

@@ -97,7 +97,7 @@ Cell TrackModel::derive_drift(const Track& base, const Track& track) const {
 Track TrackModel::apply_step(const Track& base, const Step& step) const {
   Track track = base;
   track.confirmed_time_s += round_s_;
-  track.motion = step.is_delta || step.motion != foot_motion ? step.motion : base.motion;
+  track.motion = get_motion_after(base, step);
   track.is_chain_start = false;
   if (step.has_attributes) {
     track.attributes = step.attributes;

@@ -122,6 +122,11 @@ struct Step {
   friend bool operator==(const Step&, const Step&) = default;
 };
 
+/// Returns the motion class of the track that `step` leads to.
+constexpr MotionClass get_motion_after(const Track& base, const Step& step) {
+  return step.is_delta || step.motion != foot_motion ? step.motion : base.motion;
+}
+
 /// States that a subject has had no new fix from `base_time_s` to `confirmed_time_s`. It so applies
 /// to any of its tracks from that interval, however many reports the receiver has missed.
 struct Renewal {

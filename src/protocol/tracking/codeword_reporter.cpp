@@ -1,0 +1,65 @@
+#include "protocol/tracking/codeword_reporter.hpp"
+
+#include <algorithm>
+
+#include "protocol/tracking/reporter.hpp"
+
+namespace ridgeline::core {
+namespace {
+
+/// Returns the class of `motion` that has the shortest codewords and a ceiling at least as high.
+MotionClass widen_motion(MotionClass motion) {
+  return motion == foot_motion ? foot_motion : std::max(motion, speed_limit_motion);
+}
+
+/// A change of the level costs bits, so it rises only in place of a delta, and falls only to 0 or
+/// to a quarter of the slack.
+std::uint8_t select_slack_level(const Context& context, const Track& base,
+                                const Observation& sample, const ReportPolicy& policy) {
+  constexpr int min_level_decrease = 4;
+  const std::uint8_t level = base.attributes.slack_level;
+  const std::uint8_t target_level = std::min<std::uint8_t>(
+      sample.motion == foot_motion ? policy.foot_slack_level : policy.aboard_slack_level,
+      slack_level_count - 2);
+  const bool needs_change = target_level > level
+                                ? !can_confirm(context, base, sample, level)
+                                : target_level == 0 || target_level + min_level_decrease <= level;
+  return needs_change ? target_level : level;
+}
+
+std::optional<Codeword> find_step_codeword(const Context& context, const ReportCode& code,
+                                           const Track& base, Observation sample,
+                                           const Attributes& attributes) {
+  if (attributes.slack_level > 0 || base.attributes.slack_level > 0) {
+    sample.motion = widen_motion(sample.motion);
+  }
+  const Step step = make_step(context, base, sample, attributes);
+  return step.is_delta && context.settings.deltas == 0 ? std::nullopt
+                                                       : code.encode_step(step, base);
+}
+
+}  // namespace
+
+std::optional<Codeword> make_own_codeword(const Context& context, const ReportCode& code,
+                                          const Track& own_track, const Observation& sample,
+                                          const ReportPolicy& policy, bool has_emergency) {
+  const std::optional<std::uint8_t> gnss_level = context.model.find_gnss_level(sample.accuracy_cm);
+  if (!gnss_level) {
+    return std::nullopt;
+  }
+  const Attributes attributes{.has_emergency = has_emergency, .gnss_level = *gnss_level};
+  if (!policy.is_keyframe_required && can_step(context, own_track, sample.time_s) &&
+      !is_keyframe_due(context, sample.time_s)) {
+    Attributes step_attributes = attributes;
+    step_attributes.slack_level = select_slack_level(context, own_track, sample, policy);
+    if (const std::optional<Codeword> codeword =
+            find_step_codeword(context, code, own_track, sample, step_attributes)) {
+      return codeword;
+    }
+  }
+  return code.encode_keyframe({.cell = find_nearest_cell(sample.position),
+                               .motion = widen_motion(sample.motion),
+                               .attributes = attributes});
+}
+
+}  // namespace ridgeline::core
