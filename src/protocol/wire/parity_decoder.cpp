@@ -1,0 +1,186 @@
+#include "protocol/wire/parity_decoder.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <functional>
+#include <limits>
+#include <utility>
+
+namespace ridgeline::core {
+namespace {
+
+/// In estimated Cortex-M4 instructions. The last step of a slice can exceed it.
+constexpr int slice_budget = 80'000;
+/// The search decodes the latest frame once for each group of subjects, with that group's reports
+/// treated as missing. The checksum matches if the group has all conflicting reports.
+constexpr int probe_group_count = 32;
+
+bool is_well_formed(const ParityBlock& block, std::span<const ReportIndex> indexes) {
+  return !indexes.empty() && indexes.front() >= 0 &&
+         std::ranges::adjacent_find(indexes, std::greater_equal{}) == indexes.end() &&
+         indexes.back() - indexes.front() <= std::numeric_limits<std::int32_t>::max() &&
+         std::ranges::max(block.row_counts) <= max_row_count;
+}
+
+}  // namespace
+
+/// Compares the verified codewords of a probe with the stored ones, and passes on the new ones.
+class ParityDecoder::ProbeStore final : public CodewordStore {
+ public:
+  ProbeStore(ParityDecoder& decoder, CodewordStore& store) : decoder_(decoder), store_(store) {}
+
+  [[nodiscard]] std::optional<Codeword> find_codeword(ReportIndex index) const override {
+    return store_.find_codeword(index);
+  }
+  void accept_codeword(ReportIndex index, Codeword codeword) override {
+    decoder_.is_probe_verified_ = true;
+    if (const auto stored = store_.find_codeword(index); !stored) {
+      store_.accept_codeword(index, codeword);
+    } else if (*stored != codeword) {
+      decoder_.conflict_index_ = index;
+    }
+  }
+
+ private:
+  ParityDecoder& decoder_;
+  CodewordStore& store_;
+};
+
+void ParityDecoder::add_frame(ParitySeed seed, const ParityBlock& block,
+                              std::span<const ReportIndex> named_indexes,
+                              const CodewordStore& store) {
+  if (is_searching_ || !is_well_formed(block, named_indexes)) {
+    return;
+  }
+  LatestFrame& frame = latest_frame_;
+  std::uint32_t checksum = block.checksum;
+  int missing_count = 0;
+  for (const ReportIndex index : named_indexes) {
+    if (const auto codeword = store.find_codeword(index)) {
+      checksum ^= ReportHash(seed, index).get_checksum(*codeword);
+    } else {
+      ++missing_count;
+    }
+  }
+  if (missing_count > max_missing_count || (missing_count == 0 && checksum == 0)) {
+    return;
+  }
+  frame.syndrome = {seed, block};
+  frame.syndrome.block.checksum = checksum;
+  cancel_stored_reports(named_indexes, store);
+  has_latest_frame_ = true;
+  if (missing_count == 0) {
+    start_search();
+    return;
+  }
+  solver_.add_frame(frame.syndrome, frame.first_index,
+                    std::span(frame.missing_offsets).first(frame.missing_count));
+}
+
+void ParityDecoder::cancel_stored_reports(std::span<const ReportIndex> named_indexes,
+                                          const CodewordStore& store) {
+  LatestFrame& frame = latest_frame_;
+  frame.first_index = named_indexes.front();
+  frame.missing_count = 0;
+  frame.window_offset = static_cast<std::int32_t>(
+      std::max<ReportIndex>(0, named_indexes.back() - frame.first_index - search_window_size + 1));
+  frame.cancelled_words = {};
+  for (const ReportIndex index : named_indexes) {
+    const auto offset = static_cast<std::int32_t>(index - frame.first_index);
+    const auto codeword = store.find_codeword(index);
+    if (!codeword) {
+      frame.missing_offsets[frame.missing_count++] = offset;
+      continue;
+    }
+    frame.syndrome.block.toggle_bits({frame.syndrome.seed, index}, *codeword);
+    if (offset >= frame.window_offset) {
+      const unsigned bit = offset - frame.window_offset;
+      frame.cancelled_words[bit / 32] |= 1U << bit % 32;
+    }
+  }
+}
+
+SliceResult ParityDecoder::run_slice(CodewordStore& store) {
+  SliceResult result;
+  if (is_searching_) {
+    result.conflict_index = continue_search(store, slice_budget);
+  } else if (int budget = slice_budget; !solver_.run_steps(store, budget)) {
+    start_search();
+  }
+  result.has_conflict = std::exchange(has_unreported_conflict_, false);
+  return result;
+}
+
+void ParityDecoder::clear() {
+  solver_.clear();
+  has_unreported_conflict_ = is_searching_ = has_latest_frame_ = false;
+}
+
+void ParityDecoder::start_search() {
+  solver_.clear();
+  has_unreported_conflict_ = true;
+  is_searching_ = std::exchange(has_latest_frame_, false);
+  is_probe_verified_ = false;
+  next_group_ = 0;
+  conflict_index_.reset();
+}
+
+/// Loads the latest frame into the solver, with the reports of `next_group_` treated as missing.
+void ParityDecoder::start_probe(const CodewordStore& store, int& budget) {
+  constexpr int index_cost = 25;
+  constexpr int toggle_cost = 600;
+  const LatestFrame& frame = latest_frame_;
+  const int group = next_group_++;
+  const auto first_subject = (frame.first_index + frame.window_offset) % radio_count_;
+  const std::span missing_offsets = std::span(frame.missing_offsets).first(frame.missing_count);
+  auto next_missing = missing_offsets.begin();
+  Syndrome syndrome = frame.syndrome;
+  std::array<std::int32_t, max_missing_count> offsets;
+  auto* end = offsets.data();
+  int free_count = max_missing_count - frame.missing_count;
+  for (unsigned word = 0; word < frame.cancelled_words.size(); ++word) {
+    for (std::uint32_t bits = frame.cancelled_words[word]; bits != 0; bits &= bits - 1) {
+      const int bit = static_cast<int>(32 * word) + std::countr_zero(bits);
+      budget -= index_cost;
+      if ((static_cast<int>(first_subject) + bit) % radio_count_ % probe_group_count != group) {
+        continue;
+      }
+      const std::int32_t offset = frame.window_offset + bit;
+      const auto codeword = store.find_codeword(frame.first_index + offset);
+      if (!codeword || free_count-- <= 0) {
+        continue;
+      }
+      syndrome.block.toggle_report(syndrome.seed, frame.first_index + offset, *codeword);
+      budget -= toggle_cost;
+      while (next_missing != missing_offsets.end() && *next_missing < offset) {
+        *end++ = *next_missing++;
+      }
+      *end++ = offset;
+    }
+  }
+  budget -= index_cost * (static_cast<int>(frame.cancelled_words.size()) + 2 * frame.missing_count);
+  if (end != offsets.data()) {
+    end = std::copy(next_missing, missing_offsets.end(), end);
+    solver_.clear();
+    solver_.add_frame(syndrome, frame.first_index, {offsets.data(), end});
+  }
+}
+
+std::optional<ReportIndex> ParityDecoder::continue_search(CodewordStore& store, int budget) {
+  ProbeStore probe_store(*this, store);
+  while (budget > 0) {
+    if (solver_.has_pending_work()) {
+      // A probe of the wrong group ends in a conflict.
+      static_cast<void>(solver_.run_steps(probe_store, budget));
+    } else if (is_probe_verified_ || next_group_ == probe_group_count) {
+      solver_.clear();
+      is_searching_ = false;
+      return conflict_index_;
+    } else {
+      start_probe(store, budget);
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace ridgeline::core

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "protocol/wire/parity_block.hpp"
+#include "protocol/wire/parity_solver.hpp"
+
+namespace ridgeline::core {
+
+struct SliceResult {
+  /// A sender and this radio hold different codewords for some report. The stored frames were
+  /// discarded, and the following slices search for that report.
+  bool has_conflict = false;
+  /// The search found that this report's stored codeword differs from a sender's.
+  std::optional<ReportIndex> conflict_index;
+};
+
+/// Recovers the reports that a radio lacks from the parity blocks that it receives. A codeword
+/// reaches the store only after the 32-bit checksum of a frame that names it has matched.
+///
+/// The host calls `run_slice` while `has_pending_work`, and may make any other call in between.
+class ParityDecoder {
+ public:
+  /// A frame that names more reports that the store lacks is ignored.
+  static constexpr int max_missing_count = ParityEliminator::max_column_count;
+
+  /// `widths` must outlive the decoder. Report `index` belongs to subject `index % radio_count`.
+  ParityDecoder(const LayerWidths& widths, int radio_count)
+      : radio_count_(radio_count), solver_(widths) {}
+
+  /// Cancels the reports that `store` holds, and stores the remainder. `named_indexes` are the
+  /// reports that `block` covers, strictly ascending and not negative. A frame is ignored if it is
+  /// malformed, or arrives during a conflict search.
+  void add_frame(ParitySeed seed, const ParityBlock& block,
+                 std::span<const ReportIndex> named_indexes, const CodewordStore& store);
+  /// Tells the decoder that the store has received report `index` by other means. It is cheap.
+  void notify_stored_codeword(ReportIndex index) { solver_.notify_stored_codeword(index); }
+
+  [[nodiscard]] bool has_pending_work() const {
+    return has_unreported_conflict_ || is_searching_ || solver_.has_pending_work();
+  }
+  /// Works for at most about 150,000 Cortex-M4 instructions.
+  SliceResult run_slice(CodewordStore& store);
+
+  /// Discards all frames. Required after a clock step, which changes the meaning of the indexes.
+  void clear();
+
+ private:
+  /// The search covers this many indexes at the end of a frame.
+  static constexpr int search_window_size = 4096;
+
+  /// The latest frame that was not redundant.
+  struct LatestFrame {
+    Syndrome syndrome;
+    ReportIndex first_index = 0;
+    int missing_count = 0;
+    /// Relative to `first_index`, as is `window_offset`.
+    std::array<std::int32_t, max_missing_count> missing_offsets{};
+    std::int32_t window_offset = 0;
+    /// Bit `i` is set if the report at `window_offset + i` was cancelled from `syndrome`.
+    std::array<std::uint32_t, search_window_size / 32> cancelled_words{};
+  };
+  class ProbeStore;
+
+  void cancel_stored_reports(std::span<const ReportIndex> named_indexes,
+                             const CodewordStore& store);
+  void start_search();
+  void start_probe(const CodewordStore& store, int& budget);
+  std::optional<ReportIndex> continue_search(CodewordStore& store, int budget);
+
+  int radio_count_;
+  bool has_unreported_conflict_ = false;
+  bool is_searching_ = false;
+  bool has_latest_frame_ = false;
+  /// A probe of the search has matched the checksum.
+  bool is_probe_verified_ = false;
+  int next_group_ = 0;
+  std::optional<ReportIndex> conflict_index_;
+  LatestFrame latest_frame_;
+  ParitySolver solver_;
+};
+
+}  // namespace ridgeline::core

@@ -1,0 +1,154 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "protocol/wire/parity_block.hpp"
+#include "protocol/wire/parity_eliminator.hpp"
+
+namespace ridgeline::core {
+
+/// The codewords that a radio holds.
+class CodewordStore {
+ public:
+  virtual ~CodewordStore() = default;
+  [[nodiscard]] virtual std::optional<Codeword> find_codeword(ReportIndex index) const = 0;
+  /// Takes a verified codeword. It must ignore an `index` that is already stored or has expired.
+  /// Of the decoder's methods, it may call only `notify_stored_codeword`.
+  virtual void accept_codeword(ReportIndex index, Codeword codeword) = 0;
+};
+
+/// What is left of a parity block after a receiver has cancelled the reports that it holds.
+struct Syndrome {
+  ParitySeed seed = 0;
+  ParityBlock block;
+};
+
+/// Solves stored syndromes jointly, layer by layer, in steps of bounded cost.
+///
+/// Safety invariant: only `deliver_codewords` passes a codeword on, and only for a frame whose
+/// checksum has matched. All other code can lose reports, but cannot deliver a wrong one.
+class ParitySolver {
+ public:
+  static constexpr int max_frame_count = 8;
+  static constexpr int max_unknown_count = 1024;
+
+  explicit ParitySolver(const LayerWidths& widths) : widths_(widths) {}
+
+  void clear();
+  /// Stores a frame that lacks the reports `first_index + offsets[i]`, and evicts the oldest ones
+  /// if necessary. `offsets` is strictly ascending, not empty and not negative.
+  void add_frame(const Syndrome& syndrome, ReportIndex first_index,
+                 std::span<const std::int32_t> offsets);
+  void notify_stored_codeword(ReportIndex index);
+
+  [[nodiscard]] bool has_pending_work() const { return phase_ != Phase::idle; }
+  /// Works until nothing is pending or `budget` is spent. `budget` is in estimated Cortex-M4
+  /// instructions. Returns false, with all frames discarded, if they contradict each other or
+  /// `store`.
+  [[nodiscard]] bool run_steps(CodewordStore& store, int& budget);
+
+ private:
+  /// Bit `f` stands for `frames_[f]`.
+  using FrameMask = unsigned;
+  enum class Phase : std::uint8_t {
+    idle,
+    plan,
+    substitute,
+    select,
+    eliminate,
+    assign,
+    deliver,
+    conflict
+  };
+
+  struct Unknown {
+    /// The layers below `layer`. They are unverified, and cancelled in the rows of each frame.
+    Codeword codeword = 0;
+    /// The report index minus `base_index_`.
+    std::int32_t offset = 0;
+    std::uint8_t frame_mask = 0;
+    /// The lowest unsolved layer, or `layer_count`.
+    std::uint8_t layer = 0;
+    std::uint8_t layer_width = 0;
+    bool is_stored = false;
+  };
+  struct Frame : Syndrome {
+    std::uint32_t sequence_number = 0;
+    /// The rows that the current linear system takes from this frame, and their position in it.
+    std::uint16_t used_row_count = 0;
+    std::uint16_t first_row = 0;
+  };
+
+  std::span<Unknown> get_unknowns() { return std::span(unknowns_).first(unknown_count_); }
+  std::span<Unknown> get_unknowns_from(std::int32_t offset);
+  [[nodiscard]] ReportHash get_hash(int frame, const Unknown& unknown) const {
+    return {frames_[frame].seed, base_index_ + unknown.offset};
+  }
+  [[nodiscard]] bool is_selected(const Unknown& unknown) const {
+    return unknown.layer == layer_ && (unknown.frame_mask & locked_mask_) != 0;
+  }
+  /// Calls `visit` on the unknowns from `cursor_` on, while `budget_` lasts and `phase_` stays.
+  /// Returns true after the last one.
+  template <typename Visit>
+  bool visit_unknowns(Visit visit);
+  void start_phase(Phase phase, FrameMask locked_mask = 0);
+
+  bool reserve_capacity(int unknown_count);
+  void remove_frames(FrameMask mask);
+  void mark_changed(FrameMask mask, int first_layer);
+  void select_layer(Unknown& unknown, int first_layer) const;
+  void toggle_bits(const Unknown& unknown, Codeword bits);
+  void cancel_unknown(Unknown& unknown, Codeword codeword);
+
+  void plan_next_phase();
+  void substitute_codewords(const CodewordStore& store);
+  void count_bits();
+  [[nodiscard]] int get_column_count(FrameMask mask) const;
+  bool has_enough_rows(FrameMask mask);
+  void select_subset();
+  void start_elimination();
+  bool add_columns(const Unknown& unknown);
+  void eliminate_columns();
+  void assign_solution();
+  void verify_checksum(int frame);
+  void deliver_codewords(CodewordStore& store);
+
+  const LayerWidths& widths_;
+  Phase phase_ = Phase::idle;
+  bool has_stored_unknown_ = false;
+  int budget_ = 0;
+  int unknown_count_ = 0;
+  ReportIndex base_index_ = 0;
+  std::uint32_t next_sequence_number_ = 0;
+  FrameMask used_mask_ = 0;
+  /// The frames that the current phase reads. They are not evicted, so each phase terminates.
+  FrameMask locked_mask_ = 0;
+  /// For each layer, the frames that have changed since its last search for a solvable subset.
+  std::array<std::uint8_t, layer_count> changed_masks_{};
+  /// The `offset` at which `visit_unknowns` resumes.
+  std::int32_t cursor_ = 0;
+
+  // The search for a subset of `candidate_mask_` that determines `layer_`.
+  int layer_ = 0;
+  FrameMask candidate_mask_ = 0;
+  FrameMask changed_candidate_mask_ = 0;
+  FrameMask evicted_mask_ = 0;
+  FrameMask subset_mask_ = 0;
+  int next_column_ = 0;
+  ParityEliminator::Vector solution_{};
+
+  /// Each holds the syndrome of its unsolved bits, and the checksum of its undelivered reports.
+  std::array<Frame, max_frame_count> frames_{};
+  /// `bit_counts_[mask]` counts the unknown bits of `layer_` that no candidate outside `mask`
+  /// names.
+  std::array<std::uint16_t, 1U << max_frame_count> bit_counts_{};
+  std::array<std::uint16_t, 1U << max_frame_count> row_sums_{};
+  /// Ascending by `offset`.
+  std::array<Unknown, max_unknown_count> unknowns_{};
+  ParityEliminator eliminator_;
+};
+
+}  // namespace ridgeline::core
