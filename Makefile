@@ -8,12 +8,14 @@ SCENARIO ?= scenarios/lumen-ridge.toml
 DEMO_SCENARIO ?= scenarios/demo.toml
 FUZZ_RUNS ?= 10000
 RESULTS_FLAGS ?=
+PROTOCOL ?= ridgeline
+TIME_TABLE_FLAGS ?=
 
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1200
 
 .NOTPARALLEL:
 .PHONY: build run demo build-tests test test-sanitize test-browser test-package fuzz lint format \
-	results package firmware clean help
+	results time-table package firmware clean help
 
 build: ## Build build/ridgeline
 	@$(INSTALL_PACKAGES) build
@@ -45,6 +47,12 @@ test-sanitize: ## Run the tests under AddressSanitizer and UndefinedBehaviorSani
 results: build-tests ## Simulate the built-in scenarios and rewrite docs/results.md
 	@$(INSTALL_PACKAGES) results
 	benchmarks/results/update_page.py --jobs $(JOBS) $(RESULTS_FLAGS)
+
+time-table: ## Print where the bytes and the time of PROTOCOL go in SCENARIO
+	@$(INSTALL_PACKAGES) build test
+	cmake --preset release -DBUILD_TESTING=ON $(CMAKE_FLAGS)
+	cmake --build build --parallel $(JOBS) --target time_table
+	build/benchmarks/time_table "$(SCENARIO)" --protocol "$(PROTOCOL)" $(TIME_TABLE_FLAGS)
 
 node_modules: package-lock.json
 	@$(INSTALL_PACKAGES) browser

@@ -15,8 +15,17 @@ target_link_libraries(meshtastic_calibration PRIVATE ridgeline_simulator CLI11::
 add_library(report_source STATIC report_source.cpp)
 target_link_libraries(report_source PUBLIC ridgeline_harness ridgeline_medium)
 
-foreach(program report_coding oracle)
-  add_executable(${program} ${program}.cpp)
-  target_link_libraries(${program} PRIVATE report_source CLI11::CLI11)
+add_library(oracle_scheduler STATIC oracle.cpp)
+target_link_libraries(oracle_scheduler PUBLIC report_source)
+target_include_directories(oracle_scheduler PUBLIC .)
+
+add_executable(report_coding report_coding.cpp)
+add_executable(oracle oracle_main.cpp)
+file(GLOB time_table_sources CONFIGURE_DEPENDS time_table/*.cpp)
+add_executable(time_table ${time_table_sources})
+target_link_libraries(time_table PRIVATE ridgeline_simulator)
+
+foreach(program report_coding oracle time_table)
+  target_link_libraries(${program} PRIVATE oracle_scheduler CLI11::CLI11)
   ridgeline_use_geodata_reader(${program})
 endforeach()

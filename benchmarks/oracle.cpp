@@ -1,11 +1,5 @@
-// The cost of delivering every report when all links, and what every radio holds, are known for
-// free. The oracle uses the protocol's reports and entropy code and the simulator's links, and
-// cannot foresee a loss. It sends one frame at a time with no control traffic, and ignores faults
-// and `radio.max_payload_bytes`. It is greedy, so its cost is a reference and not a lower bound.
+#include "oracle.hpp"
 
-#include <fmt/format.h>
-
-#include <CLI/CLI.hpp>
 #include <algorithm>
 #include <array>
 #include <cmath>
@@ -357,7 +351,9 @@ class Oracle {
   double end_s_ = 0;
 };
 
-void print_oracle_cost(const Scenario& scenario) {
+}  // namespace
+
+std::vector<OracleCost> measure_oracle_costs(const Scenario& scenario) {
   harness::MemoryPlatform platform(scenario.seed);
   const core::Context context = make_context(scenario, platform);
   Oracle oracle(scenario, context);
@@ -366,27 +362,11 @@ void print_oracle_cost(const Scenario& scenario) {
     oracle.run_cycle(cycle);
   }
   const double radio_minutes = scenario.get_radio_count() * (scenario.duration_s / 60.0);
-  double total_bytes = 0;
+  std::vector<OracleCost> costs;
   for (std::size_t phase = 0; phase < phase_names.size(); ++phase) {
-    total_bytes += oracle.get_bytes()[phase];
-    fmt::print("{}={:.1f} ", phase_names[phase], oracle.get_bytes()[phase] / radio_minutes);
+    costs.push_back({phase_names[phase], oracle.get_bytes()[phase] / radio_minutes});
   }
-  fmt::print("B={:.1f}\n", total_bytes / radio_minutes);
+  return costs;
 }
 
-}  // namespace
 }  // namespace ridgeline
-
-int main(int argc, char** argv) try {
-  CLI::App app("Print the bytes per radio per minute of a scheduler that knows every link");
-  std::string scenario_path;
-  std::vector<std::string> overrides;
-  app.add_option("scenario", scenario_path)->required();
-  app.add_option("--set", overrides, "Replace a scenario key, as in channel.range_m=1500");
-  CLI11_PARSE(app, argc, argv);
-  ridgeline::print_oracle_cost(ridgeline::load_scenario(scenario_path, overrides));
-  return 0;
-} catch (const std::exception& error) {
-  fmt::print(stderr, "{}\n", error.what());
-  return 2;
-}

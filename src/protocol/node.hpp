@@ -41,6 +41,18 @@ inline constexpr std::array<std::string_view, 8> refusal_names = {
     "no_time",        "off_schedule", "authentication", "malformed",
     "anchor_missing", "budget",       "gnss_time",      "gnss_motion"};
 
+/// The progress of one report at one radio.
+enum class ReportEvent : std::uint8_t {
+  /// The received frame has parity over the report, which the node lacks.
+  named,
+  /// The node has solved for the report.
+  decoded,
+  /// The node holds the report, as its subject made it.
+  applied,
+  /// The node holds the report through an anchor that replaces the subject's steps.
+  repaired
+};
+
 struct Transmission {
   LocalTimeUs start_us = 0;
   std::span<const std::uint8_t> payload;
@@ -143,6 +155,9 @@ class Platform {
   /// `confirmed_time_s` is `fix`, or is within the error bound of the prediction from `fix`.
   virtual void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) = 0;
   virtual void count_refusal(Refusal reason, std::uint32_t count) = 0;
+  /// For statistics only. `time_s` is the report's `confirmed_time_s`. Calls may repeat.
+  virtual void record_report_event(RadioId /*subject*/, IncidentTimeS /*time_s*/,
+                                   ReportEvent /*event*/) {}
   /// The frames that the running handler queues, or the one whose result it handles, carry the
   /// emergency request. A host that can lose a queued frame shows `sent` only once one has left.
   virtual void record_emergency_transmission() {}

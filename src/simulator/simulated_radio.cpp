@@ -109,6 +109,9 @@ void SimulatedRadio::receive_frame(const Frame& frame, const Arrival& arrival) {
   const Reception reception = environment_->channel.decide_reception(frame, arrival, transceiver_);
   ++environment_->drop_counts.outcomes[static_cast<std::size_t>(reception.outcome)];
   if (reception.payload) {
+    if (NodeObserver* observer = environment_->node_observer) {
+      observer->handle_reception(radio_id_, frame);
+    }
     const ReceivedFrame received{clock_.to_local(frame.start_us), *reception.payload,
                                  reception.rssi_dbm};
     call_node(frame.end_us, [&](LocalTimeUs now) { node_->handle_frame(now, received); });
@@ -333,10 +336,22 @@ void SimulatedRadio::start_sync() {
   }
   sync_end_us_ = now_us_ + get_sync_duration_us(environment_->scenario);
   transceiver_.charge_sync();
+  if (NodeObserver* observer = environment_->node_observer) {
+    observer->handle_sync_start(radio_id_);
+  }
 }
 
 void SimulatedRadio::log_report(const Fix& fix, IncidentTimeS confirmed_time_s) {
   environment_->queued_reports.push_back({radio_id_, fix, confirmed_time_s});
+  if (NodeObserver* observer = environment_->node_observer) {
+    observer->handle_own_report(radio_id_, confirmed_time_s);
+  }
+}
+
+void SimulatedRadio::record_report_event(RadioId subject, IncidentTimeS time_s, ReportEvent event) {
+  if (NodeObserver* observer = environment_->node_observer) {
+    observer->handle_report_event(radio_id_, now_us_, subject, time_s, event);
+  }
 }
 
 void SimulatedRadio::count_refusal(Refusal reason, std::uint32_t count) {

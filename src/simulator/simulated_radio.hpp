@@ -53,6 +53,7 @@ struct RadioEnvironment {
   const Scenario& scenario;
   const NodeFactory& create_node;
   std::int64_t transmit_lead_us;
+  NodeObserver* node_observer;
   Scorer& scorer;
   ThreadCaches& caches;
   Channel channel;
@@ -114,6 +115,7 @@ class SimulatedRadio final : public Platform {
   void start_sync() override;
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
+  void record_report_event(RadioId subject, IncidentTimeS time_s, ReportEvent event) override;
   core::DigestCache* get_digest_cache() override { return &environment_->caches.local().digests; }
   core::ViewCache* get_view_cache() override { return &environment_->caches.local().views; }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "baselines/registry.hpp"
+#include "medium/channel.hpp"
 #include "medium/fault_tracker.hpp"
 #include "protocol/node.hpp"
 #include "scenario/scenario.hpp"
@@ -64,6 +65,22 @@ class SimulationObserver {
   virtual void end_second(IncidentTimeS /*time_s*/) {}
 };
 
+/// Watches the nodes. Each radio's calls are in time order, and follow those of the radios that
+/// caused them. Calls for distinct radios are concurrent unless `thread_count` is 1.
+class NodeObserver {
+ public:
+  virtual ~NodeObserver() = default;
+
+  /// Precedes `Node::handle_frame`.
+  virtual void handle_reception(RadioId radio, const Frame& frame) = 0;
+  virtual void handle_sync_start(RadioId radio) = 0;
+  /// See `Platform::log_report`.
+  virtual void handle_own_report(RadioId radio, IncidentTimeS time_s) = 0;
+  /// See `Platform::record_report_event`.
+  virtual void handle_report_event(RadioId radio, TrueTimeUs now_us, RadioId subject,
+                                   IncidentTimeS time_s, ReportEvent event) = 0;
+};
+
 struct SimulationOptions {
   /// 0 selects a count from the processor and the roster size. With 1, everything runs on the
   /// calling thread. The result does not depend on it.
@@ -74,6 +91,7 @@ struct SimulationOptions {
   std::filesystem::path record_directory;
   std::vector<RadioId> recorded_observers;
   std::vector<SimulationObserver*> observers;
+  NodeObserver* node_observer = nullptr;
 };
 
 /// Runs `scenario` and scores each second from 0 to `duration_s` inclusive. It prints nothing, and

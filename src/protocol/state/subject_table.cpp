@@ -69,7 +69,7 @@ bool SubjectTable::merge_anchor(RadioId subject, const Track& track) {
   if ((!is_newer && !restores_base) || may_be_older || track.fix_time_s < state.track.fix_time_s) {
     return false;
   }
-  set_track(subject, track);
+  set_track(subject, track, track.is_chain_start ? ReportEvent::applied : ReportEvent::repaired);
   raise_time_error(subject, track.attributes.time_error_level > 0 ? known_error_level_ : 0);
   state.is_lacked_by_relay = false;
   apply_logged_steps(subject);
@@ -92,7 +92,7 @@ bool SubjectTable::merge_renewal(RadioId subject, const Renewal& renewal) {
   track.motion = renewal.motion;
   track.is_chain_start = false;
   track.attributes = renewal.attributes;
-  set_track(subject, track);
+  set_track(subject, track, ReportEvent::applied);
   state.is_lacked_by_relay = false;
   apply_logged_steps(subject);
   return true;
@@ -163,11 +163,12 @@ void SubjectTable::apply_logged_steps(RadioId subject) {
     const Step& step = state.log[static_cast<std::size_t>(std::countr_zero(bit))];
     Track track = context_.model.apply_step(state.track, step);
     track.attributes.time_error_level = 0;
-    set_track(subject, track);
+    set_track(subject, track, ReportEvent::applied);
   }
 }
 
-void SubjectTable::set_track(RadioId subject, const Track& track) {
+void SubjectTable::set_track(RadioId subject, const Track& track, ReportEvent event) {
+  context_.platform.record_report_event(subject, track.confirmed_time_s, event);
   subjects_[subject].track = track;
   is_corrected_base_[subject] = false;
   mark_changed(subject);

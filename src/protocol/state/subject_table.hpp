@@ -198,7 +198,7 @@ class SubjectTable {
     const Track& track = subjects_[subject].track;
     return track.confirmed_time_s != no_time && track.attributes.time_error_level == 0;
   }
-  void set_track(RadioId subject, const Track& track);
+  void set_track(RadioId subject, const Track& track, ReportEvent event);
   void apply_logged_steps(RadioId subject);
 
   const Context& context_;
