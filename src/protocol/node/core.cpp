@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "protocol/mesh_node.hpp"
+#include "protocol/node/coded_node.hpp"
 #include "protocol/node/flood_node.hpp"
 #include "protocol/platform/energy_budget.hpp"
 
@@ -11,6 +12,13 @@ namespace {
 
 /// Keeps ages in milliseconds within 32 bits.
 constexpr std::uint32_t min_payload_bytes = 32;
+
+bool has_feasible_slots(const Provisioning& provisioning, const core::Settings& settings) {
+  const core::Schedule schedule(provisioning, settings);
+  return settings.coded_gossip != 0
+             ? core::SlotLayout(provisioning, settings, schedule).is_feasible()
+             : schedule.is_feasible();
+}
 
 }  // namespace
 
@@ -50,8 +58,7 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
                                   radio.overhead_bytes + resolved.uplink_bytes) {
     return "uplink_overhang_bytes must be at most half of radio.overhead_bytes plus uplink_bytes";
   }
-  if (resolved.cycle_s > core::max_cycle_s ||
-      !core::Schedule(provisioning, resolved).is_feasible()) {
+  if (resolved.cycle_s > core::max_cycle_s || !has_feasible_slots(provisioning, resolved)) {
     return "cycle_s is too short for the uplink, relay and contention slots at this bit rate";
   }
   if (core::get_spare_power_mw(provisioning, resolved) < 0) {
@@ -64,6 +71,9 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
 std::unique_ptr<Node> create_node(const Provisioning& provisioning,
                                   std::span<const SettingValue> settings, Platform& platform) {
   const core::Settings resolved = core::resolve_settings(provisioning, settings);
+  if (resolved.coded_gossip != 0) {
+    return std::make_unique<core::CodedNode>(provisioning, resolved, platform);
+  }
   if (resolved.slotted_flood != 0) {
     return std::make_unique<core::FloodNode>(provisioning, resolved, platform);
   }

@@ -96,7 +96,8 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
       static_cast<IncidentTimeS>(sample.unix_time_s - context.provisioning.incident_start_unix_s);
   if (!filter_.add_sample(time_s, sample, is_aboard)) {
     context.platform.count_refusal(Refusal::gnss_motion, 1);
-  } else if (time_s % context.schedule.get_cycle_s() == 0) {
+  } else if (context.layout ? context.layout->find_report(context.get_own_id(), time_s).has_value()
+                            : time_s % context.schedule.get_cycle_s() == 0) {
     cycle_observations_[time_s / context.schedule.get_cycle_s() % cycle_observations_.size()] =
         filter_.get_observation();
   }

@@ -32,6 +32,8 @@ struct Slot {
   int index = 0;
   IncidentTimeUs start_us = 0;
   std::int64_t length_us = 0;
+  /// Positive for an extra frame of `SlotLayout`, which starts this long after the slot.
+  std::int64_t delay_us = 0;
 };
 
 /// Wider sweep slots add capacity and latency. The widest take most of the relay phase. In a large
@@ -79,6 +81,8 @@ class Schedule {
   /// Bound on a sender's clock error for which uplink slots are sized.
   [[nodiscard]] std::int64_t get_guard_us() const { return guard_us_; }
 
+  /// Returns the time from a GNSS second to the first slot that may state its sample.
+  [[nodiscard]] std::int64_t get_cycle_offset_us() const { return cycle_offset_us_; }
   [[nodiscard]] std::int64_t get_turnaround_us() const { return turnaround_us_; }
 
   [[nodiscard]] int get_shard(RadioId radio) const { return radio % shard_count_; }

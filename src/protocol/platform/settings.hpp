@@ -68,6 +68,10 @@ struct Settings {
   /// in mountains, at six hops and under heavy loss. It is off because it costs more on flat
   /// ground. See journal/slotted-flood.md.
   double slotted_flood = 0;
+  /// Off: on, it selects the `coded` protocol, which needs the fewest bytes and keeps the radii
+  /// small at six hops and over ridges. It is off until it passes every fault test of the default.
+  /// See journal/coded-gossip.md.
+  double coded_gossip = 0;
   double suppression = 1;
   double deltas = 1;
   double aggregation = 1;

@@ -160,11 +160,14 @@ void SubjectTable::apply_logged_steps(RadioId subject) {
     if ((state.logged & bit) == 0) {
       return;
     }
-    const Step& step = state.log[static_cast<std::size_t>(std::countr_zero(bit))];
-    Track track = context_.model.apply_step(state.track, step);
-    track.attributes.time_error_level = 0;
-    set_track(subject, track, ReportEvent::applied);
+    apply_step(subject, state.log[static_cast<std::size_t>(std::countr_zero(bit))]);
   }
+}
+
+void SubjectTable::apply_step(RadioId subject, const Step& step) {
+  Track track = context_.model.apply_step(subjects_[subject].track, step);
+  track.attributes.time_error_level = 0;
+  set_track(subject, track, ReportEvent::applied);
 }
 
 void SubjectTable::set_track(RadioId subject, const Track& track, ReportEvent event) {

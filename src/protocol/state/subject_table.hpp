@@ -107,6 +107,8 @@ class SubjectTable {
 
   /// Logs the step and applies it if its base is held. Returns true if the step is new.
   bool merge_step(RadioId subject, IncidentTimeS time_s, const Step& step);
+  /// Advances the subject's track by one round. Requires `has_base`.
+  void apply_step(RadioId subject, const Step& step);
   /// Returns true if `track` is newer than the held one.
   bool merge_anchor(RadioId subject, const Track& track);
   /// Returns true if `renewal` has advanced the held track.

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "protocol/node.hpp"
 #include "protocol/platform/schedule.hpp"
 #include "protocol/platform/settings.hpp"
+#include "protocol/platform/slot_layout.hpp"
 #include "protocol/provisioning.hpp"
 #include "protocol/tracking/track.hpp"
 
@@ -16,6 +18,9 @@ struct Context {
       : provisioning(radio_provisioning),
         settings(resolved_settings),
         schedule(provisioning, settings),
+        layout(settings.coded_gossip != 0
+                   ? std::make_optional<SlotLayout>(provisioning, settings, schedule)
+                   : std::nullopt),
         model(provisioning, settings),
         platform(host) {}
 
@@ -50,6 +55,8 @@ struct Context {
   Provisioning provisioning;
   Settings settings;
   Schedule schedule;
+  /// The slots of coded gossip, which takes only its round and guard times from `schedule`.
+  std::optional<SlotLayout> layout;
   TrackModel model;
   Platform& platform;
 };

@@ -57,9 +57,13 @@ class RangeEncoder : public RangeCoder<RangeEncoder> {
     narrow(width * value, width);
   }
 
+  /// Returns the length of the code so far, also beyond the buffer.
+  [[nodiscard]] float get_bit_count() const {
+    return 8 * (static_cast<float>(size_) + 4) - std::log2(static_cast<float>(range_));
+  }
   /// Attributes the bits since the last call to `purpose`.
   void account(Purpose purpose) {
-    const float bytes = static_cast<float>(size_) + 4 - std::log2(static_cast<float>(range_)) / 8;
+    const float bytes = get_bit_count() / 8;
     purpose_bytes_[static_cast<std::size_t>(purpose)] += bytes - accounted_bytes_;
     accounted_bytes_ = bytes;
   }

@@ -1,0 +1,122 @@
+#include "protocol/gossip/demand_scanner.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace ridgeline::core::gossip {
+namespace {
+
+/// This weighted wait justifies an extra frame.
+constexpr float extra_frame_wait = 10000;
+/// So do this wait of one anchor or of one site, and this backlog.
+constexpr float max_anchor_wait_s = 14;
+constexpr float max_site_wait_s = 16;
+constexpr float full_backlog_bits = 500;
+
+/// An old report weighs more, by the square of its age in this unit.
+constexpr float age_scale_s = 8;
+constexpr float max_scaled_age = 2.5;
+constexpr float weight_per_bit = 0.4;
+constexpr float request_weight = 14;
+constexpr float anchor_request_weight = 30;
+constexpr float fresh_anchor_weight = 20;
+constexpr float startup_factor = 12;
+/// A radio with few neighbors has few other senders whose slots it could wait for.
+constexpr float sparse_neighbor_count = 40;
+
+/// A step's bits count less than a keyframe's.
+constexpr float step_backlog_share = 0.6;
+/// For each own request that has waited for the next constant.
+constexpr float request_backlog_bits = 4;
+constexpr float min_backlog_request_wait_s = 3;
+
+float square(float value) { return value * value; }
+
+}  // namespace
+
+float DemandScanner::scan_demand(TimeCs time_cs) {
+  Backlog backlog;
+  items_.clear();
+  ReportIndex first_active = window_.get_end();
+  for (ReportIndex index = window_.get_scan_begin(); index < window_.get_end(); ++index) {
+    const Report& report = window_[index];
+    if (!report.is_requested && (!report.has_codeword || report.demand == 0)) {
+      continue;
+    }
+    first_active = std::min(first_active, index);
+    const ReportStatus status = window_.get_status(index);
+    if (status == ReportStatus::held ? add_held_report(index, time_cs, backlog)
+                                     : add_request(index, status, time_cs, backlog)) {
+      items_.append(index);
+    }
+  }
+  window_.set_scan_begin(first_active);
+  anchors_.add_backlog(time_cs, backlog);
+  startup_.add_backlog(time_cs, backlog);
+  notices_.add_backlog(time_cs, backlog);
+  return get_urgency(backlog);
+}
+
+bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog) {
+  Report& report = window_[index];
+  report.is_requested = false;
+  if (report.demand == 0) {
+    return false;
+  }
+  const float wait_s = std::max(0.0F, to_seconds(time_cs - report.since_cs));
+  const float age = std::min(max_scaled_age, static_cast<float>(window_.get_end() - index) *
+                                                 (reference_round_s / age_scale_s) /
+                                                 static_cast<float>(context_.radio_count));
+  const auto width = static_cast<float>(report.width);
+  backlog.weighted_wait += wait_s * (sites_.get_weight(report.demand) * (1 + square(age)) +
+                                     weight_per_bit * width / context_.roster_scale +
+                                     (anchors_.is_fresh(report.subject) ? fresh_anchor_weight : 0));
+  if ((report.demand & site_columns) != 0) {
+    backlog.max_site_wait_s = std::max(backlog.max_site_wait_s, wait_s);
+  }
+  backlog.bit_count += width * (report.is_keyframe ? 1 : step_backlog_share);
+  return true;
+}
+
+bool DemandScanner::add_request(ReportIndex index, ReportStatus status, TimeCs time_cs,
+                                Backlog& backlog) {
+  Report& report = window_[index];
+  const ReportIndex successor = index + context_.radio_count;
+  const bool has_successor = successor < window_.get_end();
+  const bool is_obsolete =
+      status == ReportStatus::baseless
+          ? has_successor && window_[successor].has_codeword
+          : index < window_.get_next_index(report.subject) ||
+                (has_successor && !report.is_offered && window_.needs_anchor(report.subject));
+  report.is_requested = report.is_requested && !is_obsolete;
+  const float wait_s = to_seconds(time_cs - report.since_cs);
+  if (!report.is_requested || wait_s < 0) {
+    return false;
+  }
+  if (status == ReportStatus::baseless) {
+    backlog.weighted_wait += wait_s * anchor_request_weight;
+    backlog.max_anchor_wait_s = std::max(backlog.max_anchor_wait_s, wait_s);
+  } else {
+    backlog.weighted_wait += wait_s * request_weight / context_.roster_scale;
+    backlog.bit_count += wait_s > min_backlog_request_wait_s ? request_backlog_bits : 0;
+  }
+  return true;
+}
+
+float DemandScanner::get_urgency(const Backlog& backlog) const {
+  // On a longer path, more hops share the same latency budget.
+  const float weighted_share = backlog.weighted_wait / extra_frame_wait *
+                               (startup_.is_starting() ? startup_factor : 1) *
+                               load_.get_path_factor() / std::sqrt(context_.roster_scale) /
+                               context_.time_scale / load_.get_price();
+  const float wait_share = (square(backlog.max_anchor_wait_s / max_anchor_wait_s) +
+                            square(backlog.max_site_wait_s / max_site_wait_s)) /
+                           square(context_.time_scale);
+  const float sparse_factor =
+      1 + sparse_neighbor_count / static_cast<float>(sites_.get_neighbor_count() + 1);
+  // Waiting and the price serve to fill frames. Beyond a full frame they only limit throughput.
+  return (weighted_share + wait_share) * sparse_factor + backlog.due_share +
+         square(square(backlog.bit_count / full_backlog_bits));
+}
+
+}  // namespace ridgeline::core::gossip

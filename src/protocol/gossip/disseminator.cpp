@@ -1,0 +1,193 @@
+#include "protocol/gossip/disseminator.hpp"
+
+#include <algorithm>
+#include <cassert>
+#include <cmath>
+#include <utility>
+
+namespace ridgeline::core::gossip {
+namespace {
+
+/// A digest in the own slot needs no frame of its own, so this urgency justifies it.
+constexpr float min_slot_urgency = 0.05;
+/// Frames that arrive until the horizon add to the demand.
+constexpr float min_projected_urgency = 0.8;
+constexpr float low_battery_factor = 0.1;
+/// A radio is cut off if it hears nothing in this many slots after its own.
+constexpr float silence_slot_count = 14;
+constexpr float min_silence_s = 0.5;
+
+constexpr TimeCs to_time_cs(IncidentTimeUs time_us) {
+  return static_cast<TimeCs>(time_us / 10'000);
+}
+
+}  // namespace
+
+Disseminator::Disseminator(const Context& context, SubjectTable& table, OwnEmergency& own)
+    : state_(context, table, own),
+      digest_(context.provisioning.radio_count, get_max_entry_count(state_.context.radio_count)),
+      scanner_(state_),
+      builder_(state_, scanner_.get_items(), digest_),
+      receiver_(state_, get_max_entry_count(state_.context.radio_count)),
+      access_(state_.context, state_.load) {}
+
+void Disseminator::advance_time(IncidentTimeUs time_us, Period period) {
+  const SlotLayout& layout = state_.context.layout;
+  state_.context.now_cs = to_time_cs(time_us);
+  state_.window.advance(layout.get_end_index(std::max(period, layout.find_period(time_us))),
+                        state_.sites.get_sites());
+}
+
+void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
+  state_.context.start_cs = to_time_cs(time_us);
+  state_.window.clear();
+  state_.sites.clear();
+  state_.anchors.clear();
+  state_.startup.clear();
+  state_.notices.clear();
+  state_.lagging_columns = 0;
+  state_.echoed_index = sent_index_ = audible_index_ = -1;
+  receiver_.clear();
+  advance_time(time_us);
+}
+
+void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
+  advance_time(time_us);
+  is_battery_low_ = is_battery_low;
+  ReportWindow& window = state_.window;
+  // The first site in a direction has no other source for the keyframes from before its discovery.
+  if (const ColumnMask first_sites = state_.sites.update_sites(); first_sites != 0) {
+    for (ReportIndex index = window.get_begin(); index < window.get_end(); ++index) {
+      if (window[index].is_keyframe &&
+          index + state_.context.radio_count >= window.get_next_index(window[index].subject)) {
+        window.add_demand(index, first_sites);
+      }
+    }
+  }
+  state_.load.update_means();
+  access_.decay_activity();
+}
+
+bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame, float margin_db) {
+  const GossipContext& context = state_.context;
+  const Period period = context.layout.get_period(frame.slot);
+  advance_time(time_us, period);
+  state_.sites.record_frame(frame.sender, margin_db);
+  const float silence_s = std::max(min_silence_s, silence_slot_count * context.round_s /
+                                                      static_cast<float>(context.radio_count));
+  audible_index_ = context.get_elapsed_s(sent_cs_) < silence_s ? sent_index_ : audible_index_;
+  if (frame.is_beacon) {
+    return true;
+  }
+  const ReportIndex index = get_report_index(frame.slot, frame.sender);
+  const bool is_owned = frame.slot.kind == SlotKind::uplink;
+  if (is_owned && frame.body.size() <= max_bare_report_bytes) {
+    receiver_.receive_frame(period, frame.sender,
+                            std::pair(index, state_.codec.decode_bare_report(frame.body)), nullptr);
+    return true;
+  }
+  std::optional<Codeword> codeword = is_owned ? std::optional<Codeword>(0) : std::nullopt;
+  digest_.reset(context.layout.get_end_index(period));
+  if (!state_.codec.decode_digest(frame.body, codeword, digest_)) {
+    return false;
+  }
+  state_.load.record_digest(frame.body.size());
+  receiver_.receive_frame(period, frame.sender,
+                          codeword ? std::optional(std::pair(index, *codeword)) : std::nullopt,
+                          &digest_);
+  return true;
+}
+
+ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {
+  // If no neighbor has echoed the previous report, a keyframe supersedes it and all earlier ones. A
+  // backlog also delays echoes, and keyframes would add to it, so that takes silence too.
+  const ReportIndex previous_index = index - state_.context.radio_count;
+  return {state_.load.get_slack_level(false), state_.load.get_slack_level(true),
+          std::max(state_.echoed_index, audible_index_) < previous_index};
+}
+
+void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, Codeword codeword) {
+  const SlotLayout& layout = state_.context.layout;
+  advance_time(time_us, layout.get_period(layout.get_report_slot(index)));
+  state_.window.store_own_report(index, codeword, state_.sites.get_sites());
+  state_.startup.record_track(state_.context.own_id);
+}
+
+float Disseminator::get_urgency(TimeCs time_cs) {
+  state_.notices.queue_changes();
+  return scanner_.scan_demand(time_cs) * (is_battery_low_ ? low_battery_factor : 1);
+}
+
+void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,
+                                      std::size_t digest_capacity_bytes, Body& body) {
+  const SlotLayout& layout = state_.context.layout;
+  const Period period = layout.get_period(layout.get_report_slot(index));
+  if (layout.has_long_slot(index) && digest_capacity_bytes > max_bare_report_bytes &&
+      layout.get_end_index(period) == state_.window.get_end()) {
+    // The frame itself serves the demand for its report.
+    const ColumnMask demand = std::exchange(state_.window[index].demand, 0);
+    const bool has_digest =
+        get_urgency(state_.context.now_cs) >=
+            min_slot_urgency / std::sqrt(static_cast<float>(layout.get_group_size())) &&
+        builder_.build_body(period, codeword, digest_capacity_bytes, body);
+    state_.window.add_demand(index, demand);
+    if (has_digest) {
+      return;
+    }
+  }
+  state_.codec.encode_bare_report(codeword, body);
+}
+
+bool Disseminator::may_need_extra_frame(IncidentTimeUs time_us, std::int64_t horizon_us) {
+  advance_time(time_us);
+  return get_urgency(to_time_cs(time_us + horizon_us)) >= min_projected_urgency;
+}
+
+std::optional<Slot> Disseminator::build_extra_frame(IncidentTimeUs time_us, const Slot& slot,
+                                                    std::size_t capacity_bytes, Body& body) {
+  const SlotLayout& layout = state_.context.layout;
+  const Period period = layout.get_period(slot);
+  advance_time(time_us, period);
+  // The deferral is for work that neighbors share. A named responder has no substitute.
+  if (layout.get_end_index(period) != state_.window.get_end() ||
+      (access_.draw_deferral() && !state_.anchors.has_demand()) ||
+      get_urgency(state_.context.now_cs) < 1 ||
+      !builder_.build_body(period, std::nullopt, capacity_bytes, body)) {
+    return std::nullopt;
+  }
+  return access_.align_frame(slot, body.size);
+}
+
+void Disseminator::handle_transmit_result(const Slot& slot, const Body& body, bool is_sent) {
+  const GossipContext& context = state_.context;
+  const bool is_owned = slot.kind == SlotKind::uplink;
+  if (!is_owned) {
+    state_.load.record_carrier_sense(!is_sent);
+  }
+  if (!is_sent) {
+    return;
+  }
+  if (is_owned) {
+    sent_index_ = get_report_index(slot, context.own_id);
+    sent_cs_ = to_time_cs(slot.start_us);
+    // A report in a shared slot may reach nobody, so its demand remains until a neighbor echoes it.
+    if (context.layout.get_lane_count() == 1 || context.layout.has_long_slot(sent_index_)) {
+      state_.window[sent_index_].demand = 0;
+    }
+  } else {
+    access_.record_extra_frame();
+  }
+  if (is_owned && body.size <= max_bare_report_bytes) {
+    return;
+  }
+  // Other frames may have used `digest_` since this one was built.
+  std::optional<Codeword> codeword = is_owned ? std::optional<Codeword>(0) : std::nullopt;
+  digest_.reset(context.layout.get_end_index(context.layout.get_period(slot)));
+  [[maybe_unused]] const bool is_valid =
+      state_.codec.decode_digest(body.get_bytes(), codeword, digest_);
+  assert(is_valid && "an own digest decodes");
+  state_.load.record_digest(body.size);
+  builder_.record_sent(digest_);
+}
+
+}  // namespace ridgeline::core::gossip

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/gossip/digest_builder.hpp"
+#include "protocol/gossip/frame_receiver.hpp"
+#include "protocol/gossip/medium_access.hpp"
+#include "protocol/tracking/codeword_reporter.hpp"
+#include "protocol/wire/frame_link.hpp"
+
+namespace ridgeline::core::gossip {
+
+/// Coded gossip, as its node sees it. It decides what frames contain and when an extra frame is
+/// due. The node keeps the timers, makes the own reports, and seals, budgets and sends the frames.
+/// All times are slot times.
+class Disseminator {
+ public:
+  Disseminator(const Context& context, SubjectTable& table, OwnEmergency& own);
+
+  /// The clock has been set or has stepped. Must precede all other calls.
+  void handle_discontinuity(IncidentTimeUs time_us);
+  /// Call once a second. A radio whose battery is low leaves forwarding to others.
+  void handle_second(IncidentTimeUs time_us, bool is_battery_low);
+  /// Returns false for a malformed frame.
+  bool handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame, float margin_db);
+  [[nodiscard]] bool has_pending_work() const { return receiver_.has_pending_work(); }
+  void run_slice() { receiver_.run_slice(); }
+
+  [[nodiscard]] const ReportCode& get_code() const { return state_.context.code; }
+  [[nodiscard]] ReportPolicy get_report_policy(ReportIndex index) const;
+  /// The own track now has this report. It is forwarded like any other until it is sent.
+  void handle_own_report(IncidentTimeUs time_us, ReportIndex index, Codeword codeword);
+  /// Builds the frame for that report's slot. It has a digest of up to `digest_capacity_bytes`, the
+  /// report included, if that is worth its bytes.
+  void build_report_frame(ReportIndex index, Codeword codeword, std::size_t digest_capacity_bytes,
+                          Body& body);
+
+  /// True if an extra frame may become due within `horizon_us`.
+  bool may_need_extra_frame(IncidentTimeUs time_us, std::int64_t horizon_us);
+  /// Returns the next slot in which to call `build_extra_frame`, with its backoff.
+  [[nodiscard]] Slot draw_extra_slot(IncidentTimeUs time_us) const {
+    return access_.draw_backoff(access_.draw_slot(time_us));
+  }
+  /// If an extra frame is due, builds it and returns `slot` with the frame's delay.
+  std::optional<Slot> build_extra_frame(IncidentTimeUs time_us, const Slot& slot,
+                                        std::size_t capacity_bytes, Body& body);
+  /// The frame is on the air, or carrier sense has dropped it.
+  void handle_transmit_result(const Slot& slot, const Body& body, bool is_sent);
+  [[nodiscard]] bool is_relay() const { return access_.is_active(); }
+
+ private:
+  /// Advances the window to `time_us`, and at least to the end of `period`.
+  void advance_time(IncidentTimeUs time_us, Period period = 0);
+  /// Returns `DemandScanner::scan_demand`, less for a radio with a low battery.
+  float get_urgency(TimeCs time_cs);
+  [[nodiscard]] ReportIndex get_report_index(const Slot& slot, RadioId owner) const {
+    return ReportIndex{slot.cycle} * state_.context.radio_count + owner;
+  }
+
+  GossipState state_;
+  /// The one digest that is being decoded or built.
+  Digest digest_;
+  DemandScanner scanner_;
+  DigestBuilder builder_;
+  FrameReceiver receiver_;
+  MediumAccess access_;
+  bool is_battery_low_ = false;
+  /// The last own report that was sent, and the last one that a received frame closely followed.
+  ReportIndex sent_index_ = -1;
+  ReportIndex audible_index_ = -1;
+  TimeCs sent_cs_ = long_ago_cs;
+};
+
+}  // namespace ridgeline::core::gossip

@@ -1,0 +1,210 @@
+#include "protocol/gossip/frame_receiver.hpp"
+
+#include <algorithm>
+
+namespace ridgeline::core::gossip {
+namespace {
+
+constexpr float near_distance_m = 300;
+/// See `clear_omitted_demand`.
+constexpr float min_omitted_wait_s = 5;
+/// A nearby radio's request postpones the same own request by this.
+constexpr float request_suppression_s = 3;
+/// A requested report counts as having waited this long.
+constexpr float request_wait_s = 2.5;
+/// A sender is lagging if it lacks this many held reports that are older than half a round.
+constexpr int min_lagging_report_count = 32;
+
+}  // namespace
+
+std::optional<Codeword> FrameReceiver::find_codeword(ReportIndex index) const {
+  const ReportWindow& window = state_.window;
+  return window.contains(index) && window[index].has_codeword
+             ? std::optional(window[index].codeword)
+             : std::nullopt;
+}
+
+void FrameReceiver::accept_codeword(ReportIndex index, Codeword codeword) {
+  if (!state_.window.contains(index)) {
+    return;
+  }
+  const RadioId subject = state_.window[index].subject;
+  if (state_.window.store_report(index, codeword)) {
+    state_.load.record_report(index, state_.sites.find_distance_m(subject).value_or(0),
+                              state_.table[subject].track.motion != foot_motion);
+  }
+  state_.startup.record_track(subject);
+}
+
+void FrameReceiver::run_slice() {
+  if (const std::optional<ReportIndex> index = decoder_.run_slice(*this).conflict_index) {
+    state_.window.exclude_report(*index);
+  }
+}
+
+void FrameReceiver::receive_frame(Period period, RadioId sender_id,
+                                  std::optional<std::pair<ReportIndex, Codeword>> own_report,
+                                  const Digest* digest) {
+  SiteTable& sites = state_.sites;
+  if (own_report) {
+    accept_codeword(own_report->first, own_report->second);
+  }
+  Sender sender{.id = sender_id};
+  if (digest != nullptr) {
+    sender.column = sites.record_requester(sender_id);
+    sender.unreached = sites.find_unreached(sender_id, ~ColumnMask{0}, digest->reach_levels);
+  } else {
+    sender.unreached = sites.find_unreached(sender_id, site_columns, std::nullopt);
+  }
+  if (own_report && state_.window.contains(own_report->first)) {
+    state_.window[own_report->first].demand &= sender.unreached;
+  }
+  if (digest == nullptr) {
+    return;
+  }
+  sender.is_near = sites.find_distance_m(sender_id).value_or(near_distance_m) < near_distance_m;
+  state_.notices.record_received(*digest, sender.unreached);
+  read_anchors(*digest, sender);
+  if (sender.is_near) {
+    clear_omitted_demand(*digest);
+  }
+  read_entries(*digest, sender);
+  read_payload(period, *digest, sender_id);
+  if (has_pending_work()) {
+    run_slice();
+  }
+  state_.startup.record_received(*digest, sender.column, sender.is_near);
+}
+
+void FrameReceiver::read_anchors(const Digest& digest, const Sender& sender) {
+  for (const auto& [subject, track] : digest.anchors) {
+    const bool is_first = state_.window.get_next_index(subject) < 0;
+    const bool is_new = state_.window.merge_anchor(subject, track);
+    state_.startup.record_track(subject);
+    // During a common startup, the sites that this frame did not reach probably lack it too.
+    if (is_first && is_new && digest.seen_count) {
+      state_.anchors.add_demand(subject, state_.sites.get_sites(), state_.context.now_cs, false);
+    }
+    state_.anchors.record_overheard(subject, sender.unreached, is_new);
+  }
+}
+
+/// A frame names its sender's demand oldest first. A nearby sender has almost the same neighbors,
+/// so the demand for an older report that it omits is the residue of a frame that was lost here.
+void FrameReceiver::clear_omitted_demand(const Digest& digest) {
+  const GossipContext& context = state_.context;
+  ReportWindow& window = state_.window;
+  std::size_t entry_count = digest.entries.size();
+  const TimeCs latest_cs = context.now_cs - to_centiseconds(min_omitted_wait_s);
+  for (ReportIndex index = window.get_scan_begin(); index < digest.get_bitmap_begin(); ++index) {
+    Report& report = window[index];
+    if (report.demand == 0 || !report.has_codeword || report.since_cs > latest_cs ||
+        (report.subject == context.own_id && index > state_.echoed_index)) {
+      continue;
+    }
+    while (entry_count > 0 && digest.get_index(digest.entries[entry_count - 1]) < index) {
+      --entry_count;
+    }
+    if (entry_count == 0 || digest.get_index(digest.entries[entry_count - 1]) != index) {
+      report.demand = 0;
+    }
+  }
+}
+
+void FrameReceiver::read_entries(const Digest& digest, const Sender& sender) {
+  const ReportWindow& window = state_.window;
+  int lagging_count = 0;
+  bool offers_missing_base = false;
+  for (const DigestEntry& entry : digest.entries) {
+    const ReportIndex index = digest.get_index(entry);
+    if (index < window.get_begin()) {
+      break;
+    }
+    if (entry.status == ReportStatus::held) {
+      read_offer(digest, entry, sender);
+      offers_missing_base = offers_missing_base || window.needs_anchor(window[index].subject);
+      continue;
+    }
+    read_request(digest, entry, sender);
+    lagging_count += static_cast<int>(entry.status == ReportStatus::lacking &&
+                                      2 * entry.depth > state_.context.radio_count &&
+                                      window.get_status(index) == ReportStatus::held);
+  }
+  state_.lagging_columns &= ~sender.column;
+  if (sender.is_near && lagging_count >= min_lagging_report_count) {
+    state_.lagging_columns |= sender.column;
+  }
+  if (offers_missing_base) {
+    state_.anchors.record_holder(sender.id);
+  }
+}
+
+void FrameReceiver::read_request(const Digest& digest, const DigestEntry& entry,
+                                 const Sender& sender) {
+  const GossipContext& context = state_.context;
+  ReportWindow& window = state_.window;
+  const ReportIndex index = digest.get_index(entry);
+  Report& report = window[index];
+  const ReportStatus own_status = window.get_status(index);
+  if (sender.is_near && report.is_requested && own_status == entry.status) {
+    report.since_cs =
+        std::max(report.since_cs, context.now_cs + to_centiseconds(request_suppression_s));
+  }
+  if (entry.status == ReportStatus::lacking) {
+    if (report.demand == 0 && own_status == ReportStatus::held) {
+      report.since_cs = std::max(report.since_cs, context.now_cs - to_centiseconds(request_wait_s));
+    }
+    window.add_demand(index, sender.column);
+    return;
+  }
+  report.demand &= ~sender.column;
+  const bool is_responder = digest.responder.value_or(context.own_id) == context.own_id;
+  if ((is_responder || report.subject == context.own_id) && !window.needs_anchor(report.subject)) {
+    state_.anchors.add_demand(report.subject, sender.column, context.now_cs, false);
+  }
+}
+
+void FrameReceiver::read_offer(const Digest& digest, const DigestEntry& entry,
+                               const Sender& sender) {
+  const ReportIndex index = digest.get_index(entry);
+  Report& report = state_.window[index];
+  // A plain payload serves only the reports that it carries; see also `clear_omitted_demand`.
+  report.demand &=
+      !digest.is_plain || entry.is_carried || sender.is_near ? sender.unreached : ~sender.column;
+  if (report.subject == state_.context.own_id) {
+    state_.echoed_index = std::max(state_.echoed_index, index);
+  }
+  state_.anchors.restrict_demand(report.subject, ~sender.column);
+  if (report.has_codeword) {
+    return;
+  }
+  if (!report.is_offered && !report.is_requested) {
+    state_.sites.record_supply(sender.id);
+  }
+  report.is_offered = true;
+  state_.window.request_report(index);
+}
+
+void FrameReceiver::read_payload(Period period, const Digest& digest, RadioId sender) {
+  named_indexes_.clear();
+  std::size_t codeword_count = digest.codewords.size();
+  for (std::size_t position = digest.entries.size(); position-- > 0;) {
+    const DigestEntry& entry = digest.entries[position];
+    const ReportIndex index = digest.get_index(entry);
+    if (entry.is_carried) {
+      const Codeword codeword = digest.codewords[--codeword_count];
+      if (!find_codeword(index)) {
+        accept_codeword(index, codeword);
+        decoder_.notify_stored_codeword(index);
+      }
+    } else if (entry.status == ReportStatus::held) {
+      named_indexes_.append(index);
+    }
+  }
+  if (!digest.is_plain) {
+    decoder_.add_frame(make_parity_seed(period, sender), digest.parity,
+                       {named_indexes_.begin(), named_indexes_.end()}, *this);
+  }
+}
+
+}  // namespace ridgeline::core::gossip

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+
+#include "protocol/tracking/context.hpp"
+#include "protocol/wire/report_code.hpp"
+
+/// Coded gossip. docs/architecture.md explains it, and journal/coded-gossip.md has the measurements
+/// behind its rules and constants.
+namespace ridgeline::core::gossip {
+
+/// Incident time in hundredths of a second, in which the longest incident fits 32 bits.
+using TimeCs = std::int32_t;
+inline constexpr TimeCs long_ago_cs = -1'000'000;
+constexpr TimeCs to_centiseconds(float duration_s) { return static_cast<TimeCs>(duration_s * 100); }
+constexpr float to_seconds(TimeCs duration_cs) { return static_cast<float>(duration_cs) * 0.01F; }
+
+/// The weights and times of the rules hold for this roster and round, and scale from there.
+inline constexpr float reference_radio_count = 400;
+inline constexpr float reference_round_s = 15;
+
+/// Selects columns of the `SiteTable`: the radios that may lack something.
+using ColumnMask = std::uint64_t;
+template <typename Visitor>
+void visit_columns(ColumnMask mask, Visitor visit) {
+  for (; mask != 0; mask &= mask - 1) {
+    visit(static_cast<std::size_t>(std::countr_zero(mask)));
+  }
+}
+
+/// What the components of coded gossip share. Only the `Disseminator` changes it.
+struct GossipContext {
+  explicit GossipContext(const Context& node_context)
+      : node(node_context),
+        layout(*node.layout),
+        code(node.settings),
+        radio_count(node.schedule.get_radio_count()),
+        round_s(node.schedule.get_round_s()),
+        own_id(node.get_own_id()),
+        time_scale(static_cast<float>(round_s) / reference_round_s),
+        roster_scale(static_cast<float>(radio_count) / reference_radio_count) {}
+
+  [[nodiscard]] float get_elapsed_s(TimeCs since_cs) const { return to_seconds(now_cs - since_cs); }
+  [[nodiscard]] int get_width(Codeword codeword) const {
+    return code.get_layer_widths().get_total_width(codeword);
+  }
+
+  const Context& node;
+  const SlotLayout& layout;
+  ReportCode code;
+  int radio_count;
+  int round_s;
+  RadioId own_id;
+  float time_scale;
+  float roster_scale;
+  TimeCs now_cs = 0;
+  /// When the clock was set or last stepped.
+  TimeCs start_cs = 0;
+};
+
+}  // namespace ridgeline::core::gossip

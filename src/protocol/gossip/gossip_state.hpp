@@ -1,0 +1,37 @@
+#pragma once
+
+#include "protocol/gossip/notice_forwarder.hpp"
+#include "protocol/gossip/startup_exchange.hpp"
+#include "protocol/wire/gossip_codec.hpp"
+
+namespace ridgeline::core::gossip {
+
+/// The components that both the sending and the receiving side use.
+struct GossipState {
+  GossipState(const Context& node_context, SubjectTable& subject_table, OwnEmergency& own)
+      : context(node_context),
+        table(subject_table),
+        window(context, table),
+        codec(node_context, context.code.get_layer_widths(), window.get_size()),
+        sites(context, table),
+        load(context),
+        anchors(context, table, window, sites),
+        startup(context, table, window, sites, load, anchors),
+        notices(context, table, own, sites) {}
+
+  GossipContext context;
+  SubjectTable& table;
+  ReportWindow window;
+  MessageCodec codec;
+  SiteTable sites;
+  LoadControl load;
+  AnchorExchange anchors;
+  StartupExchange startup;
+  NoticeForwarder notices;
+  /// The request columns of nearby radios that lack more old reports than parity could serve.
+  ColumnMask lagging_columns = 0;
+  /// The last own report that a neighbor has named as held.
+  ReportIndex echoed_index = -1;
+};
+
+}  // namespace ridgeline::core::gossip

@@ -1,0 +1,59 @@
+#include "protocol/gossip/medium_access.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "protocol/wire/frame_link.hpp"
+
+namespace ridgeline::core::gossip {
+namespace {
+
+constexpr float mean_period_count = 4;
+constexpr float busy_exponent = 3;
+constexpr float activity_decay_s = 15;
+/// The backoff range is this share of the long slot, or more if carrier sense is slow.
+constexpr float backoff_share = 0.2;
+constexpr float max_backoff_share = 0.33;
+constexpr double backoff_sense_count = 6;
+
+}  // namespace
+
+void MediumAccess::decay_activity() { activity_ -= activity_ / activity_decay_s; }
+
+Slot MediumAccess::draw_slot(IncidentTimeUs time_us) const {
+  const float mean_count = mean_period_count * std::sqrt(context_.roster_scale) / get_access_gain();
+  return context_.layout.get_extra_slot(
+      context_.layout.find_period(time_us) + 1 +
+      context_.node.draw_index(std::max(2, static_cast<int>(2 * mean_count))));
+}
+
+bool MediumAccess::draw_deferral() const {
+  return !context_.node.draw_event(
+      std::pow(1 - load_.get_busy_share(), busy_exponent / get_access_gain()));
+}
+
+std::int64_t MediumAccess::get_max_backoff_us(const Slot& slot) const {
+  const RadioParameters& radio = context_.node.provisioning.radio;
+  const auto length_us = static_cast<double>(slot.length_us);
+  return static_cast<std::int64_t>(
+      std::clamp(backoff_sense_count * (1000 * radio.turnaround_ms + radio.carrier_sense_us),
+                 backoff_share * length_us, max_backoff_share * length_us));
+}
+
+Slot MediumAccess::draw_backoff(Slot slot) const {
+  slot.delay_us += context_.node.draw_index(static_cast<int>(get_max_backoff_us(slot)) + 1);
+  return slot;
+}
+
+Slot MediumAccess::align_frame(Slot slot, std::size_t body_bytes) const {
+  const Schedule& schedule = context_.node.schedule;
+  const std::int64_t backoff_us =
+      slot.delay_us - context_.layout.get_extra_slot(context_.layout.get_period(slot)).delay_us;
+  const std::int64_t latest_delay_us =
+      slot.length_us - schedule.get_turnaround_us() - 2 * schedule.get_guard_us() -
+      get_airtime_us(context_.node.provisioning.radio, sender_bytes + body_bytes + tag_bytes);
+  slot.delay_us = std::max(slot.delay_us, latest_delay_us - get_max_backoff_us(slot) + backoff_us);
+  return slot;
+}
+
+}  // namespace ridgeline::core::gossip

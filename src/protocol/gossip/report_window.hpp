@@ -1,0 +1,112 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/gossip/gossip_context.hpp"
+#include "protocol/state/subject_table.hpp"
+#include "protocol/wire/conflict_quarantine.hpp"
+#include "protocol/wire/gossip_message.hpp"
+
+namespace ridgeline::core::gossip {
+
+struct Report {
+  Codeword codeword = 0;
+  /// The columns that may lack it.
+  ColumnMask demand = 0;
+  /// The start of the wait that adds to the urgency. A later time postpones a request.
+  TimeCs since_cs = 0;
+  RadioId subject = 0;
+  bool has_codeword : 1 = false;
+  bool is_keyframe : 1 = false;
+  /// A neighbor has named it as held.
+  bool is_offered : 1 = false;
+  /// This radio lacks it or its base, and asks for that.
+  bool is_requested : 1 = false;
+  /// Of its codeword.
+  std::uint8_t width = 0;
+};
+
+/// The codewords of the recent rounds, by index. It applies each to the subject table as soon as
+/// its base is there, and marks the gaps as requested.
+class ReportWindow {
+ public:
+  ReportWindow(const GossipContext& context, SubjectTable& table);
+
+  /// Forgets all reports. After a clock step, an index may stand for another report than before.
+  void clear();
+  /// Makes room for the reports before `end_index`, with the given initial demand.
+  void advance(ReportIndex end_index, ColumnMask demand);
+  /// Follows the changes that other components have made to the subject's track.
+  void apply_reports(RadioId subject);
+
+  /// The number of reports that a digest can name.
+  [[nodiscard]] int get_size() const { return static_cast<int>(reports_.size()); }
+  [[nodiscard]] ReportIndex get_begin() const { return begin_index_; }
+  [[nodiscard]] ReportIndex get_end() const { return end_index_; }
+  [[nodiscard]] bool contains(ReportIndex index) const {
+    return index >= begin_index_ && index < end_index_;
+  }
+  /// Requires `contains(index)`.
+  Report& operator[](ReportIndex index) { return reports_[get_position(index)]; }
+  const Report& operator[](ReportIndex index) const { return reports_[get_position(index)]; }
+
+  /// Returns the first report of `subject` that is not applied, or -1 if its track is no base.
+  [[nodiscard]] ReportIndex get_next_index(RadioId subject) const { return next_indexes_[subject]; }
+  /// True if no report that can still arrive applies to the subject's track.
+  [[nodiscard]] bool needs_anchor(RadioId subject) const {
+    const ReportIndex next_index = next_indexes_[subject];
+    return next_index < begin_index_ ||
+           (next_index < end_index_ && (*this)[next_index].has_codeword);
+  }
+  /// Only an applied step counts as held. Otherwise a step after a gap would spread, and every
+  /// receiver would request the gap from neighbors that lack it too.
+  [[nodiscard]] ReportStatus get_status(ReportIndex index) const {
+    const Report& report = (*this)[index];
+    if (!report.has_codeword) {
+      return ReportStatus::lacking;
+    }
+    if (index < next_indexes_[report.subject] || report.subject == context_.own_id) {
+      return ReportStatus::held;
+    }
+    return needs_anchor(report.subject) ? ReportStatus::baseless : ReportStatus::lacking;
+  }
+
+  /// Returns true if the report is new, and is now the last one applied to its subject's track.
+  bool store_report(ReportIndex index, Codeword codeword);
+  /// Replaces whatever another radio with this number has reported.
+  void store_own_report(ReportIndex index, Codeword codeword, ColumnMask demand);
+  /// Forgets a report of which neighbors hold another variant; see `ConflictQuarantine`.
+  void exclude_report(ReportIndex index);
+  /// Merges an anchor that came in plain. Returns true if it is newer than the held track.
+  bool merge_anchor(RadioId subject, const Track& track);
+  void request_report(ReportIndex index);
+  void add_demand(ReportIndex index, ColumnMask columns);
+
+  /// No earlier report is requested, or held and in demand.
+  [[nodiscard]] ReportIndex get_scan_begin() const { return scan_begin_; }
+  void set_scan_begin(ReportIndex index) { scan_begin_ = index; }
+
+ private:
+  [[nodiscard]] std::size_t get_position(ReportIndex index) const {
+    const auto position = static_cast<std::size_t>(index - lap_begin_);
+    return position < reports_.size() ? position : position + reports_.size();
+  }
+  [[nodiscard]] ReportIndex find_next_index(RadioId subject) const;
+  void set_codeword(ReportIndex index, Codeword codeword);
+  bool merge_track(RadioId subject, const Track& track, bool is_keyframe);
+  void request_gaps(ReportIndex index);
+
+  const GossipContext& context_;
+  SubjectTable& table_;
+  /// A ring, in which `lap_begin_` is at position 0.
+  std::vector<Report> reports_;
+  std::vector<ReportIndex> next_indexes_;
+  ConflictQuarantine quarantine_;
+  ReportIndex lap_begin_ = 0;
+  ReportIndex begin_index_ = 0;
+  ReportIndex end_index_ = 0;
+  ReportIndex scan_begin_ = 0;
+};
+
+}  // namespace ridgeline::core::gossip

@@ -1,0 +1,220 @@
+#include "protocol/node/coded_node.hpp"
+
+#include <algorithm>
+#include <cassert>
+#include <utility>
+
+namespace ridgeline::core {
+namespace {
+
+/// The next GNSS sample plans again, so a plan need not look further ahead.
+constexpr std::int64_t planning_horizon_us = microseconds_per_second;
+constexpr std::int64_t sample_timeout_us = 1'500'000;
+/// A radio at its budget waits for a body of this size, rather than send mostly framing.
+constexpr std::size_t min_digest_budget_bytes = 80;
+/// A map must be whole 120 s after the boot. Until shortly before, newer tracks can still arrive.
+constexpr std::int64_t release_time_us = 116 * microseconds_per_second;
+constexpr std::int64_t min_catch_up_us = 40 * microseconds_per_second;
+
+}  // namespace
+
+CodedNode::CodedNode(const Provisioning& provisioning, const Settings& settings, Platform& platform)
+    : RadioNode(provisioning, settings, platform),
+      radio_(get_radio()),
+      context_(radio_.context),
+      layout_(*context_.layout),
+      disseminator_(context_, radio_.table, radio_.emergency) {}
+
+void CodedNode::handle_clock_step(LocalTimeUs now_us) {
+  disseminator_.handle_discontinuity(get_time_us(now_us));
+  radio_.link.forget_conditional_frame();
+  extra_body_.reset();
+  extra_us_ = decoding_us_ = no_timeout;
+  plan_report(now_us, 0);
+  radio_.view.check_storage_age();
+  release_us_ = std::max(release_time_us, now_us + min_catch_up_us);
+}
+
+void CodedNode::update_action_time(LocalTimeUs now_us, bool /*has_stepped*/) {
+  report_us_ =
+      std::max(now_us, radio_.link.get_submit_time_us(layout_.get_report_slot(report_index_)));
+  if (extra_us_ == no_timeout) {
+    plan_extra_frame(now_us, now_us);
+  }
+}
+
+void CodedNode::handle_tick(LocalTimeUs now_us, bool /*was_paused*/) {
+  disseminator_.handle_second(get_time_us(now_us), radio_.budget.get_energy().is_low());
+  if (extra_us_ == no_timeout && now_us - get_last_sample_us() > sample_timeout_us) {
+    // Unlike a sample, a timeout does not void `get_earliest_channel_access`.
+    plan_extra_frame(now_us, now_us + FlagExchange::min_delay_us);
+  }
+  release_last_known_positions(now_us);
+}
+
+void CodedNode::release_last_known_positions(LocalTimeUs now_us) {
+  if (now_us < release_us_) {
+    return;
+  }
+  release_us_ = no_timeout;
+  for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
+    radio_.view.show_recovered(subject);
+  }
+  radio_.view.mark_complete();
+}
+
+void CodedNode::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm) {
+  const float margin_db =
+      rssi_dbm - static_cast<float>(context_.provisioning.radio.sensitivity_dbm);
+  if (!disseminator_.handle_frame(get_time_us(now_us), frame, margin_db)) {
+    context_.platform.count_refusal(Refusal::malformed, 1);
+  }
+  decoding_us_ = disseminator_.has_pending_work() ? now_us : no_timeout;
+}
+
+void CodedNode::run_due_actions(LocalTimeUs now_us) {
+  if (now_us >= report_us_) {
+    send_report(now_us);
+    plan_report(now_us, report_index_ + context_.provisioning.radio_count);
+  }
+  if (now_us >= extra_us_ && !extra_body_) {
+    build_extra_frame(now_us);
+  }
+  if (now_us >= extra_us_ && extra_body_) {
+    send_extra_frame(now_us);
+  }
+  if (now_us >= decoding_us_) {
+    disseminator_.run_slice();
+    decoding_us_ = disseminator_.has_pending_work() ? now_us : no_timeout;
+  }
+}
+
+void CodedNode::plan_report(LocalTimeUs now_us, ReportIndex index) {
+  const ReportIndex radio_count = context_.provisioning.radio_count;
+  const IncidentTimeUs time_us = get_time_us(now_us);
+  const std::int64_t round =
+      time_us / (context_.schedule.get_round_s() * microseconds_per_second) - 1;
+  report_index_ =
+      std::max(index, std::max<std::int64_t>(round, 0) * radio_count + context_.get_own_id());
+  while (layout_.get_report_slot(report_index_).start_us < time_us) {
+    report_index_ += radio_count;
+  }
+  report_us_ =
+      std::max(now_us, radio_.link.get_submit_time_us(layout_.get_report_slot(report_index_)));
+}
+
+std::optional<Codeword> CodedNode::make_report() {
+  const IncidentTimeS time_s = layout_.get_report_time_s(report_index_);
+  const Observation observation = get_cycle_observation(time_s / context_.schedule.get_cycle_s());
+  const RadioId own_id = context_.get_own_id();
+  const Track& track = radio_.table[own_id].track;
+  if (observation.time_s != time_s || track.confirmed_time_s >= time_s) {
+    return std::nullopt;
+  }
+  const ReportCode& code = disseminator_.get_code();
+  ReportPolicy policy = disseminator_.get_report_policy(report_index_);
+  policy.is_keyframe_required |= !radio_.table.has_base(own_id);
+  const std::optional<Codeword> codeword = make_own_codeword(
+      context_, code, track, observation, policy, radio_.emergency.is_first_raise());
+  if (!codeword) {
+    return std::nullopt;
+  }
+  if (const std::optional<Step> step = code.decode_step(*codeword, track)) {
+    radio_.table.apply_step(own_id, *step);
+  } else {
+    radio_.table.merge_anchor(own_id, *code.decode_keyframe(*codeword, time_s));
+  }
+  assert(track.confirmed_time_s == time_s && "an own report applies to the own track");
+  context_.platform.log_report(context_.model.get_fix(track), time_s);
+  return codeword;
+}
+
+std::size_t CodedNode::get_digest_capacity(LocalTimeUs now_us, const Slot& slot) {
+  const Provisioning& provisioning = context_.provisioning;
+  const std::size_t min_bytes =
+      std::min<std::size_t>({min_digest_budget_bytes, provisioning.radio.max_payload_bytes,
+                             static_cast<std::size_t>(get_max_burst_s(provisioning.budget) *
+                                                      provisioning.radio.bitrate_bps / 8 / 3)});
+  const std::size_t allowed_bytes = radio_.budget.get_allowed_bytes(now_us, false);
+  return allowed_bytes < std::max(min_bytes, sender_bytes + tag_bytes)
+             ? 0
+             : std::min(allowed_bytes - tag_bytes,
+                        radio_.link.get_capacity(now_us, slot, false).value_or(0));
+}
+
+void CodedNode::send_report(LocalTimeUs now_us) {
+  const Slot slot = layout_.get_report_slot(report_index_);
+  const std::optional<std::size_t> capacity = radio_.link.get_capacity(now_us, slot, false);
+  // A beacon may exceed a short slot by one byte.
+  if (capacity >= salt_bytes - 1 && !radio_.clock.is_verified()) {
+    radio_.link.send_beacon(slot);
+  }
+  // A report that cannot be sent still updates the radio's own entry.
+  const std::optional<Codeword> codeword = make_report();
+  // An earlier boot may have sent another report with this index.
+  if (!codeword || radio_.clock.may_repeat_time()) {
+    return;
+  }
+  disseminator_.handle_own_report(get_time_us(now_us), report_index_, *codeword);
+  if (!capacity || !radio_.clock.is_verified()) {
+    return;
+  }
+  Body body;
+  disseminator_.build_report_frame(report_index_, *codeword, get_digest_capacity(now_us, slot),
+                                   body);
+  if (body.size <= *capacity) {
+    radio_.link.send(slot, body, 0);
+    disseminator_.handle_transmit_result(slot, body, true);
+  }
+}
+
+void CodedNode::plan_extra_frame(LocalTimeUs now_us, LocalTimeUs earliest_us) {
+  extra_us_ = no_timeout;
+  if (!radio_.clock.is_verified() ||
+      !disseminator_.may_need_extra_frame(get_time_us(now_us),
+                                          earliest_us - now_us + planning_horizon_us)) {
+    return;
+  }
+  const std::int64_t lead_us =
+      2 * context_.provisioning.transmit_lead_us + context_.schedule.get_turnaround_us();
+  extra_slot_ = disseminator_.draw_extra_slot(get_time_us(earliest_us) + lead_us);
+  extra_us_ = std::max(earliest_us + 1, radio_.link.get_submit_time_us(extra_slot_));
+}
+
+void CodedNode::build_extra_frame(LocalTimeUs now_us) {
+  // A frame in the slot before the own one would leave that nothing to send.
+  const Period period = layout_.get_period(extra_slot_);
+  const Period report_period = layout_.get_period(layout_.get_report_slot(report_index_));
+  const bool is_near_report = report_period == period || report_period == period + 1;
+  const std::size_t capacity = is_near_report || radio_.link.is_awaiting_result(now_us)
+                                   ? 0
+                                   : get_digest_capacity(now_us, extra_slot_);
+  const std::optional<Slot> slot =
+      capacity > 0 ? disseminator_.build_extra_frame(get_time_us(now_us), extra_slot_, capacity,
+                                                     extra_body_.emplace())
+                   : std::nullopt;
+  if (slot) {
+    extra_slot_ = *slot;
+    extra_us_ = radio_.link.get_submit_time_us(extra_slot_);
+  } else {
+    extra_body_.reset();
+    plan_extra_frame(now_us, now_us);
+  }
+}
+
+void CodedNode::send_extra_frame(LocalTimeUs now_us) {
+  const Body body = *std::exchange(extra_body_, std::nullopt);
+  if (radio_.link.get_capacity(now_us, extra_slot_, false) >= body.size) {
+    const bool is_busy = radio_.link.is_channel_busy();
+    if (is_busy || radio_.link.send_if_idle(now_us, extra_slot_, body, 0)) {
+      disseminator_.handle_transmit_result(extra_slot_, body, !is_busy);
+    }
+  }
+  plan_extra_frame(now_us, now_us);
+}
+
+void CodedNode::handle_conditional_result(const ConditionalFrame& frame, bool is_sent) {
+  disseminator_.handle_transmit_result(frame.slot, frame.body, is_sent);
+}
+
+}  // namespace ridgeline::core

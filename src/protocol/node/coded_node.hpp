@@ -1,0 +1,64 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/gossip/disseminator.hpp"
+#include "protocol/node/radio_node.hpp"
+
+namespace ridgeline::core {
+
+/// Runs coded gossip. It has the duties that no dissemination may skip: a report in each round,
+/// only beacons under an unverified clock, and the sealing and budget of every frame.
+class CodedNode final : public RadioNode {
+ public:
+  CodedNode(const Provisioning& provisioning, const Settings& settings, Platform& platform);
+
+  [[nodiscard]] bool is_relay() const override { return disseminator_.is_relay(); }
+
+ private:
+  void handle_clock_step(LocalTimeUs now_us) override;
+  void update_action_time(LocalTimeUs now_us, bool has_stepped) override;
+  void receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm) override;
+  void run_due_actions(LocalTimeUs now_us) override;
+  void handle_conditional_result(const ConditionalFrame& frame, bool is_sent) override;
+  void handle_tick(LocalTimeUs now_us, bool was_paused) override;
+  [[nodiscard]] LocalTimeUs get_action_time_us() const override {
+    return std::min({report_us_, extra_us_, decoding_us_});
+  }
+  [[nodiscard]] LocalTimeUs get_earliest_slot_access(LocalTimeUs now_us) const override {
+    return std::max(now_us, std::min(report_us_, extra_us_));
+  }
+
+  [[nodiscard]] IncidentTimeUs get_time_us(LocalTimeUs now_us) const {
+    return radio_.clock.get_slot_time_us(now_us);
+  }
+  /// Selects the first own report from `index` on whose slot is not over.
+  void plan_report(LocalTimeUs now_us, ReportIndex index);
+  void send_report(LocalTimeUs now_us);
+  /// Applies and logs the report `report_index_`. Returns `nullopt` without a usable sample.
+  std::optional<Codeword> make_report();
+  /// Returns the largest body for other radios' sake, or 0 while the budget allows only small ones.
+  std::size_t get_digest_capacity(LocalTimeUs now_us, const Slot& slot);
+
+  /// Contends for a slot after `earliest_us` if an extra frame may become due.
+  void plan_extra_frame(LocalTimeUs now_us, LocalTimeUs earliest_us);
+  void build_extra_frame(LocalTimeUs now_us);
+  void send_extra_frame(LocalTimeUs now_us);
+  void release_last_known_positions(LocalTimeUs now_us);
+
+  RadioState& radio_;
+  const Context& context_;
+  const SlotLayout& layout_;
+  gossip::Disseminator disseminator_;
+
+  ReportIndex report_index_ = 0;
+  LocalTimeUs report_us_ = no_timeout;
+  /// At `extra_us_`, the radio builds a frame for this slot, or submits `extra_body_`.
+  Slot extra_slot_;
+  std::optional<Body> extra_body_;
+  LocalTimeUs extra_us_ = no_timeout;
+  LocalTimeUs decoding_us_ = no_timeout;
+  LocalTimeUs release_us_ = no_timeout;
+};
+
+}  // namespace ridgeline::core

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <cstdint>
+
+namespace ridgeline::core {
+
+/// A binary model that follows recent bits, in integers, so that both ends agree bit for bit.
+class AdaptiveBit {
+ public:
+  /// A 1 has the probability `percent` at first, with the weight of `count` bits. The estimate
+  /// covers about the last `max_count` bits.
+  constexpr AdaptiveBit(int percent, int count, int max_count)
+      : one_weight_(total_weight * percent / 100), count_(count), max_count_(max_count) {}
+
+  template <typename Coder>
+  void code_bit(Coder& coder, bool& bit) {
+    coder.code_fraction(static_cast<std::uint32_t>(total_weight - one_weight_), total_weight, bit);
+    count_ = std::min(count_ + 1, max_count_);
+    one_weight_ = std::clamp(one_weight_ + ((bit ? total_weight : 0) - one_weight_) / count_,
+                             min_weight, total_weight - min_weight);
+  }
+
+ private:
+  static constexpr int total_weight = 1 << 14;
+  static constexpr int min_weight = total_weight / 512;
+
+  int one_weight_;
+  int count_;
+  int max_count_;
+};
+
+/// Stands in for a `RangeEncoder`, and only sums the code lengths.
+class BitCounter {
+ public:
+  static constexpr bool is_encoder = true;
+
+  void code_fraction(std::uint32_t zero_weight, std::uint32_t total_weight, const bool& bit) {
+    bit_count_ += std::log2(static_cast<float>(total_weight) /
+                            static_cast<float>(bit ? total_weight - zero_weight : zero_weight));
+  }
+  [[nodiscard]] float get_bit_count() const { return bit_count_; }
+
+ private:
+  float bit_count_ = 0;
+};
+
+}  // namespace ridgeline::core

@@ -1,0 +1,372 @@
+#include "protocol/wire/gossip_codec.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <utility>
+
+#include "protocol/platform/byte_order.hpp"
+#include "protocol/wire/notice_codec.hpp"
+#include "protocol/wire/report_model.hpp"
+
+namespace ridgeline::core::gossip {
+namespace {
+
+/// Codes a number that has about `exponent` bits.
+template <std::size_t exponent, typename Coder>
+void code_count(Coder& coder, int& value) {
+  static constexpr NumberModel prior = NumberModel::centered_on(exponent);
+  NumberModel model = prior;
+  code_number(coder, model, value);
+}
+
+/// The format of a digest, for both directions. The `code_` methods of sequences call `fits` after
+/// each element, and stop if it returns false.
+template <typename Coder>
+class DigestCoder {
+ public:
+  DigestCoder(Coder& coder, const Context& context, Digest& digest)
+      : coder_(coder),
+        context_(context),
+        layout_(*context.layout),
+        radio_count_(context.schedule.get_radio_count()),
+        digest_(digest) {}
+
+  void code_digest(const LayerWidths& widths, int window_size) {
+    const auto fits = [](std::size_t /*count*/) { return true; };
+    code_header();
+    coder_.account(Purpose::header);
+    code_missing_set(fits);
+    coder_.account(Purpose::repair);
+    const auto depth_limit =
+        static_cast<int>(std::min<ReportIndex>(window_size, digest_.end_index));
+    if (!code_bitmap(depth_limit) || !code_list(depth_limit)) {
+      return;
+    }
+    coder_.account(Purpose::control);
+    code_payload(widths);
+    coder_.account(Purpose::delta);
+    code_notices(fits);
+    coder_.account(Purpose::header);
+    code_anchors(fits);
+    coder_.account(Purpose::anchor);
+  }
+
+  void code_header() {
+    if (code_presence(coder_, 2, digest_.reach_levels)) {
+      for (std::uint8_t& level : *digest_.reach_levels) {
+        code_index(coder_, reach_level_count, level);
+      }
+    }
+    coder_.code_flag(4, digest_.is_plain);
+    coder_.code_flag(6, digest_.has_baseless);
+    if (digest_.has_baseless) {
+      bool is_unnamed = !digest_.responder;
+      coder_.code_flag(16, is_unnamed);
+      if (!is_unnamed) {
+        RadioId responder = digest_.responder.value_or(0);
+        code_index(coder_, radio_count_, responder);
+        digest_.responder = responder;
+      }
+    }
+    if (code_presence(coder_, 16, digest_.seen_count)) {
+      code_index(coder_, radio_count_ + 1, *digest_.seen_count);
+    }
+  }
+
+  template <typename Fits>
+  void code_missing_set(Fits fits) {
+    bool has_set = digest_.missing_span > 0;
+    if (!digest_.seen_count || (coder_.code_flag(2, has_set), !has_set)) {
+      return;
+    }
+    bool is_partial = digest_.missing_span < radio_count_ || digest_.missing_begin > 0;
+    coder_.code_flag(4, is_partial);
+    if (is_partial) {
+      code_index(coder_, radio_count_, digest_.missing_begin);
+      code_index(coder_, radio_count_ + 1, digest_.missing_span);
+    } else {
+      digest_.missing_span = radio_count_;
+    }
+    // Crews have consecutive numbers, and are mostly missing together.
+    const int percent = std::clamp(100 - 100 * *digest_.seen_count / radio_count_, 1, 99);
+    std::array models = {AdaptiveBit(std::min(percent, 20), 8, 256), AdaptiveBit(60, 2, 256)};
+    bool is_missing = false;
+    for (int offset = 0; offset < digest_.missing_span; ++offset) {
+      const auto subject =
+          static_cast<std::size_t>((digest_.missing_begin + offset) % radio_count_);
+      AdaptiveBit& model = models.at(is_missing ? 1 : 0);
+      is_missing = digest_.is_missing[subject];
+      model.code_bit(coder_, is_missing);
+      digest_.is_missing[subject] = is_missing;
+      if (!fits(static_cast<std::size_t>(offset) + 1)) {
+        return;
+      }
+    }
+  }
+
+  template <typename Fits>
+  void code_notices(Fits fits) {
+    if (!code_continuation(32, digest_.notices, 0)) {
+      return;
+    }
+    const IncidentTimeS latest_s = layout_.get_report_time_s(digest_.end_index - 1) + 1;
+    NoticeModel model;
+    NumberModel age_model = NumberModel::centered_on(3);
+    NumberModel gap_model;
+    std::size_t count = 0;
+    do {
+      NoticeEntry& entry = digest_.notices[count];
+      code_subject(gap_model, digest_.notices, count);
+      code_notice(coder_, model, latest_s, entry.notice, [&](IncidentTimeS& time_s) {
+        IncidentTimeS age_s = latest_s - time_s;
+        code_number(coder_, age_model, age_s);
+        time_s = require(coder_, age_s < latest_s) ? latest_s - age_s : 0;
+      });
+    } while (fits(++count) && code_continuation(count < 4 ? 2 : 0, digest_.notices, count));
+  }
+
+  template <typename Fits>
+  void code_anchors(Fits fits) {
+    if (!code_continuation(8, digest_.anchors, 0)) {
+      return;
+    }
+    ReportModel model = ReportModel::for_digest(context_.settings.error_bound_m);
+    std::array<NumberModel, 3> number_models;
+    auto& [gap_model, lag_model, age_model] = number_models;
+    std::size_t count = 0;
+    do {
+      AnchorEntry& entry = digest_.anchors[count];
+      code_subject(gap_model, digest_.anchors, count);
+      // The times count rounds back from the subject's last report before `end_index`.
+      const ReportIndex last_index =
+          digest_.end_index - 1 -
+          (digest_.end_index - 1 + radio_count_ - entry.subject) % radio_count_;
+      require(coder_, last_index >= 0);
+      code_earlier_time(lag_model, layout_.get_report_time_s(std::max<ReportIndex>(0, last_index)),
+                        entry.track.confirmed_time_s);
+      code_earlier_time(age_model, entry.track.confirmed_time_s, entry.track.fix_time_s);
+      model.code_anchor(coder_, entry.track);
+      require(coder_, entry.track.attributes.time_error_level == 0);
+    } while (fits(++count) && code_continuation(count < 4 ? 2 : 0, digest_.anchors, count));
+  }
+
+ private:
+  /// Codes whether `list` has an element at `index`: in about one of `period` cases, or usually if
+  /// `period` is 0. A decoder appends it.
+  template <typename List>
+  bool code_continuation(std::uint32_t period, List& list, std::size_t index) {
+    bool has_element = index < list.size();
+    coder_.code_fraction(period == 0 ? 1 : period - 1, period == 0 ? 12 : period, has_element);
+    return has_element && (Coder::is_encoder || require(coder_, list.append({})));
+  }
+
+  /// The subjects of a list ascend cyclically.
+  template <typename List>
+  void code_subject(NumberModel& gap_model, List& list, std::size_t index) {
+    RadioId& subject = list[index].subject;
+    if (index == 0) {
+      code_index(coder_, radio_count_, subject);
+      return;
+    }
+    const int next = list[index - 1].subject + 1;
+    int gap = (subject - next + radio_count_) % radio_count_;
+    code_number(coder_, gap_model, gap);
+    subject =
+        static_cast<RadioId>(require(coder_, gap < radio_count_) ? (next + gap) % radio_count_ : 0);
+  }
+
+  void code_earlier_time(NumberModel& model, IncidentTimeS latest_s, IncidentTimeS& time_s) {
+    const int round_s = context_.schedule.get_round_s();
+    IncidentTimeS round_count = (latest_s - time_s) / round_s;
+    code_number(coder_, model, round_count);
+    time_s =
+        require(coder_, round_count <= latest_s / round_s) ? latest_s - round_count * round_s : 0;
+  }
+
+  /// Returns the entry at `index`, which a decoder appends, or null if the list is full.
+  DigestEntry* find_entry(std::size_t index) {
+    return Coder::is_encoder || require(coder_, digest_.entries.append({}))
+               ? &digest_.entries[index]
+               : nullptr;
+  }
+
+  bool code_bitmap(int depth_limit) {
+    bool is_truncated = digest_.bitmap_depth > 0;
+    coder_.code_flag(6, is_truncated);
+    if (is_truncated) {
+      code_count<7>(coder_, digest_.bitmap_depth);
+    }
+    int unit_count = digest_.bitmap_size / bitmap_unit;
+    code_count<4>(coder_, unit_count);
+    if (!require(coder_, digest_.bitmap_depth <= depth_limit &&
+                             unit_count <= (depth_limit - digest_.bitmap_depth) / bitmap_unit)) {
+      return false;
+    }
+    digest_.bitmap_size = unit_count * bitmap_unit;
+    BitmapModel model(digest_.has_baseless, digest_.is_plain);
+    for (int index = 0; index < digest_.bitmap_size; ++index) {
+      DigestEntry* entry = find_entry(static_cast<std::size_t>(index));
+      if (entry == nullptr) {
+        return false;
+      }
+      entry->depth = static_cast<std::uint16_t>(digest_.bitmap_depth + index);
+      model.code_entry(coder_, *entry);
+    }
+    return true;
+  }
+
+  bool code_list(int depth_limit) {
+    int count = static_cast<int>(digest_.entries.size()) - digest_.bitmap_size;
+    code_count<1>(coder_, count);
+    NumberModel gap_model = NumberModel::centered_on(0);
+    std::fill_n(gap_model.is_larger.begin(), 7, BitModel{2, 6});
+    AdaptiveBit is_held_model(70, 2, 32);
+    AdaptiveBit is_baseless_model(50, 2, 32);
+    int next_depth = digest_.bitmap_depth + digest_.bitmap_size;
+    for (int index = 0; index < count; ++index) {
+      DigestEntry* entry = find_entry(static_cast<std::size_t>(digest_.bitmap_size) + index);
+      if (entry == nullptr) {
+        return false;
+      }
+      int gap = entry->depth - next_depth;
+      code_number(coder_, gap_model, gap);
+      if (!require(coder_, gap < depth_limit - next_depth)) {
+        return false;
+      }
+      entry->depth = static_cast<std::uint16_t>(next_depth + gap);
+      next_depth = entry->depth + 1;
+      bool is_held = entry->status == ReportStatus::held;
+      bool is_baseless = digest_.has_baseless && entry->status == ReportStatus::baseless;
+      is_held_model.code_bit(coder_, is_held);
+      if (!is_held && digest_.has_baseless) {
+        is_baseless_model.code_bit(coder_, is_baseless);
+      }
+      entry->status = make_status(is_held, is_baseless);
+      entry->is_carried = is_held && digest_.is_plain;
+    }
+    return true;
+  }
+
+  void code_payload(const LayerWidths& widths) {
+    if (!digest_.is_plain) {
+      code_parity_block(coder_, digest_.parity);
+      return;
+    }
+    std::size_t count = 0;
+    for (const DigestEntry& entry : digest_.entries) {
+      if (entry.is_carried && (Coder::is_encoder || require(coder_, digest_.codewords.append(0)))) {
+        code_codeword(coder_, widths, digest_.codewords[count++]);
+      }
+    }
+  }
+
+  Coder& coder_;
+  const Context& context_;
+  const SlotLayout& layout_;
+  int radio_count_;
+  Digest& digest_;
+};
+
+/// Calls `code(coder, fits)` on a scratch encoder. Returns the number of elements that fit
+/// `capacity_bits`, and their bits.
+template <typename Code>
+std::pair<std::size_t, float> count_fitting(const Context& context, Digest& digest,
+                                            float capacity_bits, Code code) {
+  RangeEncoder encoder({});
+  DigestCoder coder(encoder, context, digest);
+  std::pair<std::size_t, float> result{0, 0.0F};
+  code(coder, [&](std::size_t count) {
+    const float bit_count = encoder.get_bit_count();
+    result = bit_count <= capacity_bits ? std::pair(count, bit_count) : result;
+    return bit_count <= capacity_bits;
+  });
+  return result;
+}
+
+}  // namespace
+
+void MessageCodec::encode_bare_report(Codeword codeword, Body& body) const {
+  std::uint64_t bits = 0;
+  for (int layer = layer_count; layer-- > 0;) {
+    const int width = widths_.get_width(codeword, layer);
+    bits = bits << width | get_layer_bits(codeword, layer, width);
+  }
+  body.size = (static_cast<std::size_t>(std::bit_width(bits)) + 7) / 8;
+  store_little_endian(bits, std::span(body.buffer).first(body.size));
+  body.purpose_bytes = {};
+  body.purpose_bytes[static_cast<std::size_t>(bits == 0 ? Purpose::confirmation : Purpose::delta)] =
+      static_cast<float>(widths_.get_total_width(codeword)) / 8;
+}
+
+Codeword MessageCodec::decode_bare_report(std::span<const std::uint8_t> bytes) const {
+  std::uint64_t bits = load_little_endian(bytes);
+  Codeword codeword = 0;
+  for (int layer = 0; layer < layer_count && bits != 0; ++layer) {
+    const int width = widths_.get_width(codeword, layer);
+    codeword |= (bits & ((Codeword{1} << width) - 1)) << get_layer_offset(layer);
+    bits >>= width;
+  }
+  return codeword;
+}
+
+void MessageCodec::encode_digest(std::optional<Codeword> own_codeword, Digest& digest,
+                                 Body& body) const {
+  body.buffer = {};
+  RangeEncoder encoder(body.buffer);
+  if (own_codeword) {
+    code_codeword(encoder, widths_, *own_codeword);
+    encoder.account(*own_codeword == 0 ? Purpose::confirmation : Purpose::delta);
+  }
+  DigestCoder(encoder, context_, digest).code_digest(widths_, window_size_);
+  body.purpose_bytes = encoder.get_purpose_bytes();
+  body.size = std::max(encoder.finish(), own_codeword ? max_bare_report_bytes + 1 : 0);
+}
+
+bool MessageCodec::decode_digest(std::span<const std::uint8_t> bytes,
+                                 std::optional<Codeword>& own_codeword, Digest& digest) const {
+  RangeDecoder decoder(bytes);
+  if (own_codeword) {
+    code_codeword(decoder, widths_, *own_codeword);
+  }
+  DigestCoder(decoder, context_, digest).code_digest(widths_, window_size_);
+  return decoder.is_valid();
+}
+
+float MessageCodec::fit_missing_set(Digest& digest, float capacity_bits) const {
+  const auto fit_span = [&] {
+    return count_fitting(context_, digest, capacity_bits,
+                         [](auto& coder, auto fits) { coder.code_missing_set(fits); });
+  };
+  // A whole set need not state its begin and span.
+  const int begin = std::exchange(digest.missing_begin, 0);
+  auto result = fit_span();
+  if (result.first < digest.is_missing.size()) {
+    digest.missing_begin = begin;
+    --digest.missing_span;
+    result = fit_span();
+  }
+  digest.missing_span = static_cast<int>(result.first);
+  return result.second;
+}
+
+float MessageCodec::fit_anchors(Digest& digest, float capacity_bits) const {
+  const auto [count, bit_count] = count_fitting(
+      context_, digest, capacity_bits, [](auto& coder, auto fits) { coder.code_anchors(fits); });
+  digest.anchors.truncate(count);
+  return bit_count;
+}
+
+float MessageCodec::fit_notices(Digest& digest, float capacity_bits) const {
+  const auto [count, bit_count] = count_fitting(
+      context_, digest, capacity_bits, [](auto& coder, auto fits) { coder.code_notices(fits); });
+  digest.notices.truncate(count);
+  return bit_count;
+}
+
+float MessageCodec::count_header_bits(Digest& digest) const {
+  RangeEncoder encoder({});
+  DigestCoder(encoder, context_, digest).code_header();
+  return encoder.get_bit_count();
+}
+
+}  // namespace ridgeline::core::gossip

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <span>
+
+#include "protocol/platform/slot_layout.hpp"
+#include "protocol/tracking/context.hpp"
+#include "protocol/wire/body.hpp"
+#include "protocol/wire/gossip_message.hpp"
+
+namespace ridgeline::core::gossip {
+
+/// An owner's body of at most this size is only its codeword, without trailing zero bytes. A longer
+/// one is range coded, and has a digest too. An extra frame is a digest of any size.
+inline constexpr std::size_t max_bare_report_bytes = sizeof(Codeword);
+
+/// Encodes and decodes the bodies of coded gossip. See docs/wire-format.md.
+class MessageCodec {
+ public:
+  /// A digest names only the last `window_size` reports.
+  MessageCodec(const Context& context, const LayerWidths& widths, int window_size)
+      : context_(context), widths_(widths), window_size_(window_size) {}
+
+  void encode_bare_report(Codeword codeword, Body& body) const;
+  [[nodiscard]] Codeword decode_bare_report(std::span<const std::uint8_t> bytes) const;
+
+  /// Encodes an owner's frame, or an extra frame without `own_codeword`. If `body.size` exceeds
+  /// its buffer, the content is invalid.
+  void encode_digest(std::optional<Codeword> own_codeword, Digest& digest, Body& body) const;
+  /// Decodes an owner's frame if `own_codeword` has a value. `digest` must be reset. Returns false
+  /// for a malformed message.
+  [[nodiscard]] bool decode_digest(std::span<const std::uint8_t> bytes,
+                                   std::optional<Codeword>& own_codeword, Digest& digest) const;
+
+  /// These shorten one part of `digest` to at most `capacity_bits`, and return its bits.
+  float fit_missing_set(Digest& digest, float capacity_bits) const;
+  float fit_anchors(Digest& digest, float capacity_bits) const;
+  float fit_notices(Digest& digest, float capacity_bits) const;
+  /// Returns the bits of the fields that precede the missing set.
+  [[nodiscard]] float count_header_bits(Digest& digest) const;
+
+ private:
+  const Context& context_;
+  const LayerWidths& widths_;
+  int window_size_;
+};
+
+}  // namespace ridgeline::core::gossip

@@ -1,0 +1,153 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/platform/bounded_list.hpp"
+#include "protocol/wire/adaptive_bit.hpp"
+#include "protocol/wire/codeword.hpp"
+#include "protocol/wire/message.hpp"
+#include "protocol/wire/parity_block.hpp"
+
+namespace ridgeline::core::gossip {
+
+enum class ReportStatus : std::uint8_t {
+  lacking,
+  /// The report is applied to the subject's track, or that track is newer.
+  held,
+  /// The step is decoded, but the track that it applies to is missing.
+  baseless
+};
+
+constexpr ReportStatus make_status(bool is_held, bool is_baseless) {
+  if (is_held) {
+    return ReportStatus::held;
+  }
+  return is_baseless ? ReportStatus::baseless : ReportStatus::lacking;
+}
+
+struct DigestEntry {
+  /// The number of reports that follow this one, up to `Digest::end_index`.
+  std::uint16_t depth = 0;
+  ReportStatus status = ReportStatus::lacking;
+  /// A plain payload has its codeword.
+  bool is_carried = false;
+  friend bool operator==(const DigestEntry&, const DigestEntry&) = default;
+};
+
+struct AnchorEntry {
+  RadioId subject = 0;
+  Track track;
+  friend bool operator==(const AnchorEntry&, const AnchorEntry&) = default;
+};
+
+inline constexpr std::size_t quadrant_count = 4;
+inline constexpr std::uint8_t reach_level_count = 9;
+/// The distance of the sender's farthest neighbor in each quadrant; see `SiteTable`.
+using ReachLevels = std::array<std::uint8_t, quadrant_count>;
+
+/// A bitmap has a multiple of this many entries.
+inline constexpr int bitmap_unit = 8;
+inline constexpr std::size_t max_codeword_count = 384;
+inline constexpr std::size_t max_anchor_count = 80;
+inline constexpr std::size_t max_notice_count = 48;
+
+/// What a frame says about other radios. It names reports by a bitmap of the recent ones and a list
+/// of older ones, and carries either parity over all held ones or some codewords in plain.
+struct Digest {
+  Digest(std::size_t radio_count, std::size_t max_entry_count)
+      : is_missing(radio_count), entries(max_entry_count) {}
+
+  /// Makes it the empty digest of a frame that may name the reports before `index`.
+  void reset(ReportIndex index) {
+    end_index = index;
+    reach_levels.reset();
+    seen_count.reset();
+    responder.reset();
+    missing_begin = missing_span = bitmap_depth = bitmap_size = 0;
+    has_baseless = is_plain = false;
+    entries.clear();
+    codewords.clear();
+    anchors.clear();
+    notices.clear();
+  }
+  [[nodiscard]] ReportIndex get_index(const DigestEntry& entry) const {
+    return end_index - 1 - entry.depth;
+  }
+  /// Returns the oldest report of the bitmap.
+  [[nodiscard]] ReportIndex get_bitmap_begin() const {
+    return end_index - bitmap_depth - bitmap_size;
+  }
+  /// Calls `visit` with each subject that the missing set covers.
+  template <typename Visitor>
+  void visit_missing_span(Visitor visit) const {
+    for (int offset = 0; offset < missing_span; ++offset) {
+      visit(static_cast<RadioId>((missing_begin + offset) % static_cast<int>(is_missing.size())));
+    }
+  }
+
+  /// Follows from the frame's slot, and is not sent.
+  ReportIndex end_index = 0;
+  /// Empty on open ground, where the receivers' own range estimate is accurate enough.
+  std::optional<ReachLevels> reach_levels;
+
+  /// During its startup, the number of subjects that the sender has seen live since its boot.
+  std::optional<std::uint16_t> seen_count;
+  /// The *missing set* has the other subjects among the `missing_span` from `missing_begin` on,
+  /// cyclically. It requires `seen_count`. `is_missing` is indexed by subject.
+  int missing_begin = 0;
+  int missing_span = 0;
+  std::vector<bool> is_missing;
+
+  /// False if no entry is `baseless`.
+  bool has_baseless = false;
+  /// The only neighbor that answers those entries with anchors. Empty selects all.
+  std::optional<RadioId> responder;
+
+  /// The bitmap omits this many of the newest reports if the frame is full.
+  int bitmap_depth = 0;
+  int bitmap_size = 0;
+  /// Newest first: the bitmap, then the list.
+  BoundedList<DigestEntry> entries;
+
+  bool is_plain = false;
+  /// If `is_plain`, those of the carried entries. All held entries of the list are carried.
+  BoundedList<Codeword> codewords{max_codeword_count};
+  /// Otherwise, it covers all held entries.
+  ParityBlock parity;
+
+  BoundedList<AnchorEntry> anchors{max_anchor_count};
+  BoundedList<NoticeEntry> notices{max_notice_count};
+};
+
+/// The entropy code of the entries of one bitmap.
+class BitmapModel {
+ public:
+  BitmapModel(bool has_baseless, bool is_plain)
+      : has_baseless_(has_baseless), is_plain_(is_plain) {}
+
+  template <typename Coder>
+  void code_entry(Coder& coder, DigestEntry& entry) {
+    bool is_held = entry.status == ReportStatus::held;
+    bool is_baseless = has_baseless_ && entry.status == ReportStatus::baseless;
+    is_held_.code_bit(coder, is_held);
+    if (is_held && is_plain_) {
+      is_carried_.code_bit(coder, entry.is_carried);
+    } else if (!is_held && has_baseless_) {
+      is_baseless_.code_bit(coder, is_baseless);
+    }
+    entry.status = make_status(is_held, is_baseless);
+  }
+
+ private:
+  bool has_baseless_;
+  bool is_plain_;
+  AdaptiveBit is_held_{30, 4, 14};
+  AdaptiveBit is_baseless_{20, 2, 32};
+  AdaptiveBit is_carried_{70, 2, 14};
+};
+
+}  // namespace ridgeline::core::gossip
