@@ -91,7 +91,7 @@ firmware: build-firmware/mbedtls ## Build the core for a Cortex-M4 and measure i
 		-DCMAKE_BUILD_TYPE=MinSizeRel -DMBEDTLS_SOURCE_DIR="$(CURDIR)/$<" $(CMAKE_FLAGS)
 	cmake --build build-firmware --parallel $(JOBS)
 	timeout 600 qemu-system-arm -machine mps2-an386 -nodefaults -nic none -display none \
-		-semihosting -kernel build-firmware/firmware.elf
+		-icount shift=0 -semihosting -kernel build-firmware/firmware.elf
 
 clean: ## Remove all build directories
 	rm -rf build build-sanitize build-fuzz build-firmware node_modules

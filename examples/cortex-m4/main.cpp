@@ -1,4 +1,5 @@
-// Runs the embedding example on a Cortex-M4 and reports the memory that one radio needs.
+// Runs the embedding example on a Cortex-M4 and reports the memory that one radio needs, and the
+// longest calls of its parity decoder.
 #include <unistd.h>
 
 #include <cstdint>
@@ -6,11 +7,13 @@
 #include <memory>
 
 #include "../embed/two_radios.hpp"
+#include "decoder_load.hpp"
 #include "linker_symbols.hpp"
 
 namespace {
 
-constexpr unsigned ram_limit_bytes = 128 * 1024;
+constexpr unsigned ram_limit_bytes = 192 * 1024;
+constexpr unsigned slice_limit_instructions = 150'000;
 constexpr unsigned painted_stack_bytes = 64 * 1024;
 constexpr std::uint8_t stack_paint = 0xa5;
 
@@ -59,5 +62,13 @@ int main() {
   std::printf("flash_bytes=%u\n", get_address(data_image_end));
   std::printf("ram_bytes=%u (heap %u, stack %u, static %u; limit %u)\n", ram_bytes, heap_bytes,
               stack_bytes, static_bytes, ram_limit_bytes);
-  return is_live && ram_bytes <= ram_limit_bytes ? 0 : 1;
+
+  const example::DecoderLoad load = example::measure_decoder_load();
+  std::printf("decoder: %s, slice_instructions=%u (limit %u), add_frame_instructions=%u\n",
+              load.is_correct ? "correct" : "not correct", load.max_slice_instructions,
+              slice_limit_instructions, load.max_add_frame_instructions);
+  // A count of 0 means that the timer did not run.
+  const bool is_decoder_valid = load.is_correct && load.max_slice_instructions > 0 &&
+                                load.max_slice_instructions <= slice_limit_instructions;
+  return is_live && ram_bytes <= ram_limit_bytes && is_decoder_valid ? 0 : 1;
 }

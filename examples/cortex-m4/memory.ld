@@ -23,4 +23,5 @@ SECTIONS {
   data_image_begin = LOADADDR(.data);
   data_image_end = LOADADDR(.data) + SIZEOF(.data);
   coprocessor_access_control = 0xE000ED88;
+  system_tick = 0xE000E010;
 }

@@ -6,14 +6,6 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr auto layers_by_bit = [] {
-  std::array<std::uint8_t, 64> layers{};
-  for (int layer = 0; layer < layer_count; ++layer) {
-    std::fill(layers.begin() + layer_offsets[layer], layers.end(), layer);
-  }
-  return layers;
-}();
-
 /// A coder that only adds up the sizes of values whose `count` is a power of two.
 struct BitCounter {
   static constexpr bool is_encoder = true;
@@ -36,20 +28,16 @@ void ParityBlock::toggle_report(ParitySeed seed, ReportIndex index, Codeword cod
   toggle_bits(hash, codeword);
 }
 
-void ParityBlock::toggle_bits(ReportHash hash, Codeword bits) {
-  for (; bits != 0; bits &= bits - 1) {
-    const int bit = std::countr_zero(bits);
-    const int layer = layers_by_bit[bit];
-    int row_count = row_counts[layer];
-    int word = 0;
-    for (; row_count > row_word_bits; row_count -= row_word_bits, ++word) {
-      rows[layer][word] ^= hash.get_coefficients(bit, word);
-    }
-    if (row_count > 0) {
-      rows[layer][word] ^=
-          hash.get_coefficients(bit, word) & ~RowWord{0} >> (row_word_bits - row_count);
+bool ParityBlock::operator==(const ParityBlock& other) const {
+  for (int layer = 0; layer < layer_count; ++layer) {
+    for (int word = 0; word * row_word_bits < row_counts[layer]; ++word) {
+      const int unused_count = std::max(0, (word + 1) * row_word_bits - row_counts[layer]);
+      if ((rows[layer][word] ^ other.rows[layer][word]) << unused_count != 0) {
+        return false;
+      }
     }
   }
+  return row_counts == other.row_counts && checksum == other.checksum;
 }
 
 RowCounts get_row_counts(const std::array<int, layer_count>& deficit_bits) {

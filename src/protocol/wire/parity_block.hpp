@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cstdint>
 
 #include "protocol/platform/hash.hpp"
@@ -25,8 +26,16 @@ using ParitySeed = std::uint64_t;
 
 using RowWord = std::uint64_t;
 inline constexpr int row_word_bits = 64;
-/// Row `r` is bit `r % 64` of word `r / 64`. The bits from the row count on are 0.
+/// Row `r` is bit `r % 64` of word `r / 64`. The bits from the row count on have no meaning.
 using LayerRows = std::array<RowWord, max_row_count / row_word_bits>;
+
+inline constexpr auto layers_by_bit = [] {
+  std::array<std::uint8_t, 64> layers{};
+  for (int layer = 0; layer < layer_count; ++layer) {
+    std::fill(layers.begin() + layer_offsets[layer], layers.end(), layer);
+  }
+  return layers;
+}();
 
 /// The pseudo-random values that one frame assigns to one report.
 class ReportHash {
@@ -34,9 +43,10 @@ class ReportHash {
   ReportHash(ParitySeed seed, ReportIndex index)
       : key_(mix_bits(seed + static_cast<std::uint64_t>(index))) {}
 
-  /// Returns word `word` of the coefficient column of codeword bit `bit`.
-  [[nodiscard]] RowWord get_coefficients(int bit, int word) const {
-    return mix_bits(key_ + static_cast<std::uint32_t>(1 + 4 * bit + word) * increment);
+  /// Returns word `word` of the coefficient column of codeword bit 0. That of bit `b` is this word
+  /// rotated left by `b`.
+  [[nodiscard]] RowWord get_coefficients(int word) const {
+    return word == 0 ? key_ : mix_bits(key_ + word);
   }
   /// Returns the report's term of the checksum.
   [[nodiscard]] std::uint32_t get_checksum(Codeword codeword) const {
@@ -44,7 +54,6 @@ class ReportHash {
   }
 
  private:
-  static constexpr std::uint64_t increment = 0x9e37'79b9'7f4a'7c15ULL;
   std::uint64_t key_;
 };
 
@@ -60,9 +69,32 @@ struct ParityBlock {
   /// Adds a report to the rows and the checksum, or removes it again.
   void toggle_report(ParitySeed seed, ReportIndex index, Codeword codeword);
   /// Adds the columns of `bits` to the rows only.
-  void toggle_bits(ReportHash hash, Codeword bits);
+  void toggle_bits(ReportHash hash, Codeword bits) { toggle_bits(hash, bits, count_row_words()); }
+  /// The same, for a loop that has called `count_row_words` once.
+  void toggle_bits(ReportHash hash, Codeword bits, int word_count) {
+    for (int word = 0; word < word_count; ++word) {
+      // The halves of `bits` are separate, because 32-bit processors are slow at 64-bit scans.
+      const RowWord coefficients = hash.get_coefficients(word);
+      toggle_half(coefficients, static_cast<std::uint32_t>(bits), 0, word);
+      toggle_half(coefficients << 32U | coefficients >> 32U,
+                  static_cast<std::uint32_t>(bits >> 32U), 32, word);
+    }
+  }
+  /// Returns the words of the layer with the most rows.
+  [[nodiscard]] int count_row_words() const {
+    return (std::ranges::max(row_counts) + row_word_bits - 1) / row_word_bits;
+  }
 
-  bool operator==(const ParityBlock&) const = default;
+  bool operator==(const ParityBlock& other) const;
+
+ private:
+  void toggle_half(RowWord coefficients, std::uint32_t bits, int first_bit, int word) {
+    for (; bits != 0; bits &= bits - 1) {
+      const unsigned bit = std::countr_zero(bits);
+      rows[layers_by_bit[first_bit + bit]][word] ^=
+          coefficients << bit | coefficients >> (-bit & 63U);
+    }
+  }
 };
 
 /// Returns the rows for a receiver that lacks `deficit_bits` in each layer. A result above

@@ -9,17 +9,32 @@
 namespace ridgeline::core {
 namespace {
 
-/// In estimated Cortex-M4 instructions. The last step of a slice can exceed it.
-constexpr int slice_budget = 80'000;
 /// The search decodes the latest frame once for each group of subjects, with that group's reports
 /// treated as missing. The checksum matches if the group has all conflicting reports.
 constexpr int probe_group_count = 32;
+/// Bounds the slice that starts a probe. Few frames have the rows for a larger group.
+constexpr int max_group_size = 32;
 
 bool is_well_formed(const ParityBlock& block, std::span<const ReportIndex> indexes) {
   return !indexes.empty() && indexes.front() >= 0 &&
          std::ranges::adjacent_find(indexes, std::greater_equal{}) == indexes.end() &&
          indexes.back() - indexes.front() <= std::numeric_limits<std::int32_t>::max() &&
          std::ranges::max(block.row_counts) <= max_row_count;
+}
+
+/// Returns whether `store` has all named reports, and they match the checksum.
+bool is_redundant(ParitySeed seed, const ParityBlock& block, std::span<const ReportIndex> indexes,
+                  const CodewordStore& store) {
+  std::uint32_t checksum = block.checksum;
+  // The newest reports are the most likely to be missing.
+  for (std::size_t entry = indexes.size(); entry-- > 0;) {
+    const auto codeword = store.find_codeword(indexes[entry]);
+    if (!codeword) {
+      return false;
+    }
+    checksum ^= ReportHash(seed, indexes[entry]).get_checksum(*codeword);
+  }
+  return checksum == 0;
 }
 
 }  // namespace
@@ -49,27 +64,16 @@ class ParityDecoder::ProbeStore final : public CodewordStore {
 void ParityDecoder::add_frame(ParitySeed seed, const ParityBlock& block,
                               std::span<const ReportIndex> named_indexes,
                               const CodewordStore& store) {
-  if (is_searching_ || !is_well_formed(block, named_indexes)) {
+  if (is_searching_ || !is_well_formed(block, named_indexes) ||
+      is_redundant(seed, block, named_indexes, store)) {
     return;
   }
-  LatestFrame& frame = latest_frame_;
-  std::uint32_t checksum = block.checksum;
-  int missing_count = 0;
-  for (const ReportIndex index : named_indexes) {
-    if (const auto codeword = store.find_codeword(index)) {
-      checksum ^= ReportHash(seed, index).get_checksum(*codeword);
-    } else {
-      ++missing_count;
-    }
-  }
-  if (missing_count > max_missing_count || (missing_count == 0 && checksum == 0)) {
+  has_latest_frame_ = cancel_stored_reports({seed, block}, named_indexes, store);
+  if (!has_latest_frame_) {
     return;
   }
-  frame.syndrome = {seed, block};
-  frame.syndrome.block.checksum = checksum;
-  cancel_stored_reports(named_indexes, store);
-  has_latest_frame_ = true;
-  if (missing_count == 0) {
+  const LatestFrame& frame = latest_frame_;
+  if (frame.missing_count == 0) {
     start_search();
     return;
   }
@@ -77,34 +81,47 @@ void ParityDecoder::add_frame(ParitySeed seed, const ParityBlock& block,
                     std::span(frame.missing_offsets).first(frame.missing_count));
 }
 
-void ParityDecoder::cancel_stored_reports(std::span<const ReportIndex> named_indexes,
+/// Fills `latest_frame_`. Returns false if more than `max_missing_count` reports are missing.
+bool ParityDecoder::cancel_stored_reports(Syndrome syndrome,
+                                          std::span<const ReportIndex> named_indexes,
                                           const CodewordStore& store) {
   LatestFrame& frame = latest_frame_;
-  frame.first_index = named_indexes.front();
-  frame.missing_count = 0;
-  frame.window_offset = static_cast<std::int32_t>(
-      std::max<ReportIndex>(0, named_indexes.back() - frame.first_index - search_window_size + 1));
+  const ReportIndex first_index = named_indexes.front();
+  const auto window_offset = static_cast<std::int32_t>(
+      std::max<ReportIndex>(0, named_indexes.back() - first_index - search_window_size + 1));
+  const int word_count = syndrome.block.count_row_words();
+  int missing_count = 0;
   frame.cancelled_words = {};
   for (const ReportIndex index : named_indexes) {
-    const auto offset = static_cast<std::int32_t>(index - frame.first_index);
+    const auto offset = static_cast<std::int32_t>(index - first_index);
     const auto codeword = store.find_codeword(index);
     if (!codeword) {
-      frame.missing_offsets[frame.missing_count++] = offset;
+      if (missing_count == max_missing_count) {
+        return false;
+      }
+      frame.missing_offsets[missing_count++] = offset;
       continue;
     }
-    frame.syndrome.block.toggle_bits({frame.syndrome.seed, index}, *codeword);
-    if (offset >= frame.window_offset) {
-      const unsigned bit = offset - frame.window_offset;
+    const ReportHash hash(syndrome.seed, index);
+    syndrome.block.checksum ^= hash.get_checksum(*codeword);
+    syndrome.block.toggle_bits(hash, *codeword, word_count);
+    if (offset >= window_offset) {
+      const unsigned bit = offset - window_offset;
       frame.cancelled_words[bit / 32] |= 1U << bit % 32;
     }
   }
+  frame.syndrome = syndrome;
+  frame.first_index = first_index;
+  frame.missing_count = missing_count;
+  frame.window_offset = window_offset;
+  return true;
 }
 
 SliceResult ParityDecoder::run_slice(CodewordStore& store) {
   SliceResult result;
   if (is_searching_) {
-    result.conflict_index = continue_search(store, slice_budget);
-  } else if (int budget = slice_budget; !solver_.run_steps(store, budget)) {
+    result.conflict_index = continue_search(store);
+  } else if (!solver_.run_slice(store)) {
     start_search();
   }
   result.has_conflict = std::exchange(has_unreported_conflict_, false);
@@ -126,9 +143,7 @@ void ParityDecoder::start_search() {
 }
 
 /// Loads the latest frame into the solver, with the reports of `next_group_` treated as missing.
-void ParityDecoder::start_probe(const CodewordStore& store, int& budget) {
-  constexpr int index_cost = 25;
-  constexpr int toggle_cost = 600;
+void ParityDecoder::start_probe(const CodewordStore& store) {
   const LatestFrame& frame = latest_frame_;
   const int group = next_group_++;
   const auto first_subject = (frame.first_index + frame.window_offset) % radio_count_;
@@ -137,11 +152,10 @@ void ParityDecoder::start_probe(const CodewordStore& store, int& budget) {
   Syndrome syndrome = frame.syndrome;
   std::array<std::int32_t, max_missing_count> offsets;
   auto* end = offsets.data();
-  int free_count = max_missing_count - frame.missing_count;
+  int free_count = std::min(max_group_size, max_missing_count - frame.missing_count);
   for (unsigned word = 0; word < frame.cancelled_words.size(); ++word) {
     for (std::uint32_t bits = frame.cancelled_words[word]; bits != 0; bits &= bits - 1) {
       const int bit = static_cast<int>(32 * word) + std::countr_zero(bits);
-      budget -= index_cost;
       if ((static_cast<int>(first_subject) + bit) % radio_count_ % probe_group_count != group) {
         continue;
       }
@@ -151,14 +165,12 @@ void ParityDecoder::start_probe(const CodewordStore& store, int& budget) {
         continue;
       }
       syndrome.block.toggle_report(syndrome.seed, frame.first_index + offset, *codeword);
-      budget -= toggle_cost;
       while (next_missing != missing_offsets.end() && *next_missing < offset) {
         *end++ = *next_missing++;
       }
       *end++ = offset;
     }
   }
-  budget -= index_cost * (static_cast<int>(frame.cancelled_words.size()) + 2 * frame.missing_count);
   if (end != offsets.data()) {
     end = std::copy(next_missing, missing_offsets.end(), end);
     solver_.clear();
@@ -166,19 +178,17 @@ void ParityDecoder::start_probe(const CodewordStore& store, int& budget) {
   }
 }
 
-std::optional<ReportIndex> ParityDecoder::continue_search(CodewordStore& store, int budget) {
-  ProbeStore probe_store(*this, store);
-  while (budget > 0) {
-    if (solver_.has_pending_work()) {
-      // A probe of the wrong group ends in a conflict.
-      static_cast<void>(solver_.run_steps(probe_store, budget));
-    } else if (is_probe_verified_ || next_group_ == probe_group_count) {
-      solver_.clear();
-      is_searching_ = false;
-      return conflict_index_;
-    } else {
-      start_probe(store, budget);
-    }
+std::optional<ReportIndex> ParityDecoder::continue_search(CodewordStore& store) {
+  if (solver_.has_pending_work()) {
+    ProbeStore probe_store(*this, store);
+    // A probe of the wrong group ends in a conflict.
+    static_cast<void>(solver_.run_slice(probe_store));
+  } else if (is_probe_verified_ || next_group_ == probe_group_count) {
+    solver_.clear();
+    is_searching_ = false;
+    return conflict_index_;
+  } else {
+    start_probe(store);
   }
   return std::nullopt;
 }

@@ -65,11 +65,11 @@ class ParityDecoder {
   };
   class ProbeStore;
 
-  void cancel_stored_reports(std::span<const ReportIndex> named_indexes,
+  bool cancel_stored_reports(Syndrome syndrome, std::span<const ReportIndex> named_indexes,
                              const CodewordStore& store);
   void start_search();
-  void start_probe(const CodewordStore& store, int& budget);
-  std::optional<ReportIndex> continue_search(CodewordStore& store, int budget);
+  void start_probe(const CodewordStore& store);
+  std::optional<ReportIndex> continue_search(CodewordStore& store);
 
   int radio_count_;
   bool has_unreported_conflict_ = false;

@@ -5,40 +5,65 @@
 
 namespace ridgeline::core {
 
-void ParityEliminator::reset(int word_count) {
-  word_count_ = word_count;
-  column_count_ = 0;
+void ParityEliminator::reset(int row_count, int column_count) {
+  word_count_ = (row_count + word_bits - 1) / word_bits;
+  column_count_ = column_count;
+  column_ = word_ = 0;
+  stride_ = (column_count + lane_count) / lane_count * lane_count;
   pivot_mask_ = {};
+  std::fill_n(words_.begin(), word_count_ * stride_, 0);
 }
 
-bool ParityEliminator::add_column(const Vector& column) {
-  RowWord* reduced = &basis_[column_count_ * word_count_];
-  std::copy_n(column.begin(), word_count_, reduced);
-  const int pivot = reduce_vector(reduced);
-  if (pivot < 0) {
-    return false;
-  }
-  const RowWord pivot_bit = RowWord{1} << pivot % row_word_bits;
-  reduced[pivot / row_word_bits] ^= pivot_bit;
-  pivot_mask_[pivot / row_word_bits] |= pivot_bit;
-  pivots_[column_count_++] = pivot;
-  return true;
-}
-
-int ParityEliminator::reduce_vector(RowWord* vector) const {
-  const int word_count = word_count_;
-  const RowWord* basis = basis_.data();
-  for (int column = 0; column < column_count_; ++column, basis += word_count) {
-    const unsigned pivot = pivots_[column];
-    // A mask instead of a branch, which would be mispredicted in half of the cases.
-    const RowWord mask = 0 - (vector[pivot / row_word_bits] >> pivot % row_word_bits & 1U);
-    for (int word = 0; word < word_count; ++word) {
-      vector[word] ^= basis[word] & mask;
+ParityEliminator::Status ParityEliminator::eliminate_columns(int& budget, int word_cost) {
+  for (; column_ < column_count_; ++column_, word_ = 0) {
+    if (word_ == 0) {
+      const int pivot = find_free_row(column_);
+      if (pivot < 0) {
+        return Status::singular;
+      }
+      pivots_[column_] = pivot;
+      pivot_mask_[pivot / word_bits] |= Word{1} << pivot % word_bits;
+    }
+    const int cost = word_cost * (stride_ - column_ + 2 * lane_count);
+    while (word_ < word_count_) {
+      add_pivot_column(word_++);
+      budget -= cost;
+      if (budget <= 0) {
+        return Status::pending;
+      }
     }
   }
-  for (int word = 0; word < word_count; ++word) {
-    if (const RowWord remainder = vector[word] & ~pivot_mask_[word]; remainder != 0) {
-      return row_word_bits * word + std::countr_zero(remainder);
+  return find_free_row(column_count_) < 0 ? Status::solved : Status::inconsistent;
+}
+
+/// Adds `word` of `column_` to each later column that has the pivot row set, except for that row.
+inline void ParityEliminator::add_pivot_column(int word) {
+  const unsigned stride = stride_;
+  const unsigned pivot = pivots_[column_];
+  const Word pivot_bit = Word{1} << pivot % word_bits;
+  const Word* const selectors = &words_[pivot / word_bits * stride];
+  Word* const targets = &words_[word * stride];
+  const Word addend = targets[column_] & ~(targets == selectors ? pivot_bit : 0);
+  // The first group may include finished columns, which are not read again.
+  for (std::size_t first = (column_ + 1U) / lane_count * lane_count; first < stride;
+       first += lane_count) {
+    std::array<Word, lane_count> sums;
+#pragma GCC unroll 4
+    for (int lane = 0; lane < lane_count; ++lane) {
+      const Word mask = (selectors[first + lane] & pivot_bit) != 0 ? ~Word{0} : 0;
+      sums[lane] = targets[first + lane] ^ (addend & mask);
+    }
+#pragma GCC unroll 4
+    for (int lane = 0; lane < lane_count; ++lane) {
+      targets[first + lane] = sums[lane];
+    }
+  }
+}
+
+int ParityEliminator::find_free_row(int column) const {
+  for (int word = 0; word < word_count_; ++word) {
+    if (const Word rows = words_[word * stride_ + column] & ~pivot_mask_[word]; rows != 0) {
+      return word_bits * word + std::countr_zero(rows);
     }
   }
   return -1;

@@ -7,38 +7,63 @@
 
 namespace ridgeline::core {
 
-/// Gaussian elimination over GF(2) that adds one column at a time, so that the caller can pause it.
-/// It works in place: once a row is a pivot, its bit holds the coefficient of that pivot's column.
+/// Gaussian elimination over GF(2), in small steps, so that the caller can pause it.
+///
+/// It works in place: once a row is a pivot, its bit in each later column holds the coefficient of
+/// that pivot's column. The right-hand side is the last column, and so ends as the solution.
 class ParityEliminator {
  public:
   static constexpr int max_column_count = 512;
-  static constexpr int max_word_count = 9;
-  using Vector = std::array<RowWord, max_word_count>;
+  static constexpr int max_row_count = 576;
 
-  /// Starts an empty matrix whose columns have `word_count` words.
-  void reset(int word_count);
-  /// Returns false if `column` depends on the earlier ones. Requires a column count below
-  /// `max_column_count`.
-  bool add_column(const Vector& column);
-  /// Replaces `vector` with its coefficients. Returns false if it is no sum of columns.
-  bool solve(Vector& vector) const { return reduce_vector(vector.data()) < 0; }
-  /// Returns whether `column` is part of the sum that `solve` found.
-  [[nodiscard]] bool get_coefficient(const Vector& solution, int column) const {
-    return (solution[pivots_[column] / row_word_bits] >> pivots_[column] % row_word_bits & 1U) != 0;
+  /// Starts a zero matrix. The right-hand side is column `column_count`.
+  void reset(int row_count, int column_count);
+  /// Sets `row_count` zero rows of `column` to the low bits of `bits`. `row_count` is from 1 to 64.
+  void set_rows(int column, unsigned first_row, int row_count, RowWord bits) {
+    bits &= ~RowWord{0} >> (row_word_bits - row_count);
+    const unsigned shift = first_row % word_bits;
+    std::size_t index = first_row / word_bits * stride_ + column;
+    words_[index] |= static_cast<Word>(bits << shift);
+    bits >>= word_bits - shift;
+    for (row_count -= word_bits - static_cast<int>(shift); row_count > 0; row_count -= word_bits) {
+      words_[index += stride_] |= static_cast<Word>(bits);
+      bits >>= word_bits;
+    }
   }
-  [[nodiscard]] int get_column_count() const { return column_count_; }
+
+  enum class Status : std::uint8_t { pending, singular, inconsistent, solved };
+  /// Continues until the system is decided or `budget` is spent. Updating one word costs
+  /// `word_cost`.
+  Status eliminate_columns(int& budget, int word_cost);
   [[nodiscard]] int get_word_count() const { return word_count_; }
 
+  /// Returns whether `column` is part of the sum that equals the right-hand side.
+  [[nodiscard]] bool get_coefficient(int column) const {
+    const unsigned row = pivots_[column];
+    return (words_[row / word_bits * stride_ + column_count_] >> row % word_bits & 1U) != 0;
+  }
+
  private:
-  /// Returns a row in which `vector` differs from the span of the columns, or -1 if there is none.
-  int reduce_vector(RowWord* vector) const;
+  using Word = std::uint32_t;
+  static constexpr int word_bits = 32;
+  static constexpr int max_word_count = max_row_count / word_bits;
+  /// Columns are updated in groups of this size, which compilers turn into vector instructions.
+  static constexpr int lane_count = 4;
+
+  /// Returns a set row of `column` that is no pivot, or -1 if there is none.
+  [[nodiscard]] int find_free_row(int column) const;
+  void add_pivot_column(int word);
 
   int word_count_ = 0;
   int column_count_ = 0;
-  Vector pivot_mask_{};
+  /// The column that is being added to the later ones, and its next word.
+  int column_ = 0;
+  int word_ = 0;
+  int stride_ = 0;
+  std::array<Word, max_word_count> pivot_mask_{};
   std::array<std::uint16_t, max_column_count> pivots_{};
-  /// Column `c` starts at `c * word_count_`.
-  std::array<RowWord, max_column_count * max_word_count> basis_{};
+  /// Word `w` of column `c` is at `w * stride_ + c`.
+  alignas(16) std::array<Word, max_word_count*(max_column_count + lane_count)> words_{};
 };
 
 }  // namespace ridgeline::core

@@ -7,11 +7,13 @@
 namespace ridgeline::core {
 namespace {
 
-// Estimated Cortex-M4 instructions.
+// Estimated Cortex-M4 instructions. The last step of a slice can exceed `slice_budget`.
+constexpr int slice_budget = 80'000;
 constexpr int scan_cost = 16;
 constexpr int subset_cost = 20;
 constexpr int hash_cost = 40;
 constexpr int word_cost = 12;
+constexpr int reset_cost = 4;
 /// The allowance for one call of `CodewordStore::accept_codeword`.
 constexpr int delivery_cost = 3000;
 
@@ -29,20 +31,12 @@ void visit_frames(unsigned mask, Visit visit) {
   }
 }
 
-/// Copies `row_count` bits from the words `get_word(0)`, `get_word(1)`, ... to the zero bits of
-/// `vector` from `first_row` on.
-template <typename GetWord>
-void insert_rows(ParityEliminator::Vector& vector, unsigned first_row, int row_count,
-                 GetWord get_word) {
-  const int shift = static_cast<int>(first_row % row_word_bits);
-  RowWord* target = vector.data() + first_row / row_word_bits;
-  for (int word = 0; row_count > 0; ++word, row_count -= row_word_bits) {
-    const int bit_count = std::min(row_count, row_word_bits);
-    const RowWord bits = get_word(word) & ~RowWord{0} >> (row_word_bits - bit_count);
-    target[word] |= bits << shift;
-    if (shift + bit_count > row_word_bits) {
-      target[word + 1] |= bits >> (row_word_bits - shift);
-    }
+/// Calls `visit(word, first_row, row_count)` for each word of `frame` in the linear system.
+template <typename Frame, typename Visit>
+void visit_row_words(const Frame& frame, Visit visit) {
+  for (int row = 0; row < frame.used_row_count; row += row_word_bits) {
+    visit(row / row_word_bits, frame.first_row + row,
+          std::min(frame.used_row_count - row, row_word_bits));
   }
 }
 
@@ -111,8 +105,8 @@ void ParitySolver::notify_stored_codeword(ReportIndex index) {
   }
 }
 
-bool ParitySolver::run_steps(CodewordStore& store, int& budget) {
-  budget_ = budget;
+bool ParitySolver::run_slice(CodewordStore& store) {
+  budget_ = slice_budget;
   while (budget_ > 0 && phase_ != Phase::idle && phase_ != Phase::conflict) {
     switch (phase_) {
       case Phase::substitute:
@@ -120,6 +114,9 @@ bool ParitySolver::run_steps(CodewordStore& store, int& budget) {
         break;
       case Phase::select:
         select_subset();
+        break;
+      case Phase::fill:
+        fill_matrix();
         break;
       case Phase::eliminate:
         eliminate_columns();
@@ -134,7 +131,6 @@ bool ParitySolver::run_steps(CodewordStore& store, int& budget) {
         plan_next_phase();
     }
   }
-  budget = budget_;
   if (phase_ == Phase::conflict) {
     clear();
     return false;
@@ -360,61 +356,62 @@ void ParitySolver::select_subset() {
 
 /// Stacks the rows of the frames in `subset_mask_` until the matrix is full.
 void ParitySolver::start_elimination() {
-  constexpr int capacity = ParityEliminator::max_word_count * row_word_bits;
+  const int column_count = get_column_count(subset_mask_);
   int row_count = 0;
-  solution_ = {};
   visit_frames(subset_mask_, [&](int index) {
     Frame& frame = frames_[index];
     frame.first_row = row_count;
-    frame.used_row_count = std::min({int{frame.block.row_counts[layer_]}, capacity - row_count,
-                                     get_column_count(1U << index) + max_surplus_row_count});
+    frame.used_row_count =
+        std::min({int{frame.block.row_counts[layer_]}, ParityEliminator::max_row_count - row_count,
+                  get_column_count(1U << index) + max_surplus_row_count});
     row_count += frame.used_row_count;
-    insert_rows(solution_, frame.first_row, frame.used_row_count,
-                [&](int word) { return frame.block.rows[layer_][word]; });
-    budget_ -= 4 * hash_cost;
   });
-  eliminator_.reset((row_count + row_word_bits - 1) / row_word_bits);
+  eliminator_.reset(row_count, column_count);
+  budget_ -= reset_cost * eliminator_.get_word_count() * column_count;
+  visit_frames(subset_mask_, [&](int frame) {
+    visit_row_words(frames_[frame], [&](int word, int first_row, int word_row_count) {
+      eliminator_.set_rows(column_count, first_row, word_row_count,
+                           frames_[frame].block.rows[layer_][word]);
+      budget_ -= 2 * hash_cost;
+    });
+  });
   next_column_ = 0;
-  start_phase(Phase::eliminate, subset_mask_);
+  start_phase(Phase::fill, subset_mask_);
 }
 
-/// Adds the columns of `unknown` from bit `next_column_` on, while `budget_` lasts. Returns true
-/// after the last one.
-bool ParitySolver::add_columns(const Unknown& unknown) {
-  const int word_count = eliminator_.get_word_count();
-  for (; next_column_ < unknown.layer_width; ++next_column_) {
-    if (budget_ <= 0) {
-      return false;
+void ParitySolver::fill_matrix() {
+  const bool is_complete = visit_unknowns([&](const Unknown& unknown) {
+    if (!is_selected(unknown)) {
+      return;
     }
-    const int bit = layer_offsets[layer_] + next_column_;
-    ParityEliminator::Vector column{};
+    const int width = unknown.layer_width;
+    const int first_column = next_column_;
     visit_frames(unknown.frame_mask & locked_mask_, [&](int frame) {
       const ReportHash hash = get_hash(frame, unknown);
-      insert_rows(column, frames_[frame].first_row, frames_[frame].used_row_count,
-                  [&](int word) { return hash.get_coefficients(bit, word); });
-      budget_ -= 3 * hash_cost;
+      visit_row_words(frames_[frame], [&](int word, int first_row, int row_count) {
+        RowWord bits = std::rotl(hash.get_coefficients(word), layer_offsets[layer_]);
+        for (int bit = 0; bit < width; ++bit, bits = std::rotl(bits, 1)) {
+          eliminator_.set_rows(first_column + bit, first_row, row_count, bits);
+        }
+        budget_ -= 2 * hash_cost * (width + 2);
+      });
     });
-    budget_ -= 2 * hash_cost * (word_count + 1) +
-               word_cost * (word_count + 2) * eliminator_.get_column_count();
-    if (!eliminator_.add_column(column)) {
-      start_phase(Phase::select);
-      return false;
-    }
+    next_column_ += width;
+  });
+  if (is_complete) {
+    start_phase(Phase::eliminate, locked_mask_);
   }
-  next_column_ = 0;
-  return true;
 }
 
 void ParitySolver::eliminate_columns() {
-  for (const Unknown& unknown : get_unknowns_from(cursor_)) {
-    budget_ -= scan_cost;
-    cursor_ = unknown.offset;
-    if (is_selected(unknown) && !add_columns(unknown)) {
-      return;
-    }
+  using Status = ParityEliminator::Status;
+  const Status status = eliminator_.eliminate_columns(budget_, word_cost);
+  if (status == Status::singular) {
+    start_phase(Phase::select);
+  } else if (status != Status::pending) {
+    next_column_ = 0;
+    start_phase(status == Status::solved ? Phase::assign : Phase::conflict, locked_mask_);
   }
-  budget_ -= word_cost * (eliminator_.get_word_count() + 2) * eliminator_.get_column_count();
-  start_phase(eliminator_.solve(solution_) ? Phase::assign : Phase::conflict, locked_mask_);
 }
 
 void ParitySolver::assign_solution() {
@@ -424,7 +421,7 @@ void ParitySolver::assign_solution() {
     }
     Codeword bits = 0;
     for (int bit = 0; bit < unknown.layer_width; ++bit) {
-      bits |= Codeword{eliminator_.get_coefficient(solution_, next_column_++)} << bit;
+      bits |= Codeword{eliminator_.get_coefficient(next_column_++)} << bit;
     }
     budget_ -= hash_cost * (unknown.layer_width + 3);
     bits <<= layer_offsets[layer_];

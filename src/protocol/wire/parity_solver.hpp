@@ -45,10 +45,9 @@ class ParitySolver {
   void notify_stored_codeword(ReportIndex index);
 
   [[nodiscard]] bool has_pending_work() const { return phase_ != Phase::idle; }
-  /// Works until nothing is pending or `budget` is spent. `budget` is in estimated Cortex-M4
-  /// instructions. Returns false, with all frames discarded, if they contradict each other or
-  /// `store`.
-  [[nodiscard]] bool run_steps(CodewordStore& store, int& budget);
+  /// Works until nothing is pending or the budget of a slice is spent. Returns false, with all
+  /// frames discarded, if they contradict each other or `store`.
+  [[nodiscard]] bool run_slice(CodewordStore& store);
 
  private:
   /// Bit `f` stands for `frames_[f]`.
@@ -58,6 +57,7 @@ class ParitySolver {
     plan,
     substitute,
     select,
+    fill,
     eliminate,
     assign,
     deliver,
@@ -110,7 +110,7 @@ class ParitySolver {
   bool has_enough_rows(FrameMask mask);
   void select_subset();
   void start_elimination();
-  bool add_columns(const Unknown& unknown);
+  void fill_matrix();
   void eliminate_columns();
   void assign_solution();
   void verify_checksum(int frame);
@@ -119,6 +119,7 @@ class ParitySolver {
   const LayerWidths& widths_;
   Phase phase_ = Phase::idle;
   bool has_stored_unknown_ = false;
+  /// What is left of the current slice, in estimated Cortex-M4 instructions.
   int budget_ = 0;
   int unknown_count_ = 0;
   ReportIndex base_index_ = 0;
@@ -138,7 +139,6 @@ class ParitySolver {
   FrameMask evicted_mask_ = 0;
   FrameMask subset_mask_ = 0;
   int next_column_ = 0;
-  ParityEliminator::Vector solution_{};
 
   /// Each holds the syndrome of its unsolved bits, and the checksum of its undelivered reports.
   std::array<Frame, max_frame_count> frames_{};

@@ -1,0 +1,124 @@
+#include "decoder_load.hpp"
+
+#include <algorithm>
+#include <array>
+#include <memory>
+#include <numeric>
+#include <vector>
+
+#include "linker_symbols.hpp"
+#include "protocol/wire/parity_decoder.hpp"
+
+namespace example {
+namespace {
+
+using ridgeline::core::Codeword;
+using ridgeline::core::ReportIndex;
+namespace core = ridgeline::core;
+
+struct Workload {
+  int report_count;
+  /// The first `missing_count` reports are missing.
+  int missing_count;
+  /// Masks the random codewords.
+  Codeword codeword_mask;
+  Codeword set_bits;
+  int frame_count;
+  std::uint16_t row_count;
+  bool is_solvable = true;
+  bool has_conflict = false;
+};
+
+constexpr Codeword all_bits = ~Codeword{0};
+constexpr Codeword longest_prefix = 0x1f;
+constexpr std::array<Workload, 8> workloads = {{
+    {100, 15, all_bits, 0, 1, 80},
+    // The largest matrix, with the most unknowns, and then with the widest layers.
+    {1024, 512, 0, 0, 8, 68},
+    {1024, 21, all_bits, longest_prefix, 8, 68},
+    {1024, 21, all_bits, longest_prefix, 3, 256},
+    {400, 200, all_bits, 0, 8, 64},
+    {1024, 512, all_bits, 0, 8, 64, /*is_solvable=*/false},
+    {100, 10, all_bits, 0, 1, 256, /*is_solvable=*/true, /*has_conflict=*/true},
+    {1024, 200, all_bits, 0, 1, 256, /*is_solvable=*/false, /*has_conflict=*/true},
+}};
+
+constexpr core::LayerWidths widths = [] {
+  core::LayerWidths result(4);
+  result.set_extension_widths(15, {24, 16, 15});
+  return result;
+}();
+
+struct ArrayStore final : core::CodewordStore {
+  [[nodiscard]] std::optional<Codeword> find_codeword(ReportIndex index) const override {
+    return codewords[static_cast<std::size_t>(index)];
+  }
+  void accept_codeword(ReportIndex index, Codeword codeword) override {
+    codewords[static_cast<std::size_t>(index)] = codeword;
+  }
+
+  std::vector<std::optional<Codeword>> codewords;
+};
+
+/// Calls `function`, and raises `max_count` to its instructions.
+template <typename Function>
+void count_instructions(unsigned& max_count, Function function) {
+  // QEMU executes one instruction per nanosecond, and the board's clock has 25 MHz.
+  constexpr unsigned instructions_per_tick = 40;
+  constexpr std::uint32_t max_tick_count = 0xff'ffff;
+  constexpr std::uint32_t enable_with_processor_clock = 0x5;
+  system_tick.reload_value = max_tick_count;
+  system_tick.control = enable_with_processor_clock;
+  const std::uint32_t start = system_tick.current_value;
+  function();
+  const std::uint32_t tick_count = (start - system_tick.current_value) & max_tick_count;
+  max_count = std::max<unsigned>(max_count, tick_count * instructions_per_tick);
+}
+
+void run_workload(const Workload& workload, DecoderLoad& load) {
+  std::vector<ReportIndex> indexes(workload.report_count);
+  std::iota(indexes.begin(), indexes.end(), 0);
+  ArrayStore sender;
+  for (const ReportIndex index : indexes) {
+    sender.codewords.emplace_back(widths.clear_unused_bits(
+        (core::mix_bits(index) & workload.codeword_mask) | workload.set_bits));
+  }
+  ArrayStore receiver = sender;
+  std::fill_n(receiver.codewords.begin(), workload.missing_count, std::nullopt);
+  if (workload.has_conflict) {
+    receiver.codewords.back() = receiver.codewords.back() == 0U ? 1 : 0;
+  }
+
+  const auto decoder = std::make_unique<core::ParityDecoder>(widths, 400);
+  for (int frame = 0; frame < workload.frame_count; ++frame) {
+    const core::ParitySeed seed = core::make_parity_seed(frame, 0);
+    core::ParityBlock block;
+    block.row_counts.fill(workload.row_count);
+    for (const ReportIndex index : indexes) {
+      block.toggle_report(seed, index, sender.find_codeword(index).value_or(0));
+    }
+    count_instructions(load.max_add_frame_instructions,
+                       [&] { decoder->add_frame(seed, block, indexes, receiver); });
+    while (decoder->has_pending_work()) {
+      core::SliceResult result;
+      count_instructions(load.max_slice_instructions,
+                         [&] { result = decoder->run_slice(receiver); });
+      if (result.conflict_index == indexes.back()) {
+        receiver.codewords.back() = sender.codewords.back();
+      }
+    }
+  }
+  load.is_correct &= (receiver.codewords == sender.codewords) == workload.is_solvable;
+}
+
+}  // namespace
+
+DecoderLoad measure_decoder_load() {
+  DecoderLoad load;
+  for (const Workload& workload : workloads) {
+    run_workload(workload, load);
+  }
+  return load;
+}
+
+}  // namespace example
