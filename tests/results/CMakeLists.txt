@@ -1,4 +1,4 @@
-foreach(name oracle suite)
+foreach(name oracle suite time_table)
   add_test(NAME results.${name} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
                                         ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py)
   set_tests_properties(
