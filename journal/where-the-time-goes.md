@@ -1,0 +1,154 @@
+# Where the time goes
+
+The machines are the radios, and the scarce resource is the channel. `make time-table` prints each table below;
+[docs/results.md](../docs/results.md#where-the-time-goes) defines the phases and the causes. All figures are simulated, with default settings.
+
+## How the limits are counted
+
+- **Bytes.** The [oracle](oracle.md) knows every link and what every radio holds, sends one frame at a time and has no control traffic. It is greedy,
+  so it is a reference and no proof. Its uplinks alone, one authenticated frame per radio and round, cost 46 B.
+- **Time.** The airtime of the positions that a radio lacks, plus one shortest frame per further hop and one sync, without loss or waiting. No protocol can
+  reach this for every report at the oracle's bytes: a frame of its own for each report and hop costs 11 B of framing for 4 bits. So the delay of reports is
+  a price that buys bytes, and only the other phases, which are rare, could approach their limits.
+- **Resolution.** Maps are read once a second. The simulator computes in zero time, so no radio is ever last because it is slower.
+  With 3 or 30 samples, the 99th percentile is the worst one.
+
+## Before coded gossip: the protocol of commit e62bc52
+
+| | flat | 1,500 m |
+|---|---|---|
+| Bytes over the oracle's | 1.54 | 5.09 |
+| A report is on all maps, median | 3 s | 37 s |
+| Share of a report's delay that is airtime | 4% | 2% |
+| Share of the radios' time that is waiting | 88% | 88% |
+
+**The radios wait for each other.** No phase keeps them sending or receiving for more than 21% of the time.
+
+- **Flat.** The tail is one listener with an ordinary number of links (72 against 83), which missed a relay's frame. It waits 7 s on average, and 35 s in
+  the slowest 1%, for something that a neighbor already shows. The same last hop is half or more of a cold start, a restart and a merge.
+- **1,500 m.** A report takes 20 s to reach a neighbor of the last radio, and 16 s more for the last hop. A quarter of all deliveries, and two thirds of the last ones,
+  come as a repair. Anchors and repair are 266 of the 567 B. An emergency takes 25 s to reach everyone.
+- **Why the last were last.** Never a fault, a missing path or more work: they waited for a neighbor to send.
+
+So the change must be in how radios coordinate. [The prototypes](protocol-prototypes.md) compare the ways.
+
+### The 14-hour shift on flat ground
+
+`make time-table` took 17 CPU minutes on a loaded Xeon.
+
+400 radios, a range of 2500 m, 50400 s, seed 1.
+
+Bytes on air per radio per minute:
+
+| sender | total | by purpose |
+|---|---|---|
+| `ridgeline` | 122.5 (1.54 times the oracle) | overhead 36.1, tag 20.6, header 12.3, confirmation 4.7, delta 33.8, anchor 0.3, repair 8.6, control 6.1 |
+| oracle | 79.5 | uplink 45.8, gather 9.7, spread 24.1, anchor 0.0 |
+
+Live share 1.0000, median foot radius 60 m, channel use 0.33, 0 violations.
+The 3 runs with faults had 0 violations.
+
+Seconds until a share of the radios had finished, as median / 99th percentile:
+
+| phase | samples | half | 90% | all | limit for all |
+|---|---|---|---|---|---|
+| cold start | 3 | 23 / 23 | 24 / 24 | 28 / 30 | 2.31 |
+| one report | 11008 | 2 / 3 | 3 / 12 | 3 / 35 | 0.03 |
+| one emergency | 30 | 2.25 / 4.35 | 3.45 / 5.65 | 4.35 / 8.55 | 0.03 |
+| restart: own map | 3 | 15 / 15 | 17 / 17 | 20 / 20 | 0.58 |
+| restart: other maps | 3 | 13 / 15 | 17 / 17 | 20 / 30 | 0.06 |
+| merge | 3 | 23 / 23 | 29 / 31 | 42 / 45 | 0.31 |
+
+Percent of all radios' time, until 90% had finished:
+
+| phase | sending | receiving | syncing | waiting |
+|---|---|---|---|---|
+| cold start | 0.52 | 20.1 | 0.47 | 78.9 |
+| one report | 0.13 | 11.2 | 0.44 | 88.2 |
+| one emergency | 0.13 | 9.7 | 0.38 | 89.8 |
+| restart: own map | 0.51 | 15.8 | 0.38 | 83.3 |
+| restart: other maps | 0.52 | 15.9 | 0.40 | 83.2 |
+| merge | 0.40 | 16.4 | 0.45 | 82.7 |
+
+The entry that was shown last, as means:
+
+| phase | s to the first map | s from there to a neighbor | s for the last hop | hops | links: last / all radios | cut off | timeouts |
+|---|---|---|---|---|---|---|---|
+| cold start | 11.0 | 3.3 | 14.0 | 3.0 | 60 / 83 | 0% | 0 |
+| one report | 1.0 | 0.5 | 6.8 | 2.8 | 72 / 83 | 0% | 0 |
+| one emergency | 0.5 | 1.0 | 3.1 | 2.9 | 80 / 84 | 0% | 0 |
+| restart: own map | 3.7 | 0.0 | 15.7 | 3.7 | 91 / 82 | 0% | 0 |
+| restart: other maps | 11.0 | 1.0 | 10.7 | 2.7 | 69 / 84 | 0% | 0 |
+| merge | 0.0 | 9.7 | 31.0 | 3.7 | 88 / 83 | 0% | 0 |
+
+A report's mean delay in seconds by cause, and how its last hop carried it:
+
+| maps | total | own slot | forwarding slot | airtime | enough to decode | repair | sync | frames in path | direct | plain | parity | repair |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| all | 2.20 | 0.48 | 1.10 | 0.08 | 0.00 | 0.00 | 0.54 | 3.5 | 22% | 78% | 0% | 0% |
+| the last | 8.38 | 0.48 | 7.10 | 0.15 | 0.00 | 0.00 | 0.64 | 5.6 | 0% | 100% | 0% | 0% |
+| the last, slowest 1% of reports | 35.80 | 0.49 | 34.65 | 0.16 | 0.00 | 0.00 | 0.51 | 5.6 | 0% | 100% | 0% | 0% |
+
+real	14m39.865s
+user	17m22.691s
+sys	0m1.612s
+### One hour at six hops
+
+`make time-table SCENARIO=scenarios/suite/range-1500.toml` took 4.5 CPU minutes, and 3 minutes of wall time.
+
+400 radios, a range of 1500 m, 3600 s, seed 1.
+
+Bytes on air per radio per minute:
+
+| sender | total | by purpose |
+|---|---|---|
+| `ridgeline` | 567.2 (5.09 times the oracle) | overhead 76.0, tag 43.4, header 24.0, confirmation 115.7, delta 7.4, anchor 165.9, repair 100.0, control 34.8 |
+| oracle | 111.3 | uplink 45.6, gather 21.9, spread 43.7, anchor 0.1 |
+
+Live share 0.9976, median foot radius 215 m, channel use 1.51, 0 violations.
+The 3 runs with faults had 0 violations.
+
+Seconds until a share of the radios had finished, as median / 99th percentile:
+
+| phase | samples | half | 90% | all | limit for all |
+|---|---|---|---|---|---|
+| cold start | 3 | 32 / 32 | 33 / 34 | 35 / 37 | 2.33 |
+| one report | 11007 | 14 / 38 | 28 / 53 | 37 / 97 | 0.05 |
+| one emergency | 30 | 9.05 / 15.3 | 20 / 33.5 | 24.8 / 37.2 | 0.05 |
+| restart: own map | 3 | 27 / 27 | 29 / 29 | 30 / 30 | 0.60 |
+| restart: other maps | 3 | 25 / 27 | 27 / 29 | 37 / 50 | 0.08 |
+| merge | 3 | 20 / 28 | 32 / 32 | 40 / 144 | 0.32 |
+
+Percent of all radios' time, until 90% had finished:
+
+| phase | sending | receiving | syncing | waiting |
+|---|---|---|---|---|
+| cold start | 0.79 | 16.7 | 0.46 | 82.0 |
+| one report | 0.38 | 11.6 | 0.44 | 87.6 |
+| one emergency | 0.52 | 13.8 | 0.46 | 85.2 |
+| restart: own map | 0.77 | 17.0 | 0.45 | 81.8 |
+| restart: other maps | 0.79 | 17.1 | 0.45 | 81.7 |
+| merge | 0.44 | 11.5 | 0.43 | 87.6 |
+
+The entry that was shown last, as means:
+
+| phase | s to the first map | s from there to a neighbor | s for the last hop | hops | links: last / all radios | cut off | timeouts |
+|---|---|---|---|---|---|---|---|
+| cold start | 9.3 | 16.0 | 10.3 | 6.3 | 56 / 47 | 0% | 0 |
+| one report | 1.0 | 19.9 | 16.2 | 5.7 | 40 / 51 | 0% | 14 |
+| one emergency | 0.5 | 16.3 | 9.4 | 5.8 | 41 / 47 | 0% | 0 |
+| restart: own map | 3.7 | 5.3 | 20.7 | 6.3 | 50 / 48 | 0% | 0 |
+| restart: other maps | 7.7 | 7.7 | 25.0 | 5.0 | 43 / 48 | 0% | 0 |
+| merge | 0.0 | 10.0 | 62.3 | 5.7 | 25 / 47 | 0% | 0 |
+
+A report's mean delay in seconds by cause, and how its last hop carried it:
+
+| maps | total | own slot | forwarding slot | airtime | enough to decode | repair | sync | frames in path | direct | plain | parity | repair |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| all | 15.40 | 0.48 | 9.38 | 0.31 | 0.00 | 4.71 | 0.53 | 5.7 | 13% | 62% | 0% | 25% |
+| the last | 37.14 | 0.47 | 17.07 | 0.57 | 0.00 | 18.44 | 0.58 | 9.9 | 0% | 33% | 0% | 67% |
+| the last, slowest 1% of reports | 114.19 | 0.48 | 11.61 | 0.47 | 0.00 | 101.33 | 0.29 | 7.9 | 0% | 0% | 0% | 100% |
+
+real	2m50.663s
+user	4m27.294s
+sys	0m0.869s
