@@ -58,7 +58,7 @@ void SiteTable::clear() {
   range_cs_ = long_ago_cs;
 }
 
-std::optional<Point> SiteTable::find_point(RadioId radio) const {
+inline std::optional<Point> SiteTable::find_point(RadioId radio) const {
   const Track& track = table_[radio].track;
   if (track.confirmed_time_s == no_time) {
     return std::nullopt;
