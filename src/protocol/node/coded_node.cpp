@@ -7,9 +7,9 @@
 namespace ridgeline::core {
 namespace {
 
-/// The next GNSS sample plans again, so a plan need not look further ahead.
-constexpr std::int64_t planning_horizon_us = microseconds_per_second;
-constexpr std::int64_t sample_timeout_us = 1'500'000;
+/// A radio checks its demand at multiples of this time, so that a simulator needs few
+/// synchronization points. A longer one would make all radios contend right after each check.
+constexpr std::int64_t planning_interval_us = 250'000;
 /// A radio at its budget waits for a body of this size, rather than send mostly framing.
 constexpr std::size_t min_digest_budget_bytes = 80;
 /// A map must be whole 120 s after the boot. Until shortly before, newer tracks can still arrive.
@@ -28,8 +28,8 @@ CodedNode::CodedNode(const Provisioning& provisioning, const Settings& settings,
 void CodedNode::handle_clock_step(LocalTimeUs now_us) {
   disseminator_.handle_discontinuity(get_time_us(now_us));
   radio_.link.forget_conditional_frame();
-  extra_body_.reset();
-  extra_us_ = decoding_us_ = no_timeout;
+  decoding_us_ = no_timeout;
+  plan_extra_frame(now_us);
   plan_report(now_us, 0);
   radio_.view.check_storage_age();
   release_us_ = std::max(release_time_us, now_us + min_catch_up_us);
@@ -38,17 +38,10 @@ void CodedNode::handle_clock_step(LocalTimeUs now_us) {
 void CodedNode::update_action_time(LocalTimeUs now_us, bool /*has_stepped*/) {
   report_us_ =
       std::max(now_us, radio_.link.get_submit_time_us(layout_.get_report_slot(report_index_)));
-  if (extra_us_ == no_timeout) {
-    plan_extra_frame(now_us, now_us);
-  }
 }
 
 void CodedNode::handle_tick(LocalTimeUs now_us, bool /*was_paused*/) {
   disseminator_.handle_second(get_time_us(now_us), radio_.budget.get_energy().is_low());
-  if (extra_us_ == no_timeout && now_us - get_last_sample_us() > sample_timeout_us) {
-    // Unlike a sample, a timeout does not void `get_earliest_channel_access`.
-    plan_extra_frame(now_us, now_us + FlagExchange::min_delay_us);
-  }
   release_last_known_positions(now_us);
 }
 
@@ -76,6 +69,9 @@ void CodedNode::run_due_actions(LocalTimeUs now_us) {
   if (now_us >= report_us_) {
     send_report(now_us);
     plan_report(now_us, report_index_ + context_.provisioning.radio_count);
+  }
+  if (now_us >= extra_us_ && !extra_slot_) {
+    plan_extra_frame(now_us);
   }
   if (now_us >= extra_us_ && !extra_body_) {
     build_extra_frame(now_us);
@@ -168,49 +164,52 @@ void CodedNode::send_report(LocalTimeUs now_us) {
   }
 }
 
-void CodedNode::plan_extra_frame(LocalTimeUs now_us, LocalTimeUs earliest_us) {
-  extra_us_ = no_timeout;
+void CodedNode::plan_extra_frame(LocalTimeUs now_us) {
+  const IncidentTimeUs time_us = get_time_us(now_us);
+  extra_body_.reset();
   if (!radio_.clock.is_verified() ||
-      !disseminator_.may_need_extra_frame(get_time_us(now_us),
-                                          earliest_us - now_us + planning_horizon_us)) {
+      !disseminator_.may_need_extra_frame(time_us, planning_interval_us)) {
+    extra_slot_.reset();
+    // The quarter keeps a clock correction from causing a second check at once.
+    const std::int64_t phase_us = (time_us + planning_interval_us / 4) % planning_interval_us;
+    extra_us_ = now_us + planning_interval_us + planning_interval_us / 4 - phase_us;
     return;
   }
   const std::int64_t lead_us =
       2 * context_.provisioning.transmit_lead_us + context_.schedule.get_turnaround_us();
-  extra_slot_ = disseminator_.draw_extra_slot(get_time_us(earliest_us) + lead_us);
-  extra_us_ = std::max(earliest_us + 1, radio_.link.get_submit_time_us(extra_slot_));
+  extra_slot_ = disseminator_.draw_extra_slot(time_us + lead_us);
+  extra_us_ = std::max(now_us + 1, radio_.link.get_submit_time_us(*extra_slot_));
 }
 
 void CodedNode::build_extra_frame(LocalTimeUs now_us) {
   // A frame in the slot before the own one would leave that nothing to send.
-  const Period period = layout_.get_period(extra_slot_);
+  const Period period = layout_.get_period(*extra_slot_);
   const Period report_period = layout_.get_period(layout_.get_report_slot(report_index_));
   const bool is_near_report = report_period == period || report_period == period + 1;
   const std::size_t capacity = is_near_report || radio_.link.is_awaiting_result(now_us)
                                    ? 0
-                                   : get_digest_capacity(now_us, extra_slot_);
+                                   : get_digest_capacity(now_us, *extra_slot_);
   const std::optional<Slot> slot =
-      capacity > 0 ? disseminator_.build_extra_frame(get_time_us(now_us), extra_slot_, capacity,
+      capacity > 0 ? disseminator_.build_extra_frame(get_time_us(now_us), *extra_slot_, capacity,
                                                      extra_body_.emplace())
                    : std::nullopt;
   if (slot) {
-    extra_slot_ = *slot;
-    extra_us_ = radio_.link.get_submit_time_us(extra_slot_);
+    extra_slot_ = slot;
+    extra_us_ = radio_.link.get_submit_time_us(*extra_slot_);
   } else {
-    extra_body_.reset();
-    plan_extra_frame(now_us, now_us);
+    plan_extra_frame(now_us);
   }
 }
 
 void CodedNode::send_extra_frame(LocalTimeUs now_us) {
-  const Body body = *std::exchange(extra_body_, std::nullopt);
-  if (radio_.link.get_capacity(now_us, extra_slot_, false) >= body.size) {
+  const Body& body = *extra_body_;
+  if (radio_.link.get_capacity(now_us, *extra_slot_, false) >= body.size) {
     const bool is_busy = radio_.link.is_channel_busy();
-    if (is_busy || radio_.link.send_if_idle(now_us, extra_slot_, body, 0)) {
-      disseminator_.handle_transmit_result(extra_slot_, body, !is_busy);
+    if (is_busy || radio_.link.send_if_idle(now_us, *extra_slot_, body, 0)) {
+      disseminator_.handle_transmit_result(*extra_slot_, body, !is_busy);
     }
   }
-  plan_extra_frame(now_us, now_us);
+  plan_extra_frame(now_us);
 }
 
 void CodedNode::handle_conditional_result(const ConditionalFrame& frame, bool is_sent) {

@@ -40,8 +40,8 @@ class CodedNode final : public RadioNode {
   /// Returns the largest body for other radios' sake, or 0 while the budget allows only small ones.
   std::size_t get_digest_capacity(LocalTimeUs now_us, const Slot& slot);
 
-  /// Contends for a slot after `earliest_us` if an extra frame may become due.
-  void plan_extra_frame(LocalTimeUs now_us, LocalTimeUs earliest_us);
+  /// Selects a slot to contend for if an extra frame may become due, or else the next check.
+  void plan_extra_frame(LocalTimeUs now_us);
   void build_extra_frame(LocalTimeUs now_us);
   void send_extra_frame(LocalTimeUs now_us);
   void release_last_known_positions(LocalTimeUs now_us);
@@ -53,8 +53,8 @@ class CodedNode final : public RadioNode {
 
   ReportIndex report_index_ = 0;
   LocalTimeUs report_us_ = no_timeout;
-  /// At `extra_us_`, the radio builds a frame for this slot, or submits `extra_body_`.
-  Slot extra_slot_;
+  /// At `extra_us_`, the radio submits the body, builds one for the slot, or plans a slot.
+  std::optional<Slot> extra_slot_;
   std::optional<Body> extra_body_;
   LocalTimeUs extra_us_ = no_timeout;
   LocalTimeUs decoding_us_ = no_timeout;
