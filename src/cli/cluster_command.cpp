@@ -117,10 +117,11 @@ int score_run(const ClusterOptions& options, const Scenario& scenario,
   setup.record_directory = options.report.record_directory;
   setup.recorded_observers = options.report.observers;
   ReplayResult result = replay_run(scenario, deployment, history, setup);
-  nlohmann::ordered_json document = convert_report_to_json(result.report);
-  document["cluster"] = make_cluster_document(history, result);
+  const nlohmann::ordered_json cluster = make_cluster_document(history, result);
   result.report.is_fully_checked =
-      result.missing_records.empty() && !document["cluster"]["has_process_failure"];
+      result.missing_records.empty() && !cluster["has_process_failure"];
+  nlohmann::ordered_json document = convert_report_to_json(result.report);
+  document["cluster"] = cluster;
   const int exit_status = publish_report(options.report, result.report, document);
   fmt::print("{}", format_cluster_summary(document["cluster"]));
   return exit_status == exit_success && !result.report.is_fully_checked ? exit_failure

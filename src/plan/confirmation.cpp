@@ -7,6 +7,7 @@
 #include <limits>
 
 #include "scoring/connectivity.hpp"
+#include "scoring/verdict.hpp"
 #include "simulator/simulation.hpp"
 
 namespace ridgeline {
@@ -21,6 +22,14 @@ class ProgressObserver final : public SimulationObserver {
  private:
   StageProgress& progress_;
 };
+
+/// The plan has stricter limits of its own for the live shares, and ignores the targets.
+bool is_gap_finding(const Finding& finding) {
+  using enum FindingTopic;
+  return finding.level != VerdictLevel::pass &&
+         (finding.topic == blackout || finding.topic == emergency || finding.topic == evidence ||
+          finding.topic == cut_off);
+}
 
 void simulate_run(const Plan& plan, const Protocol& protocol, std::uint32_t thread_count,
                   StageProgress& progress, ConfirmationRun& run) {
@@ -47,8 +56,11 @@ void simulate_run(const Plan& plan, const Protocol& protocol, std::uint32_t thre
   run.connected_share = report.scored_share * second_count / scorable_s;
   run.live_share = report.everyone.live_share;
   run.connected_live_share = report.accuracy.live_share;
-  run.cut_off_count = report.everyone.cut_off_people.size();
-  run.undelivered_flag_count = report.everyone.undelivered_flags.size();
+  for (const Finding& finding : build_verdict(report).findings) {
+    if (is_gap_finding(finding)) {
+      run.gap_findings.push_back(finding.text);
+    }
+  }
   for (const DivisionVisibility& division : report.command_post.value().divisions) {
     run.division_live_shares.push_back(division.total.get_live_share());
   }

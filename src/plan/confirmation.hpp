@@ -40,14 +40,13 @@ struct ConfirmationRun {
   std::vector<std::string> violation_keys{};
   /// The keys of the accuracy contract that the run missed.
   std::vector<std::string> missed_contract_keys{};
-  /// The sizes of the lists in the report's `everyone`.
-  std::size_t cut_off_count = 0;
-  std::size_t undelivered_flag_count = 0;
+  /// The warnings and failures of the run's `Verdict` about blackouts, emergencies and people who
+  /// were cut off.
+  std::vector<std::string> gap_findings{};
 
   [[nodiscard]] bool has_enough_live_entries() const;
   [[nodiscard]] bool is_confirmed() const {
-    return violation_keys.empty() && has_enough_live_entries() && cut_off_count == 0 &&
-           undelivered_flag_count == 0;
+    return violation_keys.empty() && has_enough_live_entries() && gap_findings.empty();
   }
 };
 

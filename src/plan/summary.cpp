@@ -39,6 +39,11 @@ std::string format_divisions(const Plan& plan) {
   return text;
 }
 
+std::string format_run_name(const Plan& plan, const ConfirmationRun& run) {
+  return std::to_string(run.seed) +
+         (run.lost_repeater ? ", losing " + plan.scenario.roster[*run.lost_repeater].name : "");
+}
+
 std::string describe_verdict(const Plan& plan, std::span<const ConfirmationRun> runs) {
   if (std::ranges::all_of(runs, &ConfirmationRun::is_confirmed)) {
     const IncidentTimeS duration_s = runs.front().duration_s;
@@ -49,7 +54,7 @@ std::string describe_verdict(const Plan& plan, std::span<const ConfirmationRun> 
                                               : "",
         format_share(min_confirmed_live_share));
   }
-  std::set<std::string_view> causes;
+  std::set<std::string> causes;
   for (const ConfirmationRun& run : runs) {
     const bool is_connected = run.connected_share >= min_confirmed_live_share;
     const bool has_protocol_gaps = run.connected_live_share < min_confirmed_live_share;
@@ -57,10 +62,8 @@ std::string describe_verdict(const Plan& plan, std::span<const ConfirmationRun> 
       causes.insert(
           "A promise was violated: `ridgeline simulate` with that seed lists the entries.");
     }
-    if (run.cut_off_count > 0 || run.undelivered_flag_count > 0) {
-      causes.insert(
-          "A person was cut off, or an emergency missed a map: `ridgeline simulate` with that seed "
-          "names them.");
+    for (const std::string& finding : run.gap_findings) {
+      causes.insert(fmt::format("Seed {}: {}", format_run_name(plan, run), finding));
     }
     if (!run.has_enough_live_entries() && !is_connected) {
       causes.insert(
@@ -78,7 +81,7 @@ std::string describe_verdict(const Plan& plan, std::span<const ConfirmationRun> 
           "causes of each division's gaps.");
     }
   }
-  return fmt::format("NOT CONFIRMED: each run must keep the promises and live shares of {}.\n{}\n",
+  return fmt::format("NOT CONFIRMED: each run must keep the promises and live shares of {}, without gaps.\n{}\n",
                      format_share(min_confirmed_live_share), fmt::join(causes, "\n"));
 }
 
@@ -119,11 +122,9 @@ std::string format_confirmation_summary(const Plan& plan, std::span<const Confir
                                  "least live division at the command post");
   std::set<std::string> missed_keys;
   for (const ConfirmationRun& run : runs) {
-    const std::string loss =
-        run.lost_repeater ? ", losing " + plan.scenario.roster[*run.lost_repeater].name : "";
     const auto worst = std::ranges::min_element(run.division_live_shares);
     text += fmt::format(
-        row, std::to_string(run.seed) + loss, format_share(run.connected_share),
+        row, format_run_name(plan, run), format_share(run.connected_share),
         format_share(run.live_share),
         run.violation_keys.empty() ? "none" : fmt::format("{}", fmt::join(run.violation_keys, ",")),
         fmt::format("{} ({})", format_share(*worst),

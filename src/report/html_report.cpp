@@ -8,6 +8,7 @@
 #include <regex>
 #include <string_view>
 
+#include "scoring/verdict.hpp"
 #include "web_assets/terrain_json.hpp"
 #include "web_assets/web_assets.hpp"
 
@@ -98,6 +99,18 @@ Json convert_replay(const Replay& replay) {
   return {{"step_s", replay.step_s}, {"frames", std::move(frames)}};
 }
 
+/// Returns the names for readers that the page shares with the verdict, by key.
+Json build_labels(const Report& report) {
+  Json labels;
+  for (const ContractRow& row : report.contract) {
+    labels[row.key] = get_contract_label(row.key);
+  }
+  for (std::size_t index = 0; index < gap_cause_names.size(); ++index) {
+    labels[std::string(gap_cause_names.at(index))] = get_cause_label(static_cast<GapCause>(index));
+  }
+  return labels;
+}
+
 /// Returns the `ReportData` of web/report/report_data.js.
 Json build_page_data(const Scenario& scenario, const Report& report, const Replay& replay) {
   const auto& grid = scenario.terrain.grid;
@@ -110,6 +123,8 @@ Json build_page_data(const Scenario& scenario, const Report& report, const Repla
           {"terrain", grid ? Json::parse(format_terrain_json(*grid)) : Json()},
           {"faults", convert_faults(scenario, replay)},
           {"notices", find_web_asset("/third-party-notices.txt").value().content},
+          {"labels", build_labels(report)},
+          {"min_coverage_share", min_coverage_share},
           {"report", convert_report_to_json(report)},
           {"replay", convert_replay(replay)}};
 }

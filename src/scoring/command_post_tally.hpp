@@ -33,6 +33,14 @@ constexpr std::string_view get_cause_name(GapCause cause) {
   return gap_cause_names.at(static_cast<std::size_t>(cause));
 }
 
+/// Returns the name for readers.
+constexpr std::string_view get_cause_label(GapCause cause) {
+  constexpr std::array<std::string_view, gap_cause_names.size()> labels = {
+      "Terrain", "Out of range", "Congestion", "Battery",     "Crash",    "Pause",
+      "No GNSS", "Partition",    "Frame loss", "Limit fault", "Hop count"};
+  return labels.at(static_cast<std::size_t>(cause));
+}
+
 /// Indexed by `GapCause`.
 using SecondsByCause = std::array<std::uint64_t, gap_cause_names.size()>;
 
@@ -100,6 +108,9 @@ struct CommandPostTally {
   /// Indexed by radio, without repeaters. The command post's element is empty.
   std::vector<GroupVisibility> people;
   std::vector<Gap> gaps;
+  /// By minute: the sum over `people`, of `second_count` and `gap_seconds` only. Minutes at the end
+  /// may be missing.
+  std::vector<GroupVisibility> minutes;
   /// At the first second with the most people on islands.
   IslandSnapshot islands;
 };

@@ -61,6 +61,7 @@ void CommandPostTracker::end_second() {
   if (world_.time_s < settling_s || is_view_missing) {
     return;
   }
+  tally_.minutes.resize(world_.setup.get_minute_index(world_.time_s) + 1);
   for (std::size_t radio = 0; radio < people_.size(); ++radio) {
     if (radio != command_post_) {
       tally_person(static_cast<RadioId>(radio));
@@ -99,6 +100,7 @@ void CommandPostTracker::tally_person(RadioId radio) {
   Person& person = people_[radio];
   GroupVisibility& visibility = tally_.people[radio];
   ++visibility.second_count;
+  ++tally_.minutes.back().second_count;
   if (!person.is_live) {
     if (!person.gap) {
       person.gap = OpenGap{.start_s = world_.time_s};
@@ -107,6 +109,7 @@ void CommandPostTracker::tally_person(RadioId radio) {
     const Diagnosis diagnosis = diagnose_gap(radio);
     const auto cause_index = static_cast<std::size_t>(diagnosis.cause);
     ++visibility.gap_seconds.at(cause_index);
+    ++tally_.minutes.back().gap_seconds.at(cause_index);
     ++person.gap->seconds.at(cause_index);
     person.gap->cause_radios.at(cause_index) = diagnosis.radio;
   } else if (person.gap) {

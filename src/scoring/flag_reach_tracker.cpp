@@ -1,6 +1,7 @@
 #include "scoring/flag_reach_tracker.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "scoring/connectivity.hpp"
 
@@ -13,6 +14,7 @@ void FlagReachTracker::apply_event(std::int64_t time_us, RadioId radio, RadioEve
   const bool is_raised = newest != flags_.end() && newest->state == FlagState::raised;
   if (event == RadioEvent::emergency_clear && is_raised) {
     newest->state = FlagState::cleared;
+    newest->cleared_s = static_cast<double>(time_us) / microseconds_per_second;
   } else if (event == RadioEvent::emergency_raise && !is_raised) {
     std::vector<Delivery> deliveries(setup_.radio_count);
     if (newest != flags_.end()) {
@@ -50,34 +52,49 @@ void FlagReachTracker::add_view(const ObserverView& view) {
   }
 }
 
+FlagReach FlagReachTracker::measure_reach(const Flag& flag, Tally& tally) const {
+  FlagReach reach{flag.radio, static_cast<double>(flag.raised_us) / microseconds_per_second,
+                  flag.cleared_s};
+  LateFlag late{flag.radio, reach.raised_s};
+  for (RadioId observer = 0; observer < setup_.radio_count; ++observer) {
+    const Delivery& delivery = flag.deliveries[observer];
+    const bool is_command_post = observer == setup_.command_post && observer != flag.radio;
+    reach.map_count += delivery.delay_s || delivery.missing_view_count > 0 || is_command_post ? 1 : 0;
+    if (!delivery.delay_s) {
+      continue;
+    }
+    const std::uint32_t delay_s = *delivery.delay_s;
+    ++reach.reached_map_count;
+    tally.flag_reach_s.add_value(delay_s);
+    if (is_command_post) {
+      reach.post_delay_s = delay_s;
+    }
+    if (std::cmp_greater(delivery.missing_view_count, flag_target_s)) {
+      ++reach.slow_map_count;
+      reach.worst_slow_delay_s = std::max(reach.worst_slow_delay_s, delay_s);
+      reach.is_post_slow |= is_command_post;
+    }
+    if (delivery.missing_view_count > settling_s) {
+      reach.late_map_count = ++late.late_map_count;
+      late.worst_delay_s = std::max(late.worst_delay_s, delay_s);
+    }
+  }
+  if (late.late_map_count > 0) {
+    tally.late_flags.push_back(late);
+  }
+  return reach;
+}
+
 void FlagReachTracker::fill_tally(Tally& tally) const {
   for (const Flag& flag : flags_) {
-    const double raised_s = static_cast<double>(flag.raised_us) / microseconds_per_second;
-    UndeliveredFlag undelivered{flag.radio, raised_s};
-    LateFlag late{flag.radio, raised_s};
-    for (RadioId observer = 0; observer < setup_.radio_count; ++observer) {
-      const Delivery& delivery = flag.deliveries[observer];
-      const bool is_command_post = observer == setup_.command_post && observer != flag.radio;
-      undelivered.map_count +=
-          delivery.delay_s || delivery.missing_view_count > 0 || is_command_post ? 1 : 0;
-      if (delivery.delay_s) {
-        ++undelivered.reached_map_count;
-        tally.flag_reach_s.add_value(*delivery.delay_s);
-      }
-      if (delivery.delay_s && delivery.missing_view_count > settling_s) {
-        ++late.late_map_count;
-        late.worst_delay_s = std::max(late.worst_delay_s, *delivery.delay_s);
-      }
-    }
-    const std::int64_t missing_count = undelivered.map_count - undelivered.reached_map_count;
-    tally.flag_reach_s.add_infinite(static_cast<std::uint64_t>(missing_count));
-    if (undelivered.reached_map_count == 0 || missing_count > 0) {
-      undelivered.is_inconclusive =
-          flag.state == FlagState::raised && setup_.duration_s - raised_s < settling_s;
-      tally.undelivered_flags.push_back(undelivered);
-    }
-    if (late.late_map_count > 0) {
-      tally.late_flags.push_back(late);
+    FlagReach& reach = tally.flags.emplace_back(measure_reach(flag, tally));
+    tally.flag_reach_s.add_infinite(
+        static_cast<std::uint64_t>(reach.map_count - reach.reached_map_count));
+    if (reach.is_undelivered()) {
+      reach.is_inconclusive =
+          flag.state == FlagState::raised && setup_.duration_s - reach.raised_s < settling_s;
+      tally.undelivered_flags.push_back({reach.radio, reach.raised_s, reach.reached_map_count,
+                                         reach.map_count, reach.is_inconclusive});
     }
   }
 }

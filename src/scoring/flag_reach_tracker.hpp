@@ -18,7 +18,7 @@ class FlagReachTracker {
   void apply_event(std::int64_t time_us, RadioId radio, RadioEvent event);
   /// May run in parallel for distinct observers.
   void add_view(const ObserverView& view);
-  /// Sets `undelivered_flags`, `late_flags` and `flag_reach_s`.
+  /// Sets `undelivered_flags`, `late_flags`, `flags` and `flag_reach_s`.
   void fill_tally(Tally& tally) const;
 
  private:
@@ -39,7 +39,11 @@ class FlagReachTracker {
     /// Indexed by observer.
     std::vector<Delivery> deliveries;
     FlagState state = FlagState::raised;
+    std::optional<double> cleared_s{};
   };
+
+  /// Adds to `late_flags` and `flag_reach_s` of `tally`.
+  [[nodiscard]] FlagReach measure_reach(const Flag& flag, Tally& tally) const;
 
   const ScoringSetup& setup_;
   std::vector<Flag> flags_;

@@ -59,6 +59,10 @@ struct ScoringSetup {
   [[nodiscard]] bool has_map_reader(RadioId radio_id) const {
     return radio_id < get_person_count() || radio_id == command_post;
   }
+  /// The instant at which the run ends belongs to the last minute.
+  [[nodiscard]] std::size_t get_minute_index(IncidentTimeS time_s) const {
+    return static_cast<std::size_t>(time_s > 0 && time_s >= duration_s ? time_s - 1 : time_s) / 60;
+  }
   [[nodiscard]] const Budget& get_budget(RadioId radio_id) const {
     return radio_id < get_person_count() ? budget : repeater_budgets[radio_id - get_person_count()];
   }

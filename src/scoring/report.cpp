@@ -189,17 +189,34 @@ Visibility build_visibility(const Tally& tally) {
     const PersonTally& person = tally.people[radio];
     const LiveCount& count = person.on_all_maps;
     total.add_entries(count.scored_count, count.live_count);
-    if (person.is_cut_off) {
-      visibility.cut_off_people.push_back(
-          {static_cast<RadioId>(radio), get_live_share(count), person.longest_cut_off_s});
-    }
+    const auto list_person = [&](const CutOffTally& seconds, std::vector<CutOffPerson>& people) {
+      if (seconds.is_listed) {
+        people.push_back({static_cast<RadioId>(radio), get_live_share(count), seconds.longest_s,
+                          seconds.current_s > 0});
+      }
+    };
+    list_person(person.cut_off, visibility.cut_off_people);
+    list_person(person.separated, visibility.separated_people);
   }
   std::ranges::stable_sort(visibility.cut_off_people, {}, &CutOffPerson::live_share);
+  std::ranges::stable_sort(visibility.separated_people, {}, &CutOffPerson::live_share);
+  visibility.flags = tally.flags;
   visibility.live_share = get_live_share(total);
   visibility.undelivered_flags = tally.undelivered_flags;
   visibility.late_flags = tally.late_flags;
   visibility.flag_latency = summarize_durations(tally.flag_reach_s);
   return visibility;
+}
+
+void fill_minute_visibility(std::vector<MinuteReport>& minutes, const Tally& tally) {
+  const std::vector<GroupVisibility>& post_minutes = tally.command_post.minutes;
+  for (std::size_t index = 0; index < minutes.size(); ++index) {
+    minutes[index].everyone_live_share = index < tally.everyone_minutes.size()
+                                             ? get_live_share(tally.everyone_minutes[index])
+                                             : no_value;
+    minutes[index].command_post_live_share =
+        index < post_minutes.size() ? post_minutes[index].get_live_share() : no_value;
+  }
 }
 
 }  // namespace
@@ -215,6 +232,7 @@ Report build_report(const ScoringSetup& setup, const Tally& tally) {
   report.protocol_name = setup.protocol_name;
   report.radio_names = setup.radio_names;
   report.everyone = build_visibility(tally);
+  report.blackouts = tally.blackouts;
   if (setup.command_post) {
     report.command_post = build_command_post_report(setup, tally.command_post);
   }
@@ -251,6 +269,7 @@ Report build_report(const ScoringSetup& setup, const Tally& tally) {
     report.minutes.push_back(build_minute(setup, minute, std::min(60.0, remaining_s)));
     remaining_s -= 60;
   }
+  fill_minute_visibility(report.minutes, tally);
   return report;
 }
 

@@ -77,6 +77,9 @@ struct MinuteReport {
   double relay_count = 0;
   UnrecoveredEntries unrecovered;
   double lowest_battery_share = 0;
+  /// As `Visibility::live_share`, and as the command post's total.
+  double everyone_live_share = 0;
+  double command_post_live_share = 0;
 };
 
 /// One row of the accuracy contract. Limits are inclusive.
@@ -101,6 +104,8 @@ struct CutOffPerson {
   RadioId radio = 0;
   double live_share = 0;
   IncidentTimeS longest_cut_off_s = 0;
+  /// True if the person is cut off at the end of the run.
+  bool is_open = false;
 };
 
 /// Covers everyone on the roster, connected or not.
@@ -108,6 +113,9 @@ struct Visibility {
   double live_share = 0;
   /// In ascending order of `live_share`.
   std::vector<CutOffPerson> cut_off_people;
+  /// Likewise. The verdict names these.
+  std::vector<CutOffPerson> separated_people;
+  std::vector<FlagReach> flags;
   std::vector<UndeliveredFlag> undelivered_flags;
   std::vector<LateFlag> late_flags;
   DurationSummary flag_latency;
@@ -119,6 +127,7 @@ struct Report {
 
   std::vector<std::string> radio_names;
   Visibility everyone;
+  std::vector<Blackout> blackouts;
   std::optional<CommandPostReport> command_post;
   std::string protocol_name;
   std::uint64_t seed = 0;

@@ -1,4 +1,5 @@
 #include "scoring/report.hpp"
+#include "scoring/verdict.hpp"
 
 namespace ridgeline {
 namespace {
@@ -77,6 +78,8 @@ Json convert_minutes(const std::vector<MinuteReport>& minutes) {
   Json series = Json::array();
   for (const MinuteReport& minute : minutes) {
     series.push_back({{"live_share", minute.live_share},
+{"everyone_live_share", minute.everyone_live_share},
+{"command_post_live_share", minute.command_post_live_share},
                       {"foot_error_p50_m", minute.foot_error_p50_m},
                       {"foot_error_p95_m", minute.foot_error_p95_m},
                       {"foot_radius_p50_m", minute.foot_radius_p50_m},
@@ -93,14 +96,64 @@ Json convert_minutes(const std::vector<MinuteReport>& minutes) {
   return series;
 }
 
-Json convert_visibility(const Report& report) {
-  Json people = Json::array();
-  for (const CutOffPerson& person : report.everyone.cut_off_people) {
-    people.push_back({{"radio", person.radio},
-                      {"name", report.get_name(person.radio)},
-                      {"live_share", person.live_share},
-                      {"longest_cut_off_s", person.longest_cut_off_s}});
+template <typename Value>
+Json convert_optional(const std::optional<Value>& value) {
+  return value ? Json(*value) : Json();
+}
+
+Json convert_verdict(const Verdict& verdict) {
+  const auto get_level_name = [](VerdictLevel level) {
+    return verdict_level_names.at(static_cast<std::size_t>(level));
+  };
+  Json findings = Json::array();
+  for (const Finding& finding : verdict.findings) {
+    findings.push_back({{"topic", finding_topic_names.at(static_cast<std::size_t>(finding.topic))},
+                        {"level", get_level_name(finding.level)},
+                        {"text", finding.text}});
   }
+  return {{"level", get_level_name(verdict.level)},
+          {"headline", verdict.headline},
+          {"findings", findings}};
+}
+
+Json convert_blackouts(const std::vector<Blackout>& blackouts) {
+  Json rows = Json::array();
+  for (const Blackout& blackout : blackouts) {
+    rows.push_back({{"kind", blackout_kind_names.at(static_cast<std::size_t>(blackout.kind))},
+                    {"start_s", blackout.start_s},
+                    {"duration_s", blackout.get_duration_s()},
+                    {"is_open", blackout.is_open}});
+  }
+  return rows;
+}
+
+Json convert_people(const std::vector<CutOffPerson>& people, const Report& report) {
+  Json rows = Json::array();
+  for (const CutOffPerson& person : people) {
+    rows.push_back({{"radio", person.radio},
+                    {"name", report.get_name(person.radio)},
+                    {"live_share", person.live_share},
+                    {"longest_cut_off_s", person.longest_cut_off_s}});
+  }
+  return rows;
+}
+
+Json convert_flags(const Report& report) {
+  Json rows = Json::array();
+  for (const FlagReach& flag : report.everyone.flags) {
+    rows.push_back({{"radio", flag.radio},
+                    {"name", report.get_name(flag.radio)},
+                    {"raised_s", flag.raised_s},
+                    {"cleared_s", convert_optional(flag.cleared_s)},
+                    {"reached_map_count", flag.reached_map_count},
+                    {"map_count", flag.map_count},
+                    {"slow_map_count", flag.slow_map_count},
+                    {"command_post_delay_s", convert_optional(flag.post_delay_s)}});
+  }
+  return rows;
+}
+
+Json convert_visibility(const Report& report) {
   Json flags = Json::array();
   for (const UndeliveredFlag& flag : report.everyone.undelivered_flags) {
     flags.push_back({{"radio", flag.radio},
@@ -119,7 +172,9 @@ Json convert_visibility(const Report& report) {
                           {"worst_delay_s", flag.worst_delay_s}});
   }
   return {{"live_share", report.everyone.live_share},
-          {"cut_off_people", people},
+          {"cut_off_people", convert_people(report.everyone.cut_off_people, report)},
+{"separated_people", convert_people(report.everyone.separated_people, report)},
+{"flags", convert_flags(report)},
           {"undelivered_flags", flags},
           {"late_flags", late_flags},
           {"flag_latency", convert_durations(report.everyone.flag_latency)}};
@@ -133,7 +188,9 @@ Json convert_report_to_json(const Report& report) {
           {"seed", report.seed},
           {"radio_count", report.radio_count},
           {"duration_s", report.duration_s},
-          {"everyone", convert_visibility(report)},
+{"verdict", convert_verdict(build_verdict(report))},
+{"everyone", convert_visibility(report)},
+{"blackouts", convert_blackouts(report.blackouts)},
           {"command_post", convert_command_post_to_json(report)},
           {"bytes_per_radio_minute", report.bytes_per_radio_minute},
           {"busiest_radio_bytes_per_minute", report.busiest_radio_bytes_per_minute},

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "protocol/platform/prefetch.hpp"
+#include "scoring/blackout_tracker.hpp"
 #include "scoring/budget_checks.hpp"
 #include "scoring/command_post_tracker.hpp"
 #include "scoring/emergency_tracker.hpp"
@@ -148,6 +149,7 @@ struct Scorer::State {
   FlagChecker flags{world};
   FinalPositionChecker final_positions{world};
   VisibilityTracker visibility;
+  BlackoutTracker blackouts{world};
   FlagReachTracker flag_reach;
   std::optional<CommandPostTracker> command_post;
   std::optional<Recorder> recorder;
@@ -245,6 +247,7 @@ void Scorer::check_view(const ObserverView& view) {
   check_entries(state.world, view, scored_subjects, history, thread.caches, thread.tally);
   history.update_recovery_timers(state.world, view.observer, scored_subjects, thread.tally);
   state.visibility.add_view(view);
+  state.blackouts.add_view(view);
   state.flag_reach.add_view(view);
   state.final_positions.add_view(view);
   if (view.observer == state.setup.command_post) {
@@ -266,6 +269,7 @@ void Scorer::end_second() {
   state.final_positions.check_neighbors(state.total);
   state.emergencies.end_second(state.world.get_time_us());
   state.visibility.end_second();
+  state.blackouts.end_second();
   if (state.command_post) {
     state.command_post->end_second();
   }
@@ -297,7 +301,8 @@ Tally Scorer::get_tally() {
   }
   state.emergencies.tally_pending_deliveries(tally);
   state.flag_reach.fill_tally(tally);
-  tally.people = state.visibility.get_tally();
+  state.visibility.fill_tally(tally);
+  tally.blackouts = state.blackouts.list_blackouts();
   if (state.command_post) {
     tally.command_post = state.command_post->get_tally();
   }

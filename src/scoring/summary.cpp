@@ -3,7 +3,9 @@
 #include <cmath>
 #include <string_view>
 
+#include "scoring/figure_text.hpp"
 #include "scoring/report.hpp"
+#include "scoring/verdict.hpp"
 
 namespace ridgeline {
 namespace {
@@ -28,39 +30,23 @@ std::string format_breakdown(const std::map<std::string, Value>& values, int dec
   return parts.empty() ? "none" : fmt::to_string(fmt::join(parts, ", "));
 }
 
-/// Rounds down, so that a share below 1 never reads 100%.
-std::string format_share(double share) {
-  return fmt::format("{:.2f}%", std::floor(share * 1e4 + 1e-9) / 100);
-}
-
-std::string format_visibility(const Report& report) {
-  constexpr std::size_t max_listed_person_count = 20;
-  const auto& [live_share, people, flags, late_flags, flag_latency] = report.everyone;
-  std::string text = std::isnan(live_share)
-                         ? "Everyone: live share not measured\n"
-                         : fmt::format("Everyone, connected or not: live {} of the time\n",
-                                       format_share(live_share));
-  for (const UndeliveredFlag& flag : flags) {
-    text +=
-        fmt::format("  UNDELIVERED EMERGENCY: {}, raised at {} s, reached {} of {} other maps{}\n",
-                    report.get_name(flag.radio), flag.raised_s, flag.reached_map_count,
-                    flag.map_count, flag.is_inconclusive ? " before the run ended" : "");
-  }
-  for (const LateFlag& flag : late_flags) {
-    text += fmt::format(
-        "  LATE EMERGENCY: {}, raised at {} s, took up to {} s to reach {} other maps\n",
-        report.get_name(flag.radio), flag.raised_s, flag.worst_delay_s, flag.late_map_count);
-  }
-  for (std::size_t index = 0; index < std::min(people.size(), max_listed_person_count); ++index) {
-    const auto& [radio, share, longest_s] = people[index];
-    text += fmt::format("  CUT OFF: {}, live {}{}\n", report.get_name(radio), format_share(share),
-                        longest_s > 0 ? fmt::format(", for up to {} s", longest_s) : "");
-  }
-  if (people.size() > max_listed_person_count) {
-    text +=
-        fmt::format("  and {} more; --report lists all\n", people.size() - max_listed_person_count);
+/// Lists the findings that lower the verdict. The sections below it give the context.
+std::string format_verdict(const Verdict& verdict) {
+  std::string text = fmt::format("Verdict: {}\n", verdict.headline);
+  for (const Finding& finding : verdict.findings) {
+    if (finding.level != VerdictLevel::pass) {
+      text += fmt::format("  {}: {}\n", finding.level == VerdictLevel::fail ? "FAIL" : "WARNING",
+                          finding.text);
+    }
   }
   return text;
+}
+
+std::string format_visibility(const Visibility& everyone) {
+  return std::isnan(everyone.live_share)
+             ? "Everyone: live share not measured\n"
+             : fmt::format("Everyone, connected or not: live {} of the time\n",
+                           format_percentage(everyone.live_share));
 }
 
 /// Returns the causes of `visibility`'s gaps with their shares, the largest first.
@@ -70,21 +56,21 @@ std::string format_causes(const GroupVisibility& visibility) {
   for (const GapCause cause : rank_causes(visibility.gap_seconds)) {
     if (parts.size() < max_listed_cause_count) {
       parts.push_back(
-          fmt::format("{} {:.2f}%", get_cause_name(cause), 100 * visibility.get_gap_share(cause)));
+          fmt::format("{} {}", get_cause_name(cause), format_percentage(visibility.get_gap_share(cause))));
     }
   }
   return parts.empty() ? "" : fmt::format("; gaps: {}", fmt::join(parts, ", "));
 }
 
 std::string format_group(const GroupVisibility& visibility) {
-  return fmt::format("live {}{}", format_share(visibility.get_live_share()),
+  return fmt::format("live {}{}", format_percentage(visibility.get_live_share()),
                      format_causes(visibility));
 }
 
 std::string format_command_post(const Report& report) {
   constexpr std::size_t max_listed_division_count = 12;
   if (!report.command_post) {
-    return report.everyone.cut_off_people.empty()
+    return report.everyone.separated_people.empty()
                ? ""
                : "  Set command_post in the scenario for the causes, by division and crew\n";
   }
@@ -147,12 +133,12 @@ std::string format_accuracy(const Report& report) {
   std::string text =
       report.scored_entry_count == 0
           ? "Accuracy contract (NOT MEASURED: no two radios were connected for 120 s)\n"
-          : fmt::format("Accuracy contract ({:.1f}% of all entries are scored)\n",
-                        report.scored_share * 100);
+          : fmt::format("Accuracy contract ({} of all entries are scored)\n",
+                        format_percentage(report.scored_share, 1));
   for (const ContractRow& row : report.contract) {
     const std::string_view verdict = row.is_met ? "pass" : "MISS";
     text += format_row(
-        row.key, fmt::format("{:>9}  {} {:<6} {}", format_figure(row.value, row.is_minimum ? 5 : 2),
+        row.key, fmt::format("{:>9}  {} {:<6} {}", row.is_minimum ? format_figure(round_share_down(row.value, 5), 5) : format_figure(row.value, 2),
                              row.is_minimum ? ">=" : "<=", row.limit,
                              std::isnan(row.value) ? "no data" : verdict));
   }
@@ -170,10 +156,10 @@ std::string format_traffic(const Report& report) {
              "busiest radio",
              fmt::format("{:.0f} bytes per minute; peak airtime {:.1f}% of 60 s",
                          report.busiest_radio_bytes_per_minute, report.peak_airtime_share * 100)) +
-         format_row("channel use", fmt::format("{:.1f}%, in {} frames; {} relays on average",
-                                               report.channel_use * 100, report.frame_count,
+         format_row("channel use", fmt::format("{}, in {} frames; {} relays on average",
+                                               format_percentage(report.channel_use, 1), report.frame_count,
                                                format_figure(report.mean_relay_count, 1))) +
-         format_row("lowest battery", fmt::format("{:.1f}%", report.lowest_battery_share * 100)) +
+         format_row("lowest battery", format_percentage(report.lowest_battery_share, 1)) +
          format_row("dropped receptions", format_breakdown(report.dropped_frames, 0)) +
          format_row("refused by the protocol", format_breakdown(report.refusals, 0));
 }
@@ -204,9 +190,9 @@ std::string format_recovery(const Report& report) {
 
 std::string format_summary(const Report& report) {
   return fmt::format(
-      "Protocol {}, {} {}, {} s, seed {}\n\n{}\n{}\n{}\n{}{}", report.protocol_name,
+      "Protocol {}, {} {}, {} s, seed {}\n\n{}\n{}\n{}\n{}\n{}{}", report.protocol_name,
       report.radio_count, report.radio_count == 1 ? "radio" : "radios", report.duration_s,
-      report.seed, format_visibility(report) + format_command_post(report), format_promises(report),
+      report.seed, format_verdict(build_verdict(report)), format_visibility(report.everyone) + format_command_post(report), format_promises(report),
       format_accuracy(report), format_traffic(report), format_recovery(report));
 }
 

@@ -4,12 +4,14 @@
 #include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "protocol/node.hpp"
+#include "scoring/blackout.hpp"
 #include "scoring/command_post_tally.hpp"
 #include "scoring/histogram.hpp"
 #include "scoring/violation.hpp"
@@ -67,15 +69,50 @@ struct LateFlag {
   std::uint32_t worst_delay_s = 0;
 };
 
-/// One person after the settling time. docs/report-format.md defines "cut off".
+/// The time within which a raised flag should be on the other maps.
+inline constexpr std::uint32_t flag_target_s = 15;
+
+/// How far and how fast one raise spread, over all other maps.
+struct FlagReach {
+  RadioId radio = 0;
+  double raised_s = 0;
+  std::optional<double> cleared_s{};
+  /// As in `UndeliveredFlag` and `LateFlag`.
+  std::int64_t reached_map_count = 0;
+  std::int64_t map_count = 0;
+  bool is_inconclusive = false;
+  std::int64_t late_map_count = 0;
+  /// Maps that showed it only after they had run without it for more than `flag_target_s`.
+  std::int64_t slow_map_count = 0;
+  std::uint32_t worst_slow_delay_s = 0;
+  /// The command post's map is one of those.
+  bool is_post_slow = false;
+  /// Empty unless the command post is another radio, and showed it.
+  std::optional<std::uint32_t> post_delay_s{};
+
+  [[nodiscard]] bool is_undelivered() const {
+    return reached_map_count == 0 || reached_map_count < map_count;
+  }
+};
+
+/// The seconds in which one person was cut off, by one definition.
+struct CutOffTally {
+  IncidentTimeS second_count = 0;
+  IncidentTimeS longest_s = 0;
+  /// The consecutive seconds up to the current one.
+  IncidentTimeS current_s = 0;
+  /// The result for the whole run.
+  bool is_listed = false;
+};
+
+/// One person after the settling time. docs/report-format.md defines "cut off" and "separated".
 struct PersonTally {
   /// Entries on all other maps, scored or not.
   LiveCount on_all_maps;
   IncidentTimeS second_count = 0;
-  IncidentTimeS cut_off_second_count = 0;
-  IncidentTimeS longest_cut_off_s = 0;
-  /// The verdict on the whole run.
-  bool is_cut_off = false;
+  CutOffTally cut_off;
+  /// Without the seconds that only a blackout explains.
+  CutOffTally separated;
 };
 
 struct RadioTally {
@@ -134,8 +171,12 @@ struct Tally {
   /// Set by `Scorer::get_tally`, and not merged.
   std::vector<UndeliveredFlag> undelivered_flags;
   std::vector<LateFlag> late_flags;
+  std::vector<FlagReach> flags;
   Histogram flag_reach_s;
   std::vector<PersonTally> people;
+  /// By minute: the sum of `PersonTally::on_all_maps`. Minutes at the end may be missing.
+  std::vector<LiveCount> everyone_minutes;
+  std::vector<Blackout> blackouts;
   CommandPostTally command_post;
 
   // Filled by the host, by reason. Merging adds the counts.

@@ -1,14 +1,29 @@
 #include "scoring/visibility_tracker.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace ridgeline {
+namespace {
+
+constexpr double max_gap_share = 0.1;
+/// A person who is cut off for longer has been silent for more than `settling_s`.
+constexpr IncidentTimeS max_separation_s = settling_s - live_age_limit_ms / 1000;
+
+std::size_t count_radios(const RadioSet& radios) {
+  std::size_t count = 0;
+  for (const std::uint64_t word : radios) {
+    count += static_cast<std::size_t>(std::popcount(word));
+  }
+  return count;
+}
+
+}  // namespace
 
 VisibilityTracker::VisibilityTracker(const World& world)
     : world_(world),
       maps_(world.get_radio_count()),
-      people_(world.setup.get_person_count()),
-      cut_off_durations_s_(people_.size()) {}
+      people_(world.setup.get_person_count()) {}
 
 void VisibilityTracker::add_view(const ObserverView& view) {
   if (!world_.setup.has_map_reader(view.observer) || world_.time_s < settling_s) {
@@ -61,23 +76,31 @@ void VisibilityTracker::end_second() {
       ++stopped_count;
     }
   }
+  const bool has_post_blackout =
+      post && maps_[*post].has_view &&
+      2 * count_radios(maps_[*post].missing_people) + (*post < people_.size() ? 1 : 0) >
+          people_.size();
+  minutes_.resize(world_.setup.get_minute_index(world_.time_s) + 1);
   for (std::size_t subject = 0; subject < people_.size(); ++subject) {
     const std::uint32_t own_view_count = maps_[subject].has_view ? 1 : 0;
     const std::uint32_t other_view_count = all.view_count - own_view_count;
     const std::uint32_t other_stopped_count = stopped_count - (is_stopped(subject) ? 1 : 0);
     PersonTally& person = people_[subject];
-    person.on_all_maps.add_entries(other_view_count + other_stopped_count,
-                                   other_view_count - all.missing_counts[subject]);
-    const bool is_cut_off =
-        is_missing_at_post(subject) ||
-        2 * voters.missing_counts[subject] + own_view_count > voters.view_count ||
-        (all.view_count == 0 && is_stopped(subject));
-    cut_off_durations_s_[subject] = is_cut_off ? cut_off_durations_s_[subject] + 1 : 0;
-    // The run ends at the instant of its last views, which add no time to an interval.
-    const IncidentTimeS last_view_count = world_.time_s >= world_.setup.duration_s ? 1 : 0;
-    person.longest_cut_off_s =
-        std::max(person.longest_cut_off_s, cut_off_durations_s_[subject] - last_view_count);
-    person.cut_off_second_count += is_cut_off ? 1 : 0;
+    for (LiveCount* count : {&person.on_all_maps, &minutes_.back()}) {
+      count->add_entries(other_view_count + other_stopped_count,
+                         other_view_count - all.missing_counts[subject]);
+    }
+    const auto is_missing_from_most = [&](const ViewCounts& views) {
+      return 2 * views.missing_counts[subject] + own_view_count > views.view_count;
+    };
+    const bool is_cut_off = is_missing_at_post(subject) || is_missing_from_most(voters);
+    tally_second(person.cut_off, is_cut_off || (all.view_count == 0 && is_stopped(subject)));
+    // A command post that lacks most people may itself be the one that is cut off.
+    tally_second(person.separated,
+                 has_post_blackout
+                     ? is_missing_from_most(all) &&
+                           (subject == post || test_bit(maps_[*post].missing_people, subject))
+                     : is_cut_off);
     ++person.second_count;
   }
   for (Map& map : maps_) {
@@ -85,17 +108,47 @@ void VisibilityTracker::end_second() {
   }
 }
 
-std::vector<PersonTally> VisibilityTracker::get_tally() const {
-  constexpr double max_gap_share = 0.1;
-  std::vector<PersonTally> people = people_;
-  for (PersonTally& person : people) {
-    person.is_cut_off = person.longest_cut_off_s > settling_s ||
-                        person.cut_off_second_count > max_gap_share * person.second_count;
+void VisibilityTracker::tally_second(CutOffTally& tally, bool is_cut_off) const {
+  tally.current_s = is_cut_off ? tally.current_s + 1 : 0;
+  // The run ends at the instant of its last views, which add no time to an interval.
+  const IncidentTimeS last_view_count = world_.time_s >= world_.setup.duration_s ? 1 : 0;
+  tally.longest_s = std::max(tally.longest_s, tally.current_s - last_view_count);
+  tally.second_count += is_cut_off ? 1 : 0;
+}
+
+bool VisibilityTracker::is_disconnected(RadioId person) const {
+  const RadioSet peers = world_.connectivity.get_scored_subjects(person);
+  const std::optional<RadioId> post = world_.setup.command_post;
+  return (post && person != *post && !test_bit(peers, *post)) ||
+         2 * (count_radios(peers) + 1) <= world_.get_radio_count();
+}
+
+void VisibilityTracker::fill_tally(Tally& tally) const {
+  tally.everyone_minutes = minutes_;
+  tally.people = people_;
+  for (std::size_t radio = 0; radio < people_.size(); ++radio) {
+    PersonTally& person = tally.people[radio];
+    const auto exceeds_limits = [&](const CutOffTally& seconds, IncidentTimeS max_duration_s) {
+      return seconds.longest_s > max_duration_s ||
+             seconds.second_count > max_gap_share * person.second_count;
+    };
+    person.cut_off.is_listed = exceeds_limits(person.cut_off, settling_s);
+    person.separated.is_listed =
+        exceeds_limits(person.separated, max_separation_s) ||
+        (person.separated.current_s > 0 && is_disconnected(static_cast<RadioId>(radio)));
   }
-  // The maps of those people lack everyone else, so they do not count against the others.
+  list_partly_missing(tally.people, &PersonTally::cut_off, std::nullopt);
+  list_partly_missing(tally.people, &PersonTally::separated, world_.setup.command_post);
+}
+
+void VisibilityTracker::list_partly_missing(std::vector<PersonTally>& people,
+                                            CutOffTally PersonTally::*definition,
+                                            std::optional<RadioId> ignored_map) const {
+  // The maps of the listed people lack everyone else, so they do not count against the others.
   std::vector<LiveCount> on_other_maps(people.size());
   for (std::size_t observer = 0; observer < maps_.size(); ++observer) {
-    if (observer < people.size() && people[observer].is_cut_off) {
+    if (observer == ignored_map ||
+        (observer < people.size() && (people[observer].*definition).is_listed)) {
       continue;
     }
     const ViewCounts& total = maps_[observer].total;
@@ -108,10 +161,9 @@ std::vector<PersonTally> VisibilityTracker::get_tally() const {
   }
   for (std::size_t subject = 0; subject < people.size(); ++subject) {
     const auto [entry_count, live_count] = on_other_maps[subject];
-    people[subject].is_cut_off |= static_cast<double>(entry_count - live_count) >
+    (people[subject].*definition).is_listed |= static_cast<double>(entry_count - live_count) >
                                   max_gap_share * static_cast<double>(entry_count);
   }
-  return people;
 }
 
 }  // namespace ridgeline

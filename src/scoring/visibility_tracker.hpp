@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "scoring/tally.hpp"
@@ -18,8 +19,8 @@ class VisibilityTracker {
   /// May run in parallel for distinct observers.
   void add_view(const ObserverView& view);
   void end_second();
-  /// Indexed by radio, without repeaters.
-  [[nodiscard]] std::vector<PersonTally> get_tally() const;
+  /// Sets `people` and `everyone_minutes`.
+  void fill_tally(Tally& tally) const;
 
  private:
   /// Sums over some views.
@@ -41,12 +42,18 @@ class VisibilityTracker {
     ViewCounts total;
   };
 
+  void tally_second(CutOffTally& tally, bool is_cut_off) const;
+  /// Returns true if `person` lacks a scored path to the command post, or to most radios.
+  [[nodiscard]] bool is_disconnected(RadioId person) const;
+  /// Also lists those whom the maps of the unlisted people, without `ignored_map`, often lack.
+  void list_partly_missing(std::vector<PersonTally>& people, CutOffTally PersonTally::*definition,
+                           std::optional<RadioId> ignored_map) const;
+
   const World& world_;
   /// Indexed by observer.
   std::vector<Map> maps_;
   std::vector<PersonTally> people_;
-  /// By person: the seconds on end, until now, in which the person was cut off.
-  std::vector<IncidentTimeS> cut_off_durations_s_;
+  std::vector<LiveCount> minutes_;
 };
 
 }  // namespace ridgeline

@@ -5,11 +5,6 @@ import { after, test } from "node:test";
 import { pathToFileURL } from "node:url";
 import { decodeFrame } from "../../web/report/replay_frame.js";
 import {
-  describeEveryone,
-  describeIsolatedPeople,
-  selectVerdict,
-} from "../../web/report/verdict.js";
-import {
   PHONE,
   createPage,
   hasCountOverflow,
@@ -209,46 +204,15 @@ test("a protocol that breaks a promise gets a failing verdict and examples", asy
   assert.ok((await page.locator("#violations tbody tr").count()) > 0);
 });
 
-test("the verdict leads with everyone and names who is cut off", async (context) => {
+test("the page shows the verdict of the JSON report", async (context) => {
   const page = await openReport(context);
-  assert.match(await page.innerText("#findings"), /^Counting everyone.*Cut off: Radio 2 /s);
-});
-
-test("the verdict names the least connected people first", () => {
-  const roster = ["Lookout", "Medic", "Scout"].map((name) => ({ name }));
-  const describe = (shares) =>
-    describeIsolatedPeople(
-      { ...report, duration_s: 239, radios: shares.map((share) => ({ scored_share: share })) },
-      roster,
-    );
-  assert.deepEqual(describe([0.25, 0.5, 0]), ["Least connected: Scout (0%), Lookout (50%)."]);
-  assert.deepEqual(describe([0.5, 0.5, 0.5]), []);
-});
-
-test("a person whom a minority of the maps lacks is named with the live share", () => {
-  const people = [{ name: "Scout", live_share: 0.6, longest_cut_off_s: 0 }];
-  const everyone = { ...report.everyone, cut_off_people: people };
-  assert.match(describeEveryone({ everyone }).at(-1), /^Cut off: Scout \(live 60(\.0+)?% /);
-});
-
-test("the verdict passes only a measured, connected run that meets every target", () => {
-  const contract = { live_share: { minimum: 0.995, is_met: true } };
-  const everyone = { live_share: 1, cut_off_people: [], undelivered_flags: [], late_flags: [] };
-  const passing = { ...report, everyone, contract, scored_share: 0.79 };
-  const getHeadline = (changes) => selectVerdict({ ...passing, ...changes }).headline;
-  assert.equal(getHeadline({}), "The mesh holds.");
-  assert.match(getHeadline({ everyone: { ...everyone, cut_off_people: [{}] } }), /has gaps/);
-  assert.match(
-    getHeadline({ everyone: { ...everyone, undelivered_flags: [{}] } }),
-    /does not hold: 1 emergency flag/,
-  );
-  assert.match(getHeadline({ scored_share: 0.4 }), /has gaps/);
-  assert.match(getHeadline({ contract: { live_share: { is_met: false } } }), /misses targets/);
-  assert.match(getHeadline({ accuracy: { live_share: null } }), /cannot show/);
-  assert.match(getHeadline({ vanished_entries: 1 }), /does not hold/);
-  assert.match(getHeadline({ emergency: { wrong_flag_count: 1 } }), /does not hold/);
-  assert.match(getHeadline({ limit_faults: { wrong_subject_count: 1 } }), /wrong in other ways/);
-  assert.match(getHeadline({ violations: { energy: 1 } }), /does not hold/);
+  const { level, headline, findings } = report.verdict;
+  assert.equal(await page.getAttribute("#verdict", "data-level"), level);
+  assert.deepEqual(await page.locator("#headline, #findings p").allTextContents(), [
+    headline,
+    ...findings.map((finding) => finding.text),
+  ]);
+  assert.match(await page.innerText("#findings"), /Cut off: Radio 2 .*Counting everyone/s);
 });
 
 test("roster markup stays text in the selectors, details, tables and map", async (context) => {

@@ -4,7 +4,13 @@ import { join } from "node:path";
 import { after, test } from "node:test";
 import { pathToFileURL } from "node:url";
 import { formatContractFigure } from "../../web/report/figures.js";
-import { PHONE, createPage, hasHorizontalOverflow, launchBrowser } from "./support/browser.js";
+import {
+  PHONE,
+  createPage,
+  hasHorizontalOverflow,
+  launchBrowser,
+  waitForText,
+} from "./support/browser.js";
 import { createDirectory, runRidgeline } from "./support/ridgeline.js";
 
 const formatTracks = (eastsM) =>
@@ -22,13 +28,16 @@ async function openReport(context, durationS, keys, { tracks = "group.csv", devi
     join(directory, "scenario.toml"),
     `duration_s = ${durationS}\ntracks = "${tracks}"\n${keys}`,
   );
-  const { status, stderr } = runRidgeline(directory, "simulate scenario.toml --html report.html");
+  const { status, stdout, stderr } = runRidgeline(
+    directory,
+    "simulate scenario.toml --html report.html",
+  );
   assert.ok(status === 0 || status === 1, stderr);
   const url = pathToFileURL(join(directory, "report.html")).href;
   const page = await createPage(context, browser, url, device);
   await page.goto(url);
   await waitForFrame(page);
-  return page;
+  return Object.assign(page, { summary: stdout });
 }
 
 function waitForFrame(page) {
@@ -47,7 +56,7 @@ test("a command post that is a repeater counts as a map", async (context) => {
   const pageWithoutFlag = await openReport(context, 600, post);
   assert.match(
     await pageWithoutFlag.innerText("#headline"),
-    /does not hold: the command post saw nobody/,
+    /does not hold: the command post lost everyone/,
   );
 });
 
@@ -63,8 +72,9 @@ for (const post of ["", "command_post = 0\n"]) {
     const verdict = await page.innerText("#verdict");
     assert.match(
       verdict,
-      /has gaps.*Radio 5 at 0:16:50 took up to (9|10|11) min.* to reach 4 other maps/s,
+      post ? /^The mesh does not hold.*the command post/ : /^The mesh has gaps/,
     );
+    assert.match(verdict, /Radio 5 at 0:16:50 .*took up to (9|10|11) min.* to reach 4 other maps/);
     assert.match(verdict, /Cut off: Radio [45] \([^)]*\), Radio [45] \([^)]*\)\./);
     assert.match(await page.innerText("#durations"), /on every map.*(9|10|11) min/);
   });
@@ -76,7 +86,10 @@ test("the person at the command post is cut off if those whom it sees lack them"
     900,
     'command_post = 0\nfault = [{ at_s = 300, kind = "gnss_outage", radios = [0] }]',
   );
-  assert.match(await page.innerText("#verdict"), /has gaps.*Cut off: Radio 0 /s);
+  assert.match(
+    await page.innerText("#verdict"),
+    /has gaps.*Cut off: Radio 0 /s,
+  );
 });
 
 test("a second raise without GNSS counts once a map has its version", async (context) => {
@@ -98,7 +111,7 @@ test("stopped radios show nobody, and nobody shows them", async (context) => {
     1119,
     'fault = [{ at_s = 220, kind = "crash", radios = "all" }]',
   );
-  assert.match(await page.innerText("#findings"), /people were live 10% of the time/);
+  assert.match(await page.innerText("#findings"), /people were live 10\.00% of the time/);
 });
 
 test("the ends of a run cause no false verdict", async (context) => {
@@ -110,7 +123,7 @@ test("the ends of a run cause no false verdict", async (context) => {
   assert.match(await page.innerText("#verdict"), /cannot show.*before the run ended/s);
   const shortPage = await openReport(context, 120, "");
   assert.match(await shortPage.innerText("#headline"), /mesh holds\.$|misses targets/);
-  assert.match(await shortPage.innerText("#findings"), /steadily connected 100%/);
+  assert.match(await shortPage.innerText("#findings"), /steadily connected 100\.0%/);
 });
 
 test("no link passes through a crashed radio 0", async (context) => {
@@ -199,4 +212,69 @@ test("a figure that misses its maximum is not rounded to it", () => {
   const key = "bytes_per_radio_minute";
   const report = { [key]: 146.83, contract: { [key]: { maximum: 146.8, is_met: false } } };
   assert.equal(formatContractFigure(report, key), "146.83 B");
+});
+
+const BLIND_POST = 'command_post = 0\nfault = [{ at_s = 90, kind = "partition", radios = [0] }]';
+
+test("the plot and the targets show a command post that is cut off", async (context) => {
+  const page = await openReport(context, 600, BLIND_POST);
+  assert.equal(await page.getAttribute("#verdict", "data-level"), "fail");
+  const lastValues = await page.$eval("#plots canvas", (canvas) =>
+    window.Chart.getChart(canvas).data.datasets.map(({ data }) => Math.round(data.at(-1).y)),
+  );
+  assert.deepEqual(lastValues, [100, 67, 0]);
+  assert.match(await page.innerText("#coverage"), /all maps.*✗ 6\d.*command post.*✗ \d\./s);
+});
+
+test("the page and the terminal give the same verdict and shares", async (context) => {
+  const page = await openReport(context, 600, BLIND_POST);
+  const texts = await page.locator("#headline, #findings :is(.fail, .warning)").allTextContents();
+  const [everyone, , , , channelUse, battery] = await page.locator("#tiles b").allTextContents();
+  for (const text of texts) assert.ok(page.summary.includes(text), text);
+  const readShare = (label) => parseFloat(new RegExp(`${label} +(\\S+)`).exec(page.summary)[1]);
+  assert.deepEqual(
+    [everyone, channelUse, battery].map(parseFloat),
+    ["or not: live", "channel use", "lowest battery"].map(readShare),
+  );
+});
+
+test("the replay marks an emergency that the map lacks, and separates the fault bars", async (context) => {
+  const page = await openReport(
+    context,
+    900,
+    `command_post = 0\nfault = [
+    { at_s = 300, kind = "partition", radios = [0], duration_s = 110 },
+    { at_s = 301, kind = "emergency", radios = [5], duration_s = 300 }]`,
+  );
+  const [partition, emergency] = await page.locator("#fault-timeline button").all();
+  const [first, second] = [await partition.boundingBox(), await emergency.boundingBox()];
+  assert.ok(first.y + first.height <= second.y);
+  await emergency.click();
+  await waitForText(page, "#missing-emergency-names", "Raised, not on this map: Radio 5");
+  await page.waitForFunction(() =>
+    window.scene.labels.includes("Radio 5 · raised, not on this map"),
+  );
+  await page.selectOption("#subject", "5");
+  await waitForText(page, "#subject-facts", "Raised, not on this map");
+  for (const time of ["550", "700"]) {
+    await page.fill("#time", time);
+    await waitForFrame(page);
+    assert.equal(await page.isVisible("#missing-emergency-names"), false);
+  }
+});
+
+test("at 320 px, every table cell is in view, and a time link shows the map", async (context) => {
+  const device = { ...PHONE, viewport: { width: 320, height: 568 } };
+  const page = await openReport(context, 600, BLIND_POST, { device });
+  const clippedIds = await page.$$eval("section:has(> table)", (sections) =>
+    sections.filter((section) => section.scrollWidth > section.clientWidth).map(({ id }) => id),
+  );
+  assert.deepEqual(clippedIds, []);
+  await page.tap("#faults tbody button");
+  await page.waitForFunction(() =>
+    ["clock", "map"].every((id) => {
+      const { top, bottom } = document.getElementById(id).getBoundingClientRect();
+      return top >= 0 && bottom <= innerHeight;
+    }),
+  );
 });

@@ -87,7 +87,7 @@ def test_one_person_who_is_cut_off_prevents_the_confirmation(run_plan, tmp_path)
     (tmp_path / "fire.toml").write_text('duration_s = 300\ntracks = "tracks.csv"\ncommand_post = 0')
     result = run_plan("--max-repeaters=0", "--seed-count=1")
     assert "Target met" in result.stdout
-    assert result.returncode == 1 and "A person was cut off" in result.stdout
+    assert result.returncode == 1 and "Seed 1: Cut off: Radio 119 (up to 3 min" in result.stdout
 
 
 def test_confirmation_covers_the_whole_scenario(run_plan, tmp_path):

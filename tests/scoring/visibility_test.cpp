@@ -23,8 +23,9 @@ TEST(VisibilityTest, NamesACutOffPairAndOnlyTheFlagThatMissedSomeMaps) {
   EXPECT_EQ(everyone.at("cut_off_people").size(), 2U);
   EXPECT_EQ(everyone.at("undelivered_flags").size(), 1U);
   EXPECT_THAT(format_summary(report),
-              testing::ContainsRegex("live 87.12%.*EMERGENCY: Radio 1, raised at 0 s, reached 1 of "
-                                     "29.*CUT OFF: Radio 0, live 3.44%.*Promises"));
+              testing::ContainsRegex("emergency of Radio 1 at 0:00:00 reached 1 of 29.*Cut off: Radio 0 "
+                                     ".up to 1 min 20 s.*Everyone.*live 87.12%.*Promises"));
+  EXPECT_DOUBLE_EQ(report.everyone.cut_off_people.at(0).live_share, 1.0 / 29);
 }
 
 /// Returns the report of a run in which the first `missing_map_count` of 20 other maps lack
@@ -42,7 +43,7 @@ TEST(VisibilityTest, NamesAPersonWhoIsMissingFromMoreThanATenthOfTheMaps) {
   EXPECT_THAT(score_partly_missing_person(3).everyone.cut_off_people,
               testing::ElementsAre(testing::Field(&CutOffPerson::radio, 20)));
   EXPECT_THAT(format_summary(score_partly_missing_person(8)),
-              testing::HasSubstr("CUT OFF: Radio 20, live 60.00%\n"));
+              testing::HasSubstr("Cut off: Radio 20 (live 60.00% of the time).\n"));
 }
 
 TEST(VisibilityTest, MapsOfAnIslandDoNotCountAgainstTheOtherPeople) {

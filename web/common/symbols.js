@@ -21,7 +21,14 @@ export const SYMBOL_SIZE = 28;
  * Radii of the opaque symbols, in CSS pixels.
  * @type {Partial<Record<SymbolName, number>>}
  */
-const OPAQUE_RADII = { live: 5, aboard: 6, stale: 7, recovered: 7, emergency: 14 };
+const OPAQUE_RADII = {
+  live: 5,
+  aboard: 6,
+  stale: 7,
+  recovered: 7,
+  emergency: 14,
+  missing_emergency: 14,
+};
 
 /**
  * Returns the radius within which `symbols` cover what is drawn below them.
@@ -52,6 +59,10 @@ const SYMBOLS = {
   emergency: [
     { path: "M-5-12H5L12-5V5L5 12H-5L-12 5V-5z", fill: COLORS.emergency, stroke: "#fff", width: 2 },
     { path: "M0-7V2M0 4.5V7.5", stroke: "#fff", width: 3 },
+  ],
+  missing_emergency: [
+    { path: "M-5-12H5L12-5V5L5 12H-5L-12 5V-5z", fill: "#fff", stroke: COLORS.emergency, width: 2 },
+    { path: "M0-7V2M0 4.5V7.5", stroke: COLORS.emergency, width: 3 },
   ],
   observer: [
     { path: `${formatCirclePath(9)}M0-13v4M0 13v-4M-13 0h4M13 0h-4`, stroke: COLORS.ink, width: 2 },

@@ -6,7 +6,6 @@ import { createSeekButton, fillTable, formatNames } from "./tables.js";
 
 /** @typedef {import("./report_data.js").CommandPost} CommandPost */
 /** @typedef {import("./report_data.js").GroupVisibility} GroupVisibility */
-/** @typedef {import("../common/roster.js").Person} Person */
 /** @typedef {import("./tables.js").SeekHandler} SeekHandler */
 
 const MAX_LISTED_GAP_COUNT = 200;
@@ -40,35 +39,22 @@ function createShareBar(group) {
   return bar;
 }
 
-/**
- * Returns the sentence for the verdict, if the command post's map was measured.
- * @param {CommandPost | null} post
- */
-export function describeCommandPost(post) {
-  if (!post?.longest_silence) return [];
-  const { name, duration_s: durationS } = post.longest_silence;
-  const [cause] = Object.keys(post.gap_shares);
-  return [
-    `The command post showed people as live ${formatShare(post.live_share)} of the time. ` +
-      (cause ? `Main cause of its gaps: ${GAP_CAUSES[cause].label}. ` : "") +
-      `Longest silence: ${formatExactDuration(durationS)} (${name}).`,
-  ];
-}
-
 /** The tables of what the command post saw, and why it missed the rest. */
 class CommandPostPanel {
   #post;
   #roster;
+  #labels;
   #handleSeek;
 
   /**
    * @param {CommandPost} post
-   * @param {Person[]} roster
+   * @param {import("./report_data.js").ReportData} data
    * @param {SeekHandler} handleSeek
    */
-  constructor(post, roster, handleSeek) {
+  constructor(post, { roster, labels }, handleSeek) {
     this.#post = post;
     this.#roster = roster;
+    this.#labels = labels;
     this.#handleSeek = handleSeek;
   }
 
@@ -83,7 +69,7 @@ class CommandPostPanel {
           "li",
           "",
           createSwatch(cause),
-          createElement("b", "", `${GAP_CAUSES[cause].label}, ${formatGapShare(share)}`),
+          createElement("b", "", `${this.#labels[cause]}, ${formatGapShare(share)}`),
           `: ${GAP_CAUSES[cause].explanation}.`,
         ),
       ),
@@ -121,7 +107,7 @@ class CommandPostPanel {
   /** @param {GroupVisibility} group */
   #getGroupCells(group) {
     const causes = Object.entries(group.gap_shares).map(
-      ([cause, share]) => `${GAP_CAUSES[cause].label} ${formatGapShare(share)}`,
+      ([cause, share]) => `${this.#labels[cause]} ${formatGapShare(share)}`,
     );
     const silence = group.longest_silence;
     return [
@@ -187,7 +173,7 @@ class CommandPostPanel {
 
   /** @param {import("./report_data.js").Gap} gap */
   #describeCause({ radio, cause, cause_radio: causeRadio }) {
-    const { label } = GAP_CAUSES[cause];
+    const label = this.#labels[cause];
     if (causeRadio === null) return label;
     if (causeRadio === radio) return `${label}: own radio`;
     if (causeRadio === this.#post.radio) return `${label}: the command post`;
@@ -199,12 +185,13 @@ class CommandPostPanel {
  * @param {import("./report_data.js").ReportData} data
  * @param {SeekHandler} handleSeek
  */
-export function showCommandPost({ report, roster }, handleSeek) {
+export function showCommandPost(data, handleSeek) {
+  const { report } = data;
   const post = report.command_post;
   getElement("command-post-hint").hidden =
-    post !== null || report.everyone.cut_off_people.length === 0;
+    post !== null || report.everyone.separated_people.length === 0;
   if (!post?.longest_silence) return;
   getElement("command-post").hidden = false;
   setText(getElement("command-post-name"), post.name);
-  new CommandPostPanel(post, roster, handleSeek).showTables();
+  new CommandPostPanel(post, data, handleSeek).showTables();
 }

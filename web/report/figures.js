@@ -80,57 +80,16 @@ export function describeFault(fault) {
 }
 
 /** @type {Record<string, string>} */
-export const CONTRACT_LABELS = {
-  live_share: "Entries that were live",
-  worst_subject_live_share: "Live share of the least visible person",
-  worst_observer_live_share: "Live share of the worst map",
-  worst_minute_live_share: "Live share in the worst minute",
-  foot_error_p95_m: "Error on foot, 95th percentile",
-  foot_radius_p50_m: "Radius on foot, median",
-  foot_radius_p95_m: "Radius on foot, 95th percentile",
-  aboard_error_p95_m: "Error in a vehicle, 95th percentile",
-  aboard_radius_p95_m: "Radius in a vehicle, 95th percentile",
-  bytes_per_radio_minute: "Bytes per radio per minute",
-};
-
-/** @type {Record<string, {promise: string, failure: string}>} */
 export const PROMISE_TEXTS = {
-  radius: {
-    promise: "A live person is inside the radius shown",
-    failure: "a person shown as live was outside the radius",
-  },
-  authenticity: {
-    promise: "Each position comes from that person's radio",
-    failure: "a map showed a position that the person's radio never reported",
-  },
-  ordering: {
-    promise: "No map goes back to an older position",
-    failure: "a map went back to an older position",
-  },
-  staleness: {
-    promise: "A silent radio is marked stale within 60 s",
-    failure: "a map understated an age or dropped a person",
-  },
-  rebuild: {
-    promise: "A restarted radio rebuilds its map in time",
-    failure: "a radio did not rebuild its map in time after it started",
-  },
-  airtime: {
-    promise: "Each radio keeps to its airtime budget",
-    failure: "a radio transmitted more than its airtime budget",
-  },
-  energy: {
-    promise: "Each battery lasts the shift",
-    failure: "a radio drained its battery too fast to last the shift",
-  },
-  vanished: {
-    promise: "A restart loses no last known position",
-    failure: "a last known position was missing after a restart",
-  },
-  emergency: {
-    promise: "Connected maps show the right emergency flags",
-    failure: "an emergency flag was missing or false",
-  },
+  radius: "A live person is inside the radius shown",
+  authenticity: "Each position comes from that person's radio",
+  ordering: "No map goes back to an older position",
+  staleness: "A silent radio is marked stale within 60 s",
+  rebuild: "A restarted radio rebuilds its map in time",
+  airtime: "Each radio keeps to its airtime budget",
+  energy: "Each battery lasts the shift",
+  vanished: "A restart loses no last known position",
+  emergency: "Connected maps show the right emergency flags",
 };
 
 /**

@@ -21,14 +21,15 @@ const description = [
 setText(getElement("description"), description.filter(Boolean).join(" · "));
 setText(getElement("notices"), data.notices);
 insertLegendSymbols();
-showVerdict(data);
+showVerdict(report);
 
 const replay = new ReplayPanel(data);
 
 /** @param {import("./replay_panel.js").ReplayTarget} target */
 function showInReplay(target) {
   replay.seekTarget(target);
-  getElement("replay").scrollIntoView({ behavior: "smooth", block: "nearest" });
+  // The section can be taller than the screen, and its time and map are at the top.
+  getElement("replay").scrollIntoView({ behavior: "smooth", block: "start" });
 }
 
 showCommandPost(data, showInReplay);

@@ -78,7 +78,13 @@ function definePlots({ report, battery_reserve_share: reserveShare }) {
     {
       title: "Live share",
       unit: "%",
-      series: [createPercentSeries("Connected people shown as live", "live_share")],
+      series: [
+        createPercentSeries("Connected pairs", "live_share"),
+        createPercentSeries("Everyone, on all maps", "everyone_live_share"),
+        ...(report.command_post
+          ? [createPercentSeries("Everyone, at the command post", "command_post_live_share")]
+          : []),
+      ],
       axis: { beginAtZero: false, suggestedMin: 95, max: 100 },
     },
     {

@@ -6,9 +6,11 @@ import { createLinkOverlay, findComponents } from "./link_overlay.js";
 import { decodeFrame } from "./replay_frame.js";
 import {
   createReplayMarkers,
+  findMissingEmergencies,
   showFrameSummary,
   showIslandSummary,
   showLargestErrors,
+  showMissingEmergencies,
   showSubject,
 } from "./replay_view.js";
 
@@ -21,6 +23,9 @@ import {
  */
 
 const PLAYBACK_INTERVAL_MS = 125;
+const MAX_FAULT_LANE_COUNT = 6;
+/** The share of the timeline that a bar of the minimum width takes on a phone. */
+const MIN_FAULT_BAR_SHARE = 0.04;
 
 /** @param {import("../common/roster.js").Person} person */
 function createOption({ radio, name }) {
@@ -103,13 +108,22 @@ export class ReplayPanel {
     this.#refresh();
   }
 
+  /** Puts each bar in the first lane that is free at its start, or else in the first to be free. */
   #showFaultTimeline() {
     const durationS = this.#data.report.duration_s;
-    for (const fault of this.#data.faults) {
+    const laneEndsS = Array(MAX_FAULT_LANE_COUNT).fill(-Infinity);
+    const faults = [...this.#data.faults].sort((first, second) => first.start_s - second.start_s);
+    for (const fault of faults) {
+      const lane = laneEndsS.findIndex(
+        (endS) => endS <= Math.max(fault.start_s, Math.min(...laneEndsS)),
+      );
+      const minEndS = fault.start_s + MIN_FAULT_BAR_SHARE * durationS;
+      laneEndsS[lane] = Math.max(fault.end_s ?? Infinity, minEndS);
       const bar = createElement("button", "");
+      bar.style.gridRow = `${lane + 1} / span 1`;
       bar.title = `${formatClockTime(fault.start_s)}: ${describeFault(fault)}`;
-      bar.style.left = `${(100 * fault.start_s) / durationS}%`;
-      bar.style.right = `${100 * Math.max(0, 1 - (fault.end_s ?? Infinity) / durationS)}%`;
+      bar.style.marginLeft = `${(100 * fault.start_s) / durationS}%`;
+      bar.style.marginRight = `${100 * Math.max(0, 1 - (fault.end_s ?? Infinity) / durationS)}%`;
       bar.addEventListener("click", () =>
         this.seekTarget({ timeS: fault.start_s, eventS: [fault.start_s, fault.end_s ?? Infinity] }),
       );
@@ -160,7 +174,12 @@ export class ReplayPanel {
     const isFirstFrame = getElement("clock").textContent === "";
     this.#slider.ariaValueText = formatClockTime(timeS);
     setText(getElement("clock"), formatClockTime(timeS));
-    this.#map.setMarkers(createReplayMarkers(frame.radios, entries, { observer, selected }));
+    const { report, roster } = this.#data;
+    const missingEmergencies = findMissingEmergencies(report.everyone.flags, entries, timeS);
+    this.#map.setMarkers([
+      ...createReplayMarkers(frame.radios, entries, { observer, selected }),
+      ...showMissingEmergencies(missingEmergencies, frame.radios, roster),
+    ]);
     if (isFirstFrame) this.#map.fitMarkers();
     if (this.#decoded?.index === this.#slider.valueAsNumber) {
       if (this.#isPanPending && selected !== undefined)
@@ -181,7 +200,8 @@ export class ReplayPanel {
     getElement("largest-errors").hidden = selected !== undefined;
     getElement("subject-details").hidden = selected === undefined;
     if (selected !== undefined) {
-      showSubject(this.#data.roster[selected], frame.radios[selected], entries[selected]);
+      const isMissing = missingEmergencies.has(selected);
+      showSubject(roster[selected], frame.radios[selected], entries[selected], isMissing);
     }
   }
 }

@@ -1,4 +1,4 @@
-import { createElement, getElement, setText, updateDescriptions } from "../common/dom.js";
+import { createElement, getElement, setText, showText, updateDescriptions } from "../common/dom.js";
 import { createEntryMarkers, formatLabelName } from "../common/entry_marker.js";
 import { STATUS_LABELS, formatCount } from "../common/format.js";
 import { getDistanceM } from "../common/geodesy.js";
@@ -12,6 +12,7 @@ import { formatNames } from "./tables.js";
 /** @typedef {import("./replay_frame.js").RadioState} RadioState */
 
 const LISTED_ERROR_COUNT = 6;
+const MISSING_EMERGENCY = "Raised, not on this map";
 
 /** @param {number} lengthM */
 function formatMeters(lengthM) {
@@ -43,6 +44,40 @@ function createTruthMarker(state, radio, entry, selected) {
   }
   const priority = state.isRelay || !state.isRunning ? 0.5 : -1;
   return { radio, position: state.position, symbols, lineEnd: entry?.position, priority };
+}
+
+/**
+ * Returns the radios whose emergency is raised at `timeS`, but absent from `entries`.
+ * @param {import("./report_data.js").Flag[]} flags
+ * @param {Entry[]} entries
+ * @param {number} timeS
+ */
+export function findMissingEmergencies(flags, entries, timeS) {
+  return new Set(
+    flags
+      .filter((flag) => flag.raised_s <= timeS && timeS < (flag.cleared_s ?? Infinity))
+      .map((flag) => flag.radio)
+      .filter((radio) => !entries[radio]?.hasEmergency),
+  );
+}
+
+/**
+ * Names the people in `radios`, and returns a marker at the true position of each.
+ * @param {Set<number>} radios The result of `findMissingEmergencies`.
+ * @param {RadioState[]} states
+ * @param {import("../common/roster.js").Person[]} roster
+ * @returns {Marker[]}
+ */
+export function showMissingEmergencies(radios, states, roster) {
+  const names = formatNames([...radios].map((radio) => roster[radio].name));
+  showText("missing-emergency-names", radios.size > 0 ? `${MISSING_EMERGENCY}: ${names}` : "");
+  return [...radios].map((radio) => ({
+    radio,
+    position: states[radio].position,
+    symbols: ["missing_emergency"],
+    label: `${formatLabelName(roster[radio].name)} · ${MISSING_EMERGENCY.toLowerCase()}`,
+    priority: 5,
+  }));
 }
 
 /**
@@ -139,8 +174,9 @@ export function showLargestErrors(radios, entries) {
  * @param {import("../common/roster.js").Person} person
  * @param {RadioState} state
  * @param {Entry | undefined} entry
+ * @param {boolean} isEmergencyMissing
  */
-export function showSubject(person, state, entry) {
+export function showSubject(person, state, entry, isEmergencyMissing) {
   const roles = [...(state.isRelay ? ["relay"] : []), ...state.conditions];
   const rows = [["Radio", roles.join(", ") || "running"]];
   if (entry) {
@@ -156,6 +192,7 @@ export function showSubject(person, state, entry) {
       ["Error", formatMeters(getDistanceM(entry.position, state.position))],
     );
   }
+  if (isEmergencyMissing) rows.push(["Emergency", MISSING_EMERGENCY]);
   setText(getElement("subject-assignment"), formatAssignment(person));
   updateDescriptions(getElement("subject-facts"), rows);
 }

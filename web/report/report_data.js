@@ -8,11 +8,11 @@ import { getElement } from "../common/dom.js";
  * @property {number} seed
  * @property {number} radio_count
  * @property {number} duration_s
- * @property {{live_share: number | null, cut_off_people: CutOffPerson[], undelivered_flags: UndeliveredFlag[], late_flags: LateFlag[], flag_latency: Durations}} everyone
+ * @property {{level: string, headline: string, findings: {level: string, text: string}[]}} verdict
+ * @property {{live_share: number | null, separated_people: object[], flags: Flag[], flag_latency: Durations}} everyone
  * @property {CommandPost | null} command_post
  * @property {number} bytes_per_radio_minute
  * @property {number} lowest_battery_share
- * @property {number | null} scored_share
  * @property {number} channel_use
  * @property {Record<string, number>} violations
  * @property {Violation[]} violation_examples
@@ -22,13 +22,9 @@ import { getElement } from "../common/dom.js";
  * @property {Record<string, number>} bytes_by_purpose
  * @property {Record<string, Durations>} recovery
  * @property {{latency: Durations, wrong_flag_count: number}} emergency
- * @property {{wrong_subject_count: number, worst_excess_m: number}} limit_faults
- * @property {{scored_share: number | null}[]} radios
  * @property {Minute[]} minutes
  *
- * @typedef {{name: string, live_share: number, longest_cut_off_s: number}} CutOffPerson
- * @typedef {{name: string, raised_s: number, reached_map_count: number, map_count: number, is_inconclusive: boolean}} UndeliveredFlag
- * @typedef {{name: string, raised_s: number, late_map_count: number, worst_delay_s: number}} LateFlag
+ * @typedef {{radio: number, raised_s: number, cleared_s: number | null}} Flag
  * @typedef {{check: string, time_s: number, observer: number, subject: number, detail: string}} Violation
  * @typedef {{count: number, p50_s: number | null, p99_s: number | null, worst_s: number | null}} Durations
  * @typedef {Record<string, number | null> & {bytes_by_purpose: Record<string, number>}} Minute
@@ -70,6 +66,8 @@ import { getElement } from "../common/dom.js";
  * @property {import("../common/terrain.js").Terrain | null} terrain
  * @property {Fault[]} faults
  * @property {string} notices
+ * @property {Record<string, string>} labels Of the contract's keys and the causes of gaps.
+ * @property {number} min_coverage_share
  * @property {Report} report
  * @property {{step_s: number, frames: {time_s: number, base64: string}[]}} replay
  */

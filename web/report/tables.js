@@ -1,12 +1,12 @@
 import { createElement, getElement } from "../common/dom.js";
 import {
-  CONTRACT_LABELS,
   PROMISE_TEXTS,
   describeFault,
   formatClockTime,
   formatContractFigure,
   formatExactDuration,
   formatFigure,
+  formatShare,
   listViolationCounts,
 } from "./figures.js";
 
@@ -32,13 +32,16 @@ const DURATION_LABELS = {
  */
 export function fillTable(id, rows) {
   getElement(id).hidden = rows.length === 0;
+  const headings = [...getElement(id).querySelectorAll("th")].map((cell) => cell.textContent ?? "");
+  const createCell = (/** @type {Node | string} */ content, /** @type {number} */ index) => {
+    const cell = createElement("td", "", content);
+    // A narrow screen shows the heading beside each cell.
+    cell.dataset.heading = headings[index];
+    return cell;
+  };
   getElement(id)
     .querySelector("tbody")
-    ?.replaceChildren(
-      ...rows.map((cells) =>
-        createElement("tr", "", ...cells.map((cell) => createElement("td", "", cell))),
-      ),
-    );
+    ?.replaceChildren(...rows.map((cells) => createElement("tr", "", ...cells.map(createCell))));
 }
 
 /**
@@ -71,16 +74,27 @@ export function formatNames(names) {
   );
 }
 
-/** @param {Report} report */
-function getContractRows(report) {
+/**
+ * Returns the live shares over all people, connected or not.
+ * @param {ReportData} data
+ */
+function getCoverageRows({ report, min_coverage_share: minimum }) {
+  return Object.entries({
+    "People live on all maps": report.everyone.live_share,
+    "People live at the command post": report.command_post?.live_share ?? null,
+  }).flatMap(([label, share]) =>
+    share === null
+      ? []
+      : [[label, `≥ ${formatShare(minimum)}`, createResult(share >= minimum, formatShare(share))]],
+  );
+}
+
+/** @param {ReportData} data */
+function getContractRows({ report, labels }) {
   return Object.entries(report.contract).map(([key, { minimum, maximum, is_met: isMet }]) => {
     const figure = formatContractFigure(report, key);
     const target = `${minimum === undefined ? "≤" : "≥"} ${formatFigure(key, minimum ?? Number(maximum), 5)}`;
-    return [
-      CONTRACT_LABELS[key],
-      target,
-      figure === "no data" ? figure : createResult(isMet, figure),
-    ];
+    return [labels[key], target, figure === "no data" ? figure : createResult(isMet, figure)];
   });
 }
 
@@ -130,11 +144,12 @@ export function showTables(data, handleSeek) {
   fillTable(
     "promises",
     listViolationCounts(report).map(([key, count]) => [
-      PROMISE_TEXTS[key].promise,
+      PROMISE_TEXTS[key],
       createResult(count === 0, count.toLocaleString("en-US")),
     ]),
   );
-  fillTable("targets", getContractRows(report));
+  fillTable("coverage", getCoverageRows(data));
+  fillTable("targets", getContractRows(data));
   fillTable("durations", getDurationRows(report));
   fillTable("faults", getFaultRows(data, handleSeek));
   fillTable(
