@@ -81,8 +81,9 @@ std::string describe_verdict(const Plan& plan, std::span<const ConfirmationRun> 
           "causes of each division's gaps.");
     }
   }
-  return fmt::format("NOT CONFIRMED: each run must keep the promises and live shares of {}, without gaps.\n{}\n",
-                     format_share(min_confirmed_live_share), fmt::join(causes, "\n"));
+  return fmt::format(
+      "NOT CONFIRMED: each run must keep the promises and live shares of {}, without gaps.\n{}\n",
+      format_share(min_confirmed_live_share), fmt::join(causes, "\n"));
 }
 
 }  // namespace

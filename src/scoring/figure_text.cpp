@@ -22,9 +22,8 @@ std::string format_clock_time(double time_s) {
 
 std::string format_exact_duration(std::int64_t duration_s) {
   std::vector<std::string> parts;
-  for (const auto& [value, unit] : {std::pair{duration_s / 3600, "h"},
-                                    {duration_s / 60 % 60, "min"},
-                                    {duration_s % 60, "s"}}) {
+  for (const auto& [value, unit] :
+       {std::pair{duration_s / 3600, "h"}, {duration_s / 60 % 60, "min"}, {duration_s % 60, "s"}}) {
     if (value > 0) {
       parts.push_back(fmt::format("{} {}", value, unit));
     }

@@ -59,7 +59,8 @@ FlagReach FlagReachTracker::measure_reach(const Flag& flag, Tally& tally) const 
   for (RadioId observer = 0; observer < setup_.radio_count; ++observer) {
     const Delivery& delivery = flag.deliveries[observer];
     const bool is_command_post = observer == setup_.command_post && observer != flag.radio;
-    reach.map_count += delivery.delay_s || delivery.missing_view_count > 0 || is_command_post ? 1 : 0;
+    reach.map_count +=
+        delivery.delay_s || delivery.missing_view_count > 0 || is_command_post ? 1 : 0;
     if (!delivery.delay_s) {
       continue;
     }

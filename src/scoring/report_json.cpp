@@ -78,8 +78,8 @@ Json convert_minutes(const std::vector<MinuteReport>& minutes) {
   Json series = Json::array();
   for (const MinuteReport& minute : minutes) {
     series.push_back({{"live_share", minute.live_share},
-{"everyone_live_share", minute.everyone_live_share},
-{"command_post_live_share", minute.command_post_live_share},
+                      {"everyone_live_share", minute.everyone_live_share},
+                      {"command_post_live_share", minute.command_post_live_share},
                       {"foot_error_p50_m", minute.foot_error_p50_m},
                       {"foot_error_p95_m", minute.foot_error_p95_m},
                       {"foot_radius_p50_m", minute.foot_radius_p50_m},
@@ -173,8 +173,8 @@ Json convert_visibility(const Report& report) {
   }
   return {{"live_share", report.everyone.live_share},
           {"cut_off_people", convert_people(report.everyone.cut_off_people, report)},
-{"separated_people", convert_people(report.everyone.separated_people, report)},
-{"flags", convert_flags(report)},
+          {"separated_people", convert_people(report.everyone.separated_people, report)},
+          {"flags", convert_flags(report)},
           {"undelivered_flags", flags},
           {"late_flags", late_flags},
           {"flag_latency", convert_durations(report.everyone.flag_latency)}};
@@ -188,9 +188,9 @@ Json convert_report_to_json(const Report& report) {
           {"seed", report.seed},
           {"radio_count", report.radio_count},
           {"duration_s", report.duration_s},
-{"verdict", convert_verdict(build_verdict(report))},
-{"everyone", convert_visibility(report)},
-{"blackouts", convert_blackouts(report.blackouts)},
+          {"verdict", convert_verdict(build_verdict(report))},
+          {"everyone", convert_visibility(report)},
+          {"blackouts", convert_blackouts(report.blackouts)},
           {"command_post", convert_command_post_to_json(report)},
           {"bytes_per_radio_minute", report.bytes_per_radio_minute},
           {"busiest_radio_bytes_per_minute", report.busiest_radio_bytes_per_minute},

@@ -55,8 +55,8 @@ std::string format_causes(const GroupVisibility& visibility) {
   std::vector<std::string> parts;
   for (const GapCause cause : rank_causes(visibility.gap_seconds)) {
     if (parts.size() < max_listed_cause_count) {
-      parts.push_back(
-          fmt::format("{} {}", get_cause_name(cause), format_percentage(visibility.get_gap_share(cause))));
+      parts.push_back(fmt::format("{} {}", get_cause_name(cause),
+                                  format_percentage(visibility.get_gap_share(cause))));
     }
   }
   return parts.empty() ? "" : fmt::format("; gaps: {}", fmt::join(parts, ", "));
@@ -137,10 +137,12 @@ std::string format_accuracy(const Report& report) {
                         format_percentage(report.scored_share, 1));
   for (const ContractRow& row : report.contract) {
     const std::string_view verdict = row.is_met ? "pass" : "MISS";
-    text += format_row(
-        row.key, fmt::format("{:>9}  {} {:<6} {}", row.is_minimum ? format_figure(round_share_down(row.value, 5), 5) : format_figure(row.value, 2),
-                             row.is_minimum ? ">=" : "<=", row.limit,
-                             std::isnan(row.value) ? "no data" : verdict));
+    text += format_row(row.key,
+                       fmt::format("{:>9}  {} {:<6} {}",
+                                   row.is_minimum ? format_figure(round_share_down(row.value, 5), 5)
+                                                  : format_figure(row.value, 2),
+                                   row.is_minimum ? ">=" : "<=", row.limit,
+                                   std::isnan(row.value) ? "no data" : verdict));
   }
   const Accuracy& accuracy = report.accuracy;
   return text + format_row("age p50 / p95 / p99",
@@ -156,9 +158,10 @@ std::string format_traffic(const Report& report) {
              "busiest radio",
              fmt::format("{:.0f} bytes per minute; peak airtime {:.1f}% of 60 s",
                          report.busiest_radio_bytes_per_minute, report.peak_airtime_share * 100)) +
-         format_row("channel use", fmt::format("{}, in {} frames; {} relays on average",
-                                               format_percentage(report.channel_use, 1), report.frame_count,
-                                               format_figure(report.mean_relay_count, 1))) +
+         format_row("channel use",
+                    fmt::format("{}, in {} frames; {} relays on average",
+                                format_percentage(report.channel_use, 1), report.frame_count,
+                                format_figure(report.mean_relay_count, 1))) +
          format_row("lowest battery", format_percentage(report.lowest_battery_share, 1)) +
          format_row("dropped receptions", format_breakdown(report.dropped_frames, 0)) +
          format_row("refused by the protocol", format_breakdown(report.refusals, 0));
@@ -192,7 +195,8 @@ std::string format_summary(const Report& report) {
   return fmt::format(
       "Protocol {}, {} {}, {} s, seed {}\n\n{}\n{}\n{}\n{}\n{}{}", report.protocol_name,
       report.radio_count, report.radio_count == 1 ? "radio" : "radios", report.duration_s,
-      report.seed, format_verdict(build_verdict(report)), format_visibility(report.everyone) + format_command_post(report), format_promises(report),
+      report.seed, format_verdict(build_verdict(report)),
+      format_visibility(report.everyone) + format_command_post(report), format_promises(report),
       format_accuracy(report), format_traffic(report), format_recovery(report));
 }
 

@@ -87,11 +87,11 @@ void add_separated_people(Findings& findings, const Report& report) {
   std::vector<std::string> people;
   for (const auto& [radio, live_share, longest_s, is_open] : report.everyone.separated_people) {
     const bool is_post = report.command_post && report.command_post->radio == radio;
-    people.push_back(fmt::format("{} ({}{}{})", report.get_name(radio), is_post ? "the command post, " : "",
-                                 longest_s > 0
-                                     ? "up to " + format_exact_duration(longest_s)
-                                     : "live " + format_percentage(live_share) + " of the time",
-                                 is_open ? ", and at the end" : ""));
+    people.push_back(
+        fmt::format("{} ({}{}{})", report.get_name(radio), is_post ? "the command post, " : "",
+                    longest_s > 0 ? "up to " + format_exact_duration(longest_s)
+                                  : "live " + format_percentage(live_share) + " of the time",
+                    is_open ? ", and at the end" : ""));
   }
   if (!people.empty()) {
     findings.push_back(

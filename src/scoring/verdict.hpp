@@ -31,7 +31,7 @@ enum class FindingTopic : std::uint8_t {
 };
 inline constexpr std::array<std::string_view, 8> finding_topic_names = {
     "promises",     "emergency", "blackout", "evidence",
-    "limit_faults", "cut_off",  "coverage",  "targets"};
+    "limit_faults", "cut_off",   "coverage", "targets"};
 
 struct Finding {
   FindingTopic topic = FindingTopic::promises;

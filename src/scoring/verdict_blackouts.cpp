@@ -60,19 +60,19 @@ Finding describe_blackouts(std::vector<Blackout> blackouts) {
     intervals.push_back(format_interval(blackout));
     total_s += blackout.get_duration_s();
   }
-  const std::string repetition = fmt::format(" {}, for {} in all", format_count(blackouts.size(), "time"),
-                                             format_exact_duration(total_s));
+  const std::string repetition = fmt::format(
+      " {}, for {} in all", format_count(blackouts.size(), "time"), format_exact_duration(total_s));
   const bool is_repeated = blackouts.size() > 1;
   const std::string extent = is_repeated ? repetition
                              : blackouts.front().is_open
                                  ? fmt::format(" for the last {}", format_exact_duration(total_s))
                                  : fmt::format(" for {}", format_exact_duration(total_s));
-  return {FindingTopic::blackout, level,
-          fmt::format("{}{} {}.", text.sentence, is_repeated ? repetition + ":" : "",
-                      format_list(intervals, max_listed_interval_count)),
-          fmt::format("The mesh {}: {}{}.",
-                      level == VerdictLevel::fail ? "does not hold" : "has gaps", text.headline,
-                      extent)};
+  return {
+      FindingTopic::blackout, level,
+      fmt::format("{}{} {}.", text.sentence, is_repeated ? repetition + ":" : "",
+                  format_list(intervals, max_listed_interval_count)),
+      fmt::format("The mesh {}: {}{}.", level == VerdictLevel::fail ? "does not hold" : "has gaps",
+                  text.headline, extent)};
 }
 
 }  // namespace

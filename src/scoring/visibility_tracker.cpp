@@ -21,9 +21,7 @@ std::size_t count_radios(const RadioSet& radios) {
 }  // namespace
 
 VisibilityTracker::VisibilityTracker(const World& world)
-    : world_(world),
-      maps_(world.get_radio_count()),
-      people_(world.setup.get_person_count()) {}
+    : world_(world), maps_(world.get_radio_count()), people_(world.setup.get_person_count()) {}
 
 void VisibilityTracker::add_view(const ObserverView& view) {
   if (!world_.setup.has_map_reader(view.observer) || world_.time_s < settling_s) {
@@ -49,59 +47,74 @@ void VisibilityTracker::ViewCounts::add_view(const RadioSet& missing_people) {
   visit_set_bits(missing_people, [&](std::size_t subject) { ++missing_counts[subject]; });
 }
 
+bool VisibilityTracker::is_stopped(std::size_t radio) const {
+  // A cluster can miss the view of a running radio, which says nothing about its map.
+  return !maps_[radio].has_view && !world_.statuses[radio].is_executing();
+}
+
+const VisibilityTracker::Map* VisibilityTracker::find_post_map() const {
+  const std::optional<RadioId> post = world_.setup.command_post;
+  return post && maps_[*post].has_view ? &maps_[*post] : nullptr;
+}
+
+bool VisibilityTracker::is_missing_at_post(std::size_t radio) const {
+  const Map* map = find_post_map();
+  return map != nullptr && map->has_live_entry && radio < people_.size() &&
+         test_bit(map->missing_people, radio);
+}
+
+VisibilityTracker::SecondCounts VisibilityTracker::count_views() const {
+  const ViewCounts no_views{0, std::vector<std::uint32_t>(people_.size())};
+  SecondCounts counts{no_views, no_views};
+  for (RadioId observer = 0; observer < world_.get_radio_count(); ++observer) {
+    if (maps_[observer].has_view) {
+      counts.all.add_view(maps_[observer].missing_people);
+      if (!is_missing_at_post(observer)) {
+        counts.voters.add_view(maps_[observer].missing_people);
+      }
+    } else if (world_.setup.has_map_reader(observer) && is_stopped(observer)) {
+      ++counts.stopped_count;
+    }
+  }
+  if (const Map* map = find_post_map()) {
+    const std::size_t other_count =
+        people_.size() - (world_.setup.command_post < people_.size() ? 1 : 0);
+    counts.has_post_blackout = 2 * count_radios(map->missing_people) > other_count;
+  }
+  return counts;
+}
+
+void VisibilityTracker::tally_person(std::size_t subject, const SecondCounts& counts) {
+  const std::uint32_t own_view_count = maps_[subject].has_view ? 1 : 0;
+  const std::uint32_t other_view_count = counts.all.view_count - own_view_count;
+  const std::uint32_t other_stopped_count = counts.stopped_count - (is_stopped(subject) ? 1 : 0);
+  PersonTally& person = people_[subject];
+  for (LiveCount* count : {&person.on_all_maps, &minutes_.back()}) {
+    count->add_entries(other_view_count + other_stopped_count,
+                       other_view_count - counts.all.missing_counts[subject]);
+  }
+  const auto is_missing_from_most = [&](const ViewCounts& views) {
+    return 2 * views.missing_counts[subject] + own_view_count > views.view_count;
+  };
+  const bool is_cut_off = is_missing_at_post(subject) || is_missing_from_most(counts.voters);
+  tally_second(person.cut_off, is_cut_off || (counts.all.view_count == 0 && is_stopped(subject)));
+  // A command post that lacks most people may itself be the one that is cut off.
+  tally_second(person.separated, counts.has_post_blackout
+                                     ? is_missing_from_most(counts.all) &&
+                                           (subject == world_.setup.command_post ||
+                                            test_bit(find_post_map()->missing_people, subject))
+                                     : is_cut_off);
+  ++person.second_count;
+}
+
 void VisibilityTracker::end_second() {
   if (world_.time_s < settling_s) {
     return;
   }
-  // A cluster can miss the view of a running radio, which says nothing about its map.
-  const auto is_stopped = [&](std::size_t radio) {
-    return !maps_[radio].has_view && !world_.statuses[radio].is_executing();
-  };
-  const std::optional<RadioId> post = world_.setup.command_post;
-  const auto is_missing_at_post = [&](std::size_t radio) {
-    return post && maps_[*post].has_view && maps_[*post].has_live_entry && radio < people_.size() &&
-           test_bit(maps_[*post].missing_people, radio);
-  };
-  ViewCounts all{0, std::vector<std::uint32_t>(people_.size())};
-  // The maps of those whom the command post lacks have no vote, or a large island would outvote it.
-  ViewCounts voters = all;
-  std::uint32_t stopped_count = 0;
-  for (RadioId observer = 0; observer < world_.get_radio_count(); ++observer) {
-    if (maps_[observer].has_view) {
-      all.add_view(maps_[observer].missing_people);
-      if (!is_missing_at_post(observer)) {
-        voters.add_view(maps_[observer].missing_people);
-      }
-    } else if (world_.setup.has_map_reader(observer) && is_stopped(observer)) {
-      ++stopped_count;
-    }
-  }
-  const bool has_post_blackout =
-      post && maps_[*post].has_view &&
-      2 * count_radios(maps_[*post].missing_people) + (*post < people_.size() ? 1 : 0) >
-          people_.size();
+  const SecondCounts counts = count_views();
   minutes_.resize(world_.setup.get_minute_index(world_.time_s) + 1);
   for (std::size_t subject = 0; subject < people_.size(); ++subject) {
-    const std::uint32_t own_view_count = maps_[subject].has_view ? 1 : 0;
-    const std::uint32_t other_view_count = all.view_count - own_view_count;
-    const std::uint32_t other_stopped_count = stopped_count - (is_stopped(subject) ? 1 : 0);
-    PersonTally& person = people_[subject];
-    for (LiveCount* count : {&person.on_all_maps, &minutes_.back()}) {
-      count->add_entries(other_view_count + other_stopped_count,
-                         other_view_count - all.missing_counts[subject]);
-    }
-    const auto is_missing_from_most = [&](const ViewCounts& views) {
-      return 2 * views.missing_counts[subject] + own_view_count > views.view_count;
-    };
-    const bool is_cut_off = is_missing_at_post(subject) || is_missing_from_most(voters);
-    tally_second(person.cut_off, is_cut_off || (all.view_count == 0 && is_stopped(subject)));
-    // A command post that lacks most people may itself be the one that is cut off.
-    tally_second(person.separated,
-                 has_post_blackout
-                     ? is_missing_from_most(all) &&
-                           (subject == post || test_bit(maps_[*post].missing_people, subject))
-                     : is_cut_off);
-    ++person.second_count;
+    tally_person(subject, counts);
   }
   for (Map& map : maps_) {
     map.has_view = false;
@@ -162,7 +175,7 @@ void VisibilityTracker::list_partly_missing(std::vector<PersonTally>& people,
   for (std::size_t subject = 0; subject < people.size(); ++subject) {
     const auto [entry_count, live_count] = on_other_maps[subject];
     (people[subject].*definition).is_listed |= static_cast<double>(entry_count - live_count) >
-                                  max_gap_share * static_cast<double>(entry_count);
+                                               max_gap_share * static_cast<double>(entry_count);
   }
 }
 

@@ -42,6 +42,22 @@ class VisibilityTracker {
     ViewCounts total;
   };
 
+  /// Sums over the views of one second.
+  struct SecondCounts {
+    ViewCounts all;
+    /// Without the maps of those whom the command post lacks, or a large island would outvote it.
+    ViewCounts voters;
+    std::uint32_t stopped_count = 0;
+    /// The command post has a view, which lacks most people.
+    bool has_post_blackout = false;
+  };
+
+  [[nodiscard]] bool is_stopped(std::size_t radio) const;
+  /// Returns null unless the command post has a view of this second.
+  [[nodiscard]] const Map* find_post_map() const;
+  [[nodiscard]] bool is_missing_at_post(std::size_t radio) const;
+  [[nodiscard]] SecondCounts count_views() const;
+  void tally_person(std::size_t subject, const SecondCounts& counts);
   void tally_second(CutOffTally& tally, bool is_cut_off) const;
   /// Returns true if `person` lacks a scored path to the command post, or to most radios.
   [[nodiscard]] bool is_disconnected(RadioId person) const;

@@ -22,9 +22,10 @@ TEST(VisibilityTest, NamesACutOffPairAndOnlyTheFlagThatMissedSomeMaps) {
   EXPECT_DOUBLE_EQ(everyone.at("live_share").get<double>(), (2.0 + 28 * 27) / (30 * 29));
   EXPECT_EQ(everyone.at("cut_off_people").size(), 2U);
   EXPECT_EQ(everyone.at("undelivered_flags").size(), 1U);
-  EXPECT_THAT(format_summary(report),
-              testing::ContainsRegex("emergency of Radio 1 at 0:00:00 reached 1 of 29.*Cut off: Radio 0 "
-                                     ".up to 1 min 20 s.*Everyone.*live 87.12%.*Promises"));
+  EXPECT_THAT(
+      format_summary(report),
+      testing::ContainsRegex("emergency of Radio 1 at 0:00:00 reached 1 of 29.*Cut off: Radio 0 "
+                             ".up to 1 min 20 s.*Everyone.*live 87.12%.*Promises"));
   EXPECT_DOUBLE_EQ(report.everyone.cut_off_people.at(0).live_share, 1.0 / 29);
 }
 

@@ -86,7 +86,7 @@ TEST(Verdict, BlamesThePostThatIsCutOffAndNobodyElse) {
 TEST(Verdict, FailsIfThePostIsCutOffWithOneOtherRadio) {
   EXPECT_THAT(judge_run(1500, {make_partition({0, 1}, 300, 600)}),
               AllOf(StartsWith("fail: The mesh does not hold: the command post lost most people"),
-                    ContainsRegex("\nCut off: Radio 0 \\([^)]*\\)\\.\n")));
+                    ContainsRegex("\nCut off: (Radio [01] \\([^)]*\\)[,.] ?){2}\n")));
 }
 
 TEST(Verdict, WarnsOfEachShortBlackoutOfThePost) {
