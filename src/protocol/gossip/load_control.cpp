@@ -23,6 +23,10 @@ constexpr float max_latency_sample_s = 45;
 constexpr float latency_sample_delay_s = 90;
 constexpr float prior_sample_count = 10;
 constexpr float target_latency_s = 8;
+/// A wider slack cannot reduce the latency on an idle channel, where the target is so much higher.
+/// The difference ends at the following busy share.
+constexpr float idle_latency_s = 10;
+constexpr float congested_busy_share = 0.25;
 /// The mean distance on the perimeter of 10 km x 4 km, for which `target_latency_s` holds.
 constexpr float reference_distance_m = 5500;
 /// On an idle channel.
@@ -87,8 +91,10 @@ std::uint8_t LoadControl::get_slack_level(bool is_aboard) const {
                           (is_aboard ? 1 + aboard_share_gain * get_mean(aboard_count_) : 1);
   const double speed_mps = is_aboard ? aboard_slack_gain * provisioning.motion.vehicle_speed_mps
                                      : foot_slack_gain * provisioning.motion.foot_speed_mps;
+  const float target_s =
+ target_latency_s + idle_latency_s * std::max(0.0F, 1 - busy_share_ / congested_busy_share);
   const double slack_m =
-      std::clamp<double>((latency_s - target_latency_s) * speed_mps, 0, max_slack_m);
+      std::clamp<double>((latency_s - target_s) * speed_mps, 0, max_slack_m);
   const double base_m = context_.node.settings.error_bound_m + provisioning.gnss.accuracy_m;
   // Two levels double the slack.
   return static_cast<std::uint8_t>(

@@ -14,7 +14,7 @@ constexpr float activity_decay_s = 15;
 /// The backoff range is this share of the long slot, or more if carrier sense is slow.
 constexpr float backoff_share = 0.2;
 constexpr float max_backoff_share = 0.33;
-constexpr double backoff_sense_count = 6;
+constexpr float backoff_sense_count = 6;
 
 }  // namespace
 
@@ -36,8 +36,8 @@ std::int64_t MediumAccess::get_max_backoff_us(const Slot& slot) const {
   const RadioParameters& radio = context_.node.provisioning.radio;
   const auto length_us = static_cast<double>(slot.length_us);
   return static_cast<std::int64_t>(
-      std::clamp(backoff_sense_count * (1000 * radio.turnaround_ms + radio.carrier_sense_us),
-                 backoff_share * length_us, max_backoff_share * length_us));
+      std::min(std::max(backoff_sense_count * (1000 * radio.turnaround_ms + radio.carrier_sense_us),
+ backoff_share * length_us), max_backoff_share * length_us));
 }
 
 Slot MediumAccess::draw_backoff(Slot slot) const {
