@@ -92,9 +92,8 @@ std::uint8_t LoadControl::get_slack_level(bool is_aboard) const {
   const double speed_mps = is_aboard ? aboard_slack_gain * provisioning.motion.vehicle_speed_mps
                                      : foot_slack_gain * provisioning.motion.foot_speed_mps;
   const float target_s =
- target_latency_s + idle_latency_s * std::max(0.0F, 1 - busy_share_ / congested_busy_share);
-  const double slack_m =
-      std::clamp<double>((latency_s - target_s) * speed_mps, 0, max_slack_m);
+      target_latency_s + idle_latency_s * std::max(0.0F, 1 - busy_share_ / congested_busy_share);
+  const double slack_m = std::clamp<double>((latency_s - target_s) * speed_mps, 0, max_slack_m);
   const double base_m = context_.node.settings.error_bound_m + provisioning.gnss.accuracy_m;
   // Two levels double the slack.
   return static_cast<std::uint8_t>(

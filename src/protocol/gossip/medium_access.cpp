@@ -37,7 +37,8 @@ std::int64_t MediumAccess::get_max_backoff_us(const Slot& slot) const {
   const auto length_us = static_cast<double>(slot.length_us);
   return static_cast<std::int64_t>(
       std::min(std::max(backoff_sense_count * (1000 * radio.turnaround_ms + radio.carrier_sense_us),
- backoff_share * length_us), max_backoff_share * length_us));
+                        backoff_share * length_us),
+               max_backoff_share * length_us));
 }
 
 Slot MediumAccess::draw_backoff(Slot slot) const {
