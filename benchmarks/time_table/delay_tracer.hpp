@@ -50,12 +50,17 @@ class DelayTracer {
   struct Receiver {
     Delivery delivery;
     std::optional<Offer> first_offer;
-    bool is_decoded = false;
+    Route route = plain;
+    /// The time from which the node had the report, maybe without its base.
+    double stored_s = never_s;
     /// The time of the last anchor that gave the report its base.
     TrueTimeUs base_repaired_us = -1;
   };
 
-  void record_arrival(Receiver& receiver, const Offer& offer, double now_s, bool is_repair) const;
+  void record_arrival(Receiver& receiver, const Offer& offer, double now_s) const;
+  [[nodiscard]] Route get_verbatim_route(const Frame& frame) const {
+    return frame.sender == subject_ ? direct : plain;
+  }
 
   RadioId subject_;
   IncidentTimeS time_s_;

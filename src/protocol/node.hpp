@@ -47,6 +47,8 @@ enum class ReportEvent : std::uint8_t {
   named,
   /// The node has solved for the report.
   decoded,
+  /// The received frame has the report verbatim.
+  received,
   /// The node holds the report, as its subject made it.
   applied,
   /// The node holds the report through an anchor that replaces the subject's steps.

@@ -24,10 +24,16 @@ std::optional<Codeword> FrameReceiver::find_codeword(ReportIndex index) const {
              : std::nullopt;
 }
 
-void FrameReceiver::accept_codeword(ReportIndex index, Codeword codeword) {
+void FrameReceiver::record_event(ReportIndex index, ReportEvent event) const {
+  state_.context.node.platform.record_report_event(
+      state_.window[index].subject, state_.context.layout.get_report_time_s(index), event);
+}
+
+void FrameReceiver::store_codeword(ReportIndex index, Codeword codeword, ReportEvent event) {
   if (!state_.window.contains(index)) {
     return;
   }
+  record_event(index, event);
   const RadioId subject = state_.window[index].subject;
   if (state_.window.store_report(index, codeword)) {
     state_.load.record_report(index, state_.sites.find_distance_m(subject).value_or(0),
@@ -47,7 +53,7 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
                                   const Digest* digest) {
   SiteTable& sites = state_.sites;
   if (own_report) {
-    accept_codeword(own_report->first, own_report->second);
+    store_codeword(own_report->first, own_report->second, ReportEvent::received);
   }
   Sender sender{.id = sender_id};
   if (digest != nullptr) {
@@ -178,6 +184,9 @@ void FrameReceiver::read_offer(const Digest& digest, const DigestEntry& entry,
   if (report.has_codeword) {
     return;
   }
+  if (!digest.is_plain) {
+    record_event(index, ReportEvent::named);
+  }
   if (!report.is_offered && !report.is_requested) {
     state_.sites.record_supply(sender.id);
   }
@@ -194,7 +203,7 @@ void FrameReceiver::read_payload(Period period, const Digest& digest, RadioId se
     if (entry.is_carried) {
       const Codeword codeword = digest.codewords[--codeword_count];
       if (!find_codeword(index)) {
-        accept_codeword(index, codeword);
+        store_codeword(index, codeword, ReportEvent::received);
         decoder_.notify_stored_codeword(index);
       }
     } else if (entry.status == ReportStatus::held) {

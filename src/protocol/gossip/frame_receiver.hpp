@@ -36,7 +36,11 @@ class FrameReceiver final : private CodewordStore {
   };
 
   [[nodiscard]] std::optional<Codeword> find_codeword(ReportIndex index) const override;
-  void accept_codeword(ReportIndex index, Codeword codeword) override;
+  void accept_codeword(ReportIndex index, Codeword codeword) override {
+    store_codeword(index, codeword, ReportEvent::decoded);
+  }
+  void store_codeword(ReportIndex index, Codeword codeword, ReportEvent event);
+  void record_event(ReportIndex index, ReportEvent event) const;
 
   void read_anchors(const Digest& digest, const Sender& sender);
   void clear_omitted_demand(const Digest& digest);
