@@ -35,6 +35,7 @@ RealTimeChannel::RealTimeChannel(const Scenario& scenario, const Deployment& dep
       io_(io),
       counters_(counters),
       timeline_(scenario),
+      foreign_traffic_(scenario),
       channel_(scenario, list_all_radios(scenario)),
       last_end_us_(scenario.get_radio_count()) {
   for (const auto& [fault_index, radios] : fault_selections) {
@@ -46,6 +47,9 @@ RealTimeChannel::RealTimeChannel(const Scenario& scenario, const Deployment& dep
     if (!step.changes.empty() && !fault_selections.contains(step.fault_index)) {
       record_selection(step);
     }
+    if (!step.changes.empty()) {
+      foreign_traffic_.handle_fault(step);
+    }
     for (const ConditionChange& change : step.changes) {
       if (change.before.has_emergency != change.after.has_emergency) {
         emergency_change_times_us[change.radio] = step.time_us;
@@ -53,6 +57,7 @@ RealTimeChannel::RealTimeChannel(const Scenario& scenario, const Deployment& dep
     }
   }
   decided_us_ = std::clamp<TrueTimeUs>(get_scenario_time(), 0, timeline_.get_next_time_us());
+  foreign_traffic_.skip_to(decided_us_);
   RadioChanges boots{decided_us_, {}};
   for (const RadioId radio :
        deployment.list_radios(deployment.host_index, scenario.get_radio_count())) {
@@ -317,9 +322,9 @@ TrueTimeUs RealTimeChannel::get_next_decision_us() const {
 }
 
 HostTimeUs RealTimeChannel::get_next_event_time() {
-  return io_.get_origin_us() +
-         std::min({channel_.get_next_end_us(), timeline_.get_next_time_us(), get_next_start_us(),
-                   get_next_decision_us(), get_next_query_us()});
+  return io_.get_origin_us() + std::min({channel_.get_next_end_us(), timeline_.get_next_time_us(),
+                                         get_next_start_us(), foreign_traffic_.get_next_start_us(),
+                                         get_next_decision_us(), get_next_query_us()});
 }
 
 void RealTimeChannel::advance_to(HostTimeUs now_us) {
@@ -337,6 +342,9 @@ void RealTimeChannel::advance_to(HostTimeUs now_us) {
       }
     } else if (time_us == get_next_start_us()) {
       start_next_frame();
+    } else if (time_us == foreign_traffic_.get_next_start_us()) {
+      channel_.discard_frames(decided_us_ - history_us_);
+      channel_.add_frame(foreign_traffic_.take_next_frame(), timeline_.get_links());
     } else if (time_us == get_next_decision_us()) {
       decide_next_frame();
     } else {
@@ -361,9 +369,10 @@ void RealTimeChannel::start_next_frame() {
     io_.emit_record(record);
   });
   timeline_.get_faults().record_frame(request.radio_id, request.start_time_us, payload_bytes);
-  channel_.add_frame(
-      {request.radio_id, request.start_time_us, end_us, power_dbm, std::move(request.payload)},
-      timeline_.get_links());
+  const Frame frame{request.radio_id, request.start_time_us, end_us, power_dbm,
+                    std::move(request.payload)};
+  foreign_traffic_.handle_own_frame(frame);
+  channel_.add_frame(frame, timeline_.get_links());
 }
 
 std::vector<FrameDelivery> RealTimeChannel::decide_receptions(const CompletedFrame& completed) {
@@ -442,6 +451,7 @@ void RealTimeChannel::record_selection(const FaultStep& step) {
 void RealTimeChannel::apply_fault_step(const FaultStep& step) {
   const auto fault_index = static_cast<std::uint32_t>(step.fault_index);
   RadioChanges process_changes{step.time_us, {}};
+  foreign_traffic_.handle_fault(step);
   for (const ConditionChange& change : step.changes) {
     if (LocalRadio* radio = find_local_radio(change.radio)) {
       apply_condition_change(*radio, change);

@@ -13,6 +13,7 @@
 #include "cluster/scenario_timeline.hpp"
 #include "cluster/unconfirmed_frames.hpp"
 #include "medium/channel.hpp"
+#include "medium/foreign_traffic.hpp"
 #include "medium/gnss_receiver.hpp"
 #include "medium/transceiver.hpp"
 
@@ -132,6 +133,7 @@ class RealTimeChannel {
   MediumIo& io_;
   MediumCounters& counters_;
   ScenarioTimeline timeline_;
+  ForeignTraffic foreign_traffic_;
   /// Its receivers are all radios, since any of them may sense the carrier.
   Channel channel_;
   /// In the order of their numbers.

@@ -227,9 +227,7 @@ class RunReplay {
     return shares;
   }
 
-  BitMatrix find_scored_links() {
-    BitMatrix links(radio_count_);
-    fill_scored_links(timeline_.get_links(), radio_count_, links);
+  void remove_cut_links(BitMatrix& links) {
     const auto remove_links = [&](HostIndex row_host, HostIndex column_host) {
       std::vector<std::uint64_t> mask(get_word_count(radio_count_));
       for (const RadioId column : deployment_.list_radios(column_host, radio_count_)) {
@@ -245,7 +243,6 @@ class RunReplay {
       remove_links(hosts.first, hosts.second);
       remove_links(hosts.second, hosts.first);
     }
-    return links;
   }
 
   std::vector<TruePosition> get_true_positions(double time_s) {
@@ -268,9 +265,17 @@ class RunReplay {
          has_link_fault(scenario_.channel, timeline_.get_faults().get_conditions()))) {
       links_in_range = find_links_in_range(timeline_.get_links(), radio_count_);
     }
+    BitMatrix links(radio_count_);
+    fill_scored_links(timeline_.get_links(), radio_count_, links);
+    remove_cut_links(links);
+    std::optional<BitMatrix> one_way_links =
+        find_one_way_links(timeline_.get_links(), radio_count_);
+    if (one_way_links) {
+      remove_cut_links(*one_way_links);
+    }
     scorer_.begin_second({time_s, get_true_positions(time_s), aboard_flags,
-                          update_battery_shares(seconds), find_scored_links(),
-                          std::move(links_in_range)});
+                          update_battery_shares(seconds), std::move(links),
+                          std::move(links_in_range), std::move(one_way_links)});
   }
 
   /// Returns each observer's views of this second. A late response can add a second one.

@@ -146,4 +146,38 @@ void append_flag_faults(RandomGenerator random, std::uint32_t radio_count, doubl
   }
 }
 
+void append_hardware_faults(RandomGenerator random, double end_s, Scenario& scenario) {
+  const std::uint32_t radio_count = scenario.get_radio_count();
+  for (std::uint32_t count = draw_count(random, 1, 4); count > 0; --count) {
+    const FaultKind kind = draw_choice(
+        random, {FaultKind::deaf, FaultKind::stuck_transmitter, FaultKind::foreign_carrier,
+                 FaultKind::second_incident, FaultKind::airborne});
+    Fault fault = draw_fault(random, kind, radio_count, end_s);
+    // Only a fault that outlasts the settling time has pairs scored under it alone.
+    if (draw_chance(random, 0.5)) {
+      fault.duration_s = std::floor(end_s - fault.at_s);
+    }
+    if (kind == FaultKind::deaf) {
+      fault.attenuation_db =
+          draw_choice(random, {10.0, 30.0, fault.attenuation_db, fault.attenuation_db});
+    } else if (kind == FaultKind::foreign_carrier) {
+      fault.selection = RadioSelection::all;
+      fault.radios.clear();
+      fault.selection_count = 0;
+      const Vector2 near_m =
+          scenario.get_track_state(random.draw_index(radio_count), fault.at_s).position_m;
+      fault.offset_m = near_m + draw_offset(random, scenario.channel.range_m);
+      fault.power_dbm = draw_choice(random, {0.0, 14.0, 30.0});
+      fault.duty = draw_choice(random, {0.01, 0.1, 0.1, 0.5, 1.0});
+      fault.burst_s = draw_choice(random, {0.01, 0.4, 5.0});
+    } else if (kind == FaultKind::second_incident) {
+      fault.offset_m = draw_offset(random, 2 * scenario.channel.range_m);
+      fault.delay_s = draw_count(random, 1, 30);
+    } else if (kind == FaultKind::airborne) {
+      fault.altitude_m = draw_choice(random, {30.0, 300.0, 3000.0});
+    }
+    scenario.faults.push_back(std::move(fault));
+  }
+}
+
 }  // namespace ridgeline

@@ -81,6 +81,18 @@ Terrain draw_terrain(RandomGenerator& random, const Tracks& tracks) {
                                              : TerrainModel::delta_bullington};
 }
 
+void draw_hardware_effects(RandomGenerator random, Scenario& scenario) {
+  ChannelParameters& channel = scenario.channel;
+  channel.bit_error_rate = draw_choice(random, {0.0, 0.0001, 0.001, 0.001});
+  channel.mid_frame_fades = draw_chance(random, 0.75);
+  channel.carrier_miss = draw_choice(random, {0.0, 0.05, 0.05, 0.3, 1.0});
+  channel.carrier_margin_db = draw_choice(random, {0.0, 0.0, 3.0, 10.0});
+  channel.tx_power_spread_db = draw_choice(random, {0.0, 2.0, 2.0, 6.0});
+  channel.sensitivity_spread_db = draw_choice(random, {0.0, 2.0, 2.0, 6.0});
+  channel.noise_rise_db = draw_choice(random, {0.0, 4.0, 4.0, 15.0});
+  scenario.budget.hourly_airtime = draw_choice(random, {1.0, 1.0, 1.0, 0.05, 0.025});
+}
+
 void draw_wide_conditions(RandomGenerator random, Scenario& scenario) {
   if (draw_chance(random, 0.3)) {
     // The `energy` promise allows a use of 3% in the longest run, so no battery has to run out.
@@ -121,6 +133,10 @@ Scenario draw_scenario(std::uint64_t seed, ScenarioDistribution distribution) {
   scenario.faults = draw_faults(streams.derive(2), radio_count, fault_phase_s);
   if (seed >= first_flag_seed) {
     append_flag_faults(streams.derive(4), radio_count, fault_phase_s, scenario.faults);
+  }
+  if (seed >= first_hardware_seed) {
+    draw_hardware_effects(streams.derive(100), scenario);
+    append_hardware_faults(streams.derive(101), fault_phase_s, scenario);
   }
   if (is_wide) {
     draw_wide_conditions(streams.derive(3), scenario);

@@ -8,6 +8,8 @@ namespace ridgeline {
 
 /// Seeds from this one draw more emergency requests. Lower seeds keep their scenarios.
 inline constexpr std::uint64_t first_flag_seed = 10'000'000;
+/// Seeds from this one also draw the effects and the faults of real radios.
+inline constexpr std::uint64_t first_hardware_seed = 1'000'000'000;
 
 /// A drawn scenario has no fault in its last seconds: 120 s until connected pairs are scored
 /// again, and then one minute in which recovery is required.

@@ -2,18 +2,22 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
-#include <tuple>
 #include <utility>
 
+#include "medium/decibels.hpp"
 #include "medium/normal_distribution.hpp"
+#include "medium/radio_deviation.hpp"
 
 namespace ridgeline {
 namespace {
 
 constexpr std::uint32_t max_flipped_bit_count = 16;
-/// Keeps every sum of power ratios finite.
-constexpr float max_margin_db = 300;
+
+/// Returns the generator for one frame at one receiver.
+RandomGenerator derive_arrival(const RandomGenerator& random, const Frame& frame,
+                               RadioId receiver) {
+  return random.derive(frame.get_source_key()).derive(frame.start_us).derive(receiver);
+}
 
 /// Flips 1 to `max_flipped_bit_count` distinct bits of `corrupted`, a copy of `original`.
 void flip_bits(std::span<const std::uint8_t> original, std::span<std::uint8_t> corrupted,
@@ -45,9 +49,8 @@ void insert_sorted(std::vector<Element>& elements, Element element, GetKey get_k
 std::span<const float> Channel::Signal::get_power_ratios() {
   if (power_ratios.empty()) {
     power_ratios.resize(margins_db.size());
-    std::transform(margins_db.begin(), margins_db.end(), power_ratios.begin(), [](float margin_db) {
-      return std::exp(std::min(margin_db, max_margin_db) * (std::numbers::ln10_v<float> / 10));
-    });
+    std::transform(margins_db.begin(), margins_db.end(), power_ratios.begin(),
+                   [](float margin_db) { return to_power_ratio(margin_db); });
   }
   return power_ratios;
 }
@@ -59,10 +62,25 @@ Channel::Channel(const Scenario& scenario, std::vector<RadioId> receivers)
       overhead_us_(get_airtime_us(radio_, 0)),
       capture_ratio_(static_cast<float>(std::pow(10, scenario.channel.capture_db / 10))),
       corruption_(scenario.channel.corruption),
+      has_mid_frame_fades_(scenario.channel.mid_frame_fades),
+      carrier_miss_(scenario.channel.carrier_miss),
       link_loss_(scenario.seed, scenario.channel.loss_burst_s),
+      bit_error_random_(scenario.seed, RandomStream::bit_errors),
+      carrier_miss_random_(scenario.seed, RandomStream::carrier_miss),
       corruption_random_(scenario.seed, RandomStream::corruption),
       rssi_bias_random_(scenario.seed, RandomStream::rssi_bias),
-      rssi_noise_random_(scenario.seed, RandomStream::rssi_noise) {}
+      rssi_noise_random_(scenario.seed, RandomStream::rssi_noise) {
+  if (scenario.channel.bit_error_rate > 0) {
+    bit_errors_.emplace(radio_, scenario.channel.bit_error_rate);
+  }
+  for (const RadioId receiver : receivers_) {
+    const RadioDeviation deviation = draw_radio_deviation(scenario, receiver);
+    const double carrier_db = scenario.channel.carrier_margin_db - deviation.noise_rise_db;
+    thresholds_.push_back(
+        {static_cast<float>(radio_.sensitivity_dbm + deviation.get_threshold_db()),
+         to_power_ratio(static_cast<float>(carrier_db))});
+  }
+}
 
 void Channel::add_frame(const Frame& frame, const LinkModel& links) {
   if (free_signals_.empty()) {
@@ -74,22 +92,34 @@ void Channel::add_frame(const Frame& frame, const LinkModel& links) {
   signal->arrivals.clear();
   signal->power_ratios.clear();
   signal->margins_db.resize(receivers_.size());
-  links.fill_margins(frame.sender, receivers_, signal->margins_db);
+  links.fill_frame_margins(frame, receivers_, signal->margins_db);
   const auto power_offset_db = static_cast<float>(frame.power_dbm - radio_.tx_power_dbm[0]);
+  for (float& margin_db : signal->margins_db) {
+    margin_db += power_offset_db;
+  }
+  if (frame.is_decodable()) {
+    list_arrivals(*signal, links);
+    insert_sorted(pending_signals_, signal.get(),
+                  [](const Frame& key) { return std::pair(key.end_us, key.get_source_key()); });
+  }
+  insert_sorted(signals_, std::move(signal),
+                [](const Frame& key) { return std::pair(key.start_us, key.get_source_key()); });
+}
+
+void Channel::list_arrivals(Signal& signal, const LinkModel& links) const {
+  const Frame& frame = signal.frame;
   for (std::uint32_t index = 0; index < receivers_.size(); ++index) {
-    const float margin_db = signal->margins_db[index] += power_offset_db;
-    if (margin_db >= 0) {
+    if (const float margin_db = signal.margins_db[index]; margin_db >= 0) {
       const RadioId receiver = receivers_[index];
-      const bool is_bad = link_loss_.is_bad(frame.sender, receiver, frame.start_us,
-                                            links.get_loss(frame.sender, receiver));
-      signal->arrivals.push_back({index, margin_db + static_cast<float>(radio_.sensitivity_dbm),
-                                  is_bad ? Outcome::link_loss : Outcome::received, std::nullopt});
+      const double loss = links.get_loss(frame.sender, receiver);
+      const bool is_bad =
+          has_mid_frame_fades_
+              ? link_loss_.is_bad_during(frame.sender, receiver, frame.start_us, frame.end_us, loss)
+              : link_loss_.is_bad(frame.sender, receiver, frame.start_us, loss);
+      signal.arrivals.push_back({index, margin_db + thresholds_[index].reception_dbm,
+                                 is_bad ? Outcome::link_loss : Outcome::received, std::nullopt});
     }
   }
-  insert_sorted(pending_signals_, signal.get(),
-                [](const Frame& key) { return std::tie(key.end_us, key.sender); });
-  insert_sorted(signals_, std::move(signal),
-                [](const Frame& key) { return std::tie(key.start_us, key.sender); });
 }
 
 TrueTimeUs Channel::get_next_end_us() const {
@@ -101,7 +131,7 @@ CompletedFrame Channel::complete_next_frame() {
   pending_signals_.erase(pending_signals_.begin());
   candidates_.clear();
   for (Arrival& arrival : signal.arrivals) {
-    candidates_.push_back({&arrival, 0});
+    candidates_.push_back({&arrival, 0, 0});
   }
   interferers_.clear();
   earliest_interferer_end_us_ = end_of_time_us;
@@ -113,12 +143,31 @@ CompletedFrame Channel::complete_next_frame() {
     if (other.get() != &signal && other->frame.end_us > signal.frame.start_us) {
       remove_interferers(other->frame.start_us);
       add_interferer(signal, *other);
-      if (!radio_.late_capture && other->frame.start_us + overhead_us_ < signal.frame.start_us) {
+      if (!radio_.late_capture && other->frame.is_decodable() &&
+          other->frame.start_us + overhead_us_ < signal.frame.start_us) {
         mark_preamble_locks(*other);
       }
     }
   }
+  if (bit_errors_) {
+    mark_bit_errors(signal, *bit_errors_);
+  }
   return {&signal.frame, signal.arrivals};
+}
+
+void Channel::mark_bit_errors(const Signal& signal, const BitErrorModel& model) {
+  for (const Candidate& candidate : candidates_) {
+    const std::uint32_t index = candidate.arrival->receiver_index;
+    const double error_rate =
+        model.get_frame_error_rate(to_power_ratio(signal.margins_db[index]) /
+                                       (1 + capture_ratio_ * candidate.peak_interference),
+                                   signal.frame.payload.size());
+    if (error_rate > 0 &&
+        derive_arrival(bit_error_random_, signal.frame, receivers_[index]).draw_uniform() <
+            error_rate) {
+      candidate.arrival->outcome = Outcome::link_loss;
+    }
+  }
 }
 
 void Channel::remove_interferers(TrueTimeUs time_us) {
@@ -151,7 +200,8 @@ void Channel::add_interferer(Signal& signal, Signal& interferer) {
     if (signal_ratios[index] < 1 + capture_ratio_ * interference) {
       candidate.arrival->outcome = Outcome::collision;
     } else {
-      candidates_[kept_count++] = {candidate.arrival, interference};
+      candidates_[kept_count++] = {candidate.arrival, interference,
+                                   std::max(interference, candidate.peak_interference)};
     }
   }
   candidates_.resize(kept_count);
@@ -168,8 +218,7 @@ void Channel::mark_preamble_locks(const Signal& earlier) {
 float Channel::measure_rssi_dbm(const Frame& frame, const Arrival& arrival) const {
   const RadioId receiver = receivers_[arrival.receiver_index];
   const double bias_db = rssi_bias_random_.derive(receiver).draw_symmetric(radio_.rssi_bias_db);
-  RandomGenerator random =
-      rssi_noise_random_.derive(frame.sender).derive(frame.start_us).derive(receiver);
+  RandomGenerator random = derive_arrival(rssi_noise_random_, frame, receiver);
   const double noise_db = draw_normal_vector(random).east * radio_.rssi_noise_db;
   return arrival.power_dbm + static_cast<float>(bias_db + noise_db);
 }
@@ -187,9 +236,8 @@ Reception Channel::decide_reception(const Frame& frame, const Arrival& arrival,
   if (arrival.outcome == Outcome::received) {
     return {Outcome::received, frame.payload, measure_rssi_dbm(frame, arrival)};
   }
-  RandomGenerator random = corruption_random_.derive(frame.sender)
-                               .derive(frame.start_us)
-                               .derive(receivers_[arrival.receiver_index]);
+  RandomGenerator random =
+      derive_arrival(corruption_random_, frame, receivers_[arrival.receiver_index]);
   if (frame.payload.empty() || random.draw_uniform() >= corruption_) {
     return {arrival.outcome, {}};
   }
@@ -198,21 +246,28 @@ Reception Channel::decide_reception(const Frame& frame, const Arrival& arrival,
   return {Outcome::corrupted, corrupted_payload_, measure_rssi_dbm(frame, arrival)};
 }
 
+bool Channel::is_carrier_missed(const Frame& frame, std::size_t receiver_index) const {
+  return carrier_miss_ > 0 && frame.is_decodable() &&
+         derive_arrival(carrier_miss_random_, frame, receivers_[receiver_index]).draw_uniform() <
+             carrier_miss_;
+}
+
 bool Channel::is_busy(std::size_t receiver_index, TrueTimeUs time_us) {
   float total_ratio = 0;
   for (const std::unique_ptr<Signal>& signal : signals_) {
-    if (get_detection_us(signal->frame.start_us) <= time_us && time_us < signal->frame.end_us) {
+    if (time_us < signal->frame.end_us && get_detection_us(signal->frame) <= time_us &&
+        !is_carrier_missed(signal->frame, receiver_index)) {
       total_ratio += signal->get_power_ratios()[receiver_index];
     }
   }
-  return total_ratio >= 1;
+  return total_ratio >= thresholds_[receiver_index].carrier_ratio;
 }
 
 bool Channel::is_busy_during(std::size_t receiver_index, TrueTimeUs begin_us, TrueTimeUs end_us) {
   // The detected power rises only when a frame becomes detectable.
   return is_busy(receiver_index, begin_us) ||
          std::ranges::any_of(signals_, [&](const std::unique_ptr<Signal>& signal) {
-           const TrueTimeUs time_us = get_detection_us(signal->frame.start_us);
+           const TrueTimeUs time_us = get_detection_us(signal->frame);
            return begin_us < time_us && time_us <= end_us && is_busy(receiver_index, time_us);
          });
 }

@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "medium/bit_errors.hpp"
+#include "medium/frame.hpp"
 #include "medium/link_loss.hpp"
 #include "medium/link_model.hpp"
 #include "medium/time.hpp"
@@ -19,21 +21,13 @@
 
 namespace ridgeline {
 
-/// A transmission on air.
-struct Frame {
-  RadioId sender = 0;
-  TrueTimeUs start_us = 0;
-  TrueTimeUs end_us = 0;
-  double power_dbm = 0;
-  std::vector<std::uint8_t> payload;
-};
-
 /// What became of a frame at one receiver at which it was above the sensitivity.
 enum class Outcome : std::uint8_t {
   received,
   /// Lost by `collision` or `link_loss`, and delivered with flipped bits.
   corrupted,
   collision,
+  /// A fade, or a bit error.
   link_loss,
   half_duplex,
   not_listening
@@ -87,7 +81,7 @@ class Channel {
   Reception decide_reception(const Frame& frame, const Arrival& arrival,
                              const Transceiver& receiver);
   /// Carrier sense: true if the total power of the frames that have been on air for
-  /// `carrier_sense_us` reaches the sensitivity at the receiver.
+  /// `carrier_sense_us`, and that the receiver does not miss, reaches its threshold.
   [[nodiscard]] bool is_busy(std::size_t receiver_index, TrueTimeUs time_us);
   /// Returns true if `is_busy` holds at any time from `begin_us` to `end_us`, both included.
   [[nodiscard]] bool is_busy_during(std::size_t receiver_index, TrueTimeUs begin_us,
@@ -105,7 +99,7 @@ class Channel {
   struct Signal {
     Frame frame;
     std::vector<Arrival> arrivals;
-    /// By receiver index: the power relative to the sensitivity.
+    /// By receiver index: the power relative to the receiver's threshold of reception.
     std::vector<float> margins_db;
     /// `margins_db` as ratios. Empty until `get_power_ratios` is called.
     std::vector<float> power_ratios;
@@ -118,7 +112,24 @@ class Channel {
   struct Candidate {
     Arrival* arrival = nullptr;
     float interference = 0;
+    float peak_interference = 0;
   };
+
+  struct Thresholds {
+    float reception_dbm = 0;
+    /// Relative to `reception_dbm`.
+    float carrier_ratio = 1;
+  };
+
+  /// Appends the receivers at which the frame of `signal` reaches the threshold.
+  void list_arrivals(Signal& signal, const LinkModel& links) const;
+  /// Marks the remaining candidates at which a draw gives `signal` a bit error.
+  void mark_bit_errors(const Signal& signal, const BitErrorModel& model);
+  [[nodiscard]] TrueTimeUs get_detection_us(const Frame& frame) const {
+    return frame.kind == FrameKind::continued_carrier ? frame.start_us
+                                                      : get_detection_us(frame.start_us);
+  }
+  [[nodiscard]] bool is_carrier_missed(const Frame& frame, std::size_t receiver_index) const;
 
   /// Subtracts the interferers that have ended by `time_us`.
   void remove_interferers(TrueTimeUs time_us);
@@ -129,18 +140,25 @@ class Channel {
   [[nodiscard]] float measure_rssi_dbm(const Frame& frame, const Arrival& arrival) const;
 
   std::vector<RadioId> receivers_;
+  /// By receiver index.
+  std::vector<Thresholds> thresholds_;
   RadioParameters radio_;
   std::int64_t carrier_sense_us_;
   std::int64_t overhead_us_;
   float capture_ratio_;
   double corruption_;
+  bool has_mid_frame_fades_;
+  double carrier_miss_;
+  std::optional<BitErrorModel> bit_errors_;
   LinkLoss link_loss_;
+  RandomGenerator bit_error_random_;
+  RandomGenerator carrier_miss_random_;
   RandomGenerator corruption_random_;
   RandomGenerator rssi_bias_random_;
   RandomGenerator rssi_noise_random_;
-  /// Ordered by start time, then sender.
+  /// Ordered by start time, then source.
   std::vector<std::unique_ptr<Signal>> signals_;
-  /// The signals not yet completed, ordered by end time, then sender.
+  /// The decodable signals not yet completed, ordered by end time, then source.
   std::vector<Signal*> pending_signals_;
   std::vector<std::unique_ptr<Signal>> free_signals_;
 

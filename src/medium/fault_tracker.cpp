@@ -1,6 +1,7 @@
 #include "medium/fault_tracker.hpp"
 
 #include <algorithm>
+#include <limits>
 #include <numeric>
 #include <tuple>
 #include <utility>
@@ -156,6 +157,7 @@ RadioCondition FaultTracker::combine_faults(RadioId radio) {
     condition.has_gnss_outage |= fault.kind == FaultKind::gnss_outage;
     condition.is_aboard_stuck |= fault.kind == FaultKind::stuck_aboard;
     condition.has_emergency |= fault.kind == FaultKind::emergency;
+    condition.has_foreign_carrier |= fault.kind == FaultKind::foreign_carrier;
     condition.has_limit_fault |= breaks_limits(fault.kind);
     if (fault.kind == FaultKind::partition) {
       partitions.push_back(index);
@@ -163,6 +165,13 @@ RadioCondition FaultTracker::combine_faults(RadioId radio) {
       condition.loss = std::max(condition.loss, fault.loss);
     } else if (fault.kind == FaultKind::gnss_jump) {
       condition.gnss_offset_m = condition.gnss_offset_m + fault.offset_m;
+    } else if (fault.kind == FaultKind::deaf) {
+      condition.attenuation_db = std::max(condition.attenuation_db, fault.attenuation_db);
+    } else if (fault.kind == FaultKind::stuck_transmitter) {
+      condition.is_transmitter_stuck = true;
+      condition.attenuation_db = std::numeric_limits<double>::infinity();
+    } else if (fault.kind == FaultKind::airborne) {
+      condition.altitude_m = std::max(condition.altitude_m, fault.altitude_m);
     }
   }
   const auto new_group = static_cast<std::uint32_t>(partition_groups_.size());

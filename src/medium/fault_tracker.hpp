@@ -30,7 +30,18 @@ struct RadioCondition {
   /// The highest `loss` of the radio's loss faults, or negative without one.
   double loss = -1;
   Vector2 gnss_offset_m;
+  bool is_transmitter_stuck = false;
+  /// Set for all radios while any `foreign_carrier` is active.
+  bool has_foreign_carrier = false;
+  /// The highest value among the radio's `deaf` faults. Infinite with a stuck transmitter.
+  double attenuation_db = 0;
+  /// The highest value among the radio's `airborne` faults.
+  double altitude_m = 0;
 
+  /// True if a fault may keep the radio from hearing frames that reach it.
+  [[nodiscard]] bool has_receiver_fault() const {
+    return attenuation_db > 0 || has_foreign_carrier;
+  }
   [[nodiscard]] bool is_running() const { return !is_crashed && !is_paused; }
 };
 

@@ -29,21 +29,27 @@ int draw_event_count(RandomGenerator& random) {
   return count;
 }
 
+bool is_bad_event(std::uint64_t event, double loss) {
+  return static_cast<std::uint32_t>(event) < loss * 0x1p32;
+}
+
 }  // namespace
 
 LinkLoss::LinkLoss(std::uint64_t seed, double burst_s)
     : random_(seed, RandomStream::link_loss), burst_us_(std::max(burst_s * 1e6, 1.0)) {}
 
+LinkLoss::CellTime LinkLoss::to_cell_time(TrueTimeUs time_us, double loss) const {
+  const double cell_time = static_cast<double>(time_us) / std::max(burst_us_ * (1 - loss), 1e-3);
+  const auto cell = static_cast<std::int64_t>(cell_time);
+  return {cell, static_cast<std::uint64_t>((cell_time - static_cast<double>(cell)) * 0x1p64)};
+}
+
 bool LinkLoss::is_bad(RadioId sender, RadioId receiver, TrueTimeUs time_us, double loss) const {
   if (loss <= 0 || loss >= 1) {
     return loss >= 1;
   }
-  // Time is divided into cells that hold one event on average. An event is 64 random bits: the high
-  // half is its offset in the cell, and the low half decides the state.
-  const double cell_time = static_cast<double>(time_us) / std::max(burst_us_ * (1 - loss), 1e-3);
-  const RandomGenerator link = random_.derive((std::uint32_t{sender} << 16U) | receiver);
-  auto cell = static_cast<std::int64_t>(cell_time);
-  auto limit = static_cast<std::uint64_t>((cell_time - static_cast<double>(cell)) * 0x1p64);
+  const RandomGenerator link = derive_link(sender, receiver);
+  auto [cell, limit] = to_cell_time(time_us, loss);
   for (;; --cell, limit = UINT64_MAX) {
     RandomGenerator random = link.derive(cell);
     std::uint64_t latest_event = 0;
@@ -52,9 +58,30 @@ bool LinkLoss::is_bad(RadioId sender, RadioId receiver, TrueTimeUs time_us, doub
       latest_event = std::max(latest_event, event <= limit ? event : 0);
     }
     if (latest_event != 0) {
-      return static_cast<std::uint32_t>(latest_event) < loss * 0x1p32;
+      return is_bad_event(latest_event, loss);
     }
   }
+}
+
+bool LinkLoss::is_bad_during(RadioId sender, RadioId receiver, TrueTimeUs begin_us,
+                             TrueTimeUs end_us, double loss) const {
+  if (is_bad(sender, receiver, begin_us, loss)) {
+    return true;
+  }
+  const RandomGenerator link = derive_link(sender, receiver);
+  const CellTime begin = to_cell_time(begin_us, loss);
+  const CellTime end = to_cell_time(end_us, loss);
+  for (std::int64_t cell = begin.cell; loss > 0 && cell <= end.cell; ++cell) {
+    RandomGenerator random = link.derive(cell);
+    for (int count = draw_event_count(random); count > 0; --count) {
+      const std::uint64_t event = random.draw_bits();
+      if (is_bad_event(event, loss) && (cell > begin.cell || event > begin.offset) &&
+          (cell < end.cell || event <= end.offset)) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 }  // namespace ridgeline

@@ -20,8 +20,23 @@ class LinkLoss {
 
   [[nodiscard]] bool is_bad(RadioId sender, RadioId receiver, TrueTimeUs time_us,
                             double loss) const;
+  /// True if the link is bad at any time from `begin_us` to `end_us`.
+  [[nodiscard]] bool is_bad_during(RadioId sender, RadioId receiver, TrueTimeUs begin_us,
+                                   TrueTimeUs end_us, double loss) const;
 
  private:
+  /// Time is divided into cells that hold one event on average. An event is 64 random bits: the
+  /// high half is its offset in the cell, and the low half decides the state.
+  struct CellTime {
+    std::int64_t cell = 0;
+    std::uint64_t offset = 0;
+  };
+
+  [[nodiscard]] CellTime to_cell_time(TrueTimeUs time_us, double loss) const;
+  [[nodiscard]] RandomGenerator derive_link(RadioId sender, RadioId receiver) const {
+    return random_.derive((std::uint32_t{sender} << 16U) | receiver);
+  }
+
   RandomGenerator random_;
   double burst_us_;
 };

@@ -5,7 +5,10 @@
 #include <cmath>
 #include <limits>
 #include <numbers>
+#include <numeric>
 
+#include "medium/decibels.hpp"
+#include "medium/radio_deviation.hpp"
 #include "medium/vector_clones.hpp"
 
 namespace ridgeline {
@@ -61,11 +64,18 @@ LinkModel::LinkModel(const Scenario& scenario)
       fault_losses_(scenario.get_radio_count(), -1) {
   for (std::size_t radio = 0; radio < scenario.get_radio_count(); ++radio) {
     positions_m_.push_back(scenario.get_track_state(radio, 0).position_m);
-    if (!scenario.repeaters.empty()) {
-      power_offsets_db_.push_back(static_cast<float>(scenario.get_power_offset_db(radio)));
+    if (!scenario.repeaters.empty() || has_unequal_radios(channel_)) {
+      const RadioDeviation deviation = draw_radio_deviation(scenario, radio);
+      gains_.push_back({static_cast<float>(scenario.get_power_offset_db(radio)),
+                        static_cast<float>(deviation.tx_power_db),
+                        static_cast<float>(-deviation.get_threshold_db())});
     }
   }
-  if (scenario.terrain.grid || !scenario.repeaters.empty()) {
+  if (std::ranges::any_of(scenario.faults, has_foreign_transmitter)) {
+    foreign_links_.emplace(scenario).move_radios(0, positions_m_);
+  }
+  if (scenario.terrain.grid || !scenario.repeaters.empty() ||
+      std::ranges::count(scenario.faults, FaultKind::airborne, &Fault::kind) > 0) {
     terrain_losses_.emplace(scenario);
     terrain_losses_->move_radios(positions_m_, run_serially);
   }
@@ -81,12 +91,38 @@ void LinkModel::move_radios(IncidentTimeS time_s, std::span<const Vector2> posit
   if (terrain_losses_) {
     terrain_losses_->move_radios(positions_m, run_parts);
   }
+  if (foreign_links_) {
+    foreign_links_->move_radios(time_s, positions_m);
+  }
+  if (has_carrier_) {
+    update_jamming();
+  }
 }
 
 void LinkModel::set_conditions(std::span<const RadioCondition> conditions) {
+  if (std::ranges::any_of(conditions, &RadioCondition::has_receiver_fault)) {
+    gains_.resize(positions_m_.size());
+  }
+  has_carrier_ = false;
   for (std::size_t radio = 0; radio < conditions.size(); ++radio) {
-    partition_groups_[radio] = conditions[radio].partition_group;
-    fault_losses_[radio] = conditions[radio].loss;
+    const RadioCondition& condition = conditions[radio];
+    partition_groups_[radio] = condition.partition_group;
+    fault_losses_[radio] = condition.loss;
+    has_carrier_ |= condition.is_transmitter_stuck || condition.has_foreign_carrier;
+    if (!gains_.empty()) {
+      gains_[radio].attenuation_db = static_cast<float>(condition.attenuation_db);
+      gains_[radio].is_transmitter_stuck = condition.is_transmitter_stuck;
+      gains_[radio].jamming_db = 0;
+    }
+    if (terrain_losses_) {
+      terrain_losses_->set_altitude(radio, condition.altitude_m);
+    }
+  }
+  if (foreign_links_) {
+    foreign_links_->set_conditions(conditions);
+  }
+  if (has_carrier_) {
+    update_jamming();
   }
   has_loss_fault_ = std::ranges::any_of(fault_losses_, [](double loss) { return loss >= 0; });
 }
@@ -119,13 +155,82 @@ void LinkModel::fill_margins(RadioId sender, std::span<const RadioId> receivers,
   }
 }
 
+void LinkModel::fill_frame_margins(const Frame& frame, std::span<const RadioId> receivers,
+                                   std::span<float> margins_db) const {
+  const bool is_foreign =
+      foreign_links_ && foreign_links_->fill_margins(frame, receivers, margins_db);
+  if (!is_foreign) {
+    fill_margins(frame.sender, receivers, margins_db);
+  }
+  if (gains_.empty()) {
+    return;
+  }
+  const RadioGains sender = is_foreign ? RadioGains{} : gains_[frame.sender];
+  const bool is_suppressed = sender.is_transmitter_stuck && frame.is_decodable();
+  const float transmit_db = is_suppressed ? -infinity : sender.transmit_db;
+  for (std::size_t index = 0; index < receivers.size(); ++index) {
+    const RadioGains& receiver = gains_[receivers[index]];
+    margins_db[index] += transmit_db + receiver.receive_db - receiver.attenuation_db;
+  }
+}
+
+float LinkModel::RadioGains::get_link_gain_db(const RadioGains& receiver) const {
+  return is_transmitter_stuck ? -infinity : power_offset_db + transmit_db + receiver.receive_db;
+}
+
+void LinkModel::fill_weaker_margins(RadioId radio, float own_fault_loss_db,
+                                    std::span<const RadioId> others,
+                                    std::span<float> margins_db) const {
+  fill_margins(radio, others, margins_db);
+  if (gains_.empty()) {
+    return;
+  }
+  const RadioGains& own = gains_[radio];
+  for (std::size_t index = 0; index < others.size(); ++index) {
+    const RadioGains& other = gains_[others[index]];
+    margins_db[index] += std::min(own.get_link_gain_db(other) - other.get_fault_loss_db(),
+                                  other.get_link_gain_db(own) - own_fault_loss_db);
+  }
+}
+
 void LinkModel::fill_two_way_margins(RadioId radio, std::span<const RadioId> others,
                                      std::span<float> margins_db) const {
-  fill_margins(radio, others, margins_db);
-  if (!power_offsets_db_.empty()) {
-    for (std::size_t index = 0; index < others.size(); ++index) {
-      margins_db[index] += std::min(power_offsets_db_[radio], power_offsets_db_[others[index]]);
+  fill_weaker_margins(radio, gains_.empty() ? 0 : gains_[radio].get_fault_loss_db(), others,
+                      margins_db);
+}
+
+void LinkModel::fill_outgoing_margins(RadioId sender, std::span<const RadioId> others,
+                                      std::span<float> margins_db) const {
+  fill_weaker_margins(sender, 0, others, margins_db);
+}
+
+void LinkModel::update_jamming() {
+  std::vector<RadioId> radios(gains_.size());
+  std::iota(radios.begin(), radios.end(), RadioId{0});
+  // The noise is `capture_db` below the threshold of reception.
+  std::vector<double> noise_ratios(radios.size(), 1);
+  const auto add_carrier = [&](std::span<const float> margins_db, float gain_db) {
+    gain_db += static_cast<float>(channel_.capture_db);
+    for (const RadioId radio : radios) {
+      const RadioGains& receiver = gains_[radio];
+      noise_ratios[radio] += to_power_ratio(margins_db[radio] + gain_db + receiver.receive_db -
+                                            receiver.attenuation_db);
     }
+  };
+  std::vector<float> margins_db(radios.size());
+  for (const RadioId radio : radios) {
+    if (const RadioGains& sender = gains_[radio]; sender.is_transmitter_stuck) {
+      fill_margins(radio, radios, margins_db);
+      add_carrier(margins_db, sender.power_offset_db + sender.transmit_db);
+    }
+  }
+  if (foreign_links_) {
+    for (const std::vector<float>& carrier_margins_db : foreign_links_->list_lasting_carriers()) {
+      add_carrier(carrier_margins_db, 0);
+    }
+  }
+  for (const RadioId radio : radios) {
+    gains_[radio].jamming_db = static_cast<float>(10 * std::log10(noise_ratios[radio]));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <limits>
 #include <numbers>
+#include <utility>
 
 #include "medium/diffraction.hpp"
 #include "scenario/link_budget.hpp"
@@ -19,6 +20,10 @@ constexpr std::size_t table_entry_count = 4000;
 
 double compute_free_space_loss_db(double distance_m, double frequency_mhz) {
   return 20 * std::log10(4 * std::numbers::pi * distance_m / get_wavelength_m(frequency_mhz));
+}
+
+bool is_airborne(const Antenna& first, const Antenna& second) {
+  return first.altitude_m > 0 || second.altitude_m > 0;
 }
 
 }  // namespace
@@ -66,30 +71,47 @@ std::span<const float> TerrainLossModel::sample_profile(Vector2 first_m, Vector2
 
 double TerrainLossModel::compute_loss_db(const Antenna& first, const Antenna& second) const {
   const double distance_m = get_length(second.position_m - first.position_m);
+  if (is_airborne(first, second)) {
+    const double horizontal_m = std::max(distance_m, 1.0);
+    const double slant_range_m = std::hypot(horizontal_m, second.altitude_m - first.altitude_m);
+    return compute_path_loss_db(first, second, horizontal_m) +
+           20 * std::log10(slant_range_m / horizontal_m);
+  }
   const bool is_reference_path = !terrain_.grid && first.height_m == reference_antenna_height_m &&
                                  second.height_m == reference_antenna_height_m;
-  if (distance_m < 1 || is_reference_path) {
-    return 0;
-  }
+  return distance_m < 1 || is_reference_path ? 0 : compute_path_loss_db(first, second, distance_m);
+}
+
+double TerrainLossModel::compute_path_loss_db(const Antenna& first, const Antenna& second,
+                                              double distance_m) const {
   std::array<float, max_profile_step_count + 1> profile_buffer_m;
   const RadioPath path{sample_profile(first.position_m, second.position_m, profile_buffer_m),
-                       distance_m, first.height_m, second.height_m, terrain_.frequency_mhz};
+                       distance_m, first.height_m + first.altitude_m,
+                       second.height_m + second.altitude_m, terrain_.frequency_mhz};
   if (terrain_.model == TerrainModel::pessimistic) {
     const double level_ground_loss_db = compute_level_bullington_loss_db(
         distance_m, terrain_.antenna_height_m, terrain_.frequency_mhz);
     return std::max(compute_bullington_loss_db(path) - level_ground_loss_db, 0.0);
   }
   const DistanceTerms terms = interpolate_terms(distance_m);
-  return std::max(compute_delta_bullington_loss_db(path) - terms.level_ground_loss_db,
-                  -terms.max_gain_db);
+  const double included_loss_db =
+      is_airborne(first, second) ? terms.max_gain_db : terms.level_ground_loss_db;
+  return std::max(compute_delta_bullington_loss_db(path) - included_loss_db, -terms.max_gain_db);
 }
 
 TerrainLosses::TerrainLosses(const Scenario& scenario)
     : model_(scenario),
       positions_m_(scenario.get_radio_count(), {infinity, infinity}),
+      altitudes_m_(positions_m_.size()),
       losses_db_(positions_m_.size() * positions_m_.size()) {
   for (std::size_t radio = 0; radio < positions_m_.size(); ++radio) {
     antenna_heights_m_.push_back(scenario.get_antenna_height_m(radio));
+  }
+}
+
+void TerrainLosses::set_altitude(std::size_t radio, double altitude_m) {
+  if (std::exchange(altitudes_m_[radio], altitude_m) != altitude_m) {
+    positions_m_[radio] = {infinity, infinity};
   }
 }
 
@@ -109,9 +131,7 @@ void TerrainLosses::move_radios(std::span<const Vector2> positions_m, const Task
       for (const std::size_t moved : moved_radios) {
         if (!has_moved[other] || other < moved) {
           losses_db_[moved * radio_count + other] = losses_db_[other * radio_count + moved] =
-              static_cast<float>(
-                  model_.compute_loss_db({positions_m_[moved], antenna_heights_m_[moved]},
-                                         {positions_m_[other], antenna_heights_m_[other]}));
+              static_cast<float>(model_.compute_loss_db(get_antenna(moved), get_antenna(other)));
         }
       }
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -36,6 +37,14 @@ struct RadioParameters {
   double rssi_noise_db = 1.5;
   /// If false, a receiver past one frame's `overhead_bytes` misses frames that start during it.
   bool late_capture = false;
+  /// 7 to 12 for LoRa, or 0 for FSK. With LoRa, `bitrate_bps` and `overhead_bytes` are the means
+  /// that follow from this field and the next three, and only `get_airtime_us` is exact.
+  std::uint8_t spreading_factor = 0;
+  /// LoRa sends this many bits for every 4.
+  std::uint8_t coding_rate = 5;
+  std::uint8_t preamble_symbols = 8;
+  /// The occupied bandwidth. It may be 0 for FSK.
+  std::uint32_t bandwidth_hz = 0;
 };
 
 /// The bounds in the scenario's `[gnss]` table.
@@ -77,6 +86,8 @@ struct Budget {
   double amplifier_efficiency = 0.33;
   /// The share of `battery_wh` at the start of the shift. A radio that measures less uses that.
   double initial_charge = 1;
+  /// The share of any hour that a radio may be on air. `airtime` limits any minute.
+  double hourly_airtime = 1;
 };
 
 /// An age in milliseconds of up to this fits 32 bits.
@@ -105,12 +116,48 @@ struct Provisioning {
   GeodeticPosition origin{};
 };
 
-/// Returns the time on air of a frame with `payload_bytes`, rounded up.
+constexpr double get_lora_symbol_us(const RadioParameters& radio) {
+  return 1e6 * (1U << radio.spreading_factor) / radio.bandwidth_hz;
+}
+
+/// Returns the bits in `coding_rate` symbols. Symbols of 16 ms or more carry two bits less each.
+constexpr std::size_t get_lora_block_bits(const RadioParameters& radio) {
+  return std::size_t{4} * (radio.spreading_factor - (get_lora_symbol_us(radio) >= 16'000 ? 2 : 0));
+}
+
+/// Returns the time on air of a frame with `payload_bytes`. A LoRa frame has an explicit header
+/// and no payload CRC.
+constexpr double get_exact_airtime_us(const RadioParameters& radio, std::size_t payload_bytes) {
+  if (radio.spreading_factor == 0) {
+    return static_cast<double>(radio.overhead_bytes + payload_bytes) * 8e6 / radio.bitrate_bps;
+  }
+  // After the preamble come 4.25 symbols of sync and 8 of header, which also hold some payload.
+  const std::size_t header_payload_bits = std::size_t{4} * radio.spreading_factor - 28;
+  const std::size_t block_bits = get_lora_block_bits(radio);
+  const std::size_t block_count =
+      (8 * payload_bytes + block_bits - 1 - header_payload_bits) / block_bits;
+  return (radio.preamble_symbols + 12.25 + static_cast<double>(block_count * radio.coding_rate)) *
+         get_lora_symbol_us(radio);
+}
+
+/// Returns `get_exact_airtime_us`, rounded up.
 constexpr std::int64_t get_airtime_us(const RadioParameters& radio, std::size_t payload_bytes) {
-  const double exact_us =
-      static_cast<double>(radio.overhead_bytes + payload_bytes) * 8e6 / radio.bitrate_bps;
+  const double exact_us = get_exact_airtime_us(radio, payload_bytes);
   const auto truncated_us = static_cast<std::int64_t>(exact_us);
   return truncated_us + (static_cast<double>(truncated_us) < exact_us ? 1 : 0);
+}
+
+/// Returns the longest payload, up to `max_payload_bytes`, that is on air for at most `airtime_s`,
+/// or 0 if there is none.
+constexpr std::size_t get_payload_capacity(const RadioParameters& radio, double airtime_s) {
+  // LoRa's airtime rises in steps, of at most 6 bytes, around the line that the means describe.
+  const bool is_lora = radio.spreading_factor != 0;
+  const double bytes = airtime_s * radio.bitrate_bps / 8 - radio.overhead_bytes + (is_lora ? 6 : 0);
+  auto capacity = static_cast<std::size_t>(std::clamp<double>(bytes, 0, radio.max_payload_bytes));
+  while (is_lora && capacity > 0 && get_exact_airtime_us(radio, capacity) / 1e6 > airtime_s) {
+    --capacity;
+  }
+  return capacity;
 }
 
 }  // namespace ridgeline

@@ -24,11 +24,24 @@ enum class FaultKind : std::uint8_t {
   /// Breaks the `[motion]` limits: see `get_lift_state`.
   helicopter_lift,
   /// Raises the emergency flag at `at_s` and clears it after `duration_s`.
-  emergency
+  emergency,
+  /// The receiver loses `attenuation_db`. The radio still sends.
+  deaf,
+  /// The radio emits a carrier at its highest power, and neither sends nor receives frames.
+  stuck_transmitter,
+  /// Another user of the band, at the position `offset_m`. It always selects all radios.
+  foreign_carrier,
+  /// A copy of each selected radio, displaced by `offset_m`, sends that radio's frames `delay_s`
+  /// later under another key.
+  second_incident,
+  /// The antenna is `altitude_m` higher.
+  airborne
 };
-inline constexpr std::array<std::string_view, 9> fault_kind_names = {
-    "crash",     "pause",        "partition",       "loss",     "gnss_outage",
-    "gnss_jump", "stuck_aboard", "helicopter_lift", "emergency"};
+inline constexpr std::array<std::string_view, 14> fault_kind_names = {
+    "crash",           "pause",     "partition",         "loss",
+    "gnss_outage",     "gnss_jump", "stuck_aboard",      "helicopter_lift",
+    "emergency",       "deaf",      "stuck_transmitter", "foreign_carrier",
+    "second_incident", "airborne"};
 
 enum class CrashStorage : std::uint8_t { kept, empty, old };
 inline constexpr std::array<std::string_view, 3> crash_storage_names = {"kept", "empty", "old"};
@@ -50,8 +63,19 @@ struct Fault {
   CrashStorage storage = CrashStorage::kept;
   /// For `loss` only.
   double loss = 0;
-  /// For `gnss_jump` and `helicopter_lift` only: the keys `east_m` and `north_m`.
+  /// The keys `east_m` and `north_m`.
   Vector2 offset_m;
+  /// For `deaf` only.
+  double attenuation_db = std::numeric_limits<double>::infinity();
+  /// For `foreign_carrier` only: it is on for `duty` of the time, in bursts of mean length
+  /// `burst_s`.
+  double power_dbm = 30;
+  double duty = 1;
+  double burst_s = 0.4;
+  /// For `second_incident` only. At least 1.
+  double delay_s = 7;
+  /// For `airborne` and `foreign_carrier` only: the height above a handheld radio's antenna.
+  double altitude_m = 0;
 
   friend bool operator==(const Fault&, const Fault&) = default;
 };

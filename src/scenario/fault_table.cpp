@@ -16,6 +16,31 @@ bool has_offset(FaultKind kind) {
   return kind == FaultKind::gnss_jump || kind == FaultKind::helicopter_lift;
 }
 
+/// Calls `visit(key, member, range)` for each numeric key that only some kinds have.
+template <typename FaultType, typename Visitor>
+void visit_kind_keys(FaultType& fault, const Visitor& visit) {
+  const FaultKind kind = fault.kind;
+  if (has_offset(kind) || kind == FaultKind::foreign_carrier ||
+      kind == FaultKind::second_incident) {
+    visit("east_m", fault.offset_m.east, {-max_coordinate_m, max_coordinate_m});
+    visit("north_m", fault.offset_m.north, {-max_coordinate_m, max_coordinate_m});
+  }
+  if (kind == FaultKind::airborne || kind == FaultKind::foreign_carrier) {
+    visit("altitude_m", fault.altitude_m, {0, 5000});
+  }
+  if (kind == FaultKind::loss) {
+    visit("loss", fault.loss, {0, 1});
+  } else if (kind == FaultKind::deaf) {
+    visit("attenuation_db", fault.attenuation_db, {0, 200});
+  } else if (kind == FaultKind::foreign_carrier) {
+    visit("power_dbm", fault.power_dbm, {-100, 90});
+    visit("duty", fault.duty, {0.0001, 1});
+    visit("burst_s", fault.burst_s, {0.001, 3600});
+  } else if (kind == FaultKind::second_incident) {
+    visit("delay_s", fault.delay_s, {1, 3600});
+  }
+}
+
 void read_selection(TableReader& table, std::uint32_t radio_count, Fault& fault) {
   std::vector<std::string_view> present_keys;
   for (const std::string_view key : {"radios", "busiest", "random"}) {
@@ -70,16 +95,21 @@ Fault read_fault(TableReader& table, std::uint32_t radio_count) {
     table.require_key("duration_s");
   }
   table.read_number("duration_s", fault.duration_s, {is_lift ? 1.0 : 0.0, max_fault_time_s});
-  read_selection(table, radio_count, fault);
+  if (fault.kind == FaultKind::foreign_carrier) {
+    fault.selection = RadioSelection::all;
+  } else {
+    read_selection(table, radio_count, fault);
+  }
   if (fault.kind == FaultKind::crash) {
     table.read_choice("storage", fault.storage, crash_storage_names);
   } else if (fault.kind == FaultKind::loss) {
     table.require_key("loss");
-    table.read_number("loss", fault.loss, {0, 1});
-  } else if (has_offset(fault.kind)) {
-    table.read_number("east_m", fault.offset_m.east, {-max_coordinate_m, max_coordinate_m});
-    table.read_number("north_m", fault.offset_m.north, {-max_coordinate_m, max_coordinate_m});
+  } else if (fault.kind == FaultKind::airborne) {
+    table.require_key("altitude_m");
   }
+  visit_kind_keys(fault, [&](std::string_view key, double& member, ValueRange range) {
+    table.read_number(key, member, range);
+  });
   table.reject_unknown_keys();
   if (has_offset(fault.kind) && fault.offset_m == Vector2{}) {
     table.throw_key_error("east_m", "this kind needs a nonzero east_m or north_m");
@@ -94,20 +124,22 @@ Fault read_fault(TableReader& table, std::uint32_t radio_count) {
 }
 
 std::string format_fault(const Fault& fault) {
-  std::string text = fmt::format("[[fault]]\nat_s = {}\nkind = \"{}\"\n{}", fault.at_s,
-                                 fault_kind_names.at(static_cast<std::size_t>(fault.kind)),
-                                 format_selection(fault));
+  std::string text =
+      fmt::format("[[fault]]\nat_s = {}\nkind = \"{}\"\n{}", fault.at_s,
+                  fault_kind_names.at(static_cast<std::size_t>(fault.kind)),
+                  fault.kind == FaultKind::foreign_carrier ? "" : format_selection(fault));
   if (std::isfinite(fault.duration_s)) {
     text += fmt::format("duration_s = {}\n", fault.duration_s);
   }
   if (fault.kind == FaultKind::crash) {
     text += fmt::format("storage = \"{}\"\n",
                         crash_storage_names.at(static_cast<std::size_t>(fault.storage)));
-  } else if (fault.kind == FaultKind::loss) {
-    text += fmt::format("loss = {}\n", fault.loss);
-  } else if (has_offset(fault.kind)) {
-    text += fmt::format("east_m = {}\nnorth_m = {}\n", fault.offset_m.east, fault.offset_m.north);
   }
+  visit_kind_keys(fault, [&](std::string_view key, double value, ValueRange /*range*/) {
+    if (std::isfinite(value)) {
+      text += fmt::format("{} = {}\n", key, value);
+    }
+  });
   return text;
 }
 

@@ -23,14 +23,19 @@ void check_airtime_budget(const Provisioning& provisioning) {
       microseconds_per_second;
   const double burst_s = core::get_max_burst_s(provisioning.budget);
   if (frame_s > burst_s) {
-    const double min_airtime = provisioning.budget.airtime * frame_s / burst_s;
-    throw InputError(fmt::format(
-        "budget.airtime = {} allows frames of at most {:.1f} ms, but an emergency flag takes "
-        "{:.1f} "
-        "ms at radio.bitrate_bps = {}; raise budget.airtime to at least {:.4f}, and to much more "
-        "for relaying, or raise radio.bitrate_bps",
-        provisioning.budget.airtime, 1000 * burst_s, 1000 * frame_s, provisioning.radio.bitrate_bps,
-        (std::floor(min_airtime * 1e4) + 1) / 1e4));
+    Budget minute_budget = provisioning.budget;
+    minute_budget.hourly_airtime = 1;
+    const bool is_hourly = core::get_max_burst_s(minute_budget) > burst_s;
+    const double airtime = is_hourly ? provisioning.budget.hourly_airtime : minute_budget.airtime;
+    const std::string_view key = is_hourly ? "budget.hourly_airtime" : "budget.airtime";
+    const double min_airtime = airtime * frame_s / burst_s;
+    throw InputError(
+        fmt::format("{} = {} allows frames of at most {:.1f} ms, but an emergency flag takes "
+                    "{:.1f} "
+                    "ms at radio.bitrate_bps = {}; raise {} to at least {:.4f}, and to much more "
+                    "for relaying, or raise radio.bitrate_bps",
+                    key, airtime, 1000 * burst_s, 1000 * frame_s, provisioning.radio.bitrate_bps,
+                    key, (std::floor(min_airtime * 1e4) + 1) / 1e4));
   }
 }
 

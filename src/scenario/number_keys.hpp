@@ -73,4 +73,23 @@ void visit_number_keys(ScenarioType& scenario, std::string_view table_name, Visi
   }
 }
 
+/// Like `visit_number_keys`, for the effects that are off by default. The writer omits those.
+template <typename ScenarioType, typename Visitor>
+void visit_optional_number_keys(ScenarioType& scenario, std::string_view table_name,
+                                Visitor&& visit) {
+  const auto declare = [&](std::string_view key, auto& member, double min, double max) {
+    visit(key, member, ValueRange{min, max});
+  };
+  if (table_name == "channel") {
+    declare("bit_error_rate", scenario.channel.bit_error_rate, 0, 0.01);
+    declare("carrier_miss", scenario.channel.carrier_miss, 0, 1);
+    declare("carrier_margin_db", scenario.channel.carrier_margin_db, 0, 100);
+    declare("tx_power_spread_db", scenario.channel.tx_power_spread_db, 0, 30);
+    declare("sensitivity_spread_db", scenario.channel.sensitivity_spread_db, 0, 30);
+    declare("noise_rise_db", scenario.channel.noise_rise_db, 0, 30);
+  } else if (table_name == "budget") {
+    declare("hourly_airtime", scenario.budget.hourly_airtime, 0.0001, 1);
+  }
+}
+
 }  // namespace ridgeline

@@ -20,7 +20,11 @@ enum class RandomStream : std::uint8_t {
   fault_search,
   rssi_bias,
   rssi_noise,
-  terrain
+  terrain,
+  bit_errors,
+  carrier_miss,
+  radio_deviation,
+  foreign_traffic
 };
 
 /// The SplitMix64 finalizer: a bijection with full avalanche.

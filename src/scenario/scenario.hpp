@@ -41,6 +41,22 @@ struct ChannelParameters {
   /// Highest `loss` of a link on a scored pair's path. Raising it scores more pairs, which the
   /// accuracy contract does not cover; use it to measure above 30% loss (journal/baselines.md).
   double max_scored_loss = 0.30;
+
+  // The remaining effects are those of real radios. They are off by default, so that a seed keeps
+  // its results. Turn them on to judge a design (journal/honest-channel.md).
+
+  /// At the sensitivity. See `BitErrorModel`.
+  double bit_error_rate = 0;
+  /// If true, a frame is also lost if its link turns bad during it.
+  bool mid_frame_fades = false;
+  /// The probability that a receiver's carrier sense misses a frame.
+  double carrier_miss = 0;
+  /// Carrier sense triggers this far above the sensitivity.
+  double carrier_margin_db = 0;
+  /// Bounds on the fields of `RadioDeviation`.
+  double tx_power_spread_db = 0;
+  double sensitivity_spread_db = 0;
+  double noise_rise_db = 0;
 };
 
 /// The keys of the `[gnss]` table that radios do not know.
@@ -95,6 +111,9 @@ struct Scenario {
   IncidentTimeS duration_s = 0;
   GeodeticPosition origin{39.5, -121.0};
   RadioParameters radio;
+  /// The keys `radio.profile` and `radio.region`, or empty. The other fields include their effects.
+  std::string radio_profile;
+  std::string radio_region;
   ChannelParameters channel;
   GnssLimits gnss;
   GnssErrorModel gnss_error;

@@ -43,12 +43,16 @@ void read_power_levels(TableReader& table, RadioParameters& radio) {
 }
 
 void read_parameter_table(TableReader& table, std::string_view name, Scenario& scenario) {
-  visit_number_keys(scenario, name, [&](std::string_view key, auto& member, ValueRange range) {
+  const auto read_key = [&](std::string_view key, auto& member, ValueRange range) {
     table.read_number(key, member, range);
-  });
+  };
+  visit_number_keys(scenario, name, read_key);
+  visit_optional_number_keys(scenario, name, read_key);
   if (name == "radio") {
     read_power_levels(table, scenario.radio);
     table.read_boolean("late_capture", scenario.radio.late_capture);
+  } else if (name == "channel") {
+    table.read_boolean("mid_frame_fades", scenario.channel.mid_frame_fades);
   } else if (name == "terrain") {
     table.read_choice("model", scenario.terrain.model, terrain_model_names);
     for (const std::string_view key : grid_keys) {

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <span>
 
 #include "scenario/contract_table.hpp"
@@ -14,6 +15,22 @@
 namespace ridgeline {
 namespace {
 
+std::string format_optional_keys(const Scenario& scenario, std::string_view table_name) {
+  const Scenario default_scenario;
+  std::map<std::string_view, double> defaults;
+  visit_optional_number_keys(
+      default_scenario, table_name,
+      [&](std::string_view key, double value, ValueRange /*range*/) { defaults[key] = value; });
+  std::string text;
+  visit_optional_number_keys(scenario, table_name,
+                             [&](std::string_view key, double value, ValueRange /*range*/) {
+                               if (value != defaults[key]) {
+                                 text += fmt::format("{} = {}\n", key, value);
+                               }
+                             });
+  return text;
+}
+
 std::string format_parameter_table(const Scenario& scenario, std::string_view name) {
   std::string text = fmt::format("\n[{}]\n", name);
   visit_number_keys(scenario, name, [&](std::string_view key, auto value, ValueRange /*range*/) {
@@ -22,11 +39,14 @@ std::string format_parameter_table(const Scenario& scenario, std::string_view na
       text += fmt::format("{} = {}\n", key, value);
     }
   });
+  text += format_optional_keys(scenario, name);
   if (name == "radio") {
     const auto levels =
         std::span(scenario.radio.tx_power_dbm).first(scenario.radio.power_level_count);
     text += fmt::format("tx_power_dbm = [{}]\n", fmt::join(levels, ", "));
     text += fmt::format("late_capture = {}\n", scenario.radio.late_capture);
+  } else if (name == "channel" && scenario.channel.mid_frame_fades) {
+    text += "mid_frame_fades = true\n";
   } else if (name == "terrain") {
     // `crs` and `elevation_unit` override any `terrain.prj` that the directory already holds.
     text += "grid = \"terrain.asc\"\ncrs = \"local\"\nelevation_unit = \"m\"\n";

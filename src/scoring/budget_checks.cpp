@@ -23,10 +23,11 @@ double estimate_report_power_mw(const RadioParameters& radio, const Budget& budg
 
 }  // namespace
 
-std::int64_t AirtimeWindow::add_frame(std::int64_t start_ns, std::int64_t duration_ns) {
+std::int64_t AirtimeWindow::add_frame(std::int64_t start_ns, std::int64_t duration_ns,
+                                      std::int64_t window_ns) {
   frames_.push_back({start_ns, start_ns + duration_ns});
   total_ns_ += duration_ns;
-  const std::int64_t window_start_ns = frames_.back().end_ns - length_ns;
+  const std::int64_t window_start_ns = frames_.back().end_ns - window_ns;
   while (frames_.front().end_ns <= window_start_ns) {
     total_ns_ -= frames_.front().end_ns - frames_.front().start_ns;
     frames_.pop_front();
@@ -34,20 +35,32 @@ std::int64_t AirtimeWindow::add_frame(std::int64_t start_ns, std::int64_t durati
   return total_ns_ - std::max<std::int64_t>(0, window_start_ns - frames_.front().start_ns);
 }
 
-void check_airtime(const ScoringSetup& setup, const SentFrame& frame, AirtimeWindow& window,
+void check_airtime(const ScoringSetup& setup, const SentFrame& frame, AirtimeWindows& windows,
                    Tally& tally) {
-  const double frame_bytes = setup.radio.overhead_bytes + frame.payload_bytes;
-  const std::int64_t airtime_ns = window.add_frame(
-      frame.start_us * 1000, std::llround(frame_bytes * 8e9 / setup.radio.bitrate_bps));
+  const std::int64_t duration_ns =
+      std::llround(get_exact_airtime_us(setup.radio, frame.payload_bytes) * 1000);
+  const auto check_window = [&](AirtimeWindow& window, std::int64_t window_ns, std::string_view key,
+                                double max_share) {
+    const std::int64_t airtime_ns = window.add_frame(frame.start_us * 1000, duration_ns, window_ns);
+    const auto length_ns = static_cast<double>(window_ns);
+    if (airtime_ns > std::llround(max_share * length_ns)) {
+      tally.violations.add_violation(
+          {frame.start_us, frame.radio, frame.radio, Check::airtime, {}}, [&] {
+            return fmt::format("airtime_share={:.6f} of a {} s window exceeds budget.{}={}",
+                               static_cast<double>(airtime_ns) / length_ns, length_ns / 1e9, key,
+                               max_share);
+          });
+    }
+    return airtime_ns;
+  };
+  const Budget& budget = setup.budget;
   std::int64_t& peak_ns = tally.radios[frame.radio].peak_airtime_ns;
-  peak_ns = std::max(peak_ns, airtime_ns);
-  if (airtime_ns > std::llround(setup.budget.airtime * AirtimeWindow::length_ns)) {
-    tally.violations.add_violation(
-        {frame.start_us, frame.radio, frame.radio, Check::airtime, {}}, [&] {
-          return fmt::format("airtime_share={:.6f} of a 60 s window exceeds budget.airtime={}",
-                             static_cast<double>(airtime_ns) / AirtimeWindow::length_ns,
-                             setup.budget.airtime);
-        });
+  peak_ns = std::max(
+      peak_ns, check_window(windows.minute, AirtimeWindow::length_ns, "airtime", budget.airtime));
+  // Otherwise the limit of a minute implies that of an hour.
+  if (budget.hourly_airtime < budget.airtime) {
+    check_window(windows.hour, 60 * AirtimeWindow::length_ns, "hourly_airtime",
+                 budget.hourly_airtime);
   }
 }
 

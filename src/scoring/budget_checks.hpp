@@ -9,14 +9,16 @@
 
 namespace ridgeline {
 
-/// One radio's time on air in the 60 s that end with its newest frame. Sliding any window until
+/// One radio's time on air in the window that ends with its newest frame. Sliding any window until
 /// its end meets a frame's end loses no airtime, so these windows include the fullest one.
 class AirtimeWindow {
  public:
   static constexpr std::int64_t length_ns = 60'000'000'000;
 
-  /// Returns the time on air in the window that ends with this frame.
-  std::int64_t add_frame(std::int64_t start_ns, std::int64_t duration_ns);
+  /// Returns the time on air in the `window_ns` that end with this frame. Each call must pass the
+  /// same `window_ns`.
+  std::int64_t add_frame(std::int64_t start_ns, std::int64_t duration_ns,
+                         std::int64_t window_ns = length_ns);
 
  private:
   struct Interval {
@@ -28,8 +30,13 @@ class AirtimeWindow {
   std::int64_t total_ns_ = 0;
 };
 
-/// Checks the `airtime` promise for the window that ends with `frame`.
-void check_airtime(const ScoringSetup& setup, const SentFrame& frame, AirtimeWindow& window,
+struct AirtimeWindows {
+  AirtimeWindow minute;
+  AirtimeWindow hour;
+};
+
+/// Checks the `airtime` promise for the windows that end with `frame`.
+void check_airtime(const ScoringSetup& setup, const SentFrame& frame, AirtimeWindows& windows,
                    Tally& tally);
 
 /// True if the battery has no energy left for other radios' frames: it is within 0.1% of the limit

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <map>
 #include <utility>
 
 #include "scoring/link_search.hpp"
@@ -30,18 +31,19 @@ void center_search(LinkSearch& search, LinkSearch& scratch) {
 
 /// A radio at depth d reaches the whole component within d + max_depth links, through the root.
 /// Only the others need a search of their own.
-void add_component(LinkSearch& component, LinkSearch& scratch, JoinedPairs& pairs) {
-  if (2 * component.get_max_depth() > max_path_link_count) {
+void add_component(LinkSearch& component, LinkSearch& scratch, std::size_t max_link_count,
+                   JoinedPairs& pairs) {
+  if (2 * component.get_max_depth() > max_link_count) {
     center_search(component, scratch);
   }
   const auto component_row = static_cast<std::uint16_t>(pairs.rows.size());
   pairs.rows.push_back(component.get_reached());
   for (const std::size_t radio : component.get_order()) {
     pairs.row_indices[radio] = component_row;
-    if (component.get_depth(radio) + component.get_max_depth() <= max_path_link_count) {
+    if (component.get_depth(radio) + component.get_max_depth() <= max_link_count) {
       continue;
     }
-    scratch.search_from(radio, max_path_link_count);
+    scratch.search_from(radio, max_link_count);
     if (scratch.get_reached() != component.get_reached()) {
       pairs.row_indices[radio] = static_cast<std::uint16_t>(pairs.rows.size());
       pairs.rows.push_back(scratch.get_reached());
@@ -49,10 +51,34 @@ void add_component(LinkSearch& component, LinkSearch& scratch, JoinedPairs& pair
   }
 }
 
+/// Adds each member as a subject of the observers in `near_pairs` of a member that hears it.
+void add_one_way_subjects(const BitMatrix& one_way_links, const RadioSet& members,
+                          const JoinedPairs& near_pairs, JoinedPairs& pairs) {
+  // Observers that share both of their rows share the result too.
+  std::map<std::pair<std::uint16_t, std::uint16_t>, std::uint16_t> new_row_indices;
+  visit_set_bits(members, [&](std::size_t observer) {
+    std::uint16_t& row_index = pairs.row_indices[observer];
+    const std::uint16_t near_index = near_pairs.row_indices[observer];
+    const auto [entry, is_new] = new_row_indices.try_emplace(
+        {row_index, near_index}, static_cast<std::uint16_t>(pairs.rows.size()));
+    if (is_new) {
+      RadioSet subjects = pairs.rows[row_index];
+      const RadioSet& near = near_pairs.rows[near_index];
+      visit_set_bits(members, [&](std::size_t subject) {
+        if (find_common_bit(near, one_way_links.get_row(subject))) {
+          set_bit(subjects, subject);
+        }
+      });
+      pairs.rows.push_back(std::move(subjects));
+    }
+    row_index = entry->second;
+  });
+}
+
 }  // namespace
 
 JoinedPairs find_joined_pairs(const BitMatrix& links, const RadioSet& members,
-                              std::size_t radio_count) {
+                              std::size_t radio_count, std::size_t max_link_count) {
   // Row 0 is empty. It belongs to the radios that are not members.
   JoinedPairs pairs{std::vector<std::uint16_t>(radio_count), {RadioSet(members.size())}};
   LinkSearch component(links, members, radio_count);
@@ -60,21 +86,27 @@ JoinedPairs find_joined_pairs(const BitMatrix& links, const RadioSet& members,
   visit_set_bits(members, [&](std::size_t radio) {
     if (pairs.row_indices[radio] == 0) {
       component.search_from(radio);
-      add_component(component, scratch, pairs);
+      add_component(component, scratch, max_link_count, pairs);
     }
   });
   return pairs;
 }
 
-void Connectivity::append_run(const BitMatrix& links) {
-  JoinedPairs pairs = find_joined_pairs(links, settled_, radio_count_);
+void Connectivity::append_run(const Links& links) {
+  JoinedPairs pairs = find_joined_pairs(links.two_way, settled_, radio_count_);
+  if (links.one_way) {
+    add_one_way_subjects(
+        *links.one_way, settled_,
+        find_joined_pairs(links.two_way, settled_, radio_count_, max_path_link_count - 1), pairs);
+  }
   if (runs_.empty() || runs_.back().pairs != pairs) {
     runs_.push_back({std::move(pairs), 0});
   }
   ++runs_.back().second_count;
 }
 
-void Connectivity::add_second(BitMatrix links, RadioSet settled) {
+void Connectivity::add_second(BitMatrix links, RadioSet settled,
+                              std::optional<BitMatrix> one_way_links) {
   if (link_history_.size() == window_second_count) {
     link_history_.pop_front();
     if (--runs_.front().second_count == 0) {
@@ -84,12 +116,12 @@ void Connectivity::add_second(BitMatrix links, RadioSet settled) {
   if (settled != settled_) {
     settled_ = std::move(settled);
     runs_.clear();
-    for (const BitMatrix& earlier_links : link_history_) {
+    for (const Links& earlier_links : link_history_) {
       append_run(earlier_links);
     }
   }
-  append_run(links);
-  link_history_.push_back(std::move(links));
+  link_history_.push_back({std::move(links), std::move(one_way_links)});
+  append_run(link_history_.back());
 }
 
 RadioSet Connectivity::get_scored_subjects(RadioId observer) const {
@@ -102,10 +134,11 @@ RadioSet Connectivity::get_scored_subjects(RadioId observer) const {
 }
 
 RadioSet Connectivity::get_constant_neighbors(RadioId radio, std::size_t second_count) const {
-  const auto newest_row = link_history_.back().get_row(radio);
+  const auto newest_row = get_links().get_row(radio);
   RadioSet neighbors(newest_row.begin(), newest_row.end());
   for (std::size_t age_s = 1; age_s < std::min(second_count, link_history_.size()); ++age_s) {
-    intersect_sets(neighbors, link_history_[link_history_.size() - 1 - age_s].get_row(radio));
+    intersect_sets(neighbors,
+                   link_history_[link_history_.size() - 1 - age_s].two_way.get_row(radio));
   }
   return neighbors;
 }

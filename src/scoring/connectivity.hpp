@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -23,9 +24,10 @@ struct JoinedPairs {
   friend bool operator==(const JoinedPairs&, const JoinedPairs&) = default;
 };
 
-/// Returns the pairs joined by at most `max_path_link_count` links between `members`.
+/// Returns the pairs joined by at most `max_link_count` links between `members`.
 JoinedPairs find_joined_pairs(const BitMatrix& links, const RadioSet& members,
-                              std::size_t radio_count);
+                              std::size_t radio_count,
+                              std::size_t max_link_count = max_path_link_count);
 
 /// Decides which pairs are scored. A path may use only radios that are settled now, so the links
 /// of the whole window are kept, and evaluated again whenever the settled set changes.
@@ -33,8 +35,9 @@ class Connectivity {
  public:
   explicit Connectivity(std::size_t radio_count) : radio_count_(radio_count) {}
 
-  /// Called once per second, in order.
-  void add_second(BitMatrix links, RadioSet settled);
+  /// Called once per second, in order. One of `one_way_links` may be the first link of a path from
+  /// a subject, so a radio that sends but cannot hear is still scored as a subject.
+  void add_second(BitMatrix links, RadioSet settled, std::optional<BitMatrix> one_way_links = {});
   /// Returns the subjects that were joined to `observer` in each second of the window, which has
   /// `settling_s + 1` seconds. The result excludes `observer`.
   [[nodiscard]] RadioSet get_scored_subjects(RadioId observer) const;
@@ -42,7 +45,7 @@ class Connectivity {
   /// or in the whole window if that is shorter.
   [[nodiscard]] RadioSet get_constant_neighbors(RadioId radio, std::size_t second_count) const;
   /// Returns the links of the last `add_second`.
-  [[nodiscard]] const BitMatrix& get_links() const { return link_history_.back(); }
+  [[nodiscard]] const BitMatrix& get_links() const { return link_history_.back().two_way; }
 
  private:
   /// Consecutive seconds with the same pairs.
@@ -51,11 +54,16 @@ class Connectivity {
     std::size_t second_count = 0;
   };
 
-  void append_run(const BitMatrix& links);
+  struct Links {
+    BitMatrix two_way;
+    std::optional<BitMatrix> one_way;
+  };
+
+  void append_run(const Links& links);
 
   std::size_t radio_count_;
   RadioSet settled_;
-  std::deque<BitMatrix> link_history_;
+  std::deque<Links> link_history_;
   std::deque<Run> runs_;
 };
 

@@ -101,6 +101,9 @@ struct GroundTruth {
   BitMatrix links;
   /// May be empty if it equals `links`, or without `ScoringSetup::command_post`.
   std::optional<LinksInRange> links_in_range{};
+  /// For each radio a with a fault of its receiver, cell (a, b) is set if the link would be in
+  /// `links` without that fault. So b still hears a. Empty without such faults.
+  std::optional<BitMatrix> one_way_links{};
 };
 
 /// One observer's map, as returned by `Node::get_view`.

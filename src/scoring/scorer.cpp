@@ -143,7 +143,7 @@ struct Scorer::State {
   World world;
   const ScoringSetup& setup = world.setup;
   std::vector<ObserverHistory> histories;
-  std::vector<AirtimeWindow> airtime_windows;
+  std::vector<AirtimeWindows> airtime_windows;
   std::vector<std::vector<SentFrame>> pending_frames;
   EmergencyTracker emergencies;
   FlagChecker flags{world};

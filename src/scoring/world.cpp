@@ -133,7 +133,8 @@ void World::begin_second(GroundTruth truth) {
     expected_entries[radio] = {build_expected_entry(*this, radio, newest),
                                build_expected_entry(*this, radio, previous)};
   }
-  connectivity.add_second(std::move(truth.links), std::move(settled));
+  connectivity.add_second(std::move(truth.links), std::move(settled),
+                          std::move(truth.one_way_links));
   update_lasting_neighbors(*this);
 }
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <thread>
-#include <tuple>
 #include <utility>
 
 namespace ridgeline {
@@ -30,8 +29,8 @@ WorkerPool create_workers(std::uint32_t thread_count, std::uint32_t radio_count)
 }
 
 bool starts_later(const QueuedFrame& first, const QueuedFrame& second) {
-  return std::tie(first.frame.start_us, first.frame.sender) >
-         std::tie(second.frame.start_us, second.frame.sender);
+  return std::pair(first.frame.start_us, first.frame.get_source_key()) >
+         std::pair(second.frame.start_us, second.frame.get_source_key());
 }
 
 }  // namespace
@@ -215,10 +214,14 @@ TrueTimeUs EventLoop::find_next_event() {
   return event_us;
 }
 
+void EventLoop::queue_frame(QueuedFrame queued) {
+  queued_frames_.push_back(std::move(queued));
+  std::push_heap(queued_frames_.begin(), queued_frames_.end(), starts_later);
+}
+
 void EventLoop::queue_submitted_frames(Shard& shard) {
   for (QueuedFrame& queued : shard.get_submitted_frames()) {
-    queued_frames_.push_back(std::move(queued));
-    std::push_heap(queued_frames_.begin(), queued_frames_.end(), starts_later);
+    queue_frame(std::move(queued));
   }
   shard.get_submitted_frames().clear();
 }
@@ -230,7 +233,9 @@ bool EventLoop::has_frame_before(TrueTimeUs time_us) const {
 void EventLoop::start_next_frame() {
   std::pop_heap(queued_frames_.begin(), queued_frames_.end(), starts_later);
   QueuedFrame& queued = queued_frames_.back();
-  handle_frame_(queued.statistics);
+  if (queued.frame.kind == FrameKind::own) {
+    handle_frame_(queued);
+  }
   frame_ends_us_.push(queued.frame.end_us);
   started_frames_.push_back(std::move(queued.frame));
   queued_frames_.pop_back();

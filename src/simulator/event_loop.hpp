@@ -24,9 +24,9 @@ namespace ridgeline {
 /// one, while the others run deferred events. The windows do not depend on the number of shards.
 class EventLoop {
  public:
-  using FrameHandler = std::function<void(const SentFrame&)>;
+  using FrameHandler = std::function<void(const QueuedFrame&)>;
 
-  /// All references must outlive the loop. `handle_frame` gets each frame that goes on air, in
+  /// All references must outlive the loop. `handle_frame` gets each own frame on air, in
   /// order of start time and sender, on any one thread at a time.
   EventLoop(const Scenario& scenario, const NodeFactory& create_node,
             const SimulationOptions& options, Scorer& scorer, const LinkModel& links,
@@ -50,6 +50,8 @@ class EventLoop {
   /// Call it after calling radios through `get_radio`. Drops the frames that a radio has submitted
   /// but not started, if it no longer runs.
   void refresh_radios();
+  /// Adds a frame of `ForeignTraffic` that starts during the next `run_until`.
+  void queue_frame(QueuedFrame queued);
 
   [[nodiscard]] std::size_t get_thread_count() const { return workers_.get_thread_count(); }
   /// Returns a runner that uses the shards' threads.

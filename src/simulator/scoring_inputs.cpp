@@ -173,11 +173,38 @@ void fill_scored_links(const LinkModel& links, std::size_t radio_count, BitMatri
   mirror_lower_triangle(matrix, radio_count);
 }
 
+std::optional<BitMatrix> find_one_way_links(const LinkModel& links, std::size_t radio_count) {
+  std::optional<BitMatrix> matrix;
+  std::vector<RadioId> radios;
+  std::vector<float> margins_db;
+  for (std::size_t row = 0; row < radio_count; ++row) {
+    const auto sender = static_cast<RadioId>(row);
+    if (!links.has_receiver_fault(sender)) {
+      continue;
+    }
+    if (!matrix) {
+      matrix.emplace(radio_count);
+      margins_db.resize(radio_count);
+      radios.resize(radio_count);
+      std::iota(radios.begin(), radios.end(), RadioId{0});
+    }
+    links.fill_outgoing_margins(sender, radios, margins_db);
+    for (const RadioId receiver : radios) {
+      if (is_scored_link(margins_db[receiver], links.get_loss(sender, receiver),
+                         links.get_max_scored_loss())) {
+        set_bit(matrix->get_row(sender), receiver);
+      }
+    }
+  }
+  return matrix;
+}
+
 bool has_link_fault(const ChannelParameters& channel, std::span<const RadioCondition> conditions) {
   const double max_loss = channel.max_scored_loss;
   return channel.loss > max_loss ||
          std::ranges::any_of(conditions, [&](const RadioCondition& condition) {
-           return condition.partition_group != 0 || condition.loss > max_loss;
+           return condition.partition_group != 0 || condition.loss > max_loss ||
+                  condition.has_receiver_fault();
          });
 }
 
@@ -190,7 +217,8 @@ LinksInRange find_links_in_range(const LinkModel& links, std::size_t radio_count
   BitMatrix matrix(radio_count);
   fill_scored_links(intact_links, radio_count, matrix, run_parts);
   return {std::move(matrix), [&links](RadioId first, RadioId second) {
-            return links.get_loss(first, second) > links.get_max_scored_loss();
+            return links.get_loss(first, second) > links.get_max_scored_loss() ||
+                   links.has_receiver_fault(first) || links.has_receiver_fault(second);
           }};
 }
 

@@ -35,7 +35,10 @@ void fill_lower_triangle(const LinkModel& links, std::size_t radio_count, BitMat
                          std::size_t part_index, std::size_t part_count);
 void mirror_lower_triangle(BitMatrix& matrix, std::size_t row_count);
 
-/// True if a partition or a loss may remove a link that has sufficient margin.
+/// Returns `GroundTruth::one_way_links`.
+std::optional<BitMatrix> find_one_way_links(const LinkModel& links, std::size_t radio_count);
+
+/// True if a partition, a loss or a receiver's fault may remove a link that has sufficient margin.
 bool has_link_fault(const ChannelParameters& channel, std::span<const RadioCondition> conditions);
 /// Returns `GroundTruth::links_in_range`. `links` must outlive the result.
 LinksInRange find_links_in_range(const LinkModel& links, std::size_t radio_count,

@@ -3,6 +3,7 @@
 #include <optional>
 #include <utility>
 
+#include "medium/foreign_traffic.hpp"
 #include "medium/link_model.hpp"
 #include "scoring/scorer.hpp"
 #include "simulator/event_loop.hpp"
@@ -69,11 +70,15 @@ class Simulation {
         setup_(make_setup(scenario, protocol, options)),
         scorer_(setup_),
         faults_(scenario),
+        foreign_traffic_(scenario),
         geometry_(scenario),
         scored_links_(0),
         geometry_job_(list_geometry_stages()),
         event_loop_(scenario, protocol.create_node, options, scorer_, geometry_.links,
-                    [this](const SentFrame& frame) { sent_frames_.push_back(frame); }),
+                    [this](const QueuedFrame& queued) {
+                      sent_frames_.push_back(queued.statistics);
+                      foreign_traffic_.handle_own_frame(queued.frame);
+                    }),
         relay_flags_(radio_count_),
         battery_shares_(radio_count_) {}
 
@@ -108,6 +113,9 @@ class Simulation {
   /// The event loop also scores the views of `scored_time_s_`. Its frames are recorded after that
   /// second has ended, so the scorer and the observers get all calls in time order.
   void run_until(TrueTimeUs time_us) {
+    while (foreign_traffic_.get_next_start_us() < time_us) {
+      event_loop_.queue_frame({foreign_traffic_.take_next_frame(), {}});
+    }
     event_loop_.run_until(time_us, geometry_job_);
     if (const std::optional<IncidentTimeS> time_s = std::exchange(scored_time_s_, std::nullopt)) {
       scorer_.end_second();
@@ -138,6 +146,7 @@ class Simulation {
 
   void apply_fault(const FaultStep& step) {
     geometry_.links.set_conditions(faults_.get_conditions());
+    foreign_traffic_.handle_fault(step);
     for (const ConditionChange& change : step.changes) {
       for (const RadioEvent event : list_radio_events(scenario_, step, change)) {
         scorer_.record_event(step.time_us, change.radio, event);
@@ -158,7 +167,7 @@ class Simulation {
       next_geometry_ = geometry_;
       scored_links_ = BitMatrix(radio_count_);
     };
-    // Without terrain losses, a part of `move_radios` accesses only its own radios.
+    // With `can_move_in_parts`, a part of `move_radios` accesses only its own radios.
     const auto move_part = [this](std::size_t index, std::size_t count) {
       next_geometry_->move_radios(faults_, *next_time_s_,
                                   [=](const PartTask& task) { task(index, count); });
@@ -179,10 +188,10 @@ class Simulation {
   }
 
   /// Lets idle threads prepare `move_radios(time_s)`, unless a fault step changes the links first
-  /// or the links have terrain losses, which are too large to copy.
+  /// or the links cannot move in parts.
   void start_geometry_job(IncidentTimeS time_s) {
     if (faults_.get_next_time_us() > time_s * microseconds_per_second &&
-        !geometry_.links.has_terrain_losses()) {
+        geometry_.links.can_move_in_parts()) {
       next_time_s_ = time_s;
       geometry_job_.restart();
     }
@@ -230,7 +239,8 @@ class Simulation {
           find_links_in_range(geometry_.links, radio_count_, event_loop_.get_task_runner());
     }
     scorer_.begin_second({time_s, geometry_.scored_positions, geometry_.aboard_flags,
-                          battery_shares_, std::move(scored_links_), std::move(links_in_range)});
+                          battery_shares_, std::move(scored_links_), std::move(links_in_range),
+                          find_one_way_links(geometry_.links, radio_count_)});
     for (SimulationObserver* observer : observers_) {
       observer->begin_second({time_s, geometry_.scored_positions, geometry_.aboard_flags,
                               relay_flags_, battery_shares_, faults_.get_conditions(),
@@ -264,6 +274,7 @@ class Simulation {
   ScoringSetup setup_;
   Scorer scorer_;
   FaultTracker faults_;
+  ForeignTraffic foreign_traffic_;
   Geometry geometry_;
   /// The last second for which `geometry_job_` has been started, and its results.
   std::optional<IncidentTimeS> next_time_s_;

@@ -108,6 +108,32 @@ TEST_F(RealTimeChannelTest, LateWakeupDeliversTheExactStartTime) {
   EXPECT_EQ(counters.delivery_latency.counts[10], 1);
 }
 
+TEST_F(RealTimeChannelTest, StuckTransmitterOfAnotherHostIsACarrierAlsoAfterARejoin) {
+  scenario.faults = {make_fault(FaultKind::stuck_transmitter, {1}, 1.5, 3)};
+  now_us = 2'500'000;
+  start_channel();
+  EXPECT_TRUE(is_busy_at(0, 2'600'000));
+  EXPECT_TRUE(is_busy_at(0, 3'000'100));
+  EXPECT_TRUE(is_busy_at(0, 4'499'000));
+  EXPECT_FALSE(is_busy_at(0, 4'501'000));
+}
+
+TEST_F(RealTimeChannelTest, SecondIncidentReachesOnlyTheRadioThatIsNotDeafAndIsNotRecorded) {
+  scenario.faults = {make_fault(FaultKind::second_incident, {1}, 0, 10),
+                     make_fault(FaultKind::deaf, {0}, 0, 10)};
+  scenario.faults[0].delay_s = 1;
+  start_channel();
+  channel->handle_peer_frame(make_frame(1, 100'000));
+  advance_to(200'000);
+  advance_to(1'200'000);
+  const std::vector<FrameDelivery> deliveries = get_deliveries();
+  ASSERT_THAT(deliveries, ElementsAre(testing::Field(&FrameDelivery::radio_id, 2),
+                                      testing::Field(&FrameDelivery::radio_id, 2)));
+  EXPECT_EQ(deliveries[1].start_time_us, origin_us + 1'100'000);
+  EXPECT_NE(deliveries[1].payload, deliveries[0].payload);
+  EXPECT_EQ(select_all<FrameRecord>(records).size(), 1);
+}
+
 TEST_F(RealTimeChannelTest, RejoinSendsOnlyTheEmergencyInputsThatARadioHasMissed) {
   for (const auto& [radio, duration_s] : {std::pair<RadioId, double>{0, 90}, {2, 25}}) {
     Fault& fault = scenario.faults.emplace_back();

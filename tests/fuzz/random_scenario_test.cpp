@@ -3,8 +3,11 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <numeric>
 #include <set>
 #include <tuple>
+
+#include "support/temporary_directory.hpp"
 
 namespace ridgeline {
 namespace {
@@ -20,7 +23,10 @@ TEST(RandomScenarioTest, SeedDeterminesTheScenario) {
 TEST(RandomScenarioTest, FaultsOfEveryKindEndBeforeTheRecoveryPhase) {
   std::set<FaultKind> kinds;
   std::set<CrashStorage> storages;
-  for (std::uint64_t seed = 1; seed <= seed_count; ++seed) {
+  std::vector<std::uint64_t> seeds(seed_count + 20);
+  std::iota(seeds.begin(), seeds.begin() + seed_count, 1);
+  std::iota(seeds.begin() + seed_count, seeds.end(), first_hardware_seed);
+  for (const std::uint64_t seed : seeds) {
     const Scenario scenario = draw_scenario(seed);
     for (const Fault& fault : scenario.faults) {
       kinds.insert(fault.kind);
@@ -77,6 +83,27 @@ TEST(RandomScenarioTest, StandardSeedsKeepTheirScenarios) {
   };
   EXPECT_EQ(describe_seed(131'679), std::tuple(84U, 1080, 18U));
   EXPECT_EQ(describe_seed(135'527), std::tuple(251U, 600, 13U));
+}
+
+TEST(RandomScenarioTest, HardwareSeedsDrawEffectsThatAWrittenScenarioReproduces) {
+  const auto list_effects = [](const Scenario& scenario) {
+    const ChannelParameters& channel = scenario.channel;
+    return std::vector<double>{channel.bit_error_rate,     channel.mid_frame_fades ? 1.0 : 0.0,
+                               channel.carrier_miss,       channel.carrier_margin_db,
+                               channel.tx_power_spread_db, channel.sensitivity_spread_db,
+                               channel.noise_rise_db,      1 - scenario.budget.hourly_airtime};
+  };
+  EXPECT_EQ(list_effects(draw_scenario(first_hardware_seed - 1)), std::vector<double>(8));
+  const TemporaryDirectory directory;
+  std::vector<double> sums(8);
+  for (std::uint64_t seed = first_hardware_seed; seed < first_hardware_seed + 12; ++seed) {
+    const Scenario scenario = draw_scenario(seed);
+    const Scenario copy = load_scenario(write_scenario(scenario, directory.get_path()));
+    EXPECT_EQ(copy.faults, scenario.faults) << "seed=" << seed;
+    EXPECT_EQ(list_effects(copy), list_effects(scenario)) << "seed=" << seed;
+    std::ranges::transform(sums, list_effects(scenario), sums.begin(), std::plus<>());
+  }
+  EXPECT_GT(std::ranges::min(sums), 0);
 }
 
 TEST(RandomScenarioTest, WideDistributionHasLargeRostersTerrainLowBatteriesAndSlowStorage) {

@@ -35,6 +35,13 @@ loss = 0.3
 loss_burst_s = 2
 corruption = 0.5
 max_scored_loss = 0.6
+bit_error_rate = 0.001
+mid_frame_fades = true
+carrier_miss = 0.1
+carrier_margin_db = 3
+tx_power_spread_db = 4
+sensitivity_spread_db = 5
+noise_rise_db = 6
 [gnss]
 accuracy_m = 9
 error_sigma_m = 2
@@ -59,6 +66,7 @@ receive_mw = 20
 transmit_mw = 30
 amplifier_efficiency = 0.5
 initial_charge = 0.75
+hourly_airtime = 0.02
 [storage]
 sync_ms = 150
 [[fault]]
@@ -90,12 +98,13 @@ void expect_full_parameters(const Scenario& scenario) {
   EXPECT_EQ(scenario.seed, 9223372036854775807U);
   EXPECT_THAT(scenario.origin, FieldsAre(-33.5, 151));
   EXPECT_THAT(scenario.radio, FieldsAre(9600, 8, 200, 2, ElementsAre(27.5, 10, 0, 0, 0, 0, 0, 0), 2,
-                                        -110, 250, 2, 1, true));
-  EXPECT_THAT(scenario.channel, FieldsAre(1000, 3, 8, 50, 6, 0.3, 2, 0.5, 0.6));
+                                        -110, 250, 2, 1, true, 0, 5, 8, 0));
+  EXPECT_THAT(scenario.channel,
+              FieldsAre(1000, 3, 8, 50, 6, 0.3, 2, 0.5, 0.6, 0.001, true, 0.1, 3, 4, 5, 6));
   EXPECT_THAT(scenario.gnss, FieldsAre(9, 1, 10, 40, 250));
   EXPECT_THAT(scenario.gnss_error, FieldsAre(2, 30, 5));
   EXPECT_THAT(scenario.motion, FieldsAre(4, 30, 2, 0));
-  EXPECT_THAT(scenario.budget, FieldsAre(0.2, 5, 0.1, 1000, 10, 20, 30, 0.5, 0.75));
+  EXPECT_THAT(scenario.budget, FieldsAre(0.2, 5, 0.1, 1000, 10, 20, 30, 0.5, 0.75, 0.02));
   EXPECT_EQ(scenario.storage.sync_ms, 150);
   EXPECT_THAT(scenario.protocol_settings, ElementsAre(FieldsAre("flood.period_s", 2.5, testing::_),
                                                       FieldsAre("full_fix", 1, testing::_)));
@@ -131,7 +140,8 @@ TEST_F(ScenarioFile, AppliesTheDefaults) {
   const Scenario scenario = load_text(prefix);
   EXPECT_EQ(scenario.seed, 1U);
   EXPECT_EQ(scenario.roster.size(), 2U);
-  EXPECT_THAT(scenario.channel, testing::FieldsAre(2500, 3.5, 4, 100, 10, 0.15, 0.2, 0.01, 0.3));
+  EXPECT_THAT(scenario.channel, testing::FieldsAre(2500, 3.5, 4, 100, 10, 0.15, 0.2, 0.01, 0.3, 0,
+                                                   false, 0, 0, 0, 0, 0));
   EXPECT_THAT(scenario.gnss_error, testing::FieldsAre(1.5, 60, 30));
 }
 
@@ -232,6 +242,10 @@ TEST_F(ScenarioFile, NamesTheKeyOfEachFaultError) {
   expect_fault_error("kind = 'loss', random = 1", "fault.loss: this key is required");
   expect_fault_error("kind = 'gnss_jump', random = 1", "nonzero east_m or north_m");
   expect_fault_error("kind = 'helicopter_lift', random = 1, east_m = 9", "duration_s: this key");
+  expect_fault_error("kind = 'airborne', random = 1", "fault.altitude_m: this key is required");
+  expect_fault_error("kind = 'foreign_carrier', random = 1", "fault.random = 1: unknown key");
+  expect_fault_error("kind = 'foreign_carrier', duty = 0", "fault.duty = 0: expected");
+  expect_fault_error("kind = 'second_incident', random = 1, delay_s = 0", "fault.delay_s = 0");
 }
 
 TEST(HelicopterLift, DisplacementGrowsLinearlyAndRemains) {

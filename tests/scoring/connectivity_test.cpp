@@ -51,6 +51,23 @@ TEST(ScoredPairsTest, PathHasAtMostTenLinks) {
   EXPECT_EQ(count_scored_entries(incident), 13 * 12 - 2 * 3);
 }
 
+TEST(ScoredPairsTest, OneWayLinkIsTheFirstOfAtMostTenLinksFromASubject) {
+  // Radio 1 hears radio 0, and radios 1 to 11 form a chain.
+  BitMatrix links(12);
+  for (RadioId radio = 1; radio < 11; ++radio) {
+    links.set_cell(radio, radio + 1);
+    links.set_cell(radio + 1, radio);
+  }
+  BitMatrix one_way_links(12);
+  one_way_links.set_cell(0, 1);
+  Connectivity connectivity(12);
+  connectivity.add_second(links, {0xfff}, one_way_links);
+  for (RadioId observer = 1; observer < 12; ++observer) {
+    EXPECT_EQ(test_bit(connectivity.get_scored_subjects(observer), 0), observer <= 10);
+  }
+  EXPECT_EQ(connectivity.get_scored_subjects(0), RadioSet{0});
+}
+
 TEST(ScoredPairsTest, OneSecondWithoutAPathLastsForTheWindow) {
   ScriptedIncident incident(2);
   incident.has_link = [&](RadioId, RadioId) { return incident.get_time_s() != 130; };

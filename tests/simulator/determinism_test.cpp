@@ -13,7 +13,8 @@ namespace {
 constexpr RadioId radio_count = 45;
 constexpr IncidentTimeS duration_s = 100;
 
-/// Returns radios that walk across three hops of a lossy channel, under every kind of fault.
+/// Returns radios that walk across three hops of a lossy channel, under each kind of fault
+/// that leaves their hardware intact.
 Scenario make_busy_scenario(std::uint64_t seed) {
   Tracks tracks(radio_count);
   for (RadioId radio = 0; radio < radio_count; ++radio) {
@@ -27,7 +28,7 @@ Scenario make_busy_scenario(std::uint64_t seed) {
   scenario.tracks = std::make_shared<const Tracks>(std::move(tracks));
   scenario.gnss_error.first_fix_s = 3;
   scenario.channel.corruption = 0.2;
-  for (std::size_t index = 0; index < fault_kind_names.size(); ++index) {
+  for (std::size_t index = 0; index < static_cast<std::size_t>(FaultKind::deaf); ++index) {
     Fault fault = make_fault(static_cast<FaultKind>(index), {}, 20.3 + 5.0 * index, 12.5);
     fault.selection = index % 2 == 0 ? RadioSelection::busiest : RadioSelection::random;
     fault.selection_count = 6;
@@ -105,6 +106,25 @@ TEST(Determinism, MastOverLevelGroundGivesEqualTracesForAnyThreadCount) {
   const Repeater repeater{"", scenario.origin, 10, 33, 100};
   append_repeaters(scenario, {&repeater, 1});
   EXPECT_EQ(hash_traces(scenario, 1), hash_traces(scenario, 4));
+}
+
+TEST(Determinism, EffectsAndFaultsOfRealRadiosGiveEqualTracesForAnyThreadCount) {
+  Scenario scenario = make_busy_scenario(1);
+  scenario.channel.bit_error_rate = 0.001;
+  scenario.channel.mid_frame_fades = true;
+  scenario.channel.carrier_miss = 0.2;
+  scenario.channel.noise_rise_db = 6;
+  for (const FaultKind kind :
+       {FaultKind::deaf, FaultKind::stuck_transmitter, FaultKind::foreign_carrier,
+        FaultKind::second_incident, FaultKind::airborne}) {
+    const auto radio = static_cast<RadioId>(kind);
+    Fault& fault = scenario.faults.emplace_back(make_fault(kind, {0, radio}, 2.5 * radio, 10));
+    fault.duty = 0.3;
+    fault.delay_s = 1;
+    fault.altitude_m = 100;
+  }
+  const std::vector<std::uint64_t> expected = hash_traces(scenario, 1, Backoff::unstated);
+  EXPECT_EQ(hash_traces(scenario, 7, Backoff::stated), expected);
 }
 
 TEST(Determinism, EveryNodeObservesTheSameTraceAtAnyThreadCount) {

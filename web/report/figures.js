@@ -75,6 +75,11 @@ export function describeFault(fault) {
     stuck_aboard: `Vehicle signal stuck off on ${radios}`,
     helicopter_lift: `Helicopter lift of ${radios}`,
     emergency: `Emergency raised on ${radios}`,
+    deaf: `Deaf receiver on ${radios}`,
+    stuck_transmitter: `Stuck transmitter on ${radios}`,
+    foreign_carrier: "Another user of the band",
+    second_incident: `A second incident with ${radios}`,
+    airborne: `${radios} airborne`,
   };
   return descriptions[fault.kind];
 }

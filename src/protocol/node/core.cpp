@@ -49,6 +49,9 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
   if (!(provisioning.budget.airtime > 0)) {
     return "budget.airtime must be positive";
   }
+  if (!(provisioning.budget.hourly_airtime > 0)) {
+    return "budget.hourly_airtime must be positive";
+  }
   if (const std::string_view error = core::find_setting_error(settings); !error.empty()) {
     return error;
   }
