@@ -76,6 +76,10 @@ void print_last_pairs(std::string_view name, const Records& records) {
   std::erase_if(finished, [](const auto& record) { return !record.result.last.stages_s; });
   fmt::print("| {} |", name);
   for (std::size_t stage = 0; stage < 3; ++stage) {
+    if (finished.empty()) {
+      fmt::print(" - |");
+      continue;
+    }
     fmt::print(" {:.1f} |", get_mean(finished, [&](const auto& result) {
                  return result.last.stages_s->at(stage);
                }));
