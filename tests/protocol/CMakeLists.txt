@@ -1,7 +1,8 @@
 find_package(fmt REQUIRED)
 find_package(rapidcheck REQUIRED)
 
-add_library(ridgeline_harness STATIC harness/frame_codec.cpp harness/memory_platform.cpp
+add_library(ridgeline_harness STATIC harness/frame_codec.cpp harness/gossip_frame_codec.cpp
+                                     harness/memory_platform.cpp
                                      harness/node_driver.cpp harness/test_mesh.cpp)
 target_include_directories(ridgeline_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(ridgeline_harness PUBLIC ridgeline_protocol ridgeline_scenario

@@ -46,7 +46,7 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.startup.clear();
   state_.notices.clear();
   state_.lagging_columns = 0;
-  state_.echoed_index = sent_index_ = audible_index_ = -1;
+  state_.echoed_index = state_.own_conflict_end_index = sent_index_ = audible_index_ = -1;
   receiver_.clear();
   advance_time(time_us);
 }
@@ -101,9 +101,11 @@ bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame
 ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {
   // If no neighbor has echoed the previous report, a keyframe supersedes it and all earlier ones. A
   // backlog also delays echoes, and keyframes would add to it, so that takes silence too.
+  // A keyframe also repairs the tracks to which a wrong variant of an own report was applied.
   const ReportIndex previous_index = index - state_.context.radio_count;
   return {state_.load.get_slack_level(false), state_.load.get_slack_level(true),
-          std::max(state_.echoed_index, audible_index_) < previous_index};
+          std::max(state_.echoed_index, audible_index_) < previous_index ||
+              previous_index < state_.own_conflict_end_index};
 }
 
 void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, Codeword codeword) {

@@ -45,6 +45,9 @@ void FrameReceiver::store_codeword(ReportIndex index, Codeword codeword, ReportE
 void FrameReceiver::run_slice() {
   if (const std::optional<ReportIndex> index = decoder_.run_slice(*this).conflict_index) {
     state_.window.exclude_report(*index);
+    if (*index % state_.context.radio_count == state_.context.own_id) {
+      state_.own_conflict_end_index = state_.window.get_end();
+    }
   }
 }
 

@@ -32,6 +32,8 @@ struct GossipState {
   ColumnMask lagging_columns = 0;
   /// The last own report that a neighbor has named as held.
   ReportIndex echoed_index = -1;
+  /// The window's end when a neighbor last held another variant of an own report.
+  ReportIndex own_conflict_end_index = -1;
 };
 
 }  // namespace ridgeline::core::gossip

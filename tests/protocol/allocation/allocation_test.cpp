@@ -92,5 +92,7 @@ TEST(AllocationTest, NodeAllocatesOnlyDuringStartUp) { check_allocations({}); }
 
 TEST(AllocationTest, FloodNodeAllocatesOnlyDuringStartUp) { check_allocations(flood_settings); }
 
+TEST(AllocationTest, CodedNodeAllocatesOnlyDuringStartUp) { check_allocations(coded_settings); }
+
 }  // namespace
 }  // namespace ridgeline::harness
