@@ -5,6 +5,7 @@
 #include <map>
 #include <utility>
 
+#include "scoring/bounded_reach.hpp"
 #include "scoring/link_search.hpp"
 
 namespace ridgeline {
@@ -30,24 +31,34 @@ void center_search(LinkSearch& search, LinkSearch& scratch) {
 }
 
 /// A radio at depth d reaches the whole component within d + max_depth links, through the root.
-/// Only the others need a search of their own.
+/// Only the others, the `remote_radios`, need a search of their own.
 void add_component(LinkSearch& component, LinkSearch& scratch, std::size_t max_link_count,
-                   JoinedPairs& pairs) {
+                   JoinedPairs& pairs, std::vector<std::size_t>& remote_radios) {
   if (2 * component.get_max_depth() > max_link_count) {
     center_search(component, scratch);
   }
-  const auto component_row = static_cast<std::uint16_t>(pairs.rows.size());
-  pairs.rows.push_back(component.get_reached());
   for (const std::size_t radio : component.get_order()) {
-    pairs.row_indices[radio] = component_row;
-    if (component.get_depth(radio) + component.get_max_depth() <= max_link_count) {
-      continue;
+    pairs.row_indices[radio] = static_cast<std::uint16_t>(pairs.rows.size());
+    if (component.get_depth(radio) + component.get_max_depth() > max_link_count) {
+      remote_radios.push_back(radio);
     }
-    scratch.search_from(radio, max_link_count);
-    if (scratch.get_reached() != component.get_reached()) {
-      pairs.row_indices[radio] = static_cast<std::uint16_t>(pairs.rows.size());
-      pairs.rows.push_back(scratch.get_reached());
+  }
+  pairs.rows.push_back(component.get_reached());
+}
+
+/// Replaces the component's row for each of `radios` that reaches only a part of it.
+void restrict_rows(std::span<const std::size_t> radios, const JoinedPairs& reach,
+                   JoinedPairs& pairs) {
+  std::vector<std::uint16_t> new_row_indices(reach.rows.size());
+  for (std::size_t index = 0; index < radios.size(); ++index) {
+    std::uint16_t& row_index = pairs.row_indices[radios[index]];
+    std::uint16_t& new_index = new_row_indices[reach.row_indices[index]];
+    const RadioSet& row = reach.rows[reach.row_indices[index]];
+    if (new_index == 0 && row != pairs.rows[row_index]) {
+      new_index = static_cast<std::uint16_t>(pairs.rows.size());
+      pairs.rows.push_back(row);
     }
+    row_index = new_index == 0 ? row_index : new_index;
   }
 }
 
@@ -83,12 +94,15 @@ JoinedPairs find_joined_pairs(const BitMatrix& links, const RadioSet& members,
   JoinedPairs pairs{std::vector<std::uint16_t>(radio_count), {RadioSet(members.size())}};
   LinkSearch component(links, members, radio_count);
   LinkSearch scratch(links, members, radio_count);
+  std::vector<std::size_t> remote_radios;
   visit_set_bits(members, [&](std::size_t radio) {
     if (pairs.row_indices[radio] == 0) {
       component.search_from(radio);
-      add_component(component, scratch, max_link_count, pairs);
+      add_component(component, scratch, max_link_count, pairs, remote_radios);
     }
   });
+  restrict_rows(remote_radios, find_bounded_reach(links, members, remote_radios, max_link_count),
+                pairs);
   return pairs;
 }
 

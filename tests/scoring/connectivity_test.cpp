@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <random>
 
+#include "scoring/link_search.hpp"
 #include "scoring/scripted_incident.hpp"
 
 namespace ridgeline {
@@ -136,6 +137,33 @@ TEST(JoinedPairsTest, MatchesAllPairsShortestPathsOnRandomGraphs) {
     }
   }
   EXPECT_GT(distant_pair_count, 1000);
+}
+
+TEST(JoinedPairsTest, MatchesOneSearchPerRadioOnALongLine) {
+  constexpr std::size_t radio_count = 1100;
+  std::mt19937 random(2);
+  std::vector<int> positions(radio_count);
+  BitMatrix links(radio_count);
+  RadioSet members(get_word_count(radio_count));
+  for (std::size_t radio = 0; radio < radio_count; ++radio) {
+    positions[radio] = static_cast<int>(random() % 2000);
+    for (std::size_t other = 0; other < radio; ++other) {
+      if (std::abs(positions[radio] - positions[other]) < static_cast<int>(random() % 80)) {
+        links.set_cell(radio, other);
+        links.set_cell(other, radio);
+      }
+    }
+    if (random() % 10 != 0) {
+      set_bit(members, radio);
+    }
+  }
+  const JoinedPairs pairs = find_joined_pairs(links, members, radio_count);
+  EXPECT_GT(pairs.rows.size(), 100);
+  LinkSearch search(links, members, radio_count);
+  visit_set_bits(members, [&](std::size_t radio) {
+    search.search_from(radio, max_path_link_count);
+    EXPECT_EQ(pairs.rows[pairs.row_indices[radio]], search.get_reached()) << "radio=" << radio;
+  });
 }
 
 }  // namespace
