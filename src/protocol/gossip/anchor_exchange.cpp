@@ -6,6 +6,8 @@ namespace ridgeline::core::gossip {
 namespace {
 
 constexpr float anchor_demand_weight = 30;
+/// What an anchor in demand adds to the backlog.
+constexpr float anchor_backlog_bits = 30;
 constexpr float fresh_anchor_s = 20;
 /// The responder is a strong and recent holder. A higher margin adds no reliability.
 constexpr float max_responder_margin_db = 20;
@@ -77,6 +79,7 @@ void AnchorExchange::add_backlog(TimeCs time_cs, Backlog& backlog) {
     if (const float wait_s = to_seconds(time_cs - demand.due_cs); wait_s >= 0) {
       backlog.weighted_wait += wait_s * (anchor_demand_weight + sites_.get_weight(demand.columns));
       backlog.max_anchor_wait_s = std::max(backlog.max_anchor_wait_s, wait_s);
+      backlog.bit_count += anchor_backlog_bits;
       is_answer_due |= demand.is_urgent;
     }
     return false;
@@ -86,9 +89,9 @@ void AnchorExchange::add_backlog(TimeCs time_cs, Backlog& backlog) {
 
 void AnchorExchange::list_anchors(Digest& digest) {
   std::ranges::sort(subjects_);
-  std::ranges::rotate(subjects_, std::ranges::min_element(subjects_, {}, [this](RadioId subject) {
-                        return demands_[subject].due_cs;
-                      }));
+  const auto first = std::ranges::min_element(
+      subjects_, {}, [this](RadioId subject) { return demands_[subject].due_cs; });
+  std::rotate(subjects_.begin(), first, subjects_.end());
   for (const RadioId subject : subjects_) {
     const Track& track = table_[subject].track;
     // The format counts both times in rounds, back from a report of the digest's window.

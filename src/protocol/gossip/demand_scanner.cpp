@@ -9,7 +9,7 @@ namespace {
 /// This weighted wait justifies an extra frame.
 constexpr float extra_frame_wait = 10000;
 /// So do this wait of one anchor or of one site, and this backlog.
-constexpr float max_anchor_wait_s = 14;
+constexpr float max_anchor_wait_s = 4;
 constexpr float max_site_wait_s = 16;
 constexpr float full_backlog_bits = 500;
 
@@ -29,6 +29,9 @@ constexpr float step_backlog_share = 0.6;
 /// For each own request that has waited for the next constant.
 constexpr float request_backlog_bits = 4;
 constexpr float min_backlog_request_wait_s = 3;
+/// The same for a request for an anchor.
+constexpr float anchor_request_backlog_bits = 20;
+constexpr float min_backlog_anchor_wait_s = 1.5;
 
 float square(float value) { return value * value; }
 
@@ -96,6 +99,7 @@ bool DemandScanner::add_request(ReportIndex index, ReportStatus status, TimeCs t
   if (status == ReportStatus::baseless) {
     backlog.weighted_wait += wait_s * anchor_request_weight;
     backlog.max_anchor_wait_s = std::max(backlog.max_anchor_wait_s, wait_s);
+    backlog.bit_count += wait_s > min_backlog_anchor_wait_s ? anchor_request_backlog_bits : 0;
   } else {
     backlog.weighted_wait += wait_s * request_weight / context_.roster_scale;
     backlog.bit_count += wait_s > min_backlog_request_wait_s ? request_backlog_bits : 0;

@@ -58,7 +58,7 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   if (own_report) {
     store_codeword(own_report->first, own_report->second, ReportEvent::received);
   }
-  Sender sender{.id = sender_id};
+  Sender sender{.id = sender_id, .site = sites.get_site(sender_id)};
   if (digest != nullptr) {
     sender.column = sites.record_requester(sender_id);
     sender.unreached = sites.find_unreached(sender_id, ~ColumnMask{0}, digest->reach_levels);
@@ -87,12 +87,15 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
 
 void FrameReceiver::read_anchors(const Digest& digest, const Sender& sender) {
   for (const auto& [subject, track] : digest.anchors) {
-    const bool is_first = state_.window.get_next_index(subject) < 0;
+    const bool was_missing = state_.window.needs_anchor(subject);
     const bool is_new = state_.window.merge_anchor(subject, track);
     state_.startup.record_track(subject);
-    // During a common startup, the sites that this frame did not reach probably lack it too.
-    if (is_first && is_new && digest.seen_count) {
-      state_.anchors.add_demand(subject, state_.sites.get_sites(), state_.context.now_cs, false);
+    // After a merge or a common boot, the sites that this frame did not reach probably lack it too.
+    if (was_missing && is_new) {
+      const bool is_common_boot = digest.seen_count && state_.startup.is_starting();
+      state_.anchors.add_demand(
+          subject, is_common_boot ? state_.sites.get_sites() : state_.sites.get_established_sites(),
+          state_.context.now_cs, false);
     }
     state_.anchors.record_overheard(subject, sender.unreached, is_new);
   }
@@ -183,7 +186,7 @@ void FrameReceiver::read_offer(const Digest& digest, const DigestEntry& entry,
   if (report.subject == state_.context.own_id) {
     state_.echoed_index = std::max(state_.echoed_index, index);
   }
-  state_.anchors.restrict_demand(report.subject, ~sender.column);
+  state_.anchors.restrict_demand(report.subject, ~(sender.column | sender.site));
   if (report.has_codeword) {
     return;
   }

@@ -29,6 +29,8 @@ class FrameReceiver final : private CodewordStore {
   /// What follows from a digest's sender.
   struct Sender {
     RadioId id = 0;
+    ColumnMask site = 0;
+    /// Its request column.
     ColumnMask column = 0;
     ColumnMask unreached = 0;
     /// It has almost the same neighbors as this radio.

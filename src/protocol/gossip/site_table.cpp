@@ -11,6 +11,8 @@ namespace ridgeline::core::gossip {
 namespace {
 
 constexpr float neighbor_timeout_round_count = 4;
+constexpr float established_round_count = 2.5;
+constexpr float update_interval_s = 2.5;
 constexpr float site_radius_m = 250;
 /// A weaker neighbor forms a site only if it is the nearest one in its quadrant.
 constexpr float min_site_margin_db = 3.5;
@@ -53,9 +55,9 @@ SiteTable::SiteTable(const GossipContext& context, const SubjectTable& table)
 void SiteTable::clear() {
   std::ranges::fill(neighbors_, Neighbor{});
   neighbor_ids_.clear();
-  sites_ = located_ = 0;
+  sites_ = established_sites_ = located_ = 0;
   has_distant_neighbor_ = {};
-  range_cs_ = long_ago_cs;
+  range_cs_ = update_cs_ = long_ago_cs;
 }
 
 inline std::optional<Point> SiteTable::find_point(RadioId radio) const {
@@ -79,7 +81,8 @@ std::optional<float> SiteTable::find_distance_m(RadioId radio) const {
 void SiteTable::record_frame(RadioId sender, float margin_db) {
   Neighbor& neighbor = neighbors_[sender];
   if (!neighbor.is_listed) {
-    neighbor = {.margin_db = margin_db, .is_listed = true};
+    neighbor = {.first_heard_cs = context_.now_cs, .margin_db = margin_db, .is_listed = true};
+    has_new_neighbor_ |= margin_db >= min_site_margin_db;
     neighbor_ids_.push_back(sender);
   }
   neighbor.margin_db = (neighbor.margin_db + margin_db) / 2;
@@ -134,13 +137,24 @@ void SiteTable::add_member(RadioId radio, Point point, SiteSums& sums) {
   sum.point = {sum.point.east_m + point.east_m, sum.point.north_m + point.north_m};
   sum.population += 1 + supply_weight * neighbor.supply;
   ++sum.member_count;
+  if (context_.get_elapsed_s(neighbor.first_heard_cs) >=
+      established_round_count * static_cast<float>(context_.round_s)) {
+    established_sites_ |= ColumnMask{1} << neighbor.site;
+  }
 }
 
 ColumnMask SiteTable::update_sites() {
+  const float elapsed_s = context_.get_elapsed_s(update_cs_);
+  if (elapsed_s < update_interval_s && !has_new_neighbor_ && own_point_) {
+    return 0;
+  }
+  update_cs_ = context_.now_cs;
+  has_new_neighbor_ = false;
+  const float supply_decay = std::exp(-0.5F * elapsed_s / static_cast<float>(context_.round_s));
   const float timeout_s = neighbor_timeout_round_count * static_cast<float>(context_.round_s);
   std::erase_if(neighbor_ids_, [&](RadioId radio) {
     Neighbor& neighbor = neighbors_[radio];
-    neighbor.supply *= 1 - 0.5F / static_cast<float>(context_.round_s);
+    neighbor.supply *= supply_decay;
     neighbor.is_listed = context_.get_elapsed_s(neighbor.heard_cs) <= timeout_s;
     return !neighbor.is_listed;
   });
@@ -151,6 +165,7 @@ ColumnMask SiteTable::update_sites() {
   SiteSums sums{};
   std::array<std::optional<std::pair<float, RadioId>>, quadrant_count> nearest{};
   reach_m_ = {};
+  established_sites_ = 0;
   for (const RadioId radio : neighbor_ids_) {
     const std::optional<Point> point = find_point(radio);
     if (!point) {

@@ -27,8 +27,8 @@ class SiteTable {
   SiteTable(const GossipContext& context, const SubjectTable& table);
 
   void clear();
-  /// Clusters the neighbors again. Call once a second. Returns the sites that are the first in
-  /// their direction.
+  /// Clusters the neighbors again if that is due. Call once a second. Returns the sites that are
+  /// the first in their direction.
   ColumnMask update_sites();
   void record_frame(RadioId sender, float margin_db);
   /// The sender has offered a report before any other neighbor.
@@ -37,6 +37,12 @@ class SiteTable {
   ColumnMask record_requester(RadioId sender);
 
   [[nodiscard]] ColumnMask get_sites() const { return sites_; }
+  /// Returns the sites that have been neighbors for so long that they lack what this radio lacks.
+  [[nodiscard]] ColumnMask get_established_sites() const { return established_sites_; }
+  /// Returns the site of a neighbor, or none.
+  [[nodiscard]] ColumnMask get_site(RadioId neighbor) const {
+    return ColumnMask{1} << neighbors_[neighbor].site & sites_;
+  }
   [[nodiscard]] int get_neighbor_count() const { return static_cast<int>(neighbor_ids_.size()); }
   [[nodiscard]] float get_margin_db(RadioId neighbor) const {
     return neighbors_[neighbor].margin_db;
@@ -56,6 +62,7 @@ class SiteTable {
 
  private:
   struct Neighbor {
+    TimeCs first_heard_cs = long_ago_cs;
     TimeCs heard_cs = long_ago_cs;
     float margin_db = 0;
     /// A decaying count of the reports that it offered first.
@@ -93,6 +100,7 @@ class SiteTable {
   std::vector<float> silent_distances_m_;
   std::array<Column, column_count> columns_{};
   ColumnMask sites_ = 0;
+  ColumnMask established_sites_ = 0;
   /// The columns that have a position.
   ColumnMask located_ = 0;
   std::optional<Point> own_point_;
@@ -101,6 +109,8 @@ class SiteTable {
   /// Most radios within this distance are neighbors.
   float range_m_ = 0;
   TimeCs range_cs_ = long_ago_cs;
+  TimeCs update_cs_ = long_ago_cs;
+  bool has_new_neighbor_ = false;
 };
 
 }  // namespace ridgeline::core::gossip
