@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "faults/suite_case.hpp"
 #include "medium/test_scenario.hpp"
 #include "simulator/simulation.hpp"
 
@@ -13,7 +14,7 @@ TEST(EmergencyWithoutFixTest, FlagOfARadioThatRestartsDuringAGnssOutageReachesEv
                        make_fault(FaultKind::crash, {0}, 210, 0),
                        make_fault(FaultKind::emergency, {0}, 220, 100)};
     scenario.faults[1].storage = storage;
-    const Report report = run_simulation(scenario, Protocol(default_protocol_name), {});
+    const Report report = run_simulation(scenario, make_protocol(), {});
     EXPECT_TRUE(report.everyone.undelivered_flags.empty());
   }
 }

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "faults/suite_case.hpp"
 #include "fuzz/random_scenario.hpp"
 #include "simulator/simulation.hpp"
 
@@ -27,7 +28,7 @@ Report simulate_early_flags(const std::string& protocol_name, int duration_s,
   scenario.faults = {flags};
   SimulationOptions options;
   options.thread_count = 1;
-  return run_simulation(scenario, Protocol(protocol_name), options);
+  return run_simulation(scenario, make_protocol(protocol_name), options);
 }
 
 TEST(ExpectedFailureMassFlagTest, SlottedFloodBuildsAllMapsAfter400FlagsBeforeTheFirstFix) {
@@ -48,8 +49,7 @@ TEST(MassClearTest, HundredsOfClearsReachAllMapsWithin120Seconds) {
   options.thread_count = 1;
   std::uint64_t late_count = 0;
   for (const std::uint64_t seed : {32'000'025, 32'000'362}) {
-    const Report report =
-        run_simulation(draw_scenario(seed), Protocol(default_protocol_name), options);
+    const Report report = run_simulation(draw_scenario(seed), make_protocol(), options);
     late_count += report.violations.get_count(Check::emergency);
   }
   EXPECT_EQ(late_count, 0);

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "faults/fault_scenario.hpp"
+#include "faults/suite_case.hpp"
 #include "fuzz/fault_search.hpp"
 #include "simulator/simulation.hpp"
 
@@ -20,7 +21,7 @@ TEST_P(FaultScenarioTest, KeepsEveryPromiseAndRecovers) {
   const Scenario scenario = load_scenario(GetParam());
   SimulationOptions options;
   options.thread_count = 1;
-  const Report report = run_simulation(scenario, Protocol(default_protocol_name), options);
+  const Report report = run_simulation(scenario, make_protocol(), options);
   for (const SearchFailure& failure : find_failures(report)) {
     ADD_FAILURE() << failure.description;
   }

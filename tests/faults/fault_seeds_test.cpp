@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "faults/fault_scenario.hpp"
+#include "faults/suite_case.hpp"
 #include "fuzz/fault_search.hpp"
 #include "simulator/simulation.hpp"
 
@@ -58,8 +59,8 @@ std::vector<SearchFailure> simulate_failures(const FaultRun& run) {
   const std::vector<std::string> overrides = {"seed=" + std::to_string(run.seed)};
   SimulationOptions options;
   options.thread_count = 1;
-  return find_failures(
-      run_simulation(load_scenario(run.path, overrides), Protocol(run.protocol_name), options));
+  return find_failures(run_simulation(load_scenario(run.path, overrides),
+                                      make_protocol(run.protocol_name), options));
 }
 
 using FaultSeedTest = testing::TestWithParam<FaultRun>;

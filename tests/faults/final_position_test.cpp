@@ -4,6 +4,7 @@
 #include <string>
 #include <tuple>
 
+#include "faults/suite_case.hpp"
 #include "fuzz/fault_search.hpp"
 #include "simulator/simulation.hpp"
 
@@ -24,7 +25,7 @@ TEST_P(DeathOutOfContactTest, FinalPositionsReachEveryConnectedMap) {
   SimulationOptions options;
   options.thread_count = 1;
   for (const SearchFailure& failure :
-       find_failures(run_simulation(scenario, Protocol(protocol_name), options))) {
+       find_failures(run_simulation(scenario, make_protocol(protocol_name), options))) {
     ADD_FAILURE() << failure.description;
   }
 }

@@ -3,6 +3,7 @@
 
 #include <numeric>
 
+#include "faults/suite_case.hpp"
 #include "medium/test_scenario.hpp"
 #include "simulator/simulation.hpp"
 
@@ -13,7 +14,7 @@ Report simulate_scenario(const Scenario& scenario,
                          std::string_view protocol_name = default_protocol_name) {
   SimulationOptions options;
   options.thread_count = 1;
-  return run_simulation(scenario, Protocol(protocol_name), options);
+  return run_simulation(scenario, make_protocol(protocol_name), options);
 }
 
 /// Returns a roster of 700 at 15% loss, of which only the radios at `positions_m` ever run.

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "faults/suite_case.hpp"
 #include "fuzz/fault_search.hpp"
 #include "simulator/simulation.hpp"
 
@@ -20,8 +21,7 @@ TEST(LargeRosterTest, ThousandRadiosKeepEveryPromiseThroughStartAndDeparture) {
                                               "generator.departure_s=300", "duration_s=540"};
   SimulationOptions options;
   options.thread_count = 2;
-  const Report report =
-      run_simulation(load_scenario(path, overrides), Protocol(default_protocol_name), options);
+  const Report report = run_simulation(load_scenario(path, overrides), make_protocol(), options);
   for (const SearchFailure& failure : find_failures(report)) {
     ADD_FAILURE() << failure.description;
   }
@@ -37,8 +37,7 @@ TEST(LargeRosterTest, RestartedRadiosShowTheirStoredPositionsOfDeadRadiosInTime)
                                               "fault.1.random=10",          "fault.1.duration_s=5"};
   SimulationOptions options;
   options.thread_count = 2;
-  const Report report =
-      run_simulation(load_scenario(path, overrides), Protocol(default_protocol_name), options);
+  const Report report = run_simulation(load_scenario(path, overrides), make_protocol(), options);
   EXPECT_EQ(report.violations.get_count(Check::vanished), 0) << format_summary(report);
 }
 
@@ -56,8 +55,7 @@ void expect_no_violation_through_hundred_restarts(int seed) {
                                               "seed=" + std::to_string(seed)};
   SimulationOptions options;
   options.thread_count = 4;
-  const Report report =
-      run_simulation(load_scenario(path, overrides), Protocol(default_protocol_name), options);
+  const Report report = run_simulation(load_scenario(path, overrides), make_protocol(), options);
   EXPECT_EQ(report.violations.get_total_count(), 0) << format_summary(report);
   EXPECT_EQ(report.radio_count, 2000);
 }

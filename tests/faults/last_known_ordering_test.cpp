@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "faults/suite_case.hpp"
 #include "simulator/simulation.hpp"
 
 namespace ridgeline {
@@ -21,8 +22,7 @@ TEST_P(LastKnownOrderingTest, NoPositionMovesBackInASparsePartition) {
                                               "duration_s=601"};
   SimulationOptions options;
   options.thread_count = 1;
-  const Report report =
-      run_simulation(load_scenario(path, overrides), Protocol(default_protocol_name), options);
+  const Report report = run_simulation(load_scenario(path, overrides), make_protocol(), options);
   EXPECT_EQ(report.violations.get_count(Check::ordering), 0) << format_summary(report);
 }
 

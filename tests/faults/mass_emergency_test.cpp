@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "faults/suite_case.hpp"
 #include "fuzz/random_scenario.hpp"
 #include "medium/test_scenario.hpp"
 #include "simulator/simulation.hpp"
@@ -15,7 +16,7 @@ TEST(MassEmergencyTest, SoleHolderReturnsAllFlagsToEveryMap) {
   SimulationOptions options;
   options.thread_count = 1;
   for (const std::string_view name : {default_protocol_name, std::string_view("slotted")}) {
-    const Report report = run_simulation(draw_scenario(131'679), Protocol(name), options);
+    const Report report = run_simulation(draw_scenario(131'679), make_protocol(name), options);
     EXPECT_EQ(report.violations.get_count(Check::emergency), 0) << name;
   }
 }
@@ -44,7 +45,7 @@ TEST(MassEmergencyTest, FortyRaisesCrossCrewsWithoutGnssWithin120Seconds) {
   options.thread_count = 1;
   double worst_delay_s = 0;
   for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
-    const Report report = run_simulation(scenario, Protocol(default_protocol_name), options);
+    const Report report = run_simulation(scenario, make_protocol(), options);
     ASSERT_TRUE(report.everyone.undelivered_flags.empty());
     worst_delay_s = std::max(worst_delay_s, report.everyone.flag_latency.worst_s);
   }

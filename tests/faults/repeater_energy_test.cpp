@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "faults/suite_case.hpp"
 #include "simulator/simulation.hpp"
 #include "support/temporary_directory.hpp"
 
@@ -22,8 +23,7 @@ std::uint64_t count_energy_violations(const std::string& battery_wh) {
           battery_wh));
   SimulationOptions options;
   options.thread_count = 1;
-  return run_simulation(scenario, Protocol(default_protocol_name), options)
-      .violations.get_count(Check::energy);
+  return run_simulation(scenario, make_protocol(), options).violations.get_count(Check::energy);
 }
 
 TEST(RepeaterEnergyTest, StrongRepeaterWithALargeBatteryKeepsItsBudget) {

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
+#include "faults/suite_case.hpp"
 #include "medium/test_scenario.hpp"
 #include "simulator/simulation.hpp"
 
@@ -17,7 +18,7 @@ std::vector<Report> simulate_seeds(Scenario scenario, std::string_view protocol_
   scenario.channel.loss = 0.15;
   std::vector<Report> reports;
   for (scenario.seed = 1; scenario.seed <= seed_count; ++scenario.seed) {
-    reports.push_back(run_simulation(scenario, Protocol(protocol_name), options));
+    reports.push_back(run_simulation(scenario, make_protocol(protocol_name), options));
   }
   return reports;
 }

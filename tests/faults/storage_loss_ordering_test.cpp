@@ -5,6 +5,7 @@
 
 #include <string>
 
+#include "faults/suite_case.hpp"
 #include "fuzz/fault_search.hpp"
 #include "fuzz/random_scenario.hpp"
 #include "medium/test_scenario.hpp"
@@ -61,7 +62,7 @@ class StorageLossOrderingTest : public testing::TestWithParam<std::string> {
     SimulationOptions options;
     options.thread_count = 1;
     for (scenario.seed = 1; scenario.seed <= seed_count; ++scenario.seed) {
-      const Report report = run_simulation(scenario, Protocol(GetParam()), options);
+      const Report report = run_simulation(scenario, make_protocol(GetParam()), options);
       ordering_count += report.violations.get_count(Check::ordering);
       vanished_count += report.violations.get_count(Check::vanished);
     }
@@ -201,7 +202,7 @@ void expect_known_violation(Scenario scenario, std::string_view protocol_name, C
   std::uint64_t violation_count = 0;
   for (scenario.seed = 1; scenario.seed <= seed_count && violation_count == 0; ++scenario.seed) {
     violation_count +=
-        run_simulation(scenario, Protocol(protocol_name), options).violations.get_count(check);
+        run_simulation(scenario, make_protocol(protocol_name), options).violations.get_count(check);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
 }

@@ -5,9 +5,16 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/harness/tested_protocol.hpp"
 #include "simulator/simulation.hpp"
 
 namespace ridgeline {
+
+/// Returns the protocol `name`, with the tested protocol in place of the default one.
+inline Protocol make_protocol(std::string_view name = default_protocol_name) {
+  return Protocol(name == default_protocol_name && harness::is_coded_gossip_tested() ? "coded"
+                                                                                     : name);
+}
 
 /// Simulates `file_name` of scenarios/suite on one thread.
 inline Report simulate_suite_case(const std::string& file_name,
@@ -17,7 +24,7 @@ inline Report simulate_suite_case(const std::string& file_name,
       std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY).parent_path() / "suite" / file_name;
   SimulationOptions options;
   options.thread_count = 1;
-  return run_simulation(load_scenario(path, overrides), Protocol(protocol_name), options);
+  return run_simulation(load_scenario(path, overrides), make_protocol(protocol_name), options);
 }
 
 }  // namespace ridgeline

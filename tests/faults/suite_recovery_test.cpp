@@ -36,8 +36,7 @@ void expect_late_rebuild(std::uint64_t seed, IncidentTimeS duration_s) {
   SimulationOptions options;
   options.thread_count = 1;
   const std::uint64_t rebuild_count =
-      run_simulation(scenario, Protocol(default_protocol_name), options)
-          .violations.get_count(Check::rebuild);
+      run_simulation(scenario, make_protocol(), options).violations.get_count(Check::rebuild);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
 }
 

@@ -1,14 +1,14 @@
 find_package(fmt REQUIRED)
 find_package(rapidcheck REQUIRED)
 
-add_library(ridgeline_harness STATIC harness/frame_codec.cpp harness/gossip_frame_codec.cpp
-                                     harness/memory_platform.cpp
-                                     harness/node_driver.cpp harness/test_mesh.cpp)
+file(GLOB harness_sources CONFIGURE_DEPENDS harness/*.cpp)
+add_library(ridgeline_harness STATIC ${harness_sources})
 target_include_directories(ridgeline_harness PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(ridgeline_harness PUBLIC ridgeline_protocol ridgeline_scenario
                                                ridgeline_scoring fmt::fmt)
 
 ridgeline_add_tests(protocol ridgeline_harness rapidcheck)
+ridgeline_add_coded_tests(protocol)
 # clock_fault_test.cpp records the nonce of each encryption.
 target_link_options(protocol_tests PRIVATE LINKER:--wrap=mbedtls_ccm_encrypt_and_tag)
 

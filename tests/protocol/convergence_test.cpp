@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "protocol/harness/frame_codec.hpp"
+#include "protocol/harness/frame_inspector.hpp"
 #include "protocol/mesh_test.hpp"
 
 namespace ridgeline::harness {
@@ -94,7 +95,7 @@ TEST(ConvergenceTest, TwoNearListenersThatLackTheSameAnchorObtainIt) {
   TestMesh mesh(provisioning);
   // The listeners would otherwise volunteer as optional relays on some seeds.
   mesh.settings = {{"relay_gain", 1000}};
-  FrameCodec codec(provisioning, mesh.settings);
+  FrameInspector inspector(provisioning, mesh.settings);
   set_east_positions(mesh, {1800, 1820, 2800, 2810, 0});
   mesh.run_until(0);
   crash_non_relays(mesh, {2, 3, subject});
@@ -104,8 +105,9 @@ TEST(ConvergenceTest, TwoNearListenersThatLackTheSameAnchorObtainIt) {
   mesh.run_until(300);
   ASSERT_FALSE(mesh.get_radio(2).node->is_relay() || mesh.get_radio(3).node->is_relay());
   mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
-    const std::optional<RelayFrame> opened = codec.open_relay_frame(frame);
-    return !is_listener(receiver) || !opened || opened->anchors.empty();
+    const FrameContent content = inspector.inspect_frame(frame);
+    return !is_listener(receiver) || !(frame.is_relayed || content.is_in_own_slot) ||
+           content.anchor_subjects.empty();
   };
   mesh.boot_radio(subject);
   mesh.run_until(400);

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/emergency_fixture.hpp"
-#include "protocol/harness/frame_codec.hpp"
+#include "protocol/harness/frame_inspector.hpp"
 
 namespace ridgeline::harness {
 namespace {
@@ -163,11 +163,10 @@ TEST_F(EmergencyRequestTest, VerifiedRaiseAfterAStorageLossSupersedesRapidReques
   run_for(30);
   restart_radio(subject, 1, Bytes{});
   subject_radio.is_view_checked = false;
-  const FrameCodec codec(subject_radio.provisioning);
+  FrameInspector inspector(subject_radio.provisioning);
   // Uplinks verify the clock of the subject without stating its last clear.
   mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
-    const std::optional<core::Slot> slot = codec.get_schedule().find_slot(frame.start_us, 0);
-    return receiver != subject || (slot && slot->kind == core::SlotKind::uplink);
+    return receiver != subject || inspector.inspect_frame(frame).is_plain_report();
   };
   run_for(60);
   subject_radio.is_isolated = true;

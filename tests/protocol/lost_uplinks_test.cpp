@@ -1,7 +1,7 @@
 // A radio hears its only neighbor's relay frames, but none of its uplinks.
 #include <gtest/gtest.h>
 
-#include "protocol/harness/frame_codec.hpp"
+#include "protocol/harness/frame_inspector.hpp"
 #include "protocol/harness/test_mesh.hpp"
 
 namespace ridgeline::harness {
@@ -11,20 +11,16 @@ TEST(LostUplinksTest, ListenerRequestsAGapFromARelayWhoseUplinksAreLost) {
   const Provisioning provisioning = make_provisioning(2);
   TestMesh mesh(provisioning, 400);
   mesh.run_until(300);
-  const FrameCodec codec(provisioning);
-  const auto is_in_slot = [&](const AirFrame& frame, core::SlotKind kind) {
-    const std::optional<core::Slot> slot = codec.get_schedule().find_slot(frame.start_us, 0);
-    return slot && slot->kind == kind;
-  };
+  FrameInspector inspector(provisioning);
   RadioId listener = 0;
   for (const AirFrame& frame : mesh.get_frames()) {
-    listener = is_in_slot(frame, core::SlotKind::relay) ? 1 - frame.sender : listener;
+    listener = frame.is_relayed ? 1 - frame.sender : listener;
   }
   // After this outage the listener needs an anchor, which only a request brings at once.
   mesh.filter_frame = [&](const AirFrame&, RadioId receiver) { return receiver != listener; };
   mesh.run_until(400);
   mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
-    return receiver != listener || !is_in_slot(frame, core::SlotKind::uplink);
+    return receiver != listener || !inspector.inspect_frame(frame).is_in_own_slot;
   };
   mesh.run_until(425);
   EXPECT_EQ(mesh.get_entry(listener, 1 - listener).status, EntryStatus::live);

@@ -1,7 +1,7 @@
 // A restarted radio hears its neighbors, but they do not hear it.
 #include <gtest/gtest.h>
 
-#include "protocol/harness/frame_codec.hpp"
+#include "protocol/harness/frame_inspector.hpp"
 #include "protocol/mesh_test.hpp"
 
 namespace ridgeline::harness {
@@ -22,14 +22,13 @@ class OneWayLinkTest : public MeshTest {
   /// The observer also misses all frames but uplinks, since those could repeat the subject's track.
   void restrict_links() {
     mesh.filter_frame = [this](const AirFrame& frame, RadioId receiver) {
-      const std::optional<core::Slot> slot = codec.get_schedule().find_slot(frame.start_us, 0);
       return frame.sender != observer &&
-             (receiver != observer || (slot && slot->kind == core::SlotKind::uplink));
+             (receiver != observer || inspector.inspect_frame(frame).is_plain_report());
     };
     mesh.get_radio(observer).is_view_checked = false;
   }
 
-  FrameCodec codec{subject_radio.provisioning};
+  FrameInspector inspector{subject_radio.provisioning};
 };
 
 TEST_F(OneWayLinkTest, PositionFromOldStorageIsWithheldUntilANeighborHearsTheQueries) {

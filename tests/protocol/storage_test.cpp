@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/harness/frame_codec.hpp"
+#include "protocol/harness/frame_inspector.hpp"
 #include "protocol/mesh_test.hpp"
 #include "protocol/state/stored_record.hpp"
 
@@ -146,16 +146,13 @@ TEST_F(StorageTest, UncheckedPositionFromOldStorageIsWithheldAcrossASecondRestar
   mesh.run_until(400);
   // The observer receives the subject's steps, but no anchor that could replace the stored track.
   observer_radio.is_view_checked = false;
-  FrameCodec codec(observer_radio.provisioning);
+  FrameInspector inspector(observer_radio.provisioning);
   mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
     if (receiver != observer) {
       return true;
     }
-    if (const std::optional<RelayFrame> relayed = codec.open_relay_frame(frame)) {
-      return std::ranges::count(relayed->anchors, subject, &core::AnchorEntry::subject) == 0;
-    }
-    const std::optional<core::Slot> slot = codec.get_schedule().find_slot(frame.start_us, 0);
-    return slot && slot->kind == core::SlotKind::uplink;
+    const FrameContent content = inspector.inspect_frame(frame);
+    return (frame.is_relayed || content.is_in_own_slot) && !content.has_anchor(subject);
   };
   const auto expect_subject_withheld = [&] {
     mesh.run_until(mesh.get_time_s() + 150, [&] {
@@ -237,13 +234,10 @@ TEST_F(StorageTest, FirstTrackAfterTheCatchUpWaitsForNewerOnes) {
   observer_radio.is_isolated = mesh.get_radio(1).is_isolated = false;
   observer_radio.is_view_checked = mesh.get_radio(1).is_view_checked = false;
   bool has_old_track = false;
-  FrameCodec codec(observer_radio.provisioning);
+  FrameInspector inspector(observer_radio.provisioning);
   mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
-    const std::optional<core::Slot> slot = codec.get_schedule().find_slot(frame.start_us, 0);
-    if (receiver == observer && frame.sender == 1 &&
-        !(slot && slot->kind == core::SlotKind::uplink)) {
-      has_old_track |= std::ranges::count(codec.open_digest(frame).anchors, subject,
-                                          &core::AnchorEntry::subject) > 0;
+    if (receiver == observer && frame.sender == 1) {
+      has_old_track |= inspector.inspect_frame(frame).has_anchor(subject);
     }
     return has_old_track || (frame.sender <= 1) == (receiver <= 1);
   };

@@ -53,6 +53,10 @@ class TimeReuseTest : public testing::TestWithParam<bool> {
     }
   }
 
+  IncidentTimeS get_last_report_s(RadioId radio) {
+    return mesh.get_radio(radio).platform.get_reports().back().confirmed_time_s;
+  }
+
   /// Radios 0 and 1 are ahead until 75 s. Radio 0 reports time 90, and boots again at 84 s.
   void restart_across_correction(std::optional<Bytes> storage) {
     mesh.get_radio(0).track =
@@ -172,7 +176,7 @@ TEST_P(TimeReuseTest, TwoOldSamplesBeforeAnOutageAreNotStoredAsACorrection) {
   mesh.crash_radio(0);
   mesh.boot_radio(0);
   mesh.run_until(230);
-  EXPECT_EQ(mesh.get_entry(0, 1).age_ms / 1000, 230U - 80);
+  EXPECT_EQ(mesh.get_entry(0, 1).age_ms / 1000, 230U - get_last_report_s(1));
 }
 
 TEST_P(TimeReuseTest, StoredTrackWithATimeAfterTheBootIsRecovered) {
@@ -472,7 +476,7 @@ TEST_P(TimeReuseTest, WallClockThatLosesTimeOrGainsASecondChangesNoAge) {
     wall_error_us += change_s * microseconds_per_second;
     mesh.boot_radio(0);
     mesh.run_until(mesh.get_time_s() + 120);
-    EXPECT_EQ(mesh.get_entry(0, 1).age_ms / 1000, mesh.get_time_s() - 80);
+    EXPECT_EQ(mesh.get_entry(0, 1).age_ms / 1000, mesh.get_time_s() - get_last_report_s(1));
   }
 }
 

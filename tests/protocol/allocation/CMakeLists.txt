@@ -1,2 +1,3 @@
 # A separate executable, because it replaces the allocator.
 ridgeline_add_tests(protocol_allocation ridgeline_harness)
+ridgeline_add_coded_tests(protocol_allocation)
