@@ -9,6 +9,7 @@ Found by a model, as tester (position 12).
 **Fix.** Where `gnss.latency_ms` is above 0, as it is with gpsd, ages include 1 s. An observer cannot tell which
 samples were shifted.
 
-**Test.** `OwnReportTest.AgeCoversASampleThatIsCountedForTheNextSecond`.
-
 **Cost.** Such entries turn stale 1 s earlier.
+
+**Replaced.** Reports now state their [sample's lag](../sample-lag.md), so no sample counts for a later second, and ages include no allowance
+(`GpsdConversionTest.ReportThatIsLateForItsSecondNeverGetsALaterTime`).

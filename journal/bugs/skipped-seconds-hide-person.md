@@ -4,8 +4,8 @@
 - **Symptom:** After 103 accepted fixes, the person was `unknown` on every map. At 4,800 baud, the receiver's report was late in each epoch with GSV
   sentences. An output interval of 3 s had the same effect in two of three phases.
 - **Cause:** A radio reports only the sample of a cycle's first second, and a report has no field for another time.
-- **Fix:** None. The attempt below was undone. A true time needs a new field in every report, and a later sample misses the radio's slot.
-- **Test:** `test_receiver_that_skips_the_first_second_of_each_cycle_is_shown` in tests/daemon/test_gpsd_positions.py, an expected failure.
+- **Fix:** A report carries the newest usable sample and states its lag; see [sample-lag.md](../sample-lag.md). The attempt below came first, and was undone.
+- **Test:** `SampleLagTest`, and `test_receiver_that_skips_the_first_second_of_each_cycle_is_shown` in tests/daemon/test_gpsd_positions.py.
 
 **The attempt.** The radio predicted a gap that had recurred, and extended the last sample to its seconds, with an accuracy that covered all movement. Both receivers were then
 live, with both protocols. Another model found two wrong answers. The age was understated by up to 4 s, so an entry was live 61.5 s after the receiver's last output. And the

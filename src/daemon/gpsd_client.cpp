@@ -23,7 +23,7 @@ constexpr std::int64_t silence_timeout_us = 15 * microseconds_per_second;
 constexpr std::int64_t max_gsa_delay_us = 600'000;
 /// A sample that waits is delivered this long before the end of `gnss.latency_ms`.
 constexpr std::int64_t delivery_margin_us = 200'000;
-/// A position that gpsd reports with a later time is extended by at most this.
+/// A position that gpsd reports with a later time is at most this old.
 constexpr std::int64_t max_position_age_us = 4 * microseconds_per_second;
 constexpr std::int64_t warning_interval_us = 60 * microseconds_per_second;
 
@@ -284,10 +284,10 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
   if (report_unix_s == last_report_unix_s_) {
     return;
   }
-  const bool was_reported_in_time =
-      nmea_status.age_us > 0 &&
-      get_report_second(report.unix_time_us - nmea_status.age_us) == last_current_unix_s_;
-  if (status == UbxSolutions::Status::outdated || nmea_status.is_outdated || was_reported_in_time ||
+  const std::int64_t position_unix_s = get_report_second(report.unix_time_us - nmea_status.age_us);
+  const bool was_reported = nmea_status.age_us > 0 && (position_unix_s == last_current_unix_s_ ||
+                                                       position_unix_s == last_report_unix_s_);
+  if (status == UbxSolutions::Status::outdated || nmea_status.is_outdated || was_reported ||
       nmea_status.age_us > max_position_age_us) {
     // A later report of this second usually has the new position.
     handlers_.handle_error("gpsd repeats the position of an earlier second", false);
@@ -341,10 +341,7 @@ void GpsdClient::cover_earlier_epoch(GpsdReport& report, bool is_from_packet,
     report.speed_mps = bound_later_speed_mps(settings_, report.speed_mps, std::abs(interval_us));
   }
   // gpsd may report each position only with the time of the next epoch.
-  if (nmea_status.age_us > 0) {
-    report.unix_time_us -= nmea_status.age_us;
-    report = extend_report(settings_, report, nmea_status.age_us);
-  }
+  report = backdate_report(settings_, report, nmea_status.age_us);
 }
 
 void GpsdClient::queue_sample(const GpsdReport& report, bool is_gsa_pending) {
@@ -361,9 +358,6 @@ void GpsdClient::queue_sample(const GpsdReport& report, bool is_gsa_pending) {
                    sample->sample_time_us + get_latency_us(settings_.gnss) - delivery_margin_us);
     }
     deliver_due_sample();
-    // Each change of the rounding skips or repeats a second, so it is never changed back.
-    settings_.rounds_time_up =
-        settings_.rounds_time_up || is_sample_late(settings_.gnss, report, *sample);
   } else {
     report_error(std::get<std::string>(result), true);
   }

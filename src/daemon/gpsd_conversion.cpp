@@ -17,7 +17,7 @@ constexpr double arrival_interval_us = 200'000;
 constexpr double default_latency_ms = 1000;
 /// gpsd's error estimate is at best a 95th percentile.
 constexpr double error_estimate_factor = 2;
-/// A report this near to a whole second belongs to that second under either rounding.
+/// A report this near to a whole second belongs to that second.
 constexpr std::int64_t max_epoch_jitter_us = 10'000;
 /// The largest speed that fits `Velocity`.
 constexpr double max_speed_mps = 327;
@@ -61,11 +61,11 @@ std::string find_time_error(const GpsdConversionSettings& settings, const GpsdRe
   }
   const auto error_us = static_cast<std::int64_t>(time->error_us);
   if (report.latest_arrival_us < time->host_time_us - error_us ||
-      report.earliest_arrival_us > time->host_time_us + error_us + get_latency_us(settings.gnss)) {
-    return fmt::format(
-        "the report arrived {:.3f} s after its GNSS time, outside gnss.latency_ms={}",
-        static_cast<double>(report.latest_arrival_us - time->host_time_us) / 1e6,
-        settings.gnss.latency_ms);
+      report.earliest_arrival_us >
+          time->host_time_us + error_us + max_sample_lag_s * microseconds_per_second) {
+    return fmt::format("the report arrived {:.3f} s after its GNSS time, outside 0 to {} s",
+                       static_cast<double>(report.latest_arrival_us - time->host_time_us) / 1e6,
+                       max_sample_lag_s);
   }
   return {};
 }
@@ -99,12 +99,6 @@ std::int64_t get_report_second(std::int64_t unix_time_us) {
   return (unix_time_us + max_epoch_jitter_us) / microseconds_per_second;
 }
 
-bool is_sample_late(const GnssLimits& limits, const GpsdReport& report,
-                    const GnssDelivery& sample) {
-  return report.unix_time_us > sample.unix_time_s * microseconds_per_second &&
-         report.latest_arrival_us > sample.sample_time_us + get_latency_us(limits);
-}
-
 double bound_later_speed_mps(const GpsdConversionSettings& settings, double speed_mps,
                              std::int64_t interval_us) {
   // Only a vehicle's radius grows from its stated speed.
@@ -116,12 +110,11 @@ double bound_later_speed_mps(const GpsdConversionSettings& settings, double spee
   return std::fmin(std::fmax(settings.motion.vehicle_speed_mps, speed_mps), speed_mps + gain_mps);
 }
 
-GpsdReport extend_report(const GpsdConversionSettings& settings, GpsdReport report,
-                         std::int64_t interval_us) {
-  report.unix_time_us += interval_us;
+GpsdReport backdate_report(const GpsdConversionSettings& settings, GpsdReport report,
+                           std::int64_t interval_us) {
+  report.unix_time_us -= interval_us;
   report.position_spread_m += std::fmax(get_speed_limit_mps(settings), report.speed_mps) *
                               static_cast<double>(interval_us) / 1e6;
-  report.speed_mps = bound_later_speed_mps(settings, report.speed_mps, interval_us);
   return report;
 }
 
@@ -146,11 +139,8 @@ std::variant<GnssDelivery, std::string> convert_gpsd_report(const GpsdConversion
     return fmt::format("speed_mps={} is outside 0 to {}", speed_mps, max_speed_mps);
   }
   // A receiver may sample between whole seconds. The accuracy covers the movement in between.
-  const std::int64_t fraction_us =
-      report.unix_time_us - get_report_second(report.unix_time_us) * microseconds_per_second;
   const std::int64_t shift_us =
-      (settings.rounds_time_up && fraction_us > max_epoch_jitter_us ? microseconds_per_second : 0) -
-      fraction_us;
+      get_report_second(report.unix_time_us) * microseconds_per_second - report.unix_time_us;
   const double accuracy_m =
       std::fmax(
           std::max({settings.gnss.accuracy_m, settings.receiver_accuracy_m, report.min_accuracy_m}),

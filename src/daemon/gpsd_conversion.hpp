@@ -64,24 +64,19 @@ struct GpsdConversionSettings {
   MotionLimits motion;
   /// The least bound on this receiver's position error.
   double receiver_accuracy_m = default_receiver_accuracy_m;
-  /// A report between whole seconds counts for the next second instead of the previous one.
-  bool rounds_time_up = false;
 };
 
 /// Returns the whole second of a report. Some receivers state it as slightly earlier at times.
 std::int64_t get_report_second(std::int64_t unix_time_us);
 
-/// True if `sample` may miss its time slot because its report is from later in that second.
-bool is_sample_late(const GnssLimits& limits, const GpsdReport& report, const GnssDelivery& sample);
-
 /// Returns the speed for a sample that follows one with `speed_mps` by up to `interval_us`.
 double bound_later_speed_mps(const GpsdConversionSettings& settings, double speed_mps,
                              std::int64_t interval_us);
 
-/// Returns `report` for a time that is `interval_us` later, with bounds that cover all movement
-/// until then.
-GpsdReport extend_report(const GpsdConversionSettings& settings, GpsdReport report,
-                         std::int64_t interval_us);
+/// Returns `report` with the time of its position, which is `interval_us` earlier. The speed may
+/// be the later epoch's, so the accuracy covers all movement in between.
+GpsdReport backdate_report(const GpsdConversionSettings& settings, GpsdReport report,
+                           std::int64_t interval_us);
 
 /// Returns the sample for the report's whole second, or why the report is outside the limits.
 std::variant<GnssDelivery, std::string> convert_gpsd_report(const GpsdConversionSettings& settings,

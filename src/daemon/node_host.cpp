@@ -554,8 +554,12 @@ void NodeHost::confirm_frame(LocalTimeUs start_us) {
 void NodeHost::handle_gnss_sample(LocalTimeUs now_us, const GnssDelivery& delivery) {
   const LocalTimeUs sample_time_us = delivery.sample_time_us - boot_time_us_;
   const auto time_error_us = static_cast<std::int64_t>(options_.provisioning.gnss.time_error_us);
+  // A receiver's report may be late. A late datagram of the medium has waited through a pause.
+  const std::int64_t max_delay_us = options_.uses_medium_gnss
+                                        ? 2 * max_input_delay_us
+                                        : max_sample_lag_s * microseconds_per_second;
   if (sample_time_us < 0 || sample_time_us > now_us + time_error_us ||
-      now_us - sample_time_us > 2 * max_input_delay_us) {
+      now_us - sample_time_us > max_delay_us) {
     ++statistics_.expired_input_count;
     return;
   }

@@ -190,6 +190,10 @@ inline constexpr std::array<std::string_view, 7> visibility_fault_names = {
     "none",         "no_gnss",  "gnss_time_refused", "gnss_position_refused", "clock_uncertain",
     "no_neighbors", "no_report"};
 
+/// Where the radio's clock last got its time from.
+enum class TimeSource : std::uint8_t { none, gnss, mesh };
+inline constexpr std::array<std::string_view, 3> time_source_names = {"none", "gnss", "mesh"};
+
 /// What a radio tells its own user about itself.
 struct NodeStatus {
   VisibilityFault visibility_fault = VisibilityFault::none;
@@ -204,6 +208,9 @@ struct NodeStatus {
   bool is_battery_low = false;
   /// Estimated time until the battery is empty.
   std::optional<std::uint32_t> battery_runtime_s;
+  TimeSource time_source = TimeSource::none;
+  /// Bound on the clock's error, which every age includes. Valid unless `time_source` is `none`.
+  std::int64_t time_error_us = 0;
 };
 
 /// A radio with this radio's key and another value of a setting that all radios must share.

@@ -114,6 +114,10 @@ struct Provisioning {
   Budget budget;
   /// Where `Position` is zero. The host projects; the node only refuses data of another origin.
   GeodeticPosition origin{};
+  /// Without GNSS samples, the radio asks its neighbors for the time, and so keeps its map. That
+  /// costs two frames every 30 s, so it is off by default. Turn it on for a radio that may stay
+  /// indoors. See journal/mesh-time.md.
+  bool uses_mesh_time = false;
 };
 
 constexpr double get_lora_symbol_us(const RadioParameters& radio) {

@@ -20,6 +20,8 @@ inline constexpr std::size_t storage_capacity_bytes = std::size_t{1} << 20U;
 inline constexpr std::int32_t max_coordinate_cm = 10'000'000;
 /// An entry is live only while its age is below this.
 inline constexpr std::uint32_t stale_age_ms = 60'000;
+/// A report can carry a GNSS sample that is up to this much older than the report's time.
+inline constexpr IncidentTimeS max_sample_lag_s = 7;
 
 /// Point in the incident's east-north tangent plane.
 struct Position {
@@ -54,6 +56,11 @@ struct GnssSample {
   Velocity velocity;
   /// Bound on the error of `position`.
   std::uint32_t accuracy_cm = 0;
+  /// The radio is in an aircraft, so the vehicle limits do not apply.
+  bool is_in_aircraft = false;
+  /// `accuracy_cm` covers a recent cold start of the receiver. The host cannot tell that after its
+  /// own restart, so the node stores the bound.
+  bool is_cold_start = false;
 };
 
 /// What a confirmation states about how fast its subject can move afterwards.

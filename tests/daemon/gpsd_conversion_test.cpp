@@ -39,15 +39,12 @@ class GpsdConversionTest : public testing::Test {
   std::optional<GpsdPulse> pulse = GpsdPulse{sample_unix_us, sample_host_us};
 };
 
-TEST_F(GpsdConversionTest, AnExtendedReportCoversTheMovementAndTheAcceleration) {
-  const GpsdReport vehicle_report = extend_report(settings, report, 2'000'000);
-  EXPECT_EQ(vehicle_report.unix_time_us, sample_unix_us + 2'000'000);
+TEST_F(GpsdConversionTest, ABackdatedReportCoversTheMovementUntilItsSpeed) {
+  const GpsdReport vehicle_report = backdate_report(settings, report, 2'000'000);
+  EXPECT_EQ(vehicle_report.unix_time_us, sample_unix_us - 2'000'000);
   EXPECT_EQ(vehicle_report.position_spread_m, 2 * 35);
-  EXPECT_EQ(vehicle_report.speed_mps, 2 + 2 * 3);
   settings.is_on_foot = true;
-  const GpsdReport foot_report = extend_report(settings, report, 2'000'000);
-  EXPECT_EQ(foot_report.position_spread_m, 2 * 5);
-  EXPECT_EQ(foot_report.speed_mps, 2);
+  EXPECT_EQ(backdate_report(settings, report, 2'000'000).position_spread_m, 2 * 5);
 }
 
 TEST_F(GpsdConversionTest, ProjectsPositionAndVelocityAndTakesTimeFromThePulse) {
@@ -83,16 +80,13 @@ TEST_F(GpsdConversionTest, AccuracyCoversMovementSinceTheWholeSecond) {
   EXPECT_EQ(sample.accuracy_cm, 938U);
 }
 
-TEST_F(GpsdConversionTest, ReportThatIsLateForItsSecondIsOnTimeForTheNext) {
+TEST_F(GpsdConversionTest, ReportThatIsLateForItsSecondNeverGetsALaterTime) {
   report.unix_time_us += 800'000;
   report.earliest_arrival_us = report.latest_arrival_us = sample_host_us + 1'150'000;
-  EXPECT_TRUE(is_sample_late(settings.gnss, report, get_sample()));
-  settings.rounds_time_up = true;
   const GnssDelivery sample = get_sample();
-  EXPECT_FALSE(is_sample_late(settings.gnss, report, sample));
-  EXPECT_EQ(sample.unix_time_s, test_start_unix_s + 1);
-  EXPECT_EQ(sample.sample_time_us, sample_host_us + 1'000'000);
-  EXPECT_EQ(sample.accuracy_cm, 4'700U + 700);
+  EXPECT_EQ(sample.unix_time_s, test_start_unix_s);
+  EXPECT_EQ(sample.sample_time_us, sample_host_us);
+  EXPECT_EQ(sample.accuracy_cm, 4'700U + 2'800);
 }
 
 TEST(PulseFilterTest, RemovesJitterFollowsDriftAndRestartsAtAStep) {
@@ -115,18 +109,22 @@ TEST_F(GpsdConversionTest, DropsSamplesWithoutARecentPulse) {
   EXPECT_THAT(get_error(), HasSubstr("no pulse per second"));
 }
 
-TEST_F(GpsdConversionTest, AStatedLatencyIsKeptAndEnforced) {
+TEST_F(GpsdConversionTest, AReportMayExceedTheLatencyUpToTheLargestLag) {
   EXPECT_EQ(settings.gnss.latency_ms, 1000);
   settings.gnss = widen_gnss_limits({.latency_ms = 90}, GnssTimeSource::pps);
-  EXPECT_THAT(get_error(), HasSubstr("outside gnss.latency_ms=90"));
+  EXPECT_EQ(settings.gnss.latency_ms, 90);
+  report.earliest_arrival_us = report.latest_arrival_us = sample_host_us + 7'000'000;
+  EXPECT_EQ(get_sample().sample_time_us, sample_host_us);
+  report.earliest_arrival_us = report.latest_arrival_us = sample_host_us + 7'100'000;
+  EXPECT_THAT(get_error(), HasSubstr("outside 0 to 7 s"));
 }
 
 TEST_F(GpsdConversionTest, HostTimeMustAgreeWithTheArrival) {
   settings.time_source = GnssTimeSource::host;
   EXPECT_EQ(get_sample().sample_time_us, sample_host_us + 7);
-  report.wall_clock_offset_us += 1'000'000;
-  EXPECT_THAT(get_error(), HasSubstr("arrived 1.140 s after"));
-  report.wall_clock_offset_us -= 1'200'000;
+  report.wall_clock_offset_us += 7'000'000;
+  EXPECT_THAT(get_error(), HasSubstr("arrived 7.140 s after"));
+  report.wall_clock_offset_us -= 7'200'000;
   EXPECT_THAT(get_error(), HasSubstr("arrived -0.060 s after"));
 }
 

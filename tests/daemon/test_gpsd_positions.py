@@ -275,27 +275,17 @@ def test_sentence_of_another_receiver_does_not_validate_a_fix(
     assert radio.get_metric("gnss_samples_total") == 0
 
 
-class MissingReportError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=MissingReportError,
-                   reason="a report has no field for a time other than its cycle's first second")
 def test_receiver_that_skips_the_first_second_of_each_cycle_is_shown(
     incident: Incident, gpsd: MockGpsd
 ) -> None:
-    def send_epoch() -> bool:
-        unix_s = wait_for_next_second()
+    def send_epoch(unix_s: int) -> None:
         if (unix_s - incident.start_unix_s) % 5 != 0:
             gpsd.send_fix(unix_s)
-        return radio.get_metric("gnss_samples_total") >= 40
 
     with (incident.directory / "incident.toml").open("a") as scenario:
         scenario.write("[protocol]\ncycle_s = 5\n")
-    radio = start_radio(incident, gpsd)
-    wait_until(send_epoch, 300)
-    if radio.get_entry(0)["status"] != "live":
-        raise MissingReportError
+    entry = wait_for_own_entry(start_radio(incident, gpsd), send_epoch)
+    assert entry["fix"]["time_s"] % 5 != 0
 
 
 @pytest.mark.parametrize("has_second_report", [True, False])
@@ -325,12 +315,6 @@ def test_report_that_precedes_the_position_sentence_is_not_taken_as_current(
         assert entry["radius_m"] > 47 + 35
 
 
-class FixTimeError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=FixTimeError,
-                   reason="with its own time, the position would be too late for its slot")
 def test_position_that_gpsd_reports_only_in_the_next_epoch_keeps_its_time(
     incident: Incident, gpsd: MockGpsd
 ) -> None:
@@ -340,8 +324,7 @@ def test_position_that_gpsd_reports_only_in_the_next_epoch_keeps_its_time(
         gpsd.send_fix(unix_s, lat=latitude_deg)
 
     fix = wait_for_own_entry(start_radio(incident, gpsd), send_epoch)["fix"]
-    if abs(fix["north_m"] - fix["time_s"] * 0.0002 * 111_025) > 10:
-        raise FixTimeError
+    assert fix["north_m"] == pytest.approx(fix["time_s"] * 0.0002 * 111_025, abs=10)
 
 
 def test_speed_that_no_sentence_states_covers_the_acceleration_since_the_last_fix(

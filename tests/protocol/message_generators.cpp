@@ -20,7 +20,7 @@ Position draw_position() {
 Cell draw_cell() { return find_nearest_cell(draw_position()); }
 
 MotionClass draw_motion() {
-  return draw_flag() ? foot_motion : static_cast<MotionClass>(draw_integer(0, airborne_motion));
+  return draw_flag() ? foot_motion : static_cast<MotionClass>(draw_integer(0, max_motion));
 }
 
 RadioId draw_radio(const Schedule& schedule) {
@@ -45,6 +45,8 @@ Step draw_step() {
   step.turn = step.is_delta && has_known_speed(step.motion) ? draw_integer(0, turn_count - 1) : 0;
   step.has_attributes = draw_flag(4);
   step.attributes = step.has_attributes ? draw_attributes() : Attributes{};
+  step.sample_lag_s =
+      step.is_delta && step.has_attributes && draw_flag() ? draw_integer(1, max_sample_lag_s) : 0;
   return step;
 }
 
@@ -56,6 +58,7 @@ Track draw_track(IncidentTimeS fix_time_s, IncidentTimeS confirmed_time_s) {
   track.drift = draw_cell();
   track.motion = draw_motion();
   track.attributes = draw_flag() ? draw_attributes() : Attributes{};
+  track.sample_lag_s = draw_flag(8) ? draw_integer(1, max_sample_lag_s) : 0;
   return track;
 }
 

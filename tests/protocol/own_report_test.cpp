@@ -99,18 +99,6 @@ TEST_P(OwnReportTest, LatencyOfAWholeCycleSkipsNoReport) {
   }
 }
 
-TEST_P(OwnReportTest, AgeCoversASampleThatIsCountedForTheNextSecond) {
-  Provisioning provisioning = make_provisioning(3);
-  provisioning.gnss.latency_ms = 1000;
-  TestMesh mesh(provisioning);
-  expect_live_entries(mesh);
-  mesh.crash_radio(0);
-  const double sample_s = mesh.get_radio(0).platform.get_reports().back().confirmed_time_s - 0.9;
-  mesh.run_until(sample_s + 60);
-  EXPECT_GE(mesh.get_entry(1, 0).age_ms, 60'000U);
-  EXPECT_EQ(mesh.get_entry(1, 0).status, EntryStatus::stale);
-}
-
 /// Returns the seconds in which radio 0 is outside its radius, if its receiver is 500 m off from
 /// `begin_s` to `end_s`.
 int count_radius_violations(bool is_slotted, int begin_s, int end_s) {

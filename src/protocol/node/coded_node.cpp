@@ -101,7 +101,7 @@ void CodedNode::plan_report(LocalTimeUs now_us, ReportIndex index) {
 
 std::optional<Codeword> CodedNode::make_report() {
   const IncidentTimeS time_s = layout_.get_report_time_s(report_index_);
-  const Observation observation = get_cycle_observation(time_s / context_.schedule.get_cycle_s());
+  const Observation observation = find_observation(time_s);
   const RadioId own_id = context_.get_own_id();
   const Track& track = radio_.table[own_id].track;
   if (observation.time_s != time_s || track.confirmed_time_s >= time_s) {
@@ -121,7 +121,7 @@ std::optional<Codeword> CodedNode::make_report() {
     radio_.table.merge_anchor(own_id, *code.decode_keyframe(*codeword, time_s));
   }
   assert(track.confirmed_time_s == time_s && "an own report applies to the own track");
-  context_.platform.log_report(context_.model.get_fix(track), time_s);
+  context_.platform.log_report(context_.model.get_fix(track), observation.get_sample_time_s());
   return codeword;
 }
 

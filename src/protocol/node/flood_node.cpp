@@ -8,7 +8,7 @@
 namespace ridgeline::core {
 
 FloodNode::FloodNode(const Provisioning& provisioning, const Settings& settings, Platform& platform)
-    : RadioNode(provisioning, settings, platform),
+    : RadioNode(provisioning, settings, platform, static_cast<IncidentTimeS>(settings.cycle_s)),
       radio_(get_radio()),
       context_(radio_.context),
       neighbors_(context_.schedule),
@@ -124,8 +124,8 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
   if (capacity >= salt_bytes && !radio_.clock.is_verified()) {
     radio_.link.send_beacon(action_slot_);
   }
-  const Observation& observation = get_cycle_observation(cycle_);
-  if (observation.time_s != context_.schedule.get_report_time_s(cycle_)) {
+  const Observation observation = find_observation(context_.schedule.get_report_time_s(cycle_));
+  if (observation.time_s == no_time) {
     return;
   }
   // A report that cannot be sent still updates the radio's own entry.
@@ -154,7 +154,7 @@ void FloodNode::send_uplink(LocalTimeUs now_us) {
   queue_.merge_uplink(context_.get_own_id(), uplink);
   const Track& track = radio_.table[context_.get_own_id()].track;
   assert(track.confirmed_time_s == observation.time_s && "an own report applies to the own track");
-  context_.platform.log_report(context_.model.get_fix(track), observation.time_s);
+  context_.platform.log_report(context_.model.get_fix(track), observation.get_sample_time_s());
   if (!can_send) {
     return;
   }

@@ -21,10 +21,12 @@ constexpr std::int64_t hung_sync_us = 30 * microseconds_per_second;
 
 }  // namespace
 
-RadioNode::RadioNode(const Provisioning& provisioning, const Settings& settings, Platform& platform)
+RadioNode::RadioNode(const Provisioning& provisioning, const Settings& settings, Platform& platform,
+                     IncidentTimeS report_period_s)
     : radio_(provisioning, settings, platform),
       filter_(radio_.context),
-      flags_(radio_.context, radio_.link, radio_.table, radio_.emergency) {}
+      flags_(radio_.context, radio_.link, radio_.table, radio_.emergency),
+      history_(report_period_s) {}
 
 void RadioNode::handle_boot(LocalTimeUs now_us) {
   radio_.context.platform.set_listening(true);
@@ -50,7 +52,7 @@ void RadioNode::handle_boot(LocalTimeUs now_us) {
 
 void RadioNode::restart_own_chain() {
   radio_.view.restart_own_chain();
-  cycle_observations_ = {};
+  history_.clear();
 }
 
 bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample) {
@@ -75,7 +77,7 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample) {
     radio_.table.record_clock_step(step.time_s, find_time_error_level(step.size_us),
                                    update == GnssClock::Update::corrected);
     // The step may end in the cycle of the last report, which must not be made again.
-    cycle_observations_ = {};
+    history_.clear();
     if (!radio_.table.has_base(radio_.context.get_own_id())) {
       restart_own_chain();
     }
@@ -88,7 +90,8 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample) {
 
 void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, bool is_aboard) {
   const Context& context = radio_.context;
-  if (!update_clock(now_us, sample)) {
+  is_time_refused_ = !update_clock(now_us, sample);
+  if (is_time_refused_) {
     context.platform.count_refusal(Refusal::gnss_time, 1);
     return;
   }
@@ -96,10 +99,8 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
       static_cast<IncidentTimeS>(sample.unix_time_s - context.provisioning.incident_start_unix_s);
   if (!filter_.add_sample(time_s, sample, is_aboard)) {
     context.platform.count_refusal(Refusal::gnss_motion, 1);
-  } else if (context.layout ? context.layout->find_report(context.get_own_id(), time_s).has_value()
-                            : time_s % context.schedule.get_cycle_s() == 0) {
-    cycle_observations_[time_s / context.schedule.get_cycle_s() % cycle_observations_.size()] =
-        filter_.get_observation();
+  } else {
+    history_.add_observation(filter_.get_observation());
   }
   radio_.view.store_shift_level(filter_.get_shift_level());
   SampleRecord record{filter_.get_accepted(), std::nullopt};
@@ -107,6 +108,17 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
     record.wall_to_incident_us = radio_.clock.get_time_us(0) - *wall_offset_us;
   }
   radio_.view.store_sample_record(record);
+}
+
+Observation RadioNode::find_observation(IncidentTimeS report_time_s) {
+  // A report time after a refused sample would postpone a backward step of the clock.
+  const IncidentTimeS max_lag_s =
+      is_time_refused_ ? 0 : std::min(max_sample_lag_s, radio_.context.schedule.get_round_s() - 1);
+  const Observation observation = history_.find_observation(report_time_s, max_lag_s);
+  if (observation.lag_s > 0 && radio_.clock.has_shared_time()) {
+    radio_.clock.record_use(report_time_s * microseconds_per_second);
+  }
+  return observation;
 }
 
 void RadioNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <optional>
 
 #include "protocol/dissemination/correction_exchange.hpp"
@@ -8,6 +7,7 @@
 #include "protocol/node.hpp"
 #include "protocol/node/radio_state.hpp"
 #include "protocol/tracking/sample_filter.hpp"
+#include "protocol/tracking/sample_history.hpp"
 
 namespace ridgeline::core {
 
@@ -30,13 +30,13 @@ class RadioNode : public Node {
   [[nodiscard]] NodeStatus get_status(LocalTimeUs now_us) const final;
 
  protected:
-  RadioNode(const Provisioning& provisioning, const Settings& settings, Platform& platform);
+  /// All report times are multiples of `report_period_s`.
+  RadioNode(const Provisioning& provisioning, const Settings& settings, Platform& platform,
+            IncidentTimeS report_period_s = 1);
 
   RadioState& get_radio() { return radio_; }
-  /// Returns the sample of `cycle`, or one with another time if there is none.
-  [[nodiscard]] const Observation& get_cycle_observation(Cycle cycle) const {
-    return cycle_observations_[static_cast<std::size_t>(cycle) % cycle_observations_.size()];
-  }
+  /// Returns the newest usable sample for a report; see `SampleHistory::find_observation`.
+  [[nodiscard]] Observation find_observation(IncidentTimeS report_time_s);
   [[nodiscard]] LocalTimeUs get_last_sample_us() const { return last_sample_us_; }
 
  private:
@@ -72,8 +72,9 @@ class RadioNode : public Node {
   SampleFilter filter_;
   FlagExchange flags_;
   CorrectionExchange corrections_{radio_.context, radio_.clock, radio_.link};
-  /// The samples of the last cycles. With short cycles, later ones precede an uplink slot.
-  std::array<Observation, 4> cycle_observations_;
+  SampleHistory history_;
+  /// The clock has refused the last sample.
+  bool is_time_refused_ = false;
   /// Once a second the node commits its changes and checks its energy.
   LocalTimeUs tick_us_ = 0;
   LocalTimeUs last_sample_us_ = 0;

@@ -32,7 +32,7 @@ VisibilityFault find_visibility_fault(const RadioState& state, const Observation
   if (clock.may_repeat_time()) {
     return VisibilityFault::clock_uncertain;
   }
-  // Only the samples of the radio's report seconds are sent, and a receiver may omit those.
+  // A receiver with a long output interval may have no sample that is recent enough for a report.
   const IncidentTimeS report_time_s =
       state.table[state.context.get_own_id()].track.confirmed_time_s;
   const bool is_report_live =

@@ -77,7 +77,8 @@ std::uint64_t pack_track_levels(const Track& track) {
   const Attributes& attributes = track.attributes;
   return std::uint64_t{track.motion} << 8U | std::uint64_t{attributes.slack_level} << 12U |
          std::uint64_t{attributes.gnss_level} << 16U | std::uint64_t{attributes.sparseness} << 20U |
-         std::uint64_t{attributes.time_error_level} << 24U;
+         std::uint64_t{attributes.time_error_level} << 24U |
+         std::uint64_t{track.sample_lag_s} << 28U;
 }
 
 std::uint64_t pack_own_levels(const StoredRecord& record) {
@@ -108,7 +109,7 @@ bool has_valid_values(const StoredRecord& record) {
   const bool has_valid_times = track.fix_time_s >= 0 &&
                                track.fix_time_s <= track.confirmed_time_s &&
                                track.confirmed_time_s <= max_notice_time_s;
-  return (has_valid_times || track == Track{}) && track.motion <= airborne_motion &&
+  return (has_valid_times || track == Track{}) && track.motion <= max_motion &&
          record.notice.time_s >= 0 && record.notice.time_s <= max_notice_time_s;
 }
 
@@ -165,7 +166,7 @@ std::optional<SampleRecord> RecordCodec::decode_sample_record(const Bytes& bytes
       static_cast<std::uint32_t>(words[0] >> 32U),
       static_cast<MotionClass>(words[0] >> 8U & 0xfU),
       {}};
-  if (bytes[0] != storage_format_version || sample.motion > airborne_motion ||
+  if (bytes[0] != storage_format_version || sample.motion > max_motion ||
       words.back() != compute_checksum(checksum_seed_, sample_record_subject, words)) {
     return std::nullopt;
   }
@@ -200,6 +201,7 @@ std::optional<StoredRecord> RecordCodec::decode_record(RadioId subject, const By
     record.track.attributes.gnss_level = words[0] >> 16U & 0xfU;
     record.track.attributes.sparseness = words[0] >> 20U & 3U;
     record.track.attributes.time_error_level = words[0] >> 24U & 0xfU;
+    record.track.sample_lag_s = words[0] >> 28U & 7U;
   }
   record.notice.time_s = static_cast<IncidentTimeS>(words[3]);
   record.notice.lineage = static_cast<std::uint32_t>(words[3] >> 32U);

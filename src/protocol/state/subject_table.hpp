@@ -62,10 +62,10 @@ struct Subject {
   ItemMask late = 0;
   std::array<ItemMask, 6> queued{};
   /// A relay has said that it lacks the subject's newest report, so asking for it is useless.
-  bool is_lacked_by_relay = false;
-  bool is_changed = false;
+  bool is_lacked_by_relay : 1 = false;
+  bool is_changed : 1 = false;
   /// The newest report came in a reply.
-  bool is_pulled = false;
+  bool is_pulled : 1 = false;
   /// False from a new report until a relay's frame has carried it, or has shown that it lacks it.
   bool is_relayed = false;
   /// The number of consecutive reports that this radio has heard and a relay has lacked.

@@ -21,7 +21,8 @@ struct ShownTrack {
   std::uint8_t slack_level : 4 = 0;
   std::uint8_t gnss_level : 4 = 0;
   bool is_fix = false;
-  bool is_recovered = false;
+  bool is_recovered : 1 = false;
+  std::uint8_t sample_lag_s : 7 = 0;
 };
 static_assert(std::has_unique_object_representations_v<ShownTrack>);
 

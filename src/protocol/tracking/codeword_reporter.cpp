@@ -59,6 +59,7 @@ std::optional<Codeword> make_own_codeword(const Context& context, const ReportCo
   }
   return code.encode_keyframe({.cell = find_nearest_cell(sample.position),
                                .motion = widen_motion(sample.motion),
+                               .sample_lag_s = sample.lag_s,
                                .attributes = attributes});
 }
 

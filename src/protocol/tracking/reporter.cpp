@@ -50,14 +50,16 @@ bool can_confirm(const Context& context, const Track& track, const Observation& 
                  std::uint8_t slack_level) {
   const TrackModel& model = context.model;
   const Fix fix = model.get_fix(track);
-  // The slack level selects how a moving estimate is predicted, which only a new fix may change.
+  // The slack level and the lag select how the estimate is predicted, which only a new fix may
+  // change.
   Track confirmed = track;
   confirmed.attributes.slack_level = slack_level;
+  confirmed.sample_lag_s = sample.lag_s;
   const bool has_alighted = sample.motion == foot_motion && track.motion != foot_motion;
   if (context.settings.suppression == 0 || has_alighted || model.get_fix(confirmed) != fix) {
     return false;
   }
-  return get_distance_cm(predict_position(fix, sample.time_s), sample.position) <=
+  return get_distance_cm(predict_position(fix, sample.get_sample_time_s()), sample.position) <=
          model.get_prediction_bound_cm(slack_level);
 }
 
@@ -79,12 +81,13 @@ Step make_step(const Context& context, const Track& base, const Observation& sam
   step.is_delta = is_delta_required || !can_confirm(context, base, sample, attributes.slack_level);
   if (step.is_delta) {
     const Cell cell = find_nearest_cell(sample.position);
+    step.sample_lag_s = sample.lag_s;
     step.residual = cell - context.model.get_expected_cell(base);
     step.turn = has_known_speed(step.motion) ? select_turn(cell - base.cell, sample.velocity) : 0;
   } else if (step.motion == base.motion) {
     step.motion = foot_motion;
   }
-  if (attributes != base.attributes) {
+  if (attributes != base.attributes || step.sample_lag_s > 0) {
     step.has_attributes = true;
     step.attributes = attributes;
   }
@@ -116,7 +119,8 @@ std::optional<Uplink> make_report(const Context& context, const Track& own_track
   attributes.gnss_level = *gnss_level;
   const Cell cell = find_nearest_cell(sample.position);
   Uplink report;
-  const Track anchor{sample.time_s, sample.time_s, cell, {}, motion, true, attributes};
+  const Track anchor{sample.time_s, sample.time_s, cell,         {},
+                     motion,        true,          sample.lag_s, attributes};
   if (!can_step(context, own_track, sample.time_s)) {
     report.anchor = anchor;
     return report;

@@ -19,16 +19,18 @@ constexpr double rounding_mps = 0.02;
 
 void SampleFilter::shift_times(std::int64_t shift_us) {
   const auto shift_s = static_cast<IncidentTimeS>(std::lround(static_cast<double>(shift_us) / 1e6));
-  for (IncidentTimeS* time_s : {&accepted_.time_s, &checkpoint_.time_s, &refused_.time_s,
-                                &shift_until_s_, &aboard_until_s_, &airborne_until_s_}) {
+  for (IncidentTimeS* time_s :
+       {&accepted_.time_s, &checkpoint_.time_s, &refused_.time_s, &shift_until_s_, &aboard_until_s_,
+        &airborne_until_s_, &fast_airborne_until_s_}) {
     *time_s = *time_s == no_time ? no_time : std::max(no_time, *time_s + shift_s);
   }
 }
 
 std::uint8_t SampleFilter::get_shift_level() const {
-  return accepted_.time_s < shift_until_s_ || is_shift_restored_
-             ? context_.model.find_gnss_level(shift_error_cm_).value_or(0)
-             : 0;
+  const bool has_shift = accepted_.time_s < shift_until_s_ || is_shift_restored_;
+  return context_.model
+      .find_gnss_level(std::max(has_shift ? shift_error_cm_ : 0, cold_start_error_cm_))
+      .value_or(gnss_level_count - 1);
 }
 
 void SampleFilter::restore_shift(std::uint8_t gnss_level) {
@@ -69,13 +71,28 @@ void SampleFilter::record_shift(const Observation& observation) {
 void SampleFilter::check_speed(IncidentTimeS time_s, double least_speed_mps, bool is_aboard) {
   const MotionLimits& limits = context_.provisioning.motion;
   // A sample's velocity is that of the second just travelled, which may have been aboard.
-  const bool was_on_foot = !is_aboard && !was_aboard_ && accepted_.time_s == time_s - 1;
+  const IncidentTimeS previous_time_s = accepted_.time_s;
+  const bool was_on_foot = !is_aboard && !was_aboard_ && previous_time_s != no_time &&
+                           time_s - previous_time_s <= max_sample_lag_s + 1;
+  if (least_speed_mps * 100 > airborne_speed_cmps) {
+    fast_airborne_until_s_ = time_s + wide_limit_duration_s;
+  }
   if (least_speed_mps > limits.vehicle_speed_mps) {
     airborne_until_s_ = time_s + wide_limit_duration_s;
   } else if (least_speed_mps > limits.foot_speed_mps && was_on_foot) {
     aboard_until_s_ = time_s + wide_limit_duration_s;
   }
   was_aboard_ = is_aboard;
+}
+
+MotionClass SampleFilter::classify_motion(IncidentTimeS time_s, double ceiling_mps,
+                                          bool is_aboard) const {
+  if (time_s < airborne_until_s_) {
+    return time_s < fast_airborne_until_s_ ? fast_airborne_motion : airborne_motion;
+  }
+  return is_aboard || time_s < aboard_until_s_
+             ? context_.model.get_aboard_class(static_cast<std::uint32_t>(ceiling_mps * 100 + 1))
+             : foot_motion;
 }
 
 bool SampleFilter::add_sample(IncidentTimeS time_s, const GnssSample& sample, bool is_aboard) {
@@ -86,21 +103,18 @@ bool SampleFilter::add_sample(IncidentTimeS time_s, const GnssSample& sample, bo
   if (std::exchange(is_shift_restored_, false)) {
     shift_until_s_ = time_s + wide_limit_duration_s;
   }
+  cold_start_error_cm_ = sample.is_cold_start ? sample.accuracy_cm : 0;
+  if (sample.is_in_aircraft) {
+    airborne_until_s_ = std::max(airborne_until_s_, time_s + 1);
+  }
   const double speed_mps =
       get_distance_cm({sample.velocity.east_cmps, sample.velocity.north_cmps}, {}) / 100.0;
   const double speed_error_mps = context_.provisioning.gnss.velocity_accuracy_mps + rounding_mps;
   check_speed(time_s, speed_mps - speed_error_mps, is_aboard);
-  const auto classify_motion = [&] {
-    if (time_s < airborne_until_s_) {
-      return airborne_motion;
-    }
-    const auto ceiling_cmps = static_cast<std::uint32_t>((speed_mps + speed_error_mps) * 100 + 1);
-    return is_aboard || time_s < aboard_until_s_ ? context_.model.get_aboard_class(ceiling_cmps)
-                                                 : foot_motion;
-  };
+  const double ceiling_mps = speed_mps + speed_error_mps;
 
-  Observation observation{time_s, sample.position, sample.accuracy_cm, classify_motion(),
-                          sample.velocity};
+  Observation observation{time_s, sample.position, sample.accuracy_cm,
+                          classify_motion(time_s, ceiling_mps, is_aboard), sample.velocity};
   if (const Observation restored = std::exchange(restored_, {});
       restored.time_s <= time_s && !is_reachable(restored, observation)) {
     accepted_ = restored;
@@ -120,7 +134,7 @@ bool SampleFilter::add_sample(IncidentTimeS time_s, const GnssSample& sample, bo
         time_s + wide_limit_duration_s;
     checkpoint_ = {};
   }
-  observation.motion = classify_motion();
+  observation.motion = classify_motion(time_s, ceiling_mps, is_aboard);
   accepted_ = observation;
   refused_count_ = 0;
   if (checkpoint_.time_s == no_time || time_s - checkpoint_.time_s >= checkpoint_interval_s) {

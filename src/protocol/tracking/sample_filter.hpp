@@ -9,11 +9,15 @@ namespace ridgeline::core {
 
 /// A GNSS sample that the motion limits allow, with the limits that hold from then on.
 struct Observation {
+  [[nodiscard]] IncidentTimeS get_sample_time_s() const { return time_s - lag_s; }
+
+  /// The time of the report that it is for, which is `lag_s` after the sample.
   IncidentTimeS time_s = no_time;
   Position position;
   std::uint32_t accuracy_cm = 0;
   MotionClass motion = foot_motion;
   Velocity velocity;
+  std::uint8_t lag_s = 0;
 };
 
 /// Checks a radio's own samples against the motion limits. It refuses an isolated jump, accepts a
@@ -29,7 +33,7 @@ class SampleFilter {
   [[nodiscard]] Observation get_observation() const;
   /// The clock has stepped by `shift_us`.
   void shift_times(std::int64_t shift_us);
-  /// Returns the GNSS level that covers the recent lasting shifts, or 0.
+  /// Returns the GNSS level that covers the recent lasting shifts and cold start, or 0.
   [[nodiscard]] std::uint8_t get_shift_level() const;
   /// Treats an earlier boot's `get_shift_level` as a shift at the first sample.
   void restore_shift(std::uint8_t gnss_level);
@@ -41,6 +45,9 @@ class SampleFilter {
  private:
   [[nodiscard]] std::uint64_t get_reach_cm(const Observation& origin, IncidentTimeS time_s) const;
   [[nodiscard]] bool is_reachable(const Observation& origin, const Observation& target) const;
+  /// Returns the class for a speed of at most `ceiling_mps`.
+  [[nodiscard]] MotionClass classify_motion(IncidentTimeS time_s, double ceiling_mps,
+                                            bool is_aboard) const;
   void record_shift(const Observation& observation);
   void check_speed(IncidentTimeS time_s, double least_speed_mps, bool is_aboard);
 
@@ -58,9 +65,13 @@ class SampleFilter {
   std::uint32_t shift_error_cm_ = 0;
   IncidentTimeS shift_until_s_ = no_time;
   bool is_shift_restored_ = false;
-  /// Until these times the radio distrusts its vehicle signal, and the vehicle speed limit.
+  /// The accuracy of the last sample if that follows a cold start, or 0.
+  std::uint32_t cold_start_error_cm_ = 0;
+  /// Until these times the radio distrusts its vehicle signal, the vehicle speed limit, and
+  /// `airborne_speed_cmps`.
   IncidentTimeS aboard_until_s_ = no_time;
   IncidentTimeS airborne_until_s_ = no_time;
+  IncidentTimeS fast_airborne_until_s_ = no_time;
 };
 
 }  // namespace ridgeline::core

@@ -47,7 +47,7 @@ bool TrackModel::is_delayed(std::uint8_t slack_level) const {
 }
 
 Fix TrackModel::get_fix(const Track& track) const {
-  Fix fix{track.fix_time_s, get_cell_center(track.cell), {}};
+  Fix fix{track.fix_time_s - track.sample_lag_s, get_cell_center(track.cell), {}};
   if (track.drift != Cell{}) {
     const auto get_speed_cmps = [&](std::int32_t distance_cm) {
       return static_cast<std::int16_t>(
@@ -66,6 +66,7 @@ Cell TrackModel::get_expected_cell(const Track& base) const {
     return base.cell;
   }
   Fix fix = get_fix(base);
+  fix.time_s = base.fix_time_s;
   fix.period_s = 0;
   return find_nearest_cell(predict_position(fix, base.confirmed_time_s + round_s_));
 }
@@ -104,6 +105,7 @@ Track TrackModel::apply_step(const Track& base, const Step& step) const {
   }
   if (step.is_delta) {
     track.fix_time_s = track.confirmed_time_s;
+    track.sample_lag_s = step.sample_lag_s;
     track.cell = get_expected_cell(base) + step.residual;
     track.drift = rotate_cell(derive_drift(base, track), step.turn);
   }
@@ -120,7 +122,8 @@ std::optional<Step> TrackModel::find_delta(const Track& base, const Track& ancho
   }
   Step step{
       .residual = anchor.cell - get_expected_cell(base), .motion = anchor.motion, .is_delta = true};
-  if (base.attributes != anchor.attributes) {
+  step.sample_lag_s = anchor.sample_lag_s;
+  if (base.attributes != anchor.attributes || step.sample_lag_s > 0) {
     step.has_attributes = true;
     step.attributes = anchor.attributes;
   }
@@ -163,7 +166,11 @@ std::optional<std::uint8_t> TrackModel::find_gnss_level(std::uint32_t accuracy_c
 std::uint32_t TrackModel::get_ceiling_cmps(MotionClass motion) const {
   const std::uint32_t vehicle_cmps =
       foot_speed_cmps_ + speed_step_cmps_ * (std::max<std::uint32_t>(motion, 1) - 1);
-  return motion == airborne_motion ? std::max(airborne_speed_cmps, vehicle_cmps) : vehicle_cmps;
+  if (motion < airborne_motion) {
+    return vehicle_cmps;
+  }
+  return std::max(vehicle_cmps,
+                  motion == airborne_motion ? airborne_speed_cmps : fast_airborne_speed_cmps);
 }
 
 MotionClass TrackModel::get_aboard_class(std::uint32_t speed_cmps) const {

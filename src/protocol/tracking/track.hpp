@@ -17,9 +17,14 @@ using MotionClass = std::uint8_t;
 inline constexpr MotionClass foot_motion = 0;
 /// The class whose ceiling is the vehicle speed limit.
 inline constexpr MotionClass speed_limit_motion = 11;
-/// Claimed by a radio that has seen itself exceed the vehicle limits.
+/// Claimed in an aircraft, and by a radio that has seen itself exceed the vehicle limits.
 inline constexpr MotionClass airborne_motion = speed_limit_motion + 1;
 inline constexpr std::uint32_t airborne_speed_cmps = 10'000;
+/// Claimed by a radio that has seen itself exceed `airborne_speed_cmps`.
+inline constexpr MotionClass fast_airborne_motion = airborne_motion + 1;
+/// The largest speed that a sample can state along one axis.
+inline constexpr std::uint32_t fast_airborne_speed_cmps = INT16_MAX;
+inline constexpr MotionClass max_motion = fast_airborne_motion;
 inline constexpr std::uint8_t slack_level_count = 16;
 inline constexpr std::uint8_t gnss_level_count = 16;
 
@@ -94,7 +99,10 @@ struct Track {
   Cell drift{};
   MotionClass motion = foot_motion;
   /// The last report was this anchor, so no step leads to it.
-  bool is_chain_start = false;
+  bool is_chain_start : 1 = false;
+  /// The two times are report times. The samples of the fix and of each of its confirmations are
+  /// this much older.
+  std::uint8_t sample_lag_s : 3 = 0;
   Attributes attributes{};
   friend bool operator==(const Track&, const Track&) = default;
 };
@@ -113,12 +121,14 @@ struct Step {
   Attributes attributes{};
   /// In a confirmation, `foot_motion` keeps the class of the base, so that the usual step is also
   /// the shortest for a radio aboard. Leaving a vehicle therefore takes a delta.
-  MotionClass motion = foot_motion;
+  MotionClass motion : 4 = foot_motion;
   /// For a delta with `has_known_speed`, the angle from the movement since the last fix to the
   /// heading, as `rotate_cell` counts it. Otherwise 0.
   std::uint8_t turn : 4 = 0;
   bool is_delta : 1 = false;
   bool has_attributes : 1 = false;
+  /// For a delta, the new `Track::sample_lag_s`. Above 0, it requires `has_attributes`.
+  std::uint8_t sample_lag_s : 3 = 0;
   friend bool operator==(const Step&, const Step&) = default;
 };
 
@@ -142,6 +152,7 @@ class TrackModel {
  public:
   TrackModel(const Provisioning& provisioning, const Settings& settings);
 
+  /// Returns the fix with the time of its sample.
   [[nodiscard]] Fix get_fix(const Track& track) const;
   /// Returns the cell that a delta on `base` is relative to.
   [[nodiscard]] Cell get_expected_cell(const Track& base) const;

@@ -322,7 +322,9 @@ class DigestCodec {
 
   void code_anchor(Track& track, int cycle_age) {
     code_confirmation_time(cycle_age, track.confirmed_time_s);
-    coder_.code_bit(is_chain_start_, track.is_chain_start);
+    bool is_chain_start = track.is_chain_start;
+    coder_.code_bit(is_chain_start_, is_chain_start);
+    track.is_chain_start = is_chain_start;
     if (track.is_chain_start) {
       track.fix_time_s = track.confirmed_time_s;
     } else {

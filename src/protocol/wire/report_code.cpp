@@ -54,6 +54,7 @@ std::vector<Segment> make_foot_ranking(std::int64_t ring) {
           widen_field(near_fix, gnss_field),
           near_fix.set_range(slack_field, even_slack_levels),
           widen_field(near_fix, emergency_field),
+          widen_field(near_fix, lag_field),
           widen_field(boarding, turn_field),
           make_fix_segment(0, 120)
               .set_range(motion_field, foot_or_speed_limit)
@@ -73,14 +74,14 @@ std::vector<Segment> make_aboard_ranking() {
           widen_field(widen_field(confirmation, motion_field), slack_field),
           widen_field(confirmation, emergency_field),
           any_turn,
+          widen_field(any_speed, lag_field).set_range(turn_field, adjacent_values),
           widen_field(make_fix_segment(0, 100), motion_field),
           widen_field(any_speed, gnss_field).set_range(turn_field, adjacent_values)};
 }
 
 std::vector<Segment> make_widened_aboard_ranking() {
   const Segment confirmation;
-  constexpr FieldRange stay_or_alight{.count = 2,
-                                      .stride = airborne_motion + 1 - speed_limit_motion};
+  constexpr FieldRange stay_or_alight{.count = 2, .stride = max_motion + 1 - speed_limit_motion};
   return {confirmation,
           confirmation.set_range(slack_field, even_slack_levels),
           widen_field(confirmation, gnss_field),
@@ -114,9 +115,11 @@ std::optional<Cell> find_cell(std::int64_t value) {
   return get_cell_value(cell) == value ? std::optional(cell) : std::nullopt;
 }
 
-FieldValues make_values(MotionClass motion, const Attributes& attributes) {
+FieldValues make_values(MotionClass motion, std::uint8_t sample_lag_s,
+                        const Attributes& attributes) {
   FieldValues values{};
   values[motion_field] = motion;
+  values[lag_field] = sample_lag_s;
   values[slack_field] = attributes.slack_level;
   values[gnss_field] = attributes.gnss_level;
   values[emergency_field] = attributes.has_emergency ? 1 : 0;
@@ -230,7 +233,7 @@ bool ReportCode::is_keyframe(Codeword codeword) const {
 }
 
 Codeword ReportCode::encode_keyframe(const Track& track) const {
-  FieldValues values = make_values(track.motion, track.attributes);
+  FieldValues values = make_values(track.motion, track.sample_lag_s, track.attributes);
   values[cell_field] = get_cell_value(track.cell);
   // The last segment holds all values.
   return encode_rank(first_keyframe_rank_ + find_rank(keyframe_ranking_, values, {}).value_or(0));
@@ -248,6 +251,7 @@ std::optional<Track> ReportCode::decode_keyframe(Codeword codeword, IncidentTime
                .cell = *cell,
                .motion = static_cast<MotionClass>((*values)[motion_field]),
                .is_chain_start = true,
+               .sample_lag_s = static_cast<std::uint8_t>((*values)[lag_field]),
                .attributes = get_attributes(*values)};
 }
 
@@ -261,11 +265,12 @@ Ranking ReportCode::get_step_ranking(const Track& base) const {
 
 std::optional<Codeword> ReportCode::encode_step(const Step& step, const Track& base) const {
   FieldValues values = make_values(get_motion_after(base, step),
+                                   step.is_delta ? step.sample_lag_s : base.sample_lag_s,
                                    step.has_attributes ? step.attributes : base.attributes);
   values[cell_field] = step.is_delta ? get_cell_value(step.residual) : 0;
   values[turn_field] = step.turn;
-  const std::optional<Rank> rank =
-      find_rank(get_step_ranking(base), values, make_values(base.motion, base.attributes));
+  const std::optional<Rank> rank = find_rank(
+      get_step_ranking(base), values, make_values(base.motion, base.sample_lag_s, base.attributes));
   return rank && *rank < first_keyframe_rank_ ? std::optional(encode_rank(*rank)) : std::nullopt;
 }
 
@@ -273,7 +278,8 @@ std::optional<Step> ReportCode::decode_step(Codeword codeword, const Track& base
   const Rank rank = decode_rank(codeword);
   const std::optional<FieldValues> values =
       rank < first_keyframe_rank_
-          ? find_values(get_step_ranking(base), rank, make_values(base.motion, base.attributes))
+          ? find_values(get_step_ranking(base), rank,
+                        make_values(base.motion, base.sample_lag_s, base.attributes))
           : std::nullopt;
   if (!values) {
     return std::nullopt;
@@ -283,14 +289,17 @@ std::optional<Step> ReportCode::decode_step(Codeword codeword, const Track& base
   if (const std::optional<Cell> residual = find_cell((*values)[cell_field])) {
     step.residual = *residual;
     step.is_delta = true;
+    step.sample_lag_s = static_cast<std::uint8_t>((*values)[lag_field]);
   }
   step.motion = step.is_delta || motion != base.motion ? motion : foot_motion;
-  if (const Attributes attributes = get_attributes(*values); attributes != base.attributes) {
+  if (const Attributes attributes = get_attributes(*values);
+      attributes != base.attributes || step.sample_lag_s > 0) {
     step.attributes = attributes;
     step.has_attributes = true;
   }
-  const bool is_assigned =
-      get_motion_after(base, step) == motion && (step.turn == 0 || has_known_speed(motion));
+  const bool is_assigned = get_motion_after(base, step) == motion &&
+                           (step.turn == 0 || has_known_speed(motion)) &&
+                           (step.is_delta || (*values)[lag_field] == base.sample_lag_s);
   return is_assigned ? std::optional(step) : std::nullopt;
 }
 

@@ -59,15 +59,19 @@ class ReportModel {
   void code_step(Coder& coder, Step& step) {
     bool is_aboard = step.motion != foot_motion;
     bool has_attributes = step.has_attributes;
-    code_kind(coder, is_aboard, has_attributes, step.attributes);
+    step.sample_lag_s =
+        code_kind(coder, is_aboard, has_attributes, step.attributes, step.sample_lag_s);
     step.has_attributes = has_attributes;
     bool is_delta = step.is_delta;
     coder.code_bit(is_aboard ? is_aboard_delta_ : is_foot_delta_, is_delta);
     step.is_delta = is_delta;
+    require(coder, is_delta || step.sample_lag_s == 0);
     if (is_aboard && is_delta) {
       code_cluster_motion(coder, aboard_residual_.code(coder, step.residual), step);
     } else if (is_aboard) {
-      code_aboard_motion(coder, confirmed_motion_, step.motion);
+      MotionClass motion = step.motion;
+      code_aboard_motion(coder, confirmed_motion_, motion);
+      step.motion = motion;
     } else if (is_delta) {
       code_cell(coder, foot_residual_, step.residual);
     }
@@ -77,8 +81,9 @@ class ReportModel {
   template <typename Coder>
   void code_anchor(Coder& coder, Track& track) {
     bool is_aboard = track.motion != foot_motion;
-    bool has_attributes = track.attributes != Attributes{};
-    code_kind(coder, is_aboard, has_attributes, track.attributes);
+    bool has_attributes = track.attributes != Attributes{} || track.sample_lag_s > 0;
+    track.sample_lag_s =
+        code_kind(coder, is_aboard, has_attributes, track.attributes, track.sample_lag_s);
     cell_.code(coder, track.cell);
     if (is_aboard) {
       code_aboard_motion(coder, moving_motion_, track.motion);
@@ -100,7 +105,7 @@ class ReportModel {
     }
     bool is_aboard = renewal.motion != foot_motion;
     bool has_attributes = renewal.attributes != Attributes{};
-    code_kind(coder, is_aboard, has_attributes, renewal.attributes);
+    require(coder, code_kind(coder, is_aboard, has_attributes, renewal.attributes, 0) == 0);
     if (is_aboard) {
       code_aboard_motion(coder, confirmed_motion_, renewal.motion);
     }
@@ -124,27 +129,31 @@ class ReportModel {
     }
   }
 
-  /// The usual case, on foot without attributes, is one decision.
+  /// The usual case, on foot without attributes, is one decision. Returns the sample lag, which is
+  /// coded with the attributes.
   template <typename Coder>
-  void code_kind(Coder& coder, bool& is_aboard, bool& has_attributes, Attributes& attributes) {
+  std::uint8_t code_kind(Coder& coder, bool& is_aboard, bool& has_attributes,
+                         Attributes& attributes, std::uint8_t sample_lag_s) {
     bool is_special = is_aboard || has_attributes;
     coder.code_bit(is_special_, is_special);
     if (!is_special) {
-      return;
+      return 0;
     }
     coder.code_bit(has_attributes_, has_attributes);
-    if (has_attributes) {
-      coder.code_bit(is_aboard_with_attributes_, is_aboard);
-      code_attributes(coder, is_aboard, attributes);
-    } else {
+    if (!has_attributes) {
       is_aboard = true;
+      return 0;
     }
+    coder.code_bit(is_aboard_with_attributes_, is_aboard);
+    code_attributes(coder, is_aboard, attributes);
+    code_gnss_level(coder, attributes, sample_lag_s);
+    return sample_lag_s;
   }
 
   template <typename Coder>
   void code_aboard_motion(Coder& coder, MotionModel& model, MotionClass& motion) {
     // Under load, every vehicle claims the speed limit.
-    bool is_at_limit = motion >= speed_limit_motion;
+    bool is_at_limit = motion == speed_limit_motion || motion == airborne_motion;
     coder.code_bit(is_at_limit_, is_at_limit);
     if (is_at_limit) {
       bool is_airborne = motion == airborne_motion;
@@ -152,10 +161,12 @@ class ReportModel {
       motion = is_airborne ? airborne_motion : speed_limit_motion;
       return;
     }
-    std::uint32_t index = Coder::is_encoder ? motion - 1U : 0;
+    // The index after the vehicle classes stands for `fast_airborne_motion`.
+    std::uint32_t index = Coder::is_encoder ? std::min(motion, speed_limit_motion) - 1U : 0;
     code_number(coder, model, index);
-    if (require(coder, index < speed_limit_motion - 1)) {
-      motion = static_cast<MotionClass>(index + 1);
+    if (require(coder, index < speed_limit_motion)) {
+      motion = index + 1 < speed_limit_motion ? static_cast<MotionClass>(index + 1)
+                                              : fast_airborne_motion;
     }
   }
 
@@ -215,14 +226,16 @@ class ReportModel {
     bool has_emergency = attributes.has_emergency;
     coder.code_bit(has_emergency_, has_emergency);
     attributes.has_emergency = has_emergency;
-    code_gnss_level(coder, attributes);
   }
 
   /// The radios of an incident usually have the same kind of receiver. A change of the time error
-  /// level is rare, so it follows the escape value `gnss_level_count`, before the GNSS level.
+  /// level or the sample lag is rare, so one number for both follows the escape value
+  /// `gnss_level_count`, before the GNSS level.
   template <typename Coder>
-  void code_gnss_level(Coder& coder, Attributes& attributes) {
-    const bool needs_escape = attributes.time_error_level != last_time_error_level_;
+  void code_gnss_level(Coder& coder, Attributes& attributes, std::uint8_t& sample_lag_s) {
+    constexpr std::uint32_t level_count = max_time_error_level + 1;
+    const std::uint32_t timing = attributes.time_error_level + level_count * sample_lag_s;
+    const bool needs_escape = timing != last_timing_;
     bool is_changed = attributes.gnss_level != last_gnss_level_ || needs_escape;
     coder.code_bit(is_gnss_level_changed_, is_changed);
     if (is_changed) {
@@ -230,15 +243,16 @@ class ReportModel {
       code_number(coder, gnss_level_, last_gnss_level_);
     }
     if (is_changed && last_gnss_level_ == gnss_level_count) {
-      last_time_error_level_ = attributes.time_error_level;
-      code_number(coder, escaped_level_, last_time_error_level_);
+      last_timing_ = timing;
+      code_number(coder, escaped_level_, last_timing_);
       last_gnss_level_ = attributes.gnss_level;
       code_number(coder, escaped_level_, last_gnss_level_);
     }
     if (require(coder, last_gnss_level_ < gnss_level_count &&
-                           last_time_error_level_ <= max_time_error_level)) {
+                           last_timing_ / level_count <= max_sample_lag_s)) {
       attributes.gnss_level = static_cast<std::uint8_t>(last_gnss_level_);
-      attributes.time_error_level = static_cast<std::uint8_t>(last_time_error_level_);
+      attributes.time_error_level = static_cast<std::uint8_t>(last_timing_ % level_count);
+      sample_lag_s = static_cast<std::uint8_t>(last_timing_ / level_count);
     }
   }
 
@@ -262,7 +276,7 @@ class ReportModel {
   BitModel has_emergency_{24, 1};
   BitModel is_gnss_level_changed_{15, 1};
   std::uint32_t last_gnss_level_ = 0;
-  std::uint32_t last_time_error_level_ = 0;
+  std::uint32_t last_timing_ = 0;
   NumberModel escaped_level_;
   /// Level 5 covers the default bound of real receivers, 47 m.
   UnaryModel<gnss_level_count> gnss_level_{{{{1, 7}, {1, 15}, {1, 15}, {1, 15}, {1, 15}, {6, 2}}},

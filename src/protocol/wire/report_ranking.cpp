@@ -11,10 +11,11 @@ constexpr std::int64_t ring_count = (1 << 16) + 1;
 constexpr FieldValues value_counts = [] {
   FieldValues counts{};
   counts[turn_field] = turn_count;
-  counts[motion_field] = airborne_motion + 1;
+  counts[motion_field] = max_motion + 1;
   counts[slack_field] = slack_level_count;
   counts[gnss_field] = gnss_level_count;
   counts[emergency_field] = 2;
+  counts[lag_field] = max_sample_lag_s + 1;
   counts[cell_field] = 1 + count_inner_cells(ring_count);
   return counts;
 }();

@@ -16,6 +16,7 @@ enum ReportField : std::uint8_t {
   slack_field,
   gnss_field,
   emergency_field,
+  lag_field,
   /// 0 for a confirmation, and otherwise 1 plus the cell's index, counted ring by ring.
   cell_field,
   report_field_count

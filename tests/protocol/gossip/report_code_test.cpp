@@ -28,7 +28,11 @@ Cell draw_cell(int max_width) {
 }
 
 MotionClass draw_motion() {
-  return static_cast<MotionClass>(draw_flag() ? foot_motion : draw_integer(0, airborne_motion));
+  return static_cast<MotionClass>(draw_flag() ? foot_motion : draw_integer(0, max_motion));
+}
+
+std::uint8_t draw_lag_s() {
+  return static_cast<std::uint8_t>(draw_flag(4) ? draw_integer(1, max_sample_lag_s) : 0);
 }
 
 /// Changes each attribute in one of four cases.
@@ -44,20 +48,21 @@ Attributes draw_attributes(Attributes attributes) {
 }
 
 Track draw_keyframe() {
-  return {30, 30, draw_cell(16), {}, draw_motion(), true, draw_attributes({})};
+  return {30, 30, draw_cell(16), {}, draw_motion(), true, draw_lag_s(), draw_attributes({})};
 }
 
 Step draw_step(const Track& base) {
   Step step{.motion = draw_motion(), .is_delta = !draw_flag(4)};
   if (step.is_delta) {
     step.residual = draw_cell(8);
+    step.sample_lag_s = draw_lag_s();
     step.turn = static_cast<std::uint8_t>(
         has_known_speed(step.motion) ? draw_integer(0, turn_count - 1) : 0);
   } else if (step.motion == base.motion) {
     step.motion = foot_motion;
   }
   if (const Attributes attributes = draw_attributes(base.attributes);
-      attributes != base.attributes) {
+      attributes != base.attributes || step.sample_lag_s > 0) {
     step.attributes = attributes;
     step.has_attributes = true;
   }
@@ -99,11 +104,11 @@ RC_GTEST_PROP(ReportCodeTest, AnyValueDecodesToAValidReportOrToNone, ()) {
     const Codeword codeword = draw_flag(8) ? bits : code.get_layer_widths().clear_unused_bits(bits);
     const Track base = draw_keyframe();
     if (const std::optional<Step> step = code.decode_step(codeword, base)) {
-      RC_ASSERT(step->motion <= airborne_motion && step->turn < turn_count);
+      RC_ASSERT(step->motion <= max_motion && step->turn < turn_count);
       RC_ASSERT(code.decode_step(code.encode_step(*step, base).value(), base) == step);
     }
     if (const std::optional<Track> keyframe = code.decode_keyframe(codeword, 30)) {
-      RC_ASSERT(keyframe->motion <= airborne_motion);
+      RC_ASSERT(keyframe->motion <= max_motion);
       RC_ASSERT(code.decode_keyframe(code.encode_keyframe(*keyframe), 30) == keyframe);
     }
   }
@@ -158,6 +163,7 @@ TEST(ReportCodeTest, KeyframesReachTheCornersOfTheLattice) {
                            {},
                            airborne_motion,
                            true,
+                           max_sample_lag_s,
                            {.slack_level = 15, .has_emergency = true, .gnss_level = 15}};
       EXPECT_EQ(code.decode_keyframe(code.encode_keyframe(keyframe), 30), keyframe);
     }
