@@ -87,10 +87,15 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
   }
   configuration.medium = parse_remote_address(options.medium);
   configuration.http = {parse_network_address(options.http), options.http_host_names};
+  const RadioKind roster_kind = scenario.roster.at(options.radio_id).kind;
+  // The medium has a vehicle signal, which tells no aircraft.
+  if (options.gpsd || roster_kind == RadioKind::aircraft) {
+    configuration.kind = options.is_on_foot ? RadioKind::foot : roster_kind;
+  }
   if (options.gpsd) {
     configuration.gpsd = {parse_remote_address(*options.gpsd),
-                          get_time_sources().at(options.gpsd_time), options.is_on_foot,
-                          options.gpsd_device, options.gpsd_accuracy_m};
+                          get_time_sources().at(options.gpsd_time), options.gpsd_device,
+                          options.gpsd_accuracy_m};
   }
   if (options.cot_url) {
     configuration.cot = {parse_cot_url(*options.cot_url),
@@ -156,7 +161,7 @@ void add_input_options(CLI::App& command, RadioOptions& options) {
       ->capture_default_str();
   command
       .add_flag("--on-foot", options.is_on_foot,
-                "State that this radio never rides in a vehicle, which narrows its radius")
+                "Set this radio's kind to foot, whatever the roster states")
       ->needs(gpsd);
 }
 

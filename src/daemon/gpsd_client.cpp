@@ -309,8 +309,9 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
     return;
   }
   report.position_spread_m += *datum_offset_m;
+  settings_.kind = handlers_.get_sample_kind();
   cover_earlier_epoch(report, status == UbxSolutions::Status::current, nmea_status);
-  report.min_accuracy_m = cold_start_.get_accuracy_m(report.latest_arrival_us);
+  report.cold_start_accuracy_m = cold_start_.get_accuracy_m(report.latest_arrival_us);
   queue_sample(report, nmea_status.is_gsa_pending);
 }
 

@@ -25,10 +25,11 @@ namespace ridgeline {
 /// Reads GNSS samples from gpsd on its own thread, and reopens a failed or silent connection.
 class GpsdClient {
  public:
-  /// Both are called on the client's thread.
+  /// They are called on the client's thread.
   struct Handlers {
     std::function<void(const GnssDelivery&)> handle_sample;
     std::function<void(const std::string& cause, bool has_dropped_sample)> handle_error;
+    std::function<RadioKind()> get_sample_kind;
   };
 
   GpsdClient(NetworkAddress address, std::string device_path,

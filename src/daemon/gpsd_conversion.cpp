@@ -6,6 +6,8 @@
 #include <cmath>
 #include <numbers>
 
+#include "protocol/tracking/track.hpp"
+
 namespace ridgeline {
 namespace {
 
@@ -71,7 +73,11 @@ std::string find_time_error(const GpsdConversionSettings& settings, const GpsdRe
 }
 
 double get_speed_limit_mps(const GpsdConversionSettings& settings) {
-  return settings.is_on_foot ? settings.motion.foot_speed_mps : settings.motion.vehicle_speed_mps;
+  if (settings.kind == RadioKind::aircraft) {
+    return std::max(settings.motion.vehicle_speed_mps, core::airborne_speed_cmps / 100.0);
+  }
+  return settings.kind == RadioKind::foot ? settings.motion.foot_speed_mps
+                                          : settings.motion.vehicle_speed_mps;
 }
 
 /// No radius depends on the direction, so a missing `track_deg` is north.
@@ -102,7 +108,7 @@ std::int64_t get_report_second(std::int64_t unix_time_us) {
 double bound_later_speed_mps(const GpsdConversionSettings& settings, double speed_mps,
                              std::int64_t interval_us) {
   // Only a vehicle's radius grows from its stated speed.
-  if (settings.is_on_foot) {
+  if (settings.kind == RadioKind::foot) {
     return speed_mps;
   }
   const double gain_mps =
@@ -142,9 +148,9 @@ std::variant<GnssDelivery, std::string> convert_gpsd_report(const GpsdConversion
   const std::int64_t shift_us =
       get_report_second(report.unix_time_us) * microseconds_per_second - report.unix_time_us;
   const double accuracy_m =
-      std::fmax(
-          std::max({settings.gnss.accuracy_m, settings.receiver_accuracy_m, report.min_accuracy_m}),
-          error_estimate_factor * report.error_m) +
+      std::fmax(std::max({settings.gnss.accuracy_m, settings.receiver_accuracy_m,
+                          report.cold_start_accuracy_m}),
+                error_estimate_factor * report.error_m) +
       report.position_spread_m + speed_limit_mps * static_cast<double>(std::abs(shift_us)) / 1e6;
   return GnssDelivery{
       .unix_time_s = (report.unix_time_us + shift_us) / microseconds_per_second,
@@ -153,7 +159,8 @@ std::variant<GnssDelivery, std::string> convert_gpsd_report(const GpsdConversion
                    static_cast<std::int32_t>(std::lround(position_cm.north))},
       .velocity = convert_velocity(speed_mps, report.track_deg),
       .accuracy_cm = static_cast<std::uint32_t>(std::min(std::ceil(accuracy_m * 100), 1e9)),
-      .is_aboard = !settings.is_on_foot};
+      .is_aboard = settings.kind != RadioKind::foot,
+      .is_cold_start = report.cold_start_accuracy_m > 0};
 }
 
 }  // namespace ridgeline

@@ -8,6 +8,7 @@
 #include "link/messages.hpp"
 #include "protocol/provisioning.hpp"
 #include "scenario/geodesy.hpp"
+#include "scenario/roster.hpp"
 
 namespace ridgeline {
 
@@ -39,8 +40,8 @@ struct GpsdReport {
   HostTimeUs latest_arrival_us = 0;
   /// The wall clock minus the host clock.
   std::int64_t wall_clock_offset_us = 0;
-  /// The least error bound of this report.
-  double min_accuracy_m = 0;
+  /// The least error bound after a recent cold start, or 0.
+  double cold_start_accuracy_m = 0;
   /// The distance to another position that may be the right one: the report's other, or that in
   /// WGS 84.
   double position_spread_m = 0;
@@ -57,8 +58,8 @@ inline constexpr double default_receiver_accuracy_m = 47;
 
 struct GpsdConversionSettings {
   GnssTimeSource time_source = GnssTimeSource::pps;
-  /// gpsd has no vehicle signal, so the radio counts as aboard unless this is set.
-  bool is_on_foot = false;
+  /// gpsd has no vehicle signal, so the radio counts as aboard unless this is `foot`.
+  RadioKind kind = RadioKind::unspecified;
   GeodeticPosition origin;
   GnssLimits gnss;
   MotionLimits motion;

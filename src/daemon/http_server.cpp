@@ -138,6 +138,24 @@ void set_emergency_response(httplib::Response& response, EmergencyResult result,
   }
 }
 
+void serve_vehicle_signal(const httplib::Request& request, httplib::Response& response,
+                          RadioService& radio) {
+  if (request.method != "PUT" && request.method != "DELETE") {
+    refuse_method(request, response, "PUT, DELETE");
+    return;
+  }
+  std::optional kind = request.method == "PUT" ? RadioKind::vehicle : RadioKind::foot;
+  if (request.has_param("kind")) {
+    kind = find_radio_kind(request.get_param_value("kind"));
+    if (request.method != "PUT" || !kind || *kind < RadioKind::vehicle) {
+      set_error(response, 400, "kind must be vehicle or aircraft, and needs the method PUT");
+      return;
+    }
+  }
+  radio.set_kind(*kind);
+  set_body(response, nlohmann::json({{"kind", get_kind_name(*kind)}}).dump(), json_type);
+}
+
 }  // namespace
 
 HttpServer::HttpServer(HttpOptions options, const IncidentInfo& incident, RadioService& radio)
@@ -195,6 +213,8 @@ void HttpServer::handle_request(const httplib::Request& request, httplib::Respon
     set_error(response, 413, "Content-Length exceeds 32 KiB; no request needs a body");
   } else if (request.path == "/api/emergency") {
     serve_emergency(request, response);
+  } else if (request.path == "/api/vehicle") {
+    serve_vehicle_signal(request, response, radio_);
   } else if (request.method == "GET" || request.method == "HEAD") {
     serve_resource(request, response);
   } else {

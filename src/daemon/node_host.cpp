@@ -116,6 +116,16 @@ void NodeHost::set_gnss_error(const std::string& cause, bool has_dropped_sample)
   statistics_.unusable_gnss_sample_count += has_dropped_sample ? 1 : 0;
 }
 
+RadioKind NodeHost::get_sample_kind() {
+  const std::scoped_lock lock(mutex_);
+  return signal_.get_sample_kind(get_local_time_us());
+}
+
+void NodeHost::set_kind(RadioKind kind) {
+  const std::scoped_lock lock(mutex_);
+  signal_.set_kind(get_local_time_us(), kind);
+}
+
 ViewSnapshot NodeHost::get_view() {
   ViewSnapshot view;
   view.observer = options_.provisioning.radio_id;
@@ -131,6 +141,7 @@ ViewSnapshot NodeHost::get_view() {
   view.is_relay = node_->is_relay();
   view.own_status = get_own_status(view.uptime_us);
   view.raise_count = raise_count_;
+  view.kind = signal_.get_kind();
   node_->get_view(view.uptime_us, view.entries);
   add_unshown_positions(view);
   add_restored_flags(view);
@@ -568,13 +579,17 @@ void NodeHost::handle_gnss_sample(LocalTimeUs now_us, const GnssDelivery& delive
   if (statistics_.gnss_error.empty()) {
     statistics_.last_gnss_sample_us = now_us;
   }
-  node_->handle_gnss_sample(now_us,
-                            {.unix_time_s = delivery.unix_time_s,
-                             .local_time_us = sample_time_us,
-                             .position = delivery.position,
-                             .velocity = delivery.velocity,
-                             .accuracy_cm = delivery.accuracy_cm},
-                            delivery.is_aboard);
+  const RadioKind kind = signal_.get_sample_kind(now_us);
+  node_->handle_gnss_sample(
+      now_us,
+      {.unix_time_s = delivery.unix_time_s,
+       .local_time_us = sample_time_us,
+       .position = delivery.position,
+       .velocity = delivery.velocity,
+       .accuracy_cm = delivery.accuracy_cm,
+       .is_in_aircraft = kind == RadioKind::aircraft,
+       .is_cold_start = delivery.is_cold_start},
+      kind == RadioKind::unspecified ? delivery.is_aboard : kind != RadioKind::foot);
 }
 
 }  // namespace ridgeline

@@ -15,6 +15,7 @@
 #include "daemon/medium_link.hpp"
 #include "daemon/radio_service.hpp"
 #include "daemon/state_store.hpp"
+#include "daemon/vehicle_signal.hpp"
 #include "protocol/node.hpp"
 
 namespace ridgeline {
@@ -34,6 +35,8 @@ class NodeHost final : public RadioService, private Platform {
     bool uses_medium_gnss = true;
     /// Keeps `FlagHistory::frames`. Requires that the node gets no GNSS samples.
     bool keeps_flag_frames = false;
+    /// The kind until `set_kind`. While it is `unspecified`, each sample has the vehicle signal.
+    RadioKind kind = RadioKind::unspecified;
   };
 
   struct FlagHistory {
@@ -65,10 +68,13 @@ class NodeHost final : public RadioService, private Platform {
   void post_gnss_sample(const GnssDelivery& delivery);
   /// Records why the GNSS source gave no sample. Thread-safe.
   void set_gnss_error(const std::string& cause, bool has_dropped_sample);
+  /// Returns `VehicleSignal::get_sample_kind`. Thread-safe.
+  RadioKind get_sample_kind();
 
   ViewSnapshot get_view() override;
   RadioStatistics get_statistics() override;
   EmergencyResult set_emergency(const EmergencyRequest& request) override;
+  void set_kind(RadioKind kind) override;
 
  private:
   void transmit(const Transmission& transmission) override;
@@ -167,13 +173,15 @@ class NodeHost final : public RadioService, private Platform {
   const std::uint32_t key_id_;
   const HostTimeUs boot_time_us_ = get_host_time_us();
 
-  /// Guards `node_` and `statistics_`. The clock is read under it, so `now_us` never decreases.
+  /// Guards `node_`, `signal_` and `statistics_`. The clock is read under it, so `now_us` never
+  /// decreases.
   std::mutex mutex_;
   /// Guards `is_stopping_` and the result of a request. It is never held while the node runs.
   std::mutex request_mutex_;
   std::condition_variable request_decided_;
   bool is_stopping_ = false;
   RadioStatistics statistics_;
+  VehicleSignal signal_{options_.kind};
   std::unique_ptr<Node> node_;
   asio::thread_pool sync_thread_{1};
 };

@@ -53,11 +53,12 @@ std::optional<GpsdClient> start_gpsd_client(const RadioConfiguration& configurat
   }
   return std::make_optional<GpsdClient>(
       configuration.gpsd->address, configuration.gpsd->device_path,
-      GpsdConversionSettings{configuration.gpsd->time_source, configuration.gpsd->is_on_foot,
+      GpsdConversionSettings{configuration.gpsd->time_source, configuration.kind,
                              configuration.incident.origin, provisioning.gnss, provisioning.motion,
                              configuration.gpsd->accuracy_m},
       GpsdClient::Handlers{std::bind_front(&NodeHost::post_gnss_sample, &host),
-                           std::bind_front(&NodeHost::set_gnss_error, &host)});
+                           std::bind_front(&NodeHost::set_gnss_error, &host),
+                           std::bind_front(&NodeHost::get_sample_kind, &host)});
 }
 
 /// Begins the shutdown of `host` at the first signal, and shortens it at the second.
@@ -104,8 +105,8 @@ LoadedState load_state(const RadioConfiguration& configuration, const Provisioni
                   configuration.state_directory.string());
   spdlog::error("{}", cause);
   StateStore empty_store(provisioning);
-  NodeHost host(io_context, {provisioning, configuration.medium, false, true}, empty_store,
-                std::bind_front(&Protocol::create_node, &configuration.protocol));
+  NodeHost host(io_context, {provisioning, configuration.medium, false, true, configuration.kind},
+                empty_store, std::bind_front(&Protocol::create_node, &configuration.protocol));
   host.set_gnss_error(cause, false);
   const HttpServer server(configuration.http, configuration.incident, host);
   host.start(server.get_address().port);
@@ -145,8 +146,10 @@ void run_radio(const RadioConfiguration& configuration) {
   const FileDescriptor radio_id_lock = lock_radio_id(provisioning, configuration.medium);
   const LoadedState state = load_state(configuration, provisioning, standard_output);
   StateStore& store = *state.store;
-  NodeHost host(io_context, {provisioning, configuration.medium, !configuration.gpsd}, store,
-                std::bind_front(&Protocol::create_node, &configuration.protocol));
+  NodeHost host(
+      io_context,
+      {provisioning, configuration.medium, !configuration.gpsd, false, configuration.kind}, store,
+      std::bind_front(&Protocol::create_node, &configuration.protocol));
   host.replay_flag_history(state.flag_history);
   // On a working disk, the first view already includes the result of the boot's sync.
   host.wait_for_sync(max_sync_wait);

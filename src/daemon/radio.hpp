@@ -17,7 +17,6 @@ namespace ridgeline {
 struct GpsdOptions {
   NetworkAddress address;
   GnssTimeSource time_source = GnssTimeSource::pps;
-  bool is_on_foot = false;
   /// Empty selects the receiver automatically; see `GpsdDevices`.
   std::string device_path;
   double accuracy_m = default_receiver_accuracy_m;
@@ -29,6 +28,8 @@ struct RadioConfiguration {
   IncidentInfo incident;
   std::filesystem::path state_directory;
   std::optional<KeyChange> key_change;
+  /// See `NodeHost::Options`.
+  RadioKind kind = RadioKind::unspecified;
   NetworkAddress medium;
   HttpOptions http;
   /// Without it, GNSS samples come from the medium.

@@ -78,6 +78,8 @@ class RadioService {
   /// Waits until the protocol has the request, but not until it has stored or transmitted it.
   /// With any result but `applied`, the request never takes effect.
   [[nodiscard]] virtual EmergencyResult set_emergency(const EmergencyRequest& request) = 0;
+  /// Applies to the following GNSS samples, until the process ends.
+  virtual void set_kind(RadioKind kind) = 0;
 };
 
 }  // namespace ridgeline

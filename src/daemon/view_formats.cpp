@@ -100,6 +100,7 @@ Json make_status_json(const ViewSnapshot& view) {
       {"emergency_delivery",
        emergency_delivery_names.at(static_cast<std::size_t>(status.emergency_delivery))},
       {"raise_count", view.raise_count},
+      {"kind", get_kind_name(view.kind)},
       {"is_battery_low", status.is_battery_low},
       {"battery_runtime_s", status.battery_runtime_s ? Json(*status.battery_runtime_s) : Json()}};
 }
@@ -210,7 +211,11 @@ std::string format_incident_json(const IncidentInfo& incident) {
                        {"stale_age_s", stale_age_ms / 1000},
                        {"has_terrain", incident.terrain != nullptr}};
   return dump_with_array(object, "roster", incident.roster.size(), [&](std::size_t radio_id) {
-    return make_person_json(incident, radio_id);
+    Json person = make_person_json(incident, radio_id);
+    if (const RadioKind kind = incident.roster[radio_id].kind; kind != RadioKind::unspecified) {
+      person["kind"] = get_kind_name(kind);
+    }
+    return person;
   });
 }
 

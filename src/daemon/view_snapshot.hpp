@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "protocol/node.hpp"
+#include "scenario/roster.hpp"
 
 namespace ridgeline {
 
@@ -44,6 +45,8 @@ struct ViewSnapshot {
   /// Derived from the key. Flag versions under different keys have no order. Not part of the binary
   /// encoding.
   std::uint32_t key_id = 0;
+  /// The radio's current kind. Not part of the binary encoding.
+  RadioKind kind = RadioKind::unspecified;
 };
 
 /// The entries of version 1 lack `flag_version`.

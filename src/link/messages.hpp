@@ -84,6 +84,8 @@ struct GnssDelivery {
   Velocity velocity;
   std::uint32_t accuracy_cm = 0;
   bool is_aboard = false;
+  /// See `GnssSample`. Only gpsd's samples have it, so it is not encoded.
+  bool is_cold_start = false;
 
   auto get_fields() {
     return std::tie(radio_id, unix_time_s, sample_time_us, position.east_cm, position.north_cm,

@@ -190,9 +190,10 @@ inline constexpr std::array<std::string_view, 7> visibility_fault_names = {
     "none",         "no_gnss",  "gnss_time_refused", "gnss_position_refused", "clock_uncertain",
     "no_neighbors", "no_report"};
 
-/// Where the radio's clock last got its time from.
-enum class TimeSource : std::uint8_t { none, gnss, mesh };
-inline constexpr std::array<std::string_view, 3> time_source_names = {"none", "gnss", "mesh"};
+/// Where the radio's clock gets its time from. In `holdover`, it has had none for two minutes.
+enum class TimeSource : std::uint8_t { none, gnss, mesh, holdover };
+inline constexpr std::array<std::string_view, 4> time_source_names = {"none", "gnss", "mesh",
+                                                                      "holdover"};
 
 /// What a radio tells its own user about itself.
 struct NodeStatus {

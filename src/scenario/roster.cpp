@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cctype>
+#include <cmath>
 #include <iomanip>
 
 #include "scenario/csv_reader.hpp"
@@ -11,9 +13,57 @@
 namespace ridgeline {
 namespace {
 
-enum Column : std::uint8_t { radio_column, name_column, crew_column, role_column, division_column };
+enum Column : std::uint8_t {
+  radio_column,
+  name_column,
+  crew_column,
+  role_column,
+  division_column,
+  kind_column,
+  latitude_column,
+  longitude_column
+};
+
+/// Other tables use the heading for the kind of resource, so an unknown value is no error.
+RadioKind read_kind(const CsvBlock& block, const std::filesystem::path& path,
+                    std::vector<std::string>& warnings) {
+  const std::string_view text = block.get_text(kind_column);
+  const std::optional<RadioKind> kind = find_radio_kind(text);
+  if (!kind && !text.empty()) {
+    warnings.push_back(
+        fmt::format("{}:{}: kind = {} is not foot, vehicle or aircraft, and is ignored",
+                    path.string(), block.get_line_number(), quote_text(text)));
+  }
+  return kind.value_or(RadioKind::unspecified);
+}
+
+double read_degrees(const CsvBlock& block, Column column, double limit_deg) {
+  const double degrees = block.get_number(column);
+  if (std::abs(degrees) > limit_deg) {
+    block.throw_cell_error(column, fmt::format("must be from -{0} to {0}", limit_deg));
+  }
+  return degrees;
+}
+
+std::optional<GeodeticPosition> read_surveyed_position(const CsvBlock& block) {
+  if (block.get_text(latitude_column).empty() && block.get_text(longitude_column).empty()) {
+    return std::nullopt;
+  }
+  return GeodeticPosition{read_degrees(block, latitude_column, 90),
+                          read_degrees(block, longitude_column, 180)};
+}
 
 }  // namespace
+
+std::optional<RadioKind> find_radio_kind(std::string_view name) {
+  const auto to_lower = [](unsigned char character) { return std::tolower(character); };
+  for (std::size_t index = 0; index < radio_kind_names.size(); ++index) {
+    if (std::ranges::equal(name, radio_kind_names.at(index), {}, to_lower)) {
+      return static_cast<RadioKind>(index);
+    }
+  }
+  return std::nullopt;
+}
 
 std::string read_roster_text(const CsvBlock& block, std::size_t column_index) {
   const std::string_view text = block.get_text(column_index);
@@ -29,8 +79,14 @@ std::string read_roster_text(const CsvBlock& block, std::size_t column_index) {
 
 Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
                    std::vector<std::string>& warnings) {
-  CsvReader reader(path,
-                   {{"radio"}, {"name"}, {"crew", false}, {"role", false}, {"division", false}});
+  CsvReader reader(path, {{"radio"},
+                          {"name"},
+                          {"crew", false},
+                          {"role", false},
+                          {"division", false},
+                          {"kind", false},
+                          {"surveyed_latitude_deg", false},
+                          {"surveyed_longitude_deg", false}});
   Roster roster(radio_count);
   std::vector<std::size_t> line_numbers(radio_count);
   while (auto block = reader.read_block()) {
@@ -44,7 +100,8 @@ Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
       const std::size_t radio_id = block->get_index(radio_column, radio_count);
       const RosterEntry entry{
           read_roster_text(*block, name_column), read_roster_text(*block, crew_column),
-          read_roster_text(*block, role_column), read_roster_text(*block, division_column)};
+          read_roster_text(*block, role_column), read_roster_text(*block, division_column),
+          read_kind(*block, path, warnings),     read_surveyed_position(*block)};
       if (line_numbers[radio_id] != 0 && entry != roster[radio_id]) {
         block->throw_cell_error(radio_column, fmt::format("line {} lists this radio differently",
                                                           line_numbers[radio_id]));
@@ -57,7 +114,11 @@ Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
 }
 
 void write_roster(std::span<const RosterEntry> roster, std::ostream& stream) {
-  stream << "radio,name,crew,role,division\n";
+  const bool has_equipment = std::ranges::any_of(roster, [](const RosterEntry& entry) {
+    return entry.kind != RadioKind::unspecified || entry.surveyed_position;
+  });
+  stream << "radio,name,crew,role,division"
+         << (has_equipment ? ",kind,surveyed_latitude_deg,surveyed_longitude_deg\n" : "\n");
   for (std::size_t radio_id = 0; radio_id < roster.size(); ++radio_id) {
     const RosterEntry& entry = roster[radio_id];
     stream << radio_id;
@@ -65,6 +126,12 @@ void write_roster(std::span<const RosterEntry> roster, std::ostream& stream) {
       // A leading space, which the reader trims, stops a spreadsheet from evaluating the text.
       const bool is_formula = text.find_first_of("=+-@") == 0;
       stream << ',' << std::quoted(is_formula ? ' ' + text : text, '"', '"');
+    }
+    if (has_equipment) {
+      const std::optional<GeodeticPosition>& position = entry.surveyed_position;
+      stream << ',' << get_kind_name(entry.kind) << ','
+             << (position ? fmt::format("{},{}", position->latitude_deg, position->longitude_deg)
+                          : ",");
     }
     stream << '\n';
   }

@@ -124,11 +124,14 @@ void SimulatedRadio::sample_gnss(IncidentTimeS time_s, const TrackState& truth) 
     return;
   }
   environment_->scorer.record_gnss_sample(radio_id_, time_s, measurement->position);
-  const GnssSample sample{.unix_time_s = simulated_start_unix_s + time_s,
-                          .local_time_us = clock_.to_local(measurement->pulse_time_us),
-                          .position = measurement->position,
-                          .velocity = measurement->velocity,
-                          .accuracy_cm = measurement->accuracy_cm};
+  const Roster& roster = environment_->scenario.roster;
+  const GnssSample sample{
+      .unix_time_s = simulated_start_unix_s + time_s,
+      .local_time_us = clock_.to_local(measurement->pulse_time_us),
+      .position = measurement->position,
+      .velocity = measurement->velocity,
+      .accuracy_cm = measurement->accuracy_cm,
+      .is_in_aircraft = radio_id_ < roster.size() && roster[radio_id_].kind == RadioKind::aircraft};
   set_access_time(time_s * microseconds_per_second);
   call_node(time_s * microseconds_per_second, [&](LocalTimeUs now) {
     node_->handle_gnss_sample(now, sample, measurement->is_aboard);

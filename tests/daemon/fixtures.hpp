@@ -92,6 +92,7 @@ struct FakeRadio : RadioService {
     has_emergency = request.is_raised;
     return EmergencyResult::applied;
   }
+  void set_kind(RadioKind kind) override { view.kind = kind; }
 
   ViewSnapshot view = make_view();
   RadioStatistics statistics;

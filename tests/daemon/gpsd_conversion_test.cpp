@@ -43,7 +43,7 @@ TEST_F(GpsdConversionTest, ABackdatedReportCoversTheMovementUntilItsSpeed) {
   const GpsdReport vehicle_report = backdate_report(settings, report, 2'000'000);
   EXPECT_EQ(vehicle_report.unix_time_us, sample_unix_us - 2'000'000);
   EXPECT_EQ(vehicle_report.position_spread_m, 2 * 35);
-  settings.is_on_foot = true;
+  settings.kind = RadioKind::foot;
   EXPECT_EQ(backdate_report(settings, report, 2'000'000).position_spread_m, 2 * 5);
 }
 
@@ -58,7 +58,7 @@ TEST_F(GpsdConversionTest, ProjectsPositionAndVelocityAndTakesTimeFromThePulse) 
 
 TEST_F(GpsdConversionTest, CountsAsAboardWithoutAVehicleSignal) {
   EXPECT_TRUE(get_sample().is_aboard);
-  settings.is_on_foot = true;
+  settings.kind = RadioKind::foot;
   EXPECT_FALSE(get_sample().is_aboard);
 }
 
@@ -155,7 +155,7 @@ TEST_F(GpsdConversionTest, MissingTrackIsNorthAndMissingSpeedIsTheSpeedLimit) {
   EXPECT_EQ(get_sample().velocity, (Velocity{0, 1000}));
   report.speed_mps = NAN;
   EXPECT_EQ(get_sample().velocity, (Velocity{0, 3500}));
-  settings.is_on_foot = true;
+  settings.kind = RadioKind::foot;
   EXPECT_EQ(get_sample().velocity, (Velocity{0, 500}));
 }
 

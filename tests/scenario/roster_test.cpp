@@ -110,6 +110,38 @@ TEST(Roster, SkipsARowWithoutARadioAndWarns) {
                   "roster.csv:3: the row with name = \"B\" has no radio and is skipped")));
 }
 
+TEST(Roster, ReadsAndWritesKindsAndSurveyedPositions) {
+  const Roster roster = parse_roster(
+      "radio,name,Kind,Surveyed latitude (deg),surveyed_longitude_deg\n"
+      "0,A,Foot\n1,B,aircraft\n2,C,,39.5012345,-121\n");
+  EXPECT_EQ(roster[0].kind, RadioKind::foot);
+  EXPECT_EQ(roster[1].kind, RadioKind::aircraft);
+  EXPECT_EQ(roster[1].surveyed_position, std::nullopt);
+  EXPECT_EQ(roster[2].kind, RadioKind::unspecified);
+  EXPECT_EQ(roster[2].surveyed_position, (GeodeticPosition{39.5012345, -121}));
+  std::ostringstream stream;
+  write_roster(roster, stream);
+  EXPECT_EQ(parse_roster(stream.str()), roster);
+}
+
+TEST(Roster, WarnsOfAnUnknownKind) {
+  TemporaryDirectory directory;
+  std::vector<std::string> warnings;
+  const auto path = directory.write_file("roster.csv", "radio,name,kind\n0,A,Engine\n");
+  EXPECT_EQ(read_roster(path, 1, warnings)[0].kind, RadioKind::unspecified);
+  EXPECT_THAT(warnings, testing::ElementsAre(testing::HasSubstr(":2: kind = \"Engine\" is not")));
+}
+
+TEST(Roster, RefusesAnIncompleteOrImpossibleSurveyedPosition) {
+  for (const std::string cells : {"-121,39.5", ",-121", "nan,0"}) {
+    EXPECT_THAT(
+        [&] {
+          parse_roster("radio,name,surveyed_latitude_deg,surveyed_longitude_deg\n0,A," + cells);
+        },
+        testing::ThrowsMessage<InputError>(testing::HasSubstr("surveyed_latitude_deg")));
+  }
+}
+
 TEST(Roster, WritesFormulasAsText) {
   const Roster roster = {{"=1+1", "a,\"b\"", "-"}};
   const TemporaryDirectory directory;
