@@ -38,11 +38,15 @@ void ReportSource::add_samples(IncidentTimeS time_s) {
   }
 }
 
-std::vector<SubjectReport> ReportSource::make_reports(core::Cycle cycle, std::uint8_t load_level) {
-  const IncidentTimeS time_s = context_.schedule.get_report_time_s(cycle);
+void ReportSource::advance_to(IncidentTimeS time_s) {
   for (; next_sample_s_ <= time_s; ++next_sample_s_) {
     add_samples(next_sample_s_);
   }
+}
+
+std::vector<SubjectReport> ReportSource::make_reports(core::Cycle cycle, std::uint8_t load_level) {
+  const IncidentTimeS time_s = context_.schedule.get_report_time_s(cycle);
+  advance_to(time_s);
   core::ReportInput input;
   input.load_level = load_level;
   const auto shard_count = static_cast<std::size_t>(context_.schedule.get_shard_count());

@@ -27,6 +27,11 @@ class ReportSource {
 
   /// Returns the reports of the shard of `cycle`, which must increase from call to call.
   std::vector<SubjectReport> make_reports(core::Cycle cycle, std::uint8_t load_level);
+  /// Passes the samples up to `time_s` to each radio's filter. `make_reports` does this itself.
+  void advance_to(IncidentTimeS time_s);
+  [[nodiscard]] core::Observation get_observation(std::size_t radio) const {
+    return radios_[radio].filter.get_observation();
+  }
   [[nodiscard]] const core::Track& get_track(std::size_t radio) const {
     return radios_[radio].track;
   }

@@ -15,11 +15,6 @@ constexpr std::uint32_t max_delayed_bound_cm = 2000;
 /// From this level on, a fix lasts for minutes, and so longer than its velocity.
 constexpr std::uint8_t min_driftless_slack_level = 12;
 
-/// The levels multiply the slack by 1, 1.5, 2, 3, 4, 6 and so on.
-std::uint32_t scale_slack_cm(std::uint32_t slack_cm, std::uint8_t slack_level) {
-  return ((slack_cm * (2U + slack_level % 2U)) << (slack_level / 2U)) / 2;
-}
-
 std::uint32_t round_up_to_centimeters(double meters) {
   return static_cast<std::uint32_t>(std::ceil(meters * 100 - 1e-6));
 }

@@ -40,6 +40,11 @@ constexpr bool has_known_speed(MotionClass motion) {
   return is_driving(motion) && motion < speed_limit_motion;
 }
 
+/// The levels multiply the slack by 1, 1.5, 2, 3, 4, 6 and so on.
+constexpr std::uint32_t scale_slack_cm(std::uint32_t slack_cm, std::uint8_t slack_level) {
+  return ((slack_cm * (2U + slack_level % 2U)) << (slack_level / 2U)) / 2;
+}
+
 /// Returns the least slack level on foot: 1, 3, 8, 24 or 64 times the slack.
 constexpr std::uint8_t get_foot_slack_level(int congestion_level) {
   return static_cast<std::uint8_t>(3 * congestion_level);

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
-#include <vector>
 
 #include "protocol/platform/settings.hpp"
 #include "protocol/tracking/track.hpp"
@@ -19,8 +19,8 @@ class ReportCode {
   explicit ReportCode(const Settings& settings);
 
   [[nodiscard]] const LayerWidths& get_layer_widths() const { return widths_; }
-  /// Returns a width that no step exceeds, nor a keyframe with default attributes within 28 km of
-  /// the origin.
+  /// Returns a width that no step exceeds, nor a keyframe with default attributes within 19 km of
+  /// the origin. Up to 28 km, the bits of such a keyframe beyond this width are 0.
   [[nodiscard]] int get_typical_max_bits() const;
   /// Returns the width of the longest codeword.
   [[nodiscard]] int get_max_bits() const;
@@ -37,33 +37,30 @@ class ReportCode {
   [[nodiscard]] std::optional<Step> decode_step(Codeword codeword, const Track& base) const;
 
  private:
-  /// Consecutive prefixes with the same extension width, which hold consecutive ranks.
-  struct WidthClass {
-    std::uint32_t first_prefix = 0;
-    std::uint32_t prefix_count = 0;
-    int extension_width = 0;
-    /// Rank 0 is codeword 0, which has no prefix.
-    Rank first_rank = 1;
-
-    [[nodiscard]] Rank get_end_rank() const {
-      return first_rank + (Rank{prefix_count} << extension_width);
-    }
+  /// How the steps on one base are ranked.
+  struct StepModel {
+    const Ranking& ranking;
+    /// The index of the cell whose value is 1.
+    std::int64_t first_cell_index = 0;
   };
 
-  void add_class(std::uint32_t prefix_count, int extension_width);
+  void add_prefixes(std::uint32_t& next_prefix, std::uint32_t prefix_count, int extension_width);
   [[nodiscard]] Codeword encode_rank(Rank rank) const;
   /// Returns -1 if `codeword` has bits beyond its widths.
   [[nodiscard]] Rank decode_rank(Codeword codeword) const;
-  [[nodiscard]] Ranking get_step_ranking(const Track& base) const;
+  [[nodiscard]] StepModel get_step_model(const Track& base) const;
+  /// Returns the first ring beyond the prediction bound of `slack_level`.
+  [[nodiscard]] std::int64_t get_first_ring(std::uint8_t slack_level) const;
 
+  static constexpr std::uint32_t prefix_value_count = 32;
+
+  std::uint32_t error_bound_cm_;
   LayerWidths widths_;
-  std::vector<WidthClass> classes_;
+  /// Prefix `p` holds the ranks from `first_ranks_[p]` up to `first_ranks_[p + 1]`. Rank 0 is
+  /// codeword 0, which has no prefix.
+  std::array<Rank, prefix_value_count + 1> first_ranks_{1};
   /// Steps have the ranks below this, and keyframes the others.
   Rank first_keyframe_rank_ = 0;
-  std::vector<Segment> keyframe_ranking_;
-  std::vector<Segment> foot_ranking_;
-  std::vector<Segment> aboard_ranking_;
-  std::vector<Segment> widened_aboard_ranking_;
 };
 
 }  // namespace ridgeline::core

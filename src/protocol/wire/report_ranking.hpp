@@ -9,7 +9,6 @@
 /// Numbers reports by falling probability, so that `ReportCode` can give low ranks short codewords.
 namespace ridgeline::core {
 
-/// The fields of a report, from the least to the most significant one within a `Segment`.
 enum ReportField : std::uint8_t {
   turn_field,
   motion_field,
@@ -17,7 +16,6 @@ enum ReportField : std::uint8_t {
   gnss_field,
   emergency_field,
   lag_field,
-  /// 0 for a confirmation, and otherwise 1 plus the cell's index, counted ring by ring.
   cell_field,
   report_field_count
 };
@@ -25,49 +23,58 @@ enum ReportField : std::uint8_t {
 using Rank = std::int64_t;
 using FieldValues = std::array<std::int64_t, report_field_count>;
 
-/// The values `first + stride * index` for each `index < count`, modulo the field's value count.
-struct FieldRange {
+/// The values from `first` to `last` of one field. Each is about `2^cost` times less likely than
+/// the field's likeliest value.
+struct Tier {
   std::int64_t first = 0;
-  std::int64_t count = 1;
-  std::int64_t stride = 1;
+  std::int64_t last = 0;
+  std::size_t cost = 0;
+
+  [[nodiscard]] constexpr std::int64_t count_values() const { return last - first + 1; }
 };
 
-/// All combinations of one value per field. The values are differences from those of a reference,
-/// so a default range is a field that does not change.
-class Segment {
+/// Orders all combinations of one value per field by the sum of their costs. Combinations with
+/// equal sums are ordered by the last field's tier, then by the earlier fields, then by its value.
+class Ranking {
  public:
-  /// With an implicit constructor, GCC 12 sets each `count` of a `const Segment` to 0.
-  constexpr Segment() { ranges_.fill({0, 1, 1}); }
+  /// Combinations with this sum or more have no rank.
+  static constexpr std::size_t cost_limit = 40;
+  /// Each field's tiers are disjoint.
+  using FieldTiers = std::array<std::span<const Tier>, report_field_count>;
 
-  [[nodiscard]] constexpr Segment set_range(ReportField field, FieldRange range) const {
-    Segment segment = *this;
-    segment.ranges_[field] = range;
-    return segment;
+  constexpr explicit Ranking(const FieldTiers& tiers) : tiers_(tiers) {
+    counts_[0][0] = 1;
+    for (std::size_t field = 0; field < report_field_count; ++field) {
+      for (std::size_t cost = 0; cost < cost_limit; ++cost) {
+        for (const Tier& tier : tiers[field]) {
+          counts_[field + 1][cost] += count_combinations(field, tier, cost);
+        }
+      }
+    }
   }
-  [[nodiscard]] Rank count_ranks() const;
-  [[nodiscard]] std::optional<Rank> find_rank(const FieldValues& values,
-                                              const FieldValues& reference) const;
-  /// Requires `rank < count_ranks()`.
-  [[nodiscard]] FieldValues get_values(Rank rank, const FieldValues& reference) const;
+
+  /// Returns the number of combinations whose sum of costs is below `cost`.
+  [[nodiscard]] constexpr Rank count_ranks(std::size_t cost = cost_limit) const {
+    Rank count = 0;
+    for (const Rank cost_count : std::span(counts_.back()).first(cost)) {
+      count += cost_count;
+    }
+    return count;
+  }
+  [[nodiscard]] std::optional<Rank> find_rank(const FieldValues& values) const;
+  /// Returns `nullopt` unless `0 <= rank < count_ranks()`.
+  [[nodiscard]] std::optional<FieldValues> find_values(Rank rank) const;
 
  private:
-  std::array<FieldRange, report_field_count> ranges_{};
+  /// Counts the combinations of `tier` and the fields before `field` whose costs sum to `cost`.
+  [[nodiscard]] constexpr Rank count_combinations(std::size_t field, const Tier& tier,
+                                                  std::size_t cost) const {
+    return tier.cost > cost ? 0 : tier.count_values() * counts_[field][cost - tier.cost];
+  }
+
+  FieldTiers tiers_;
+  /// `counts_[n][cost]` counts the combinations of the first `n` fields whose costs sum to `cost`.
+  std::array<std::array<Rank, cost_limit>, report_field_count + 1> counts_{};
 };
-
-/// Returns the number of cells in the rings below `ring`.
-constexpr std::int64_t count_inner_cells(std::int64_t ring) {
-  return ring == 0 ? 0 : 3 * ring * (ring - 1) + 1;
-}
-/// Returns the range of all values of `field`.
-FieldRange get_full_range(ReportField field);
-
-/// A *ranking* is a sequence of segments. A report that is in several takes its rank in the first.
-using Ranking = std::span<const Segment>;
-
-Rank count_ranks(Ranking ranking);
-std::optional<Rank> find_rank(Ranking ranking, const FieldValues& values,
-                              const FieldValues& reference);
-/// Returns `nullopt` unless `0 <= rank < count_ranks(ranking)`.
-std::optional<FieldValues> find_values(Ranking ranking, Rank rank, const FieldValues& reference);
 
 }  // namespace ridgeline::core

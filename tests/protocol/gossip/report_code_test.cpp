@@ -144,12 +144,12 @@ TEST(ReportCodeTest, TheCommonReportsAreShort) {
   };
   EXPECT_EQ(code.encode_step({}, {}), Codeword{0});
   EXPECT_EQ(code.encode_step({}, {.motion = speed_limit_motion}), Codeword{0});
-  EXPECT_EQ(get_step_width({.residual = {2, 0}, .is_delta = true}), 5);
-  EXPECT_LE(get_step_width({.attributes = {.gnss_level = 1}, .has_attributes = true}), 12);
-  for (const Position position : {Position{2'800'000, 0}, Position{0, -2'800'000}}) {
+  EXPECT_EQ(get_step_width({.residual = {2, 0}, .is_delta = true}), 6);
+  EXPECT_LE(get_step_width({.attributes = {.gnss_level = 1}, .has_attributes = true}), 11);
+  for (const Position position : {Position{1'900'000, 0}, Position{0, -1'900'000}}) {
     const Codeword codeword =
         code.encode_keyframe({.cell = find_nearest_cell(position), .motion = speed_limit_motion});
-    EXPECT_EQ(code.get_layer_widths().get_total_width(codeword), code.get_typical_max_bits());
+    EXPECT_EQ(code.get_layer_widths().get_total_width(codeword), 32);
   }
 }
 
