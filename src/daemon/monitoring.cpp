@@ -126,6 +126,20 @@ void add_view_gauges(MetricsWriter& writer, const ViewSnapshot& view) {
   writer.add_scalar("is_relay", "1 while this radio is an elected relay.", view.is_relay ? 1 : 0);
 }
 
+void add_mismatch_gauges(MetricsWriter& writer, const std::vector<MismatchGroup>& groups) {
+  std::size_t radio_count = 0;
+  writer.add_metric("setting_mismatch", "1 for each named radio with another value of a setting.");
+  for (const MismatchGroup& group : groups) {
+    radio_count += group.radio_count;
+    for (const RadioId radio : group.radios) {
+      writer.add_sample(fmt::format(R"({{radio="{}",setting="{}",value="{}"}})", radio,
+                                    group.setting, group.value),
+                        1);
+    }
+  }
+  writer.add_scalar("mismatched_radios", "Radios with this key and other settings.", radio_count);
+}
+
 }  // namespace
 
 std::vector<std::string> find_health_problems(const RadioStatistics& statistics) {
@@ -152,6 +166,8 @@ std::vector<std::string> find_health_problems(const RadioStatistics& statistics)
         "other radios cannot see this radio, because {}",
         visibility_fault_causes.at(static_cast<std::size_t>(statistics.visibility_fault))));
   }
+  std::ranges::transform(statistics.mismatch_groups, std::back_inserter(problems),
+                         describe_mismatch);
   if (!statistics.storage_error.empty()) {
     problems.push_back("the last sync failed: " + statistics.storage_error);
   }
@@ -176,6 +192,7 @@ std::string format_metrics(const IncidentInfo& incident, const RadioStatistics& 
       "battery_ratio", "Remaining share of the battery.",
       statistics.last_medium_reply_us ? fmt::to_string(statistics.battery_share) : "NaN");
   add_view_gauges(writer, view);
+  add_mismatch_gauges(writer, statistics.mismatch_groups);
   add_counters(writer, statistics);
   add_timeout_delays(writer, statistics);
   return writer.get_text();

@@ -142,6 +142,7 @@ ViewSnapshot NodeHost::get_view() {
   view.own_status = get_own_status(view.uptime_us);
   view.raise_count = raise_count_;
   view.kind = signal_.get_kind();
+  view.mismatch_groups = list_mismatch_groups(*node_, view.uptime_us);
   node_->get_view(view.uptime_us, view.entries);
   add_unshown_positions(view);
   add_restored_flags(view);
@@ -199,6 +200,7 @@ RadioStatistics NodeHost::get_statistics() {
   const NodeStatus status = node_->get_status(statistics_.uptime_us);
   statistics_.visibility_fault = status.visibility_fault;
   statistics_.lockout_remaining_s = status.lockout_remaining_s;
+  statistics_.mismatch_groups = list_mismatch_groups(*node_, statistics_.uptime_us);
   return statistics_;
 }
 
@@ -434,7 +436,8 @@ void NodeHost::schedule_timeout() {
 }
 
 void NodeHost::schedule_status() {
-  dispatch_event([this](LocalTimeUs /*now_us*/) {
+  dispatch_event([this](LocalTimeUs now_us) {
+    mismatch_logger_.log_changes(list_mismatch_groups(*node_, now_us));
     if (++unanswered_status_count_ == medium_silence_warning_s + 1) {
       spdlog::warn(
           "no reply from the medium at {} for {} s; it must be running, with the same key and a "

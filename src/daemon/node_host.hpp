@@ -182,6 +182,7 @@ class NodeHost final : public RadioService, private Platform {
   bool is_stopping_ = false;
   RadioStatistics statistics_;
   VehicleSignal signal_{options_.kind};
+  MismatchLogger mismatch_logger_;
   std::unique_ptr<Node> node_;
   asio::thread_pool sync_thread_{1};
 };

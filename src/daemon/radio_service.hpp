@@ -41,6 +41,7 @@ struct RadioStatistics {
   double battery_share = 1;
   VisibilityFault visibility_fault = VisibilityFault::none;
   IncidentTimeS lockout_remaining_s = 0;
+  std::vector<MismatchGroup> mismatch_groups;
 
   std::optional<LocalTimeUs> last_gnss_sample_us;
   std::optional<LocalTimeUs> last_medium_reply_us;

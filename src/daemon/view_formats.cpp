@@ -105,6 +105,19 @@ Json make_status_json(const ViewSnapshot& view) {
       {"battery_runtime_s", status.battery_runtime_s ? Json(*status.battery_runtime_s) : Json()}};
 }
 
+Json make_mismatches_json(const std::vector<MismatchGroup>& groups) {
+  Json array = Json::array();
+  for (const MismatchGroup& group : groups) {
+    array.push_back({{"setting", group.setting},
+                     {"value", group.value},
+                     {"own_value", group.own_value},
+                     {"radio_count", group.radio_count},
+                     {"radios", group.radios},
+                     {"emergency_radios", group.emergency_radios}});
+  }
+  return array;
+}
+
 Json make_person_json(const IncidentInfo& incident, std::size_t radio_id) {
   const RosterEntry& person = incident.roster.at(radio_id);
   return {{"radio", radio_id},
@@ -229,7 +242,11 @@ std::string format_view_json(const IncidentInfo& incident, const ViewSnapshot& v
     json += radio_id == 0 ? "" : ",";
     append_entry_json(json, incident, view, radio_id);
   }
-  json += "]}";
+  json += ']';
+  if (!view.mismatch_groups.empty()) {
+    json += R"(,"setting_mismatches":)" + make_mismatches_json(view.mismatch_groups).dump();
+  }
+  json += '}';
   return json;
 }
 

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "daemon/setting_mismatches.hpp"
 #include "protocol/node.hpp"
 #include "scenario/roster.hpp"
 
@@ -47,6 +48,8 @@ struct ViewSnapshot {
   std::uint32_t key_id = 0;
   /// The radio's current kind. Not part of the binary encoding.
   RadioKind kind = RadioKind::unspecified;
+  /// Not part of the binary encoding.
+  std::vector<MismatchGroup> mismatch_groups{};
 };
 
 /// The entries of version 1 lack `flag_version`.

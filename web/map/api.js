@@ -52,6 +52,7 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * @property {string} key_id
  * @property {number} uptime_ms
  * @property {OwnStatus} own_status
+ * @property {import("./mismatch_notice.js").SettingMismatch[]} [setting_mismatches]
  * @property {(KnownEntry | UnknownEntry)[]} entries
  *
  * @typedef {{bootId: string, raiseCount: number}} RaiseCounter

@@ -3,6 +3,7 @@ import { formatDuration } from "../common/format.js";
 import { insertLegendSymbols } from "../common/symbols.js";
 import { fetchDocument } from "./api.js";
 import { MapPage } from "./map_page.js";
+import { showMismatches } from "./mismatch_notice.js";
 import { sleep, stopwatch } from "./stopwatch.js";
 import { ViewStore } from "./view_store.js";
 
@@ -101,6 +102,7 @@ if (incident.has_terrain) {
 pollViews(incident, (view, requestTimeMs) => {
   store.applyView(view, requestTimeMs, stopwatch.getElapsedMs());
   page.showOwnStatus(view, requestTimeMs);
+  showMismatches(view.setting_mismatches ?? [], incident.roster);
   viewRequestTimeMs = requestTimeMs;
   refreshPage();
 });

@@ -1,7 +1,6 @@
 #include "protocol/dissemination/flag_exchange.hpp"
 
 #include <algorithm>
-#include <cmath>
 #include <utility>
 
 namespace ridgeline::core {
@@ -161,12 +160,10 @@ void FlagExchange::receive_other_message(LocalTimeUs now_us, const FlagMessage& 
   }
 }
 
-/// Early times are exponentially rarer, so about one radio answers among two or among hundreds.
 void FlagExchange::queue_echo(LocalTimeUs now_us, const FlagMessage& announcement) {
   std::erase_if(echoes_, [&](const Echo& echo) { return echo.subject == announcement.subject; });
   if (echoes_.size() < max_echo_count) {
-    const auto radio_count = static_cast<float>(context_.provisioning.radio_count);
-    const float share = std::log1p(context_.draw_share() * radio_count) / std::log1p(radio_count);
+    const float share = context_.draw_response_share();
     echoes_.push_back({announcement.subject, announcement.challenge,
                        now_us + min_delay_us + static_cast<LocalTimeUs>(share * echo_window_us),
                        announcement.notice.get_version()});

@@ -90,6 +90,7 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample) {
 
 void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, bool is_aboard) {
   const Context& context = radio_.context;
+  profiles_.record_sample(sample);
   is_time_refused_ = !update_clock(now_us, sample);
   if (is_time_refused_) {
     context.platform.count_refusal(Refusal::gnss_time, 1);
@@ -134,8 +135,13 @@ void RadioNode::dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
   if (flags_.receive_frame(now_us, frame) || corrections_.receive_frame(now_us, frame.payload)) {
     return;
   }
+  if (profiles_.receive_frame(now_us, frame)) {
+    return;
+  }
   const bool had_shared_time = radio_.clock.has_shared_time();
-  if (const std::optional<OpenedFrame> opened = radio_.link.open(now_us, frame)) {
+  const std::optional<OpenedFrame> opened = radio_.link.open(now_us, frame);
+  profiles_.record_slotted_frame(now_us, opened.has_value());
+  if (opened) {
     if (!had_shared_time) {
       request_commit(now_us);
     }
@@ -148,6 +154,9 @@ void RadioNode::handle_timeout(LocalTimeUs now_us) {
     run_tick(now_us);
   }
   run_due_actions(now_us);
+  if (now_us >= profiles_.get_next_timeout()) {
+    profiles_.handle_timeout(now_us);
+  }
   if (now_us >= corrections_.get_next_timeout()) {
     corrections_.handle_timeout(now_us);
   }
@@ -174,7 +183,8 @@ void RadioNode::handle_sync_result(LocalTimeUs now_us, bool is_durable) {
   }
 }
 
-void RadioNode::handle_transmit_result(LocalTimeUs /*now_us*/, LocalTimeUs start_us, bool is_sent) {
+void RadioNode::handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent) {
+  profiles_.handle_transmit_result(now_us, start_us, is_sent);
   flags_.handle_transmit_result(start_us, is_sent);
   if (const std::optional<ConditionalFrame> frame = radio_.link.take_result(start_us, is_sent)) {
     handle_conditional_result(*frame, is_sent);
@@ -233,12 +243,13 @@ std::optional<IncidentTimeS> RadioNode::get_verified_time_s(LocalTimeUs now_us) 
 }
 
 LocalTimeUs RadioNode::get_next_timeout() const {
-  return std::min(
-      {tick_us_, corrections_.get_next_timeout(), get_action_time_us(), flags_.get_next_timeout()});
+  return std::min({tick_us_, profiles_.get_next_timeout(), corrections_.get_next_timeout(),
+                   get_action_time_us(), flags_.get_next_timeout()});
 }
 
 LocalTimeUs RadioNode::get_earliest_channel_access(LocalTimeUs now_us) const {
-  return std::min({get_earliest_slot_access(now_us), corrections_.get_next_timeout(),
+  return std::min({get_earliest_slot_access(now_us), profiles_.get_next_timeout(),
+                   now_us + ProfileExchange::min_delay_us, corrections_.get_next_timeout(),
                    flags_.get_next_timeout(), now_us + FlagExchange::min_delay_us});
 }
 
@@ -260,6 +271,7 @@ NodeStatus RadioNode::get_status(LocalTimeUs now_us) const {
   status.visibility_fault = find_visibility_fault(radio_, filter_.get_observation(), now_us);
   status.lockout_remaining_s = radio_.clock.get_lockout_remaining_s();
   radio_.emergency.fill_status(status);
+  profiles_.update_delivery(now_us, status);
   status.is_battery_low = radio_.budget.get_energy().is_low();
   status.battery_runtime_s = radio_.budget.get_energy().get_runtime_s();
   return status;
@@ -292,6 +304,7 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
     restart_own_chain();
   }
   corrections_.update_timer(now_us);
+  profiles_.update_timers(now_us, is_relay());
   radio_.view.update_time_errors();
   update_storage(now_us);
   // No radio answers a query after the incident's end.

@@ -4,6 +4,7 @@
 
 #include "protocol/dissemination/correction_exchange.hpp"
 #include "protocol/dissemination/flag_exchange.hpp"
+#include "protocol/mismatch/profile_exchange.hpp"
 #include "protocol/node.hpp"
 #include "protocol/node/radio_state.hpp"
 #include "protocol/tracking/sample_filter.hpp"
@@ -28,6 +29,10 @@ class RadioNode : public Node {
   void get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const final;
   [[nodiscard]] std::optional<Position> find_held_position(RadioId subject) const final;
   [[nodiscard]] NodeStatus get_status(LocalTimeUs now_us) const final;
+  [[nodiscard]] std::size_t get_setting_mismatches(
+      LocalTimeUs now_us, std::span<SettingMismatch> mismatches) const final {
+    return profiles_.get_mismatches().get_mismatches(now_us, mismatches);
+  }
 
  protected:
   /// All report times are multiples of `report_period_s`.
@@ -75,6 +80,7 @@ class RadioNode : public Node {
   SampleHistory history_;
   /// The clock has refused the last sample.
   bool is_time_refused_ = false;
+  ProfileExchange profiles_{radio_};
   /// Once a second the node commits its changes and checks its energy.
   LocalTimeUs tick_us_ = 0;
   LocalTimeUs last_sample_us_ = 0;

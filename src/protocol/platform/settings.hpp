@@ -88,6 +88,8 @@ struct Settings {
 bool is_large_roster(const Provisioning& provisioning);
 
 std::span<const SettingSpec> list_setting_specs();
+/// Returns the setting that `list_setting_specs` describes at `index`.
+SettingValue get_setting(const Settings& settings, std::size_t index);
 /// Returns the defaults for the roster size and radio, with `overrides` applied.
 Settings resolve_settings(const Provisioning& provisioning,
                           std::span<const SettingValue> overrides);

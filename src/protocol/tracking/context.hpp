@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <cstdint>
 #include <optional>
 
@@ -33,6 +34,12 @@ struct Context {
   [[nodiscard]] float draw_share() const {
     constexpr int resolution = 1 << 20;
     return (static_cast<float>(draw_index(resolution)) + 0.5F) / resolution;
+  }
+  /// Returns a random share of a response window. Small values are exponentially rarer, so about
+  /// one radio is first by a margin, among two or among hundreds.
+  [[nodiscard]] float draw_response_share() const {
+    const auto radio_count = static_cast<float>(provisioning.radio_count);
+    return std::log1p(draw_share() * radio_count) / std::log1p(radio_count);
   }
   /// Returns a uniform random time from `interval_us` to 1.5 times that.
   [[nodiscard]] LocalTimeUs draw_delay_us(LocalTimeUs interval_us) const {

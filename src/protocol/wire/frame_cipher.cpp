@@ -10,7 +10,6 @@ namespace ridgeline::core {
 namespace {
 
 constexpr unsigned key_bits = 128;
-constexpr std::uint8_t wire_format_version = 6;
 constexpr std::uint8_t keystream_key_domain = 0x82;
 using Nonce = std::array<std::uint8_t, 13>;
 
@@ -44,13 +43,14 @@ IncidentKey derive_key(const IncidentKey& key, std::uint8_t domain, std::uint64_
   return derived;
 }
 
-FrameCipher::FrameCipher(const IncidentKey& key, std::uint64_t configuration_hash) {
-  const IncidentKey frame_key = derive_key(key, wire_format_version, configuration_hash);
+FrameCipher::FrameCipher(const IncidentKey& key, std::uint64_t configuration_hash,
+                         std::uint8_t version) {
+  const IncidentKey frame_key = derive_key(key, version, configuration_hash);
   mbedtls_ccm_init(&tag_context_);
   require_success(
       mbedtls_ccm_setkey(&tag_context_, MBEDTLS_CIPHER_ID_AES, frame_key.data(), key_bits));
   const IncidentKey keystream_key =
-      derive_key(derive_key(key, keystream_key_domain, configuration_hash), wire_format_version, 0);
+      derive_key(derive_key(key, keystream_key_domain, configuration_hash), version, 0);
   mbedtls_aes_init(&keystream_context_);
   require_success(mbedtls_aes_setkey_enc(&keystream_context_, keystream_key.data(), key_bits));
 }

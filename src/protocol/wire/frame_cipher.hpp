@@ -12,6 +12,7 @@
 
 namespace ridgeline::core {
 
+inline constexpr std::uint8_t wire_format_version = 6;
 inline constexpr std::size_t tag_bytes = 4;
 inline constexpr std::size_t salt_bytes = 5;
 
@@ -29,7 +30,8 @@ struct FrameContext {
 /// so radios that would interpret a frame differently refuse each other's frames.
 class FrameCipher {
  public:
-  FrameCipher(const IncidentKey& key, std::uint64_t configuration_hash);
+  FrameCipher(const IncidentKey& key, std::uint64_t configuration_hash,
+              std::uint8_t version = wire_format_version);
   FrameCipher(const FrameCipher&) = delete;
   FrameCipher& operator=(const FrameCipher&) = delete;
   ~FrameCipher();

@@ -36,6 +36,8 @@ export function createOwnStatus(overrides) {
 export class MapFixture {
   /** Overrides of `own_status` in the following views. */
   ownStatus = {};
+  /** `setting_mismatches` of the following views. */
+  settingMismatches;
   keyId = "first";
   #pendingRoutes = [];
   #handleRoute = () => {};
@@ -70,6 +72,7 @@ export class MapFixture {
         key_id: this.keyId,
         uptime_ms: 500_000,
         own_status: createOwnStatus(ownStatus),
+        setting_mismatches: this.settingMismatches,
         entries,
       },
     });
