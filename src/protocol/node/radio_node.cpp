@@ -114,7 +114,9 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
 Observation RadioNode::find_observation(IncidentTimeS report_time_s) {
   // A report time after a refused sample would postpone a backward step of the clock.
   const IncidentTimeS max_lag_s =
-      is_time_refused_ ? 0 : std::min(max_sample_lag_s, radio_.context.schedule.get_round_s() - 1);
+      is_time_refused_
+          ? 0
+          : std::min<IncidentTimeS>(max_sample_lag_s, radio_.context.schedule.get_round_s() - 1);
   const Observation observation = history_.find_observation(report_time_s, max_lag_s);
   if (observation.lag_s > 0 && radio_.clock.has_shared_time()) {
     radio_.clock.record_use(report_time_s * microseconds_per_second);
