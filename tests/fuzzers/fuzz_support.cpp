@@ -38,6 +38,11 @@ const Recording& get_flood_recording() {
   return recording;
 }
 
+const Recording& get_coded_recording() {
+  static const Recording recording = record_mesh(coded_settings);
+  return recording;
+}
+
 void require(bool condition, std::string_view description) {
   if (!condition) {
     fmt::print(stderr, "requirement failed: {}\n", description);
@@ -48,6 +53,7 @@ void require(bool condition, std::string_view description) {
 void ViewChecker::check_view(NodeDriver& driver) {
   const std::span<const MapEntry> view = driver.get_view();
   const std::int64_t now_s = driver.get_time_us() / microseconds_per_second;
+  previous_view_.resize(view.size());
   for (std::size_t subject = 1; subject < view.size(); ++subject) {
     const MapEntry& entry = view[subject];
     const MapEntry& previous = previous_view_[subject];

@@ -25,6 +25,8 @@ struct Recording {
 const Recording& get_recording();
 /// The same run with `flood_settings`.
 const Recording& get_flood_recording();
+/// The same run with `coded_settings`.
+const Recording& get_coded_recording();
 
 /// Aborts with `description` if `condition` is false.
 void require(bool condition, std::string_view description);
@@ -35,7 +37,7 @@ class ViewChecker {
   void check_view(NodeDriver& driver);
 
  private:
-  std::vector<MapEntry> previous_view_ = std::vector<MapEntry>(fuzz_radio_count);
+  std::vector<MapEntry> previous_view_;
 };
 
 }  // namespace ridgeline::harness

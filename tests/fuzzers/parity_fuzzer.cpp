@@ -56,7 +56,7 @@ Frame consume_frame(FuzzedDataProvider& input, ParitySeed seed, const Receiver& 
 }
 
 void run_input(FuzzedDataProvider input, ParitySeed seed) {
-  Receiver receiver;
+  Receiver receiver(input.ConsumeIntegralInRange(1, radio_count));
   for (int step = 0; step < 40 && input.remaining_bytes() > 0; ++step) {
     const int action = input.ConsumeIntegralInRange(0, 15);
     if (action < 8) {
