@@ -89,7 +89,7 @@ void run_workload(const Workload& workload, DecoderLoad& load) {
     receiver.codewords.back() = receiver.codewords.back() == 0U ? 1 : 0;
   }
 
-  const auto decoder = std::make_unique<core::ParityDecoder>(widths, 400);
+  const auto decoder = std::make_unique<core::ParityDecoder>(widths, /*radio_count=*/800);
   for (int frame = 0; frame < workload.frame_count; ++frame) {
     const core::ParitySeed seed = core::make_parity_seed(frame, 0);
     core::ParityBlock block;

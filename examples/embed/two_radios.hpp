@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <random>
+#include <span>
 #include <vector>
 
 #include "protocol/core.hpp"
@@ -47,6 +48,6 @@ ridgeline::Provisioning make_provisioning(ridgeline::RadioId radio_id);
 
 /// Runs radios 0 and 1 for two minutes, and prints radio 1's entry on the map of radio 0.
 /// Returns true if that entry is live.
-bool run_two_radios();
+bool run_two_radios(std::span<const ridgeline::SettingValue> settings = {});
 
 }  // namespace example

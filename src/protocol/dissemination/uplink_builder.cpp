@@ -28,7 +28,8 @@ bool UplinkBuilder::add_report(ReportInput input, ReportForm form, FloodUplink& 
   for (IncidentTimeS time_s = own.track.confirmed_time_s;
        time_s > carried_s && !input.is_anchor_required; time_s -= context_.schedule.get_round_s()) {
     input.is_anchor_required = (own.logged & table_.get_step_bit(own, time_s)) == 0 ||
-                               !uplink.previous_steps.append(own.log[uplink.previous_steps.size()]);
+                               !uplink.previous_steps.append(table_.get_log(
+                                   context_.get_own_id())[uplink.previous_steps.size()]);
   }
   const std::optional<Uplink> report =
       make_report(context_, form == ReportForm::driftless_anchor ? Track{} : own.track, input);

@@ -9,7 +9,7 @@
 namespace ridgeline::core {
 namespace {
 
-void advance_log(Subject& subject, IncidentTimeS time_s, IncidentTimeS round_s) {
+void advance_log(Subject& subject, StepLog& log, IncidentTimeS time_s, IncidentTimeS round_s) {
   const IncidentTimeS elapsed_s = time_s - subject.log_time_s;
   if (elapsed_s <= 0) {
     return;
@@ -24,7 +24,7 @@ void advance_log(Subject& subject, IncidentTimeS time_s, IncidentTimeS round_s) 
   shift_mask(subject.late);
   std::for_each(subject.queued.begin(), subject.queued.end(), shift_mask);
   for (unsigned index = log_depth; index-- > shift;) {
-    subject.log[index] = subject.log[index - shift];
+    log[index] = log[index - shift];
   }
 }
 
@@ -34,6 +34,7 @@ SubjectTable::SubjectTable(const Context& context)
     : context_(context),
       round_s_(context.schedule.get_round_s()),
       subjects_(context.provisioning.radio_count),
+      logs_(context.layout ? 0 : subjects_.size()),
       notices_(context.provisioning.radio_count),
       is_reply_subject_(context.provisioning.radio_count),
       is_corrected_base_(context.provisioning.radio_count) {
@@ -43,14 +44,14 @@ SubjectTable::SubjectTable(const Context& context)
 
 bool SubjectTable::merge_step(RadioId subject, IncidentTimeS time_s, const Step& step) {
   Subject& state = subjects_[subject];
-  advance_log(state, time_s, round_s_);
+  advance_log(state, logs_[subject], time_s, round_s_);
   const ItemMask bit = get_step_bit(state, time_s);
   if (bit == 0 || (state.logged & bit) != 0) {
     return false;
   }
   state.logged |= bit;
   state.is_lacked_by_relay = false;
-  state.log[static_cast<std::size_t>(std::countr_zero(bit))] = step;
+  logs_[subject][static_cast<std::size_t>(std::countr_zero(bit))] = step;
   apply_logged_steps(subject);
   if (state.track.confirmed_time_s < time_s) {
     context_.platform.count_refusal(Refusal::anchor_missing, 1);
@@ -84,7 +85,7 @@ bool SubjectTable::merge_renewal(RadioId subject, const Renewal& renewal) {
   }
   if (track.confirmed_time_s < renewal.base_time_s || !has_base(subject)) {
     // This leaves a gap, so the radio will list a need for the fix.
-    advance_log(state, renewal.confirmed_time_s, round_s_);
+    advance_log(state, logs_[subject], renewal.confirmed_time_s, round_s_);
     context_.platform.count_refusal(Refusal::anchor_missing, 1);
     return false;
   }
@@ -160,7 +161,7 @@ void SubjectTable::apply_logged_steps(RadioId subject) {
     if ((state.logged & bit) == 0) {
       return;
     }
-    apply_step(subject, state.log[static_cast<std::size_t>(std::countr_zero(bit))]);
+    apply_step(subject, logs_[subject][static_cast<std::size_t>(std::countr_zero(bit))]);
   }
 }
 
@@ -219,7 +220,7 @@ StepEntry SubjectTable::make_step_entry(RadioId subject, int index, Cycle cycle)
   const Subject& state = subjects_[subject];
   const int age =
       cycle - state.log_time_s / schedule.get_cycle_s() + index * schedule.get_shard_count();
-  return {subject, static_cast<std::uint16_t>(age), state.log.at(index)};
+  return {subject, static_cast<std::uint16_t>(age), logs_[subject].at(index)};
 }
 
 std::optional<NeedEntry> SubjectTable::find_need(RadioId subject, IncidentTimeS time_s) const {

@@ -12,7 +12,7 @@
 
 namespace ridgeline::core {
 
-/// Bit `k < log_depth` selects `Subject::log[k]`; `anchor_bit` selects the track.
+/// Bit `k < log_depth` selects entry `k` of a `StepLog`; `anchor_bit` selects the track.
 using ItemMask = std::uint8_t;
 inline constexpr ItemMask step_bits = (1U << static_cast<unsigned>(log_depth)) - 1;
 inline constexpr ItemMask anchor_bit = 0x80;
@@ -32,6 +32,8 @@ enum class Queue : std::uint8_t {
   /// The same at full power.
   far_reply
 };
+
+using StepLog = std::array<Step, log_depth>;
 
 /// Everything that a radio holds about one subject's reports.
 struct Subject {
@@ -55,7 +57,8 @@ struct Subject {
   [[nodiscard]] bool has_gap() const { return log_time_s > track.confirmed_time_s; }
 
   Track track;
-  /// `log[k]` is the step `k` rounds before `log_time_s`, if bit `k` of `logged` is set.
+  /// Entry `k` of its `StepLog` is the step `k` rounds before `log_time_s`, if bit `k` of `logged`
+  /// is set.
   IncidentTimeS log_time_s = no_time;
   ItemMask logged = 0;
   /// Steps that this relay forwarded after their own cycle.
@@ -70,7 +73,6 @@ struct Subject {
   bool is_relayed = false;
   /// The number of consecutive reports that this radio has heard and a relay has lacked.
   std::uint8_t absence_count = 0;
-  std::array<Step, log_depth> log{};
 };
 
 inline constexpr std::uint8_t max_handover_count = 3;
@@ -102,7 +104,10 @@ class SubjectTable {
   void prefetch(RadioId subject) const {
     __builtin_prefetch(&subjects_[subject].track);
     __builtin_prefetch(std::as_bytes(std::span(&subjects_[subject], 1)).last(1).data());
+    __builtin_prefetch(logs_.data() + (logs_.empty() ? 0 : subject));
   }
+  /// Coded gossip has no logs, because its window holds the steps.
+  [[nodiscard]] const StepLog& get_log(RadioId subject) const { return logs_[subject]; }
   [[nodiscard]] RadioId get_size() const { return static_cast<RadioId>(subjects_.size()); }
 
   /// Logs the step and applies it if its base is held. Returns true if the step is new.
@@ -207,6 +212,7 @@ class SubjectTable {
   IncidentTimeS round_s_;
   std::uint8_t known_error_level_ = 0;
   std::vector<Subject> subjects_;
+  std::vector<StepLog> logs_;
   std::vector<NoticeState> notices_;
   std::vector<RadioId> changed_;
   /// A superset of `list_reply_subjects`, and its membership by subject.

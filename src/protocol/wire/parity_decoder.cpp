@@ -15,6 +15,11 @@ constexpr int probe_group_count = 32;
 /// Bounds the slice that starts a probe. Few frames have the rows for a larger group.
 constexpr int max_group_size = 32;
 
+/// Among 400 radios over ridges, one linear system in 30,000 needs more than 320 columns.
+int get_column_capacity(int radio_count) {
+  return std::clamp(radio_count * 4 / 5, max_row_count, ParityEliminator::max_column_count);
+}
+
 bool is_well_formed(const ParityBlock& block, std::span<const ReportIndex> indexes) {
   return !indexes.empty() && indexes.front() >= 0 &&
          std::ranges::adjacent_find(indexes, std::greater_equal{}) == indexes.end() &&
@@ -61,6 +66,11 @@ class ParityDecoder::ProbeStore final : public CodewordStore {
   CodewordStore& store_;
 };
 
+ParityDecoder::ParityDecoder(const LayerWidths& widths, int radio_count)
+    : radio_count_(radio_count), solver_(widths, get_column_capacity(radio_count)) {
+  latest_frame_.missing_offsets.resize(get_column_capacity(radio_count));
+}
+
 void ParityDecoder::add_frame(ParitySeed seed, const ParityBlock& block,
                               std::span<const ReportIndex> named_indexes,
                               const CodewordStore& store) {
@@ -81,7 +91,7 @@ void ParityDecoder::add_frame(ParitySeed seed, const ParityBlock& block,
                     std::span(frame.missing_offsets).first(frame.missing_count));
 }
 
-/// Fills `latest_frame_`. Returns false if more than `max_missing_count` reports are missing.
+/// Fills `latest_frame_`. Returns false if the missing reports exceed its capacity.
 bool ParityDecoder::cancel_stored_reports(Syndrome syndrome,
                                           std::span<const ReportIndex> named_indexes,
                                           const CodewordStore& store) {
@@ -96,7 +106,7 @@ bool ParityDecoder::cancel_stored_reports(Syndrome syndrome,
     const auto offset = static_cast<std::int32_t>(index - first_index);
     const auto codeword = store.find_codeword(index);
     if (!codeword) {
-      if (missing_count == max_missing_count) {
+      if (missing_count == std::ssize(frame.missing_offsets)) {
         return false;
       }
       frame.missing_offsets[missing_count++] = offset;
@@ -150,9 +160,10 @@ void ParityDecoder::start_probe(const CodewordStore& store) {
   const std::span missing_offsets = std::span(frame.missing_offsets).first(frame.missing_count);
   auto next_missing = missing_offsets.begin();
   Syndrome syndrome = frame.syndrome;
-  std::array<std::int32_t, max_missing_count> offsets;
+  std::array<std::int32_t, ParityEliminator::max_column_count> offsets;
   auto* end = offsets.data();
-  int free_count = std::min(max_group_size, max_missing_count - frame.missing_count);
+  int free_count =
+      std::min(max_group_size, get_column_capacity(radio_count_) - frame.missing_count);
   for (unsigned word = 0; word < frame.cancelled_words.size(); ++word) {
     for (std::uint32_t bits = frame.cancelled_words[word]; bits != 0; bits &= bits - 1) {
       const int bit = static_cast<int>(32 * word) + std::countr_zero(bits);

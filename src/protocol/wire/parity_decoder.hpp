@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "protocol/wire/parity_block.hpp"
 #include "protocol/wire/parity_solver.hpp"
@@ -24,16 +25,14 @@ struct SliceResult {
 /// The host calls `run_slice` while `has_pending_work`, and may make any other call in between.
 class ParityDecoder {
  public:
-  /// A frame that names more reports that the store lacks is ignored.
-  static constexpr int max_missing_count = ParityEliminator::max_column_count;
-
   /// `widths` must outlive the decoder. Report `index` belongs to subject `index % radio_count`.
-  ParityDecoder(const LayerWidths& widths, int radio_count)
-      : radio_count_(radio_count), solver_(widths) {}
+  /// The memory grows with `radio_count`: 31 KiB for 400 radios, and at most 59 KiB.
+  ParityDecoder(const LayerWidths& widths, int radio_count);
 
   /// Cancels the reports that `store` holds, and stores the remainder. `named_indexes` are the
   /// reports that `block` covers, strictly ascending and not negative. A frame is ignored if it is
-  /// malformed, or arrives during a conflict search.
+  /// malformed, lacks more reports than one linear system has columns, or arrives during a conflict
+  /// search.
   void add_frame(ParitySeed seed, const ParityBlock& block,
                  std::span<const ReportIndex> named_indexes, const CodewordStore& store);
   /// Tells the decoder that the store has received report `index` by other means. It is cheap.
@@ -58,7 +57,7 @@ class ParityDecoder {
     ReportIndex first_index = 0;
     int missing_count = 0;
     /// Relative to `first_index`, as is `window_offset`.
-    std::array<std::int32_t, max_missing_count> missing_offsets{};
+    std::vector<std::int32_t> missing_offsets;
     std::int32_t window_offset = 0;
     /// Bit `i` is set if the report at `window_offset + i` was cancelled from `syndrome`.
     std::array<std::uint32_t, search_window_size / 32> cancelled_words{};

@@ -5,6 +5,10 @@
 
 namespace ridgeline::core {
 
+ParityEliminator::ParityEliminator(int column_capacity)
+    : pivots_(column_capacity),
+      words_((get_row_capacity() + word_bits - 1) / word_bits * (column_capacity + lane_count)) {}
+
 void ParityEliminator::reset(int row_count, int column_count) {
   word_count_ = (row_count + word_bits - 1) / word_bits;
   column_count_ = column_count;
@@ -41,8 +45,8 @@ inline void ParityEliminator::add_pivot_column(int word) {
   const unsigned stride = stride_;
   const unsigned pivot = pivots_[column_];
   const Word pivot_bit = Word{1} << pivot % word_bits;
-  const Word* const selectors = &words_[pivot / word_bits * stride];
-  Word* const targets = &words_[word * stride];
+  const Word* const selectors = words_.data() + pivot / word_bits * stride;
+  Word* const targets = words_.data() + word * stride;
   const Word addend = targets[column_] & ~(targets == selectors ? pivot_bit : 0);
   // The first group may include finished columns, which are not read again.
   for (std::size_t first = (column_ + 1U) / lane_count * lane_count; first < stride;

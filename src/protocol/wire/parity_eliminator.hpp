@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <vector>
 
 #include "protocol/wire/parity_block.hpp"
 
@@ -14,7 +15,12 @@ namespace ridgeline::core {
 class ParityEliminator {
  public:
   static constexpr int max_column_count = 512;
-  static constexpr int max_row_count = 576;
+
+  /// `column_capacity` is at most `max_column_count`.
+  explicit ParityEliminator(int column_capacity);
+
+  [[nodiscard]] int get_column_capacity() const { return static_cast<int>(pivots_.size()); }
+  [[nodiscard]] int get_row_capacity() const { return get_column_capacity() + spare_row_count; }
 
   /// Starts a zero matrix. The right-hand side is column `column_count`.
   void reset(int row_count, int column_count);
@@ -46,7 +52,8 @@ class ParityEliminator {
  private:
   using Word = std::uint32_t;
   static constexpr int word_bits = 32;
-  static constexpr int max_word_count = max_row_count / word_bits;
+  static constexpr int spare_row_count = 64;
+  static constexpr int max_word_count = (max_column_count + spare_row_count) / word_bits;
   /// Columns are updated in groups of this size, which compilers turn into vector instructions.
   static constexpr int lane_count = 4;
 
@@ -61,9 +68,9 @@ class ParityEliminator {
   int word_ = 0;
   int stride_ = 0;
   std::array<Word, max_word_count> pivot_mask_{};
-  std::array<std::uint16_t, max_column_count> pivots_{};
+  std::vector<std::uint16_t> pivots_;
   /// Word `w` of column `c` is at `w * stride_ + c`.
-  alignas(16) std::array<Word, max_word_count*(max_column_count + lane_count)> words_{};
+  std::vector<Word> words_;
 };
 
 }  // namespace ridgeline::core

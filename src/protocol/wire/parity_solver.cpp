@@ -171,7 +171,7 @@ void ParitySolver::start_phase(Phase phase, FrameMask locked_mask) {
 
 bool ParitySolver::reserve_capacity(int unknown_count) {
   while (used_mask_ == (1U << max_frame_count) - 1 ||
-         unknown_count_ + unknown_count > max_unknown_count) {
+         unknown_count_ + unknown_count > std::ssize(unknowns_)) {
     int oldest_frame = -1;
     std::uint32_t max_age = 0;
     visit_frames(used_mask_ & ~locked_mask_, [&](int frame) {
@@ -296,7 +296,7 @@ void ParitySolver::substitute_codewords(const CodewordStore& store) {
 
 /// Fills `bit_counts_` and `row_sums_` for the subsets of `candidate_mask_`.
 void ParitySolver::count_bits() {
-  static_assert(max_unknown_count * (row_word_bits - 1) <= UINT16_MAX);
+  static_assert(2 * ParityEliminator::max_column_count * (row_word_bits - 1) <= UINT16_MAX);
   const FrameMask all_mask = candidate_mask_;
   bit_counts_[0] = row_sums_[0] = 0;
   for (FrameMask mask = 0; (mask = get_next_subset(mask, all_mask)) != 0;) {
@@ -346,7 +346,7 @@ void ParitySolver::select_subset() {
       return;
     }
     if ((subset_mask_ & changed_candidate_mask_) != 0 && (subset_mask_ & evicted_mask_) == 0 &&
-        get_column_count(subset_mask_) <= ParityEliminator::max_column_count &&
+        get_column_count(subset_mask_) <= eliminator_.get_column_capacity() &&
         has_enough_rows(subset_mask_)) {
       start_elimination();
       return;
@@ -362,7 +362,7 @@ void ParitySolver::start_elimination() {
     Frame& frame = frames_[index];
     frame.first_row = row_count;
     frame.used_row_count =
-        std::min({int{frame.block.row_counts[layer_]}, ParityEliminator::max_row_count - row_count,
+        std::min({int{frame.block.row_counts[layer_]}, eliminator_.get_row_capacity() - row_count,
                   get_column_count(1U << index) + max_surplus_row_count});
     row_count += frame.used_row_count;
   });

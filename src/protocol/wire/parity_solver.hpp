@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "protocol/wire/parity_block.hpp"
 #include "protocol/wire/parity_eliminator.hpp"
@@ -33,9 +34,11 @@ struct Syndrome {
 class ParitySolver {
  public:
   static constexpr int max_frame_count = 8;
-  static constexpr int max_unknown_count = 1024;
 
-  explicit ParitySolver(const LayerWidths& widths) : widths_(widths) {}
+  /// One linear system has up to `column_capacity` unknown bits, and all frames together lack up to
+  /// twice as many reports.
+  ParitySolver(const LayerWidths& widths, int column_capacity)
+      : widths_(widths), unknowns_(2 * column_capacity), eliminator_(column_capacity) {}
 
   void clear();
   /// Stores a frame that lacks the reports `first_index + offsets[i]`, and evicts the oldest ones
@@ -146,8 +149,8 @@ class ParitySolver {
   /// names.
   std::array<std::uint16_t, 1U << max_frame_count> bit_counts_{};
   std::array<std::uint16_t, 1U << max_frame_count> row_sums_{};
-  /// Ascending by `offset`.
-  std::array<Unknown, max_unknown_count> unknowns_{};
+  /// The first `unknown_count_` are in use, ascending by `offset`.
+  std::vector<Unknown> unknowns_;
   ParityEliminator eliminator_;
 };
 

@@ -71,7 +71,7 @@ TEST_F(ReportQueueTest, UplinkAnchorIsForwardedAsAStepOnlyIfItsBaseIsHeld) {
   uplink.anchor = anchor;
   queue.merge_uplink(subject, uplink);
   EXPECT_EQ(queue[subject].news, get_step_bit());
-  EXPECT_EQ(table[subject].log[0], delta);
+  EXPECT_EQ(table.get_log(subject)[0], delta);
   queue.merge_uplink(6, uplink);
   EXPECT_EQ(queue[6].news, anchor_bit);
   EXPECT_EQ(context.model.get_fix(table[subject].track), context.model.get_fix(table[6].track));

@@ -78,6 +78,15 @@ TEST(ParityBlock, DecodesAnyBytesToWellFormedBlock) {
   EXPECT_GT(rejected_count, 0);
 }
 
+// The expected values come from a separate implementation of docs/wire-format.md.
+TEST(ParityBlock, MatchesTheWireFormat) {
+  const CodewordMap reports = {{400, 0}, {403, 0x4'0020'0a3f}, {5'000'000'000, 0x7}};
+  const ParityBlock expected{.row_counts = {8, 12, 68, 4, 0},
+                             .checksum = 0x8dde6fa8,
+                             .rows = {{{0x7}, {0xd8d}, {0x6ec0fc5d4055beeb, 0x7}, {0x0}, {}}}};
+  EXPECT_EQ(make_frame(make_parity_seed(1000, 7), reports, expected.row_counts).block, expected);
+}
+
 TEST(ParityBlock, ToggleIsItsOwnInverse) {
   std::mt19937_64 random(4);
   const CodewordMap reports = make_reports(random, 50);

@@ -207,7 +207,21 @@ TEST(ParityDecoder, SolvesFrameFarFromTheStoredOnes) {
   EXPECT_EQ(receiver.codewords, reports);
 }
 
-TEST(ParityDecoder, FitsItsMemoryBudget) { EXPECT_LE(sizeof(ParityDecoder), 59U * 1024); }
+TEST(ParityDecoder, CapacityGrowsWithRoster) {
+  for (const auto& [roster_size, capacity] : {std::pair{2, 256}, {400, 320}, {8192, 512}}) {
+    for (const int missing_count : {capacity, capacity + 1}) {
+      CodewordMap reports;
+      for (int offset = 0; offset < missing_count; ++offset) {
+        reports[base_index + offset] = 0;
+      }
+      Receiver receiver(roster_size);
+      for (ParitySeed seed = 0; seed < 3; ++seed) {
+        receiver.decode_frame(make_frame(mix_bits(seed), reports, {max_row_count, 0, 0, 0, 0}));
+      }
+      EXPECT_EQ(receiver.codewords == reports, missing_count == capacity) << roster_size;
+    }
+  }
+}
 
 }  // namespace
 }  // namespace ridgeline::core::parity_fixture

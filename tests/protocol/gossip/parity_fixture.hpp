@@ -16,7 +16,8 @@ namespace ridgeline::core::parity_fixture {
 using CodewordMap = std::map<ReportIndex, Codeword>;
 using LayerBits = std::array<int, layer_count>;
 
-inline constexpr int radio_count = 400;
+/// Large enough for the decoder's full capacity.
+inline constexpr int radio_count = 800;
 /// A round of the year 2027, so that the indexes need more than 32 bits.
 inline constexpr ReportIndex base_index = 120'000'000LL * radio_count;
 
@@ -57,6 +58,8 @@ inline Frame make_frame(ParitySeed seed, const CodewordMap& reports, const RowCo
 
 class Receiver final : public CodewordStore {
  public:
+  explicit Receiver(int roster_size = radio_count) : decoder(widths, roster_size) {}
+
   [[nodiscard]] std::optional<Codeword> find_codeword(ReportIndex index) const override {
     const auto entry = codewords.find(index);
     return entry == codewords.end() ? std::nullopt : std::optional(entry->second);
@@ -107,7 +110,7 @@ class Receiver final : public CodewordStore {
   std::vector<ReportIndex> conflict_indexes;
   int conflict_count = 0;
   int slice_count = 0;
-  ParityDecoder decoder{widths, radio_count};
+  ParityDecoder decoder;
 };
 
 /// Returns `reports`, without each one with a probability of `loss_percent`.
