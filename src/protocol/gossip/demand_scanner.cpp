@@ -72,7 +72,7 @@ bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Backlog& 
                                                  static_cast<float>(context_.radio_count));
   const auto width = static_cast<float>(report.width);
   backlog.weighted_wait += wait_s * (sites_.get_weight(report.demand) * (1 + square(age)) +
-                                     weight_per_bit * width / context_.roster_scale +
+                                     weight_per_bit * width / context_.active_scale +
                                      (anchors_.is_fresh(report.subject) ? fresh_anchor_weight : 0));
   if ((report.demand & site_columns) != 0) {
     backlog.max_site_wait_s = std::max(backlog.max_site_wait_s, wait_s);
@@ -101,7 +101,7 @@ bool DemandScanner::add_request(ReportIndex index, ReportStatus status, TimeCs t
     backlog.max_anchor_wait_s = std::max(backlog.max_anchor_wait_s, wait_s);
     backlog.bit_count += wait_s > min_backlog_anchor_wait_s ? anchor_request_backlog_bits : 0;
   } else {
-    backlog.weighted_wait += wait_s * request_weight / context_.roster_scale;
+    backlog.weighted_wait += wait_s * request_weight / context_.active_scale;
     backlog.bit_count += wait_s > min_backlog_request_wait_s ? request_backlog_bits : 0;
   }
   return true;
@@ -111,11 +111,11 @@ float DemandScanner::get_urgency(const Backlog& backlog) const {
   // On a longer path, more hops share the same latency budget.
   const float weighted_share = backlog.weighted_wait / extra_frame_wait *
                                (startup_.is_starting() ? startup_factor : 1) *
-                               load_.get_path_factor() / std::sqrt(context_.roster_scale) /
-                               context_.time_scale / load_.get_price();
+                               load_.get_path_factor() / std::sqrt(context_.active_scale) /
+                               context_.wait_scale / load_.get_price();
   const float wait_share = (square(backlog.max_anchor_wait_s / max_anchor_wait_s) +
                             square(backlog.max_site_wait_s / max_site_wait_s)) /
-                           square(context_.time_scale);
+                           square(context_.wait_scale);
   const float sparse_factor =
       1 + sparse_neighbor_count / static_cast<float>(sites_.get_neighbor_count() + 1);
   // Waiting and the price serve to fill frames. Beyond a full frame they only limit throughput.

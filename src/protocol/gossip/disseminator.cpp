@@ -16,6 +16,13 @@ constexpr float low_battery_factor = 0.1;
 /// A radio is cut off if it hears nothing in this many slots after its own.
 constexpr float silence_slot_count = 14;
 constexpr float min_silence_s = 0.5;
+/// A subject counts as reporting for this long. With a shorter time, a backlog would lower the
+/// count, and so add traffic.
+constexpr IncidentTimeS max_active_age_s = 600;
+constexpr IncidentTimeS active_count_interval_s = 4;
+/// Few radios send few bitmaps, so a lost report is requested once it is this late.
+constexpr float min_overdue_s = 6;
+constexpr float overdue_s_per_radio = 0.15;
 
 constexpr TimeCs to_time_cs(IncidentTimeUs time_us) {
   return static_cast<TimeCs>(time_us / 10'000);
@@ -51,6 +58,27 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   advance_time(time_us);
 }
 
+void Disseminator::update_active_count() {
+  GossipContext& context = state_.context;
+  const IncidentTimeS min_time_s = std::max(0, context.now_cs / 100 - max_active_age_s);
+  float count = 0;
+  for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
+    const bool is_active =
+        subject == context.own_id || state_.table[subject].track.confirmed_time_s >= min_time_s;
+    count += is_active ? 1 : 0;
+  }
+  // A starting radio has not yet heard of all radios that report.
+  const float share =
+      state_.startup.is_starting() ? 1 : count / static_cast<float>(context.radio_count);
+  context.active_scale = share * context.roster_scale;
+  context.wait_scale = std::min(context.time_scale, 1 + share * (context.time_scale - 1));
+  // After a round, the subject's next report reveals the loss.
+  if (const float delay_s = min_overdue_s + overdue_s_per_radio * count;
+      delay_s < static_cast<float>(context.round_s)) {
+    state_.window.request_overdue_reports(delay_s);
+  }
+}
+
 void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
   advance_time(time_us);
   is_battery_low_ = is_battery_low;
@@ -63,6 +91,9 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
         window.add_demand(index, first_sites);
       }
     }
+  }
+  if (time_us / microseconds_per_second % active_count_interval_s == 0) {
+    update_active_count();
   }
   state_.load.update_means();
   access_.decay_activity();

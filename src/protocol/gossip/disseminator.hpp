@@ -49,6 +49,8 @@ class Disseminator {
   [[nodiscard]] bool is_relay() const { return access_.is_active(); }
 
  private:
+  /// Adapts the rules to the number of radios that report.
+  void update_active_count();
   /// Advances the window to `time_us`, and at least to the end of `period`.
   void advance_time(IncidentTimeUs time_us, Period period = 0);
   /// Returns `DemandScanner::scan_demand`, less for a radio with a low battery.

@@ -39,7 +39,9 @@ struct GossipContext {
         round_s(node.schedule.get_round_s()),
         own_id(node.get_own_id()),
         time_scale(static_cast<float>(round_s) / reference_round_s),
-        roster_scale(static_cast<float>(radio_count) / reference_radio_count) {}
+        roster_scale(static_cast<float>(radio_count) / reference_radio_count),
+        active_scale(roster_scale),
+        wait_scale(time_scale) {}
 
   [[nodiscard]] float get_elapsed_s(TimeCs since_cs) const { return to_seconds(now_cs - since_cs); }
   [[nodiscard]] int get_width(Codeword codeword) const {
@@ -54,6 +56,10 @@ struct GossipContext {
   RadioId own_id;
   float time_scale;
   float roster_scale;
+  /// The same for the radios that report, whose traffic sets the price of a frame. With few of
+  /// them, a long round leaves less time until an entry is stale, and is no reason to wait longer.
+  float active_scale;
+  float wait_scale;
   TimeCs now_cs = 0;
   /// When the clock was set or last stepped.
   TimeCs start_cs = 0;

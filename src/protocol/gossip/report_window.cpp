@@ -191,6 +191,16 @@ void ReportWindow::request_report(ReportIndex index) {
   scan_begin_ = std::min(scan_begin_, index);
 }
 
+void ReportWindow::request_overdue_reports(float delay_s) {
+  for (const ReportIndex index : next_indexes_) {
+    if (contains(index) && !(*this)[index].has_codeword &&
+        (*this)[index].subject != context_.own_id &&
+        context_.get_elapsed_s(100 * context_.layout.get_report_time_s(index)) > delay_s) {
+      request_report(index);
+    }
+  }
+}
+
 void ReportWindow::add_demand(ReportIndex index, ColumnMask columns) {
   (*this)[index].demand |= columns;
   scan_begin_ = std::min(scan_begin_, index);

@@ -81,6 +81,8 @@ class ReportWindow {
   /// Merges an anchor that came in plain. Returns true if it is newer than the held track.
   bool merge_anchor(RadioId subject, const Track& track);
   void request_report(ReportIndex index);
+  /// Requests the next report of each subject if its sample is older than `delay_s`.
+  void request_overdue_reports(float delay_s);
   void add_demand(ReportIndex index, ColumnMask columns);
 
   /// No earlier report is requested, or held and in demand.

@@ -106,7 +106,7 @@ ColumnMask SiteTable::record_requester(RadioId sender) {
 float SiteTable::get_weight(ColumnMask columns) const {
   float population = 0;
   visit_columns(columns, [&](std::size_t column) { population += columns_[column].population; });
-  return population * roster_weight / static_cast<float>(context_.radio_count);
+  return population * roster_weight / (reference_radio_count * context_.active_scale);
 }
 
 std::uint8_t SiteTable::assign_site(Point point) {

@@ -33,6 +33,17 @@ TEST_F(ReportWindowTest, StepAfterAGapWaitsAndRequestsIt) {
   EXPECT_EQ(window.get_status(get_index(0)), ReportStatus::held);
 }
 
+TEST_F(ReportWindowTest, OnlyTheNextReportIsRequestedOnceItIsOverdue) {
+  radio.store_track(subject, 2);
+  const float age_s = radio.state.context.get_elapsed_s(100 * get_time_s(1));
+  window.request_overdue_reports(age_s + 1);
+  EXPECT_FALSE(window[get_index(1)].is_requested);
+  window.request_overdue_reports(age_s - 1);
+  EXPECT_TRUE(window[get_index(1)].is_requested);
+  window.request_overdue_reports(0);
+  EXPECT_FALSE(window[get_index(0)].is_requested);
+}
+
 TEST_F(ReportWindowTest, StepWithoutABaseAppliesOnceTheAnchorArrives) {
   window.store_report(get_index(0), radio.encode_delta(2));
   EXPECT_EQ(track.confirmed_time_s, no_time);
