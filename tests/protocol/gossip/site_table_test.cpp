@@ -57,6 +57,7 @@ TEST_F(SiteTableTest, SupplierOutweighsALargerSite) {
   for (int count = 0; count < 10; ++count) {
     sites.record_supply(east);
   }
+  radio.advance_to(GossipRadio::get_index(0, -2));
   sites.update_sites();
   EXPECT_GT(sites.get_weight(east_site), sites.get_weight(west_site));
 }
