@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/catch_up.hpp"
+#include "protocol/dissemination/legacy_exchange.hpp"
 #include "protocol/frame_receiver.hpp"
 #include "protocol/gossip_control.hpp"
 #include "protocol/node/radio_node.hpp"
@@ -52,6 +53,7 @@ class MeshNode final : public RadioNode {
   ContentionSender contention_;
   VacantSlotSender vacant_slots_;
   FrameReceiver receiver_;
+  LegacyExchange exchange_{get_radio(), *this};
 
   std::optional<Action> action_;
   LocalTimeUs action_us_ = no_timeout;

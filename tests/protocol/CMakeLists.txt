@@ -15,3 +15,4 @@ target_link_options(protocol_tests PRIVATE LINKER:--wrap=mbedtls_ccm_encrypt_and
 add_subdirectory(allocation)
 add_subdirectory(flood)
 add_subdirectory(gossip)
+add_subdirectory(reconciliation)

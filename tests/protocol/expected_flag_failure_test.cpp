@@ -204,10 +204,10 @@ TEST_F(ExpectedFailureFlagTest, RestartedObserverGetsAMissedClearSoonAfterLostSu
 /// The subject has lost its storage twice, and a radio still holds the first merge.
 TEST(ExpectedFailureLineageTest, RaiseSurvivesAnOlderMergedRaiseAndThenItsClear) {
   const core::Notice merged =
-      core::join_notices({1, true, 0, 0x5'0101, 5, true}, {1, true, 2, 0x6'0101, 6, true});
+      core::merge_notices({1, true, 0, 0x5'0101, 5, true}, {1, true, 2, 0x6'0101, 6, true});
   const core::Notice clear{1, false, 3, merged.lineage, merged.lineage_root};
-  const core::Notice joined = core::join_notices(merged, {1, true, 0, 0x7'0101, 7, true});
-  const bool is_raised = core::join_notices(joined, clear).is_raised;
+  const core::Notice joined = core::merge_notices(merged, {1, true, 0, 0x7'0101, 7, true});
+  const bool is_raised = core::merge_notices(joined, clear).is_raised;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_raised), "is_raised");
 }
 

@@ -455,26 +455,26 @@ INSTANTIATE_TEST_SUITE_P(Protocols, NoticeReconciliationTest, testing::Bool());
 
 TEST(LineageTest, MergedRaiseReplacesTheClearOfAnEarlierMergedRaise) {
   core::Notice clear =
-      core::join_notices({1, true, 0, 0x5'0101, 5, true}, {1, true, 0, 0x6'0101, 6, true});
+      core::merge_notices({1, true, 0, 0x5'0101, 5, true}, {1, true, 0, 0x6'0101, 6, true});
   clear = {1, false, 5, clear.lineage, clear.lineage_root};
   const core::Notice later_raise =
-      core::join_notices({1, true, 0, 0x7'0101, 7, true}, {1, true, 0, 0x8'0101, 8, true});
-  EXPECT_TRUE(core::join_notices(clear, later_raise).is_raised);
+      core::merge_notices({1, true, 0, 0x7'0101, 7, true}, {1, true, 0, 0x8'0101, 8, true});
+  EXPECT_TRUE(core::merge_notices(clear, later_raise).is_raised);
 }
 
 /// The earlier raise has the higher clock value, from a history that storage has lost.
 TEST(LineageTest, RaiseSurvivesItsOwnAncestorAndThenThatOnesClear) {
   const core::Notice joined =
-      core::join_notices({900, true, 0, 0x5'0101, 5, true}, {1, true, 2, 0x6'0202, 5, true});
-  EXPECT_TRUE(core::join_notices(joined, {900, false, 1, 0x5'0101, 5}).is_raised);
+      core::merge_notices({900, true, 0, 0x5'0101, 5, true}, {1, true, 2, 0x6'0202, 5, true});
+  EXPECT_TRUE(core::merge_notices(joined, {900, false, 1, 0x5'0101, 5}).is_raised);
 }
 
 TEST(LineageTest, MergeOfTheLatestRaiseSurvivesAStaleRaiseAndTheClearOfThatOnesMerge) {
   const core::Notice stale{1, true, 0, 0x5'0101, 5, true};
   const core::Notice clear{1, false, 9, stale.lineage, 5 | core::merged_root_bit};
   const core::Notice merged =
-      core::join_notices({1, true, 0, 0x6'0101, 6, true}, {1, true, 2, 0x7'0101, 7, true});
-  EXPECT_TRUE(core::join_notices(core::join_notices(merged, stale), clear).is_raised);
+      core::merge_notices({1, true, 0, 0x6'0101, 6, true}, {1, true, 2, 0x7'0101, 7, true});
+  EXPECT_TRUE(core::merge_notices(core::merge_notices(merged, stale), clear).is_raised);
 }
 
 TEST(FlagTimeTest, ClearWhoseTimeWasAheadEndsAnEarlierRaise) {

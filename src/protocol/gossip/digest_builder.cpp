@@ -1,6 +1,7 @@
 #include "protocol/gossip/digest_builder.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cassert>
 
 namespace ridgeline::core::gossip {
@@ -21,13 +22,16 @@ constexpr float retry_age_share = 0.3;
 }  // namespace
 
 bool DigestBuilder::build_body(Period period, std::optional<Codeword> own_codeword,
-                               std::size_t capacity_bytes, Body& body) {
+                               std::size_t capacity_bytes, Body& body,
+                               std::uint32_t table_summary) {
   assert(state_.context.layout.get_end_index(period) == state_.window.get_end());
-  auto capacity_bits =
-      static_cast<float>(8 * capacity_bytes) -
-      static_cast<float>(own_codeword ? state_.context.get_width(*own_codeword) : 0);
+  auto capacity_bits = static_cast<float>(8 * capacity_bytes) -
+                       static_cast<float>(own_codeword ? state_.context.get_width(*own_codeword) +
+                                                             std::bit_width(table_summary)
+                                                       : 0);
   for (int count = 0; count < max_build_count && capacity_bits > min_payload_bits; ++count) {
     fill_digest(period, capacity_bits);
+    digest_.table_summary = table_summary;
     state_.codec.encode_digest(own_codeword, digest_, body);
     if (body.size <= capacity_bytes) {
       return true;

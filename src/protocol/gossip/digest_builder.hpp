@@ -19,7 +19,7 @@ class DigestBuilder {
   /// Builds a frame for `period`, which must be the last one of the window. An extra frame has no
   /// `own_codeword`. Returns false if nothing fits `capacity_bytes`.
   bool build_body(Period period, std::optional<Codeword> own_codeword, std::size_t capacity_bytes,
-                  Body& body);
+                  Body& body, std::uint32_t table_summary = 0);
   void record_sent(const Digest& digest);
 
  private:

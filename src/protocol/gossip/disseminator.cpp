@@ -99,7 +99,8 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
   access_.decay_activity();
 }
 
-bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame, float margin_db) {
+bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame, float margin_db,
+                                std::uint32_t& table_summary) {
   const GossipContext& context = state_.context;
   const Period period = context.layout.get_period(frame.slot);
   advance_time(time_us, period);
@@ -113,8 +114,8 @@ bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame
   const ReportIndex index = get_report_index(frame.slot, frame.sender);
   const bool is_owned = frame.slot.kind == SlotKind::uplink;
   if (is_owned && frame.body.size() <= max_bare_report_bytes) {
-    receiver_.receive_frame(period, frame.sender,
-                            std::pair(index, state_.codec.decode_bare_report(frame.body)), nullptr);
+    const Codeword codeword = state_.codec.decode_bare_report(frame.body, &table_summary);
+    receiver_.receive_frame(period, frame.sender, std::pair(index, codeword), nullptr);
     return true;
   }
   std::optional<Codeword> codeword = is_owned ? std::optional<Codeword>(0) : std::nullopt;
@@ -122,6 +123,7 @@ bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame
   if (!state_.codec.decode_digest(frame.body, codeword, digest_)) {
     return false;
   }
+  table_summary = digest_.table_summary;
   state_.load.record_digest(frame.body.size());
   receiver_.receive_frame(period, frame.sender,
                           codeword ? std::optional(std::pair(index, *codeword)) : std::nullopt,
@@ -152,6 +154,7 @@ float Disseminator::get_urgency(TimeCs time_cs) {
 }
 
 void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,
+                                      std::uint32_t table_summary, std::size_t capacity_bytes,
                                       std::size_t digest_capacity_bytes, Body& body) {
   const SlotLayout& layout = state_.context.layout;
   const Period period = layout.get_period(layout.get_report_slot(index));
@@ -162,13 +165,13 @@ void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,
     const bool has_digest =
         get_urgency(state_.context.now_cs) >=
             min_slot_urgency / std::sqrt(static_cast<float>(layout.get_group_size())) &&
-        builder_.build_body(period, codeword, digest_capacity_bytes, body);
+        builder_.build_body(period, codeword, digest_capacity_bytes, body, table_summary);
     state_.window.add_demand(index, demand);
     if (has_digest) {
       return;
     }
   }
-  state_.codec.encode_bare_report(codeword, body);
+  state_.codec.encode_bare_report(codeword, body, table_summary, capacity_bytes);
 }
 
 bool Disseminator::may_need_extra_frame(IncidentTimeUs time_us, std::int64_t horizon_us) {

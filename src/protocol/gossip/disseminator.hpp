@@ -21,8 +21,9 @@ class Disseminator {
   void handle_discontinuity(IncidentTimeUs time_us);
   /// Call once a second. A radio whose battery is low leaves forwarding to others.
   void handle_second(IncidentTimeUs time_us, bool is_battery_low);
-  /// Returns false for a malformed frame.
-  bool handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame, float margin_db);
+  /// Returns false for a malformed frame. Sets `table_summary` if the frame has one.
+  bool handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame, float margin_db,
+                    std::uint32_t& table_summary);
   [[nodiscard]] bool has_pending_work() const { return receiver_.has_pending_work(); }
   void run_slice() { receiver_.run_slice(); }
 
@@ -31,8 +32,10 @@ class Disseminator {
   /// The own track now has this report. It is forwarded like any other until it is sent.
   void handle_own_report(IncidentTimeUs time_us, ReportIndex index, Codeword codeword);
   /// Builds the frame for that report's slot. It has a digest of up to `digest_capacity_bytes`, the
-  /// report included, if that is worth its bytes.
-  void build_report_frame(ReportIndex index, Codeword codeword, std::size_t digest_capacity_bytes,
+  /// report included, if that is worth its bytes. A bare report has `table_summary` only if both
+  /// fit `capacity_bytes`.
+  void build_report_frame(ReportIndex index, Codeword codeword, std::uint32_t table_summary,
+                          std::size_t capacity_bytes, std::size_t digest_capacity_bytes,
                           Body& body);
 
   /// True if an extra frame may become due within `horizon_us`.

@@ -12,9 +12,6 @@ namespace {
 constexpr std::int64_t planning_interval_us = 250'000;
 /// A radio at its budget waits for a body of this size, rather than send mostly framing.
 constexpr std::size_t min_digest_budget_bytes = 80;
-/// A map must be whole 120 s after the boot. Until shortly before, newer tracks can still arrive.
-constexpr std::int64_t release_time_us = 116 * microseconds_per_second;
-constexpr std::int64_t min_catch_up_us = 40 * microseconds_per_second;
 
 }  // namespace
 
@@ -23,7 +20,10 @@ CodedNode::CodedNode(const Provisioning& provisioning, const Settings& settings,
       radio_(get_radio()),
       context_(radio_.context),
       layout_(*context_.layout),
-      disseminator_(context_, radio_.table, radio_.emergency) {}
+      disseminator_(context_, radio_.table, radio_.emergency),
+      reconciler_(radio_) {
+  set_exchange(reconciler_);
+}
 
 void CodedNode::handle_clock_step(LocalTimeUs now_us) {
   disseminator_.handle_discontinuity(get_time_us(now_us));
@@ -31,8 +31,7 @@ void CodedNode::handle_clock_step(LocalTimeUs now_us) {
   decoding_us_ = no_timeout;
   plan_extra_frame(now_us);
   plan_report(now_us, 0);
-  radio_.view.check_storage_age();
-  release_us_ = std::max(release_time_us, now_us + min_catch_up_us);
+  reconciler_.handle_discontinuity(now_us);
 }
 
 void CodedNode::update_action_time(LocalTimeUs now_us, bool /*has_stepped*/) {
@@ -40,27 +39,21 @@ void CodedNode::update_action_time(LocalTimeUs now_us, bool /*has_stepped*/) {
       std::max(now_us, radio_.link.get_submit_time_us(layout_.get_report_slot(report_index_)));
 }
 
-void CodedNode::handle_tick(LocalTimeUs now_us, bool /*was_paused*/) {
+void CodedNode::handle_tick(LocalTimeUs now_us, bool was_paused) {
+  if (was_paused) {
+    reconciler_.handle_discontinuity(now_us);
+  }
   disseminator_.handle_second(get_time_us(now_us), radio_.budget.get_energy().is_low());
-  release_last_known_positions(now_us);
-}
-
-void CodedNode::release_last_known_positions(LocalTimeUs now_us) {
-  if (now_us < release_us_) {
-    return;
-  }
-  release_us_ = no_timeout;
-  for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
-    radio_.view.show_recovered(subject);
-  }
-  radio_.view.mark_complete();
 }
 
 void CodedNode::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm) {
   const float margin_db =
       rssi_dbm - static_cast<float>(context_.provisioning.radio.sensitivity_dbm);
-  if (!disseminator_.handle_frame(get_time_us(now_us), frame, margin_db)) {
+  std::uint32_t table_summary = 0;
+  if (!disseminator_.handle_frame(get_time_us(now_us), frame, margin_db, table_summary)) {
     context_.platform.count_refusal(Refusal::malformed, 1);
+  } else {
+    reconciler_.receive_slot_summary(now_us, frame, rssi_dbm, table_summary);
   }
   decoding_us_ = disseminator_.has_pending_work() ? now_us : no_timeout;
 }
@@ -156,8 +149,9 @@ void CodedNode::send_report(LocalTimeUs now_us) {
     return;
   }
   Body body;
-  disseminator_.build_report_frame(report_index_, *codeword, get_digest_capacity(now_us, slot),
-                                   body);
+  disseminator_.build_report_frame(report_index_, *codeword,
+                                   reconciler_.make_slot_summary(now_us, slot), *capacity,
+                                   get_digest_capacity(now_us, slot), body);
   if (body.size <= *capacity) {
     radio_.link.send(slot, body, 0);
     disseminator_.handle_transmit_result(slot, body, true);

@@ -4,6 +4,7 @@
 
 #include "protocol/gossip/disseminator.hpp"
 #include "protocol/node/radio_node.hpp"
+#include "protocol/reconciliation/reconciler.hpp"
 
 namespace ridgeline::core {
 
@@ -44,12 +45,12 @@ class CodedNode final : public RadioNode {
   void plan_extra_frame(LocalTimeUs now_us);
   void build_extra_frame(LocalTimeUs now_us);
   void send_extra_frame(LocalTimeUs now_us);
-  void release_last_known_positions(LocalTimeUs now_us);
 
   RadioState& radio_;
   const Context& context_;
   const SlotLayout& layout_;
   gossip::Disseminator disseminator_;
+  Reconciler reconciler_;
 
   ReportIndex report_index_ = 0;
   LocalTimeUs report_us_ = no_timeout;
@@ -58,7 +59,6 @@ class CodedNode final : public RadioNode {
   std::optional<Body> extra_body_;
   LocalTimeUs extra_us_ = no_timeout;
   LocalTimeUs decoding_us_ = no_timeout;
-  LocalTimeUs release_us_ = no_timeout;
 };
 
 }  // namespace ridgeline::core

@@ -25,7 +25,9 @@ FloodNode::FloodNode(const Provisioning& provisioning, const Settings& settings,
       requester_(context_, radio_.table, radio_.view, neighbors_, queue_, needs_, witnesses_,
                  notices_),
       responder_(context_, radio_.table),
-      peers_(context_, radio_.link, access_, requester_, responder_, notices_, digest_) {}
+      peers_(context_, radio_.link, access_, requester_, responder_, notices_, digest_) {
+  set_exchange(exchange_);
+}
 
 void FloodNode::handle_clock_step(LocalTimeUs now_us) {
   const Cycle cycle = context_.schedule.get_cycle(radio_.clock.get_slot_time_us(now_us));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/dissemination/frame_builder.hpp"
+#include "protocol/dissemination/legacy_exchange.hpp"
 #include "protocol/dissemination/medium_access.hpp"
 #include "protocol/dissemination/notice_queue.hpp"
 #include "protocol/dissemination/peer_access.hpp"
@@ -65,6 +66,7 @@ class FloodNode final : public RadioNode {
   PeerRequester requester_;
   PeerResponder responder_;
   PeerAccess peers_;
+  LegacyExchange exchange_{get_radio(), *this};
 
   Cycle cycle_ = never;
   Action action_ = Action::start_cycle;

@@ -25,7 +25,6 @@ RadioNode::RadioNode(const Provisioning& provisioning, const Settings& settings,
                      IncidentTimeS report_period_s)
     : radio_(provisioning, settings, platform),
       filter_(radio_.context),
-      flags_(radio_.context, radio_.link, radio_.table, radio_.emergency),
       history_(report_period_s) {}
 
 void RadioNode::handle_boot(LocalTimeUs now_us) {
@@ -43,7 +42,7 @@ void RadioNode::handle_boot(LocalTimeUs now_us) {
     radio_.clock.record_stored_time(radio_.table[subject].track.confirmed_time_s);
   }
   radio_.emergency.load_notice();
-  flags_.handle_boot();
+  exchange_->handle_boot();
   radio_.emergency.set_durable_notice(radio_.view.load_durable_own_notice());
   radio_.emergency.record_sync_start();
   start_commit(now_us);
@@ -134,7 +133,7 @@ void RadioNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
 }
 
 void RadioNode::dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
-  if (flags_.receive_frame(now_us, frame) || corrections_.receive_frame(now_us, frame.payload)) {
+  if (exchange_->receive_frame(now_us, frame)) {
     return;
   }
   if (profiles_.receive_frame(now_us, frame)) {
@@ -159,11 +158,8 @@ void RadioNode::handle_timeout(LocalTimeUs now_us) {
   if (now_us >= profiles_.get_next_timeout()) {
     profiles_.handle_timeout(now_us);
   }
-  if (now_us >= corrections_.get_next_timeout()) {
-    corrections_.handle_timeout(now_us);
-  }
-  if (now_us >= flags_.get_next_timeout()) {
-    flags_.handle_timeout(now_us, get_verified_time_s(now_us));
+  if (now_us >= exchange_->get_next_timeout()) {
+    exchange_->handle_timeout(now_us, get_verified_time_s(now_us));
   }
 }
 
@@ -187,7 +183,7 @@ void RadioNode::handle_sync_result(LocalTimeUs now_us, bool is_durable) {
 
 void RadioNode::handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent) {
   profiles_.handle_transmit_result(now_us, start_us, is_sent);
-  flags_.handle_transmit_result(start_us, is_sent);
+  exchange_->handle_transmit_result(now_us, start_us, is_sent);
   if (const std::optional<ConditionalFrame> frame = radio_.link.take_result(start_us, is_sent)) {
     handle_conditional_result(*frame, is_sent);
   }
@@ -195,7 +191,7 @@ void RadioNode::handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us,
 
 void RadioNode::handle_emergency(LocalTimeUs now_us, bool is_raised) {
   if (radio_.emergency.handle_request(is_raised, get_verified_time_s(now_us))) {
-    flags_.announce_request(now_us);
+    exchange_->announce_request(now_us);
   }
   request_commit(now_us);
   handle_notice_change(now_us);
@@ -245,14 +241,14 @@ std::optional<IncidentTimeS> RadioNode::get_verified_time_s(LocalTimeUs now_us) 
 }
 
 LocalTimeUs RadioNode::get_next_timeout() const {
-  return std::min({tick_us_, profiles_.get_next_timeout(), corrections_.get_next_timeout(),
-                   get_action_time_us(), flags_.get_next_timeout()});
+  return std::min({tick_us_, profiles_.get_next_timeout(), get_action_time_us(),
+                   exchange_->get_next_timeout()});
 }
 
 LocalTimeUs RadioNode::get_earliest_channel_access(LocalTimeUs now_us) const {
   return std::min({get_earliest_slot_access(now_us), profiles_.get_next_timeout(),
-                   now_us + ProfileExchange::min_delay_us, corrections_.get_next_timeout(),
-                   flags_.get_next_timeout(), now_us + FlagExchange::min_delay_us});
+                   now_us + ProfileExchange::min_delay_us, exchange_->get_next_timeout(),
+                   now_us + exchange_->get_min_delay_us()});
 }
 
 void RadioNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
@@ -295,7 +291,7 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
     radio_.emergency.handle_verified_time(*now_s);
     radio_.table.bound_provisional_raises(*now_s);
   }
-  flags_.update_timers(now_us, is_relay());
+  exchange_->update_timers(now_us);
   if (radio_.clock.may_repeat_time()) {
     radio_.clock.advance_time(now_us);
     if (!radio_.clock.may_repeat_time()) {
@@ -305,7 +301,6 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
   if (radio_.view.needs_own_anchor(now_us)) {
     restart_own_chain();
   }
-  corrections_.update_timer(now_us);
   profiles_.update_timers(now_us, is_relay());
   radio_.view.update_time_errors();
   update_storage(now_us);

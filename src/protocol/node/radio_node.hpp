@@ -2,11 +2,10 @@
 
 #include <optional>
 
-#include "protocol/dissemination/correction_exchange.hpp"
-#include "protocol/dissemination/flag_exchange.hpp"
 #include "protocol/mismatch/profile_exchange.hpp"
 #include "protocol/node.hpp"
 #include "protocol/node/radio_state.hpp"
+#include "protocol/node/unslotted_exchange.hpp"
 #include "protocol/tracking/sample_filter.hpp"
 #include "protocol/tracking/sample_history.hpp"
 
@@ -40,6 +39,8 @@ class RadioNode : public Node {
             IncidentTimeS report_period_s = 1);
 
   RadioState& get_radio() { return radio_; }
+  /// The constructor of a derived class, which owns `exchange`, must call this.
+  void set_exchange(UnslottedExchange& exchange) { exchange_ = &exchange; }
   /// Returns the newest usable sample for a report; see `SampleHistory::find_observation`.
   [[nodiscard]] Observation find_observation(IncidentTimeS report_time_s);
   [[nodiscard]] LocalTimeUs get_last_sample_us() const { return last_sample_us_; }
@@ -75,8 +76,7 @@ class RadioNode : public Node {
 
   RadioState radio_;
   SampleFilter filter_;
-  FlagExchange flags_;
-  CorrectionExchange corrections_{radio_.context, radio_.clock, radio_.link};
+  UnslottedExchange* exchange_ = nullptr;
   SampleHistory history_;
   /// The clock has refused the last sample.
   bool is_time_refused_ = false;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <tuple>
 
 #include "protocol/types.hpp"
@@ -98,33 +99,51 @@ inline constexpr Notice first_raise_notice{.time_s = 1, .is_raised = true, .is_f
 /// A clear by a subject that knows neither the time nor an earlier notice. Every raise is newer.
 inline constexpr Notice unordered_clear_notice{1, false};
 
-/// Returns the newer of two notices of one subject. If the other is a provisional raise, and they
-/// are concurrent, either request can be the later one. That raise then takes the newer clock
-/// value, and wins the tie. Of two such raises, the newer gets `merged_root_bit`, so that only a
-/// clear made with knowledge of the merge ends both.
+/// Returns the least upper bound of two notices of one subject: the newer one, with what both know
+/// about it. It is commutative, associative and idempotent.
 inline Notice join_notices(const Notice& first, const Notice& second) {
-  const bool is_second_newer =
-      second.is_newer_than(first) || (second == first && first.latest_time_s == 0);
-  Notice newer = is_second_newer ? second : first;
-  Notice older = is_second_newer ? first : second;
-  // Another notice shows that the subject has lost earlier requests.
-  const bool has_earlier_request = older.time_s > 0 && !older.is_first_raise;
+  Notice joined = second.is_newer_than(first) ? second : first;
+  // Any other notice shows that the subject has lost earlier requests.
+  joined.is_first_raise = (first.is_first_raise || first.time_s == 0) &&
+                          (second.is_first_raise || second.time_s == 0) && joined.time_s > 0;
+  if (first == second) {
+    const auto [low_s, high_s] = std::minmax(first.latest_time_s, second.latest_time_s);
+    // Two bounds of a merged raise may be those of different requests.
+    joined.latest_time_s =
+        low_s == 0 || (joined.lineage_root & merged_root_bit) != 0 ? high_s : low_s;
+  }
+  return joined;
+}
+
+/// If the older notice is a provisional raise, and they are concurrent, either request can be the
+/// later one. The radio that sees both then issues a raise, in the subject's place, that is at
+/// least as new as both: the older one with the newer clock value, or of two provisional raises the
+/// newer with `merged_root_bit`, so that only a clear made with knowledge of both ends it.
+///
+/// This is an update, like a request. No join of a bounded state can do the same; see
+/// journal/reconciler.md.
+inline std::optional<Notice> reissue_concurrent_raise(const Notice& first, const Notice& second) {
+  const bool is_second_newer = second.is_newer_than(first);
+  const Notice& newer = is_second_newer ? second : first;
+  const Notice& older = is_second_newer ? first : second;
   if (!newer.is_concurrent_with(older)) {
-    newer.is_first_raise &= !has_earlier_request;
-    return newer;
+    return std::nullopt;
   }
+  Notice raise = newer.is_provisional_raise ? newer : older;
+  raise.time_s = newer.time_s;
+  raise.sequence = newer.sequence;
+  raise.is_first_raise = false;
   if (newer.is_provisional_raise) {
-    newer.lineage_root |= merged_root_bit;
-    newer.latest_time_s = std::min(newer.latest_time_s, older.latest_time_s) > 0
-                              ? std::max(newer.latest_time_s, older.latest_time_s)
-                              : 0;
-    newer.is_first_raise = false;
-    return newer;
+    const auto [low_s, high_s] = std::minmax(newer.latest_time_s, older.latest_time_s);
+    raise.lineage_root |= merged_root_bit;
+    raise.latest_time_s = low_s > 0 ? high_s : 0;
   }
-  older.is_first_raise = false;
-  older.time_s = newer.time_s;
-  older.sequence = newer.sequence;
-  return older;
+  return raise;
+}
+
+/// Returns what a radio that holds one of the notices holds after it has received the other.
+inline Notice merge_notices(const Notice& first, const Notice& second) {
+  return reissue_concurrent_raise(first, second).value_or(join_notices(first, second));
 }
 
 }  // namespace ridgeline::core

@@ -70,7 +70,7 @@ void OwnEmergency::handle_verified_time(IncidentTimeS now_s) {
 
 void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
   // Other radios would let a concurrent raise replace the own clear.
-  const Notice joined = join_notices(get_notice(), notice);
+  const Notice joined = merge_notices(get_notice(), notice);
   const Notice& rival = notice.is_raised && joined != get_notice() ? joined : notice;
   if (should_supersede(rival)) {
     is_first_raise_ = false;

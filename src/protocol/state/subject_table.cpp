@@ -101,7 +101,7 @@ bool SubjectTable::merge_renewal(RadioId subject, const Renewal& renewal) {
 
 bool SubjectTable::merge_notice(RadioId subject, const Notice& notice) {
   NoticeState& state = notices_[subject];
-  const Notice joined = join_notices(state.notice, notice);
+  const Notice joined = merge_notices(state.notice, notice);
   if (joined != notice) {
     state.queued_count = std::max<std::uint8_t>(state.queued_count, 1);
   }

@@ -118,7 +118,7 @@ class SubjectTable {
   bool merge_anchor(RadioId subject, const Track& track);
   /// Returns true if `renewal` has advanced the held track.
   bool merge_renewal(RadioId subject, const Renewal& renewal);
-  /// The only way to change a notice; see `join_notices`. Returns true if it has changed.
+  /// The only way to change a notice; see `merge_notices`. Returns true if it has changed.
   bool merge_notice(RadioId subject, const Notice& notice);
   /// Sets each missing `Notice::latest_time_s` to `now_s`, which must be verified.
   void bound_provisional_raises(IncidentTimeS now_s);

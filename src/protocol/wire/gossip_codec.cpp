@@ -267,6 +267,16 @@ class DigestCoder {
   Digest& digest_;
 };
 
+template <typename Coder>
+void code_table_summary(Coder& coder, std::uint32_t& summary) {
+  bool has_summary = summary != 0;
+  coder.code_flag(4, has_summary);
+  if (has_summary) {
+    NumberModel model = NumberModel::centered_on(6);
+    code_number(coder, model, summary);
+  }
+}
+
 /// Calls `code(coder, fits)` on a scratch encoder. Returns the number of elements that fit
 /// `capacity_bits`, and their bits.
 template <typename Code>
@@ -285,8 +295,13 @@ std::pair<std::size_t, float> count_fitting(const Context& context, Digest& dige
 
 }  // namespace
 
-void MessageCodec::encode_bare_report(Codeword codeword, Body& body) const {
-  std::uint64_t bits = 0;
+void MessageCodec::encode_bare_report(Codeword codeword, Body& body, std::uint32_t table_summary,
+                                      std::size_t capacity_bytes) const {
+  const int report_bits = widths_.get_total_width(codeword);
+  const auto summary_bits = static_cast<int>(std::bit_width(table_summary));
+  const bool has_room = report_bits + summary_bits <=
+                        static_cast<int>(8 * std::min(capacity_bytes, max_bare_report_bytes));
+  std::uint64_t bits = has_room ? table_summary : 0;
   for (int layer = layer_count; layer-- > 0;) {
     const int width = widths_.get_width(codeword, layer);
     bits = bits << width | get_layer_bits(codeword, layer, width);
@@ -294,17 +309,24 @@ void MessageCodec::encode_bare_report(Codeword codeword, Body& body) const {
   body.size = (static_cast<std::size_t>(std::bit_width(bits)) + 7) / 8;
   store_little_endian(bits, std::span(body.buffer).first(body.size));
   body.purpose_bytes = {};
-  body.purpose_bytes[static_cast<std::size_t>(bits == 0 ? Purpose::confirmation : Purpose::delta)] =
-      static_cast<float>(widths_.get_total_width(codeword)) / 8;
+  body.purpose_bytes[static_cast<std::size_t>(codeword == 0 ? Purpose::confirmation
+                                                            : Purpose::delta)] =
+      static_cast<float>(report_bits) / 8;
+  body.purpose_bytes[static_cast<std::size_t>(Purpose::control)] =
+      has_room ? static_cast<float>(summary_bits) / 8 : 0;
 }
 
-Codeword MessageCodec::decode_bare_report(std::span<const std::uint8_t> bytes) const {
+Codeword MessageCodec::decode_bare_report(std::span<const std::uint8_t> bytes,
+                                          std::uint32_t* table_summary) const {
   std::uint64_t bits = load_little_endian(bytes);
   Codeword codeword = 0;
   for (int layer = 0; layer < layer_count && bits != 0; ++layer) {
     const int width = widths_.get_width(codeword, layer);
     codeword |= (bits & ((Codeword{1} << width) - 1)) << get_layer_offset(layer);
     bits >>= width;
+  }
+  if (table_summary != nullptr) {
+    *table_summary = static_cast<std::uint32_t>(bits);
   }
   return codeword;
 }
@@ -316,6 +338,8 @@ void MessageCodec::encode_digest(std::optional<Codeword> own_codeword, Digest& d
   if (own_codeword) {
     code_codeword(encoder, widths_, *own_codeword);
     encoder.account(*own_codeword == 0 ? Purpose::confirmation : Purpose::delta);
+    code_table_summary(encoder, digest.table_summary);
+    encoder.account(Purpose::control);
   }
   DigestCoder(encoder, context_, digest).code_digest(widths_, window_size_);
   body.purpose_bytes = encoder.get_purpose_bytes();
@@ -327,6 +351,7 @@ bool MessageCodec::decode_digest(std::span<const std::uint8_t> bytes,
   RangeDecoder decoder(bytes);
   if (own_codeword) {
     code_codeword(decoder, widths_, *own_codeword);
+    code_table_summary(decoder, digest.table_summary);
   }
   DigestCoder(decoder, context_, digest).code_digest(widths_, window_size_);
   return decoder.is_valid();

@@ -11,8 +11,9 @@
 
 namespace ridgeline::core::gossip {
 
-/// An owner's body of at most this size is only its codeword, without trailing zero bytes. A longer
-/// one is range coded, and has a digest too. An extra frame is a digest of any size.
+/// An owner's body of at most this size is only its codeword and table summary, without trailing
+/// zero bytes. A longer one is range coded, and has a digest too. An extra frame is a digest of any
+/// size.
 inline constexpr std::size_t max_bare_report_bytes = sizeof(Codeword);
 
 /// Encodes and decodes the bodies of coded gossip. See docs/wire-format.md.
@@ -22,8 +23,11 @@ class MessageCodec {
   MessageCodec(const Context& context, const LayerWidths& widths, int window_size)
       : context_(context), widths_(widths), window_size_(window_size) {}
 
-  void encode_bare_report(Codeword codeword, Body& body) const;
-  [[nodiscard]] Codeword decode_bare_report(std::span<const std::uint8_t> bytes) const;
+  /// Omits `table_summary` if the body would exceed `capacity_bytes`.
+  void encode_bare_report(Codeword codeword, Body& body, std::uint32_t table_summary = 0,
+                          std::size_t capacity_bytes = max_bare_report_bytes) const;
+  [[nodiscard]] Codeword decode_bare_report(std::span<const std::uint8_t> bytes,
+                                            std::uint32_t* table_summary = nullptr) const;
 
   /// Encodes an owner's frame, or an extra frame without `own_codeword`. If `body.size` exceeds
   /// its buffer, the content is invalid.

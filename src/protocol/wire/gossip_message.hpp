@@ -64,6 +64,7 @@ struct Digest {
   /// Makes it the empty digest of a frame that may name the reports before `index`.
   void reset(ReportIndex index) {
     end_index = index;
+    table_summary = 0;
     reach_levels.reset();
     seen_count.reset();
     responder.reset();
@@ -91,6 +92,8 @@ struct Digest {
 
   /// Follows from the frame's slot, and is not sent.
   ReportIndex end_index = 0;
+  /// In an owner's frame, `Reconciler::make_slot_summary`.
+  std::uint32_t table_summary = 0;
   /// Empty on open ground, where the receivers' own range estimate is accurate enough.
   std::optional<ReachLevels> reach_levels;
 

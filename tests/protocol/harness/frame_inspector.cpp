@@ -7,6 +7,7 @@
 #include "protocol/gossip/report_window.hpp"
 #include "protocol/platform/byte_order.hpp"
 #include "protocol/wire/digest_codec.hpp"
+#include "protocol/wire/exchange_frame.hpp"
 #include "protocol/wire/frame_link.hpp"
 #include "protocol/wire/gossip_codec.hpp"
 
@@ -77,6 +78,18 @@ FrameInspector::FrameInspector(const Provisioning& provisioning,
 FrameInspector::~FrameInspector() = default;
 
 FrameContent FrameInspector::inspect_frame(const AirFrame& frame) {
+  if (const auto message =
+          core::ExchangeCodec(state_->context, state_->cipher).open_message(frame.payload)) {
+    FrameContent content;
+    for (const core::IndexedEntry& entry : message->entries) {
+      if (message->kind != core::EntryKind::time_error) {
+        (message->kind == core::EntryKind::track ? content.anchor_subjects
+                                                 : content.notice_subjects)
+            .push_back(entry.index);
+      }
+    }
+    return content;
+  }
   const std::optional<core::Slot> slot = state_->find_slot(frame);
   FrameContent content{.is_in_own_slot = slot && slot->kind == core::SlotKind::uplink};
   const auto sealed =

@@ -19,7 +19,7 @@ struct FrameContent {
   }
 
   bool is_in_own_slot = false;
-  /// The subjects whose anchors and notices a frame in a slot forwards.
+  /// The subjects whose anchors and notices the frame forwards, unless it is a flag or table frame.
   std::vector<RadioId> anchor_subjects{};
   std::vector<RadioId> notice_subjects{};
 };

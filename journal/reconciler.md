@@ -1,0 +1,3 @@
+# One reconciler
+
+[docs/emergency.md](../docs/emergency.md#the-reconciler) describes it.

@@ -1,0 +1,358 @@
+#include "protocol/reconciliation/anti_entropy.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/platform/hash.hpp"
+#include "protocol/reconciliation/delays.hpp"
+
+namespace ridgeline::core {
+namespace {
+
+/// How readily the entries of one kind are compared.
+struct Pacing {
+  /// Dissemination spreads new notices and resumed tracks, so neighbors differ for a while. A
+  /// comparison waits until the table has not changed for the first time, at most for the second.
+  LocalTimeUs settling_us;
+  LocalTimeUs max_settling_us;
+  /// Each frame postpones new comparisons by this many airtimes, up to `max_quiet_us`.
+  int spacing;
+  LocalTimeUs max_quiet_us;
+};
+constexpr Pacing urgent_pacing{3'000'000, 20'000'000, 12, 3'000'000};
+constexpr Pacing track_pacing{15'000'000, 70'000'000, 60, 20'000'000};
+/// For the tracks of a radio that has restarted.
+constexpr Pacing recovery_pacing{8'000'000, 25'000'000, 12, 4'000'000};
+
+/// The number of attempts for a radio's own need, and for a neighbor's.
+constexpr int own_attempt_count = 5;
+constexpr int other_attempt_count = 2;
+constexpr LocalTimeUs attempt_interval_us = 1'500'000;
+/// The pause after a failed comparison doubles up to `max_failure_count` times.
+constexpr LocalTimeUs failure_pause_us = 2 * microseconds_per_second;
+constexpr int max_failure_count = 4;
+/// Each frame postpones its sender's next one by this many airtimes.
+constexpr int reply_spacing = 4;
+constexpr unsigned max_busy_level = 6;
+
+/// Up to this many versions are no longer than the frames that buckets would add.
+constexpr RadioId max_unbucketed_size = 24;
+/// A lower power than the full one must leave the peer this margin.
+constexpr double power_margin_db = 12;
+
+const Pacing& get_pacing(EntryKind kind, bool is_recovering) {
+  if (kind != EntryKind::track) {
+    return urgent_pacing;
+  }
+  return is_recovering ? recovery_pacing : track_pacing;
+}
+
+}  // namespace
+
+AntiEntropy::AntiEntropy(const Context& context, ReplicatedTable& table, EntryKind kind)
+    : context_(context),
+      table_(table),
+      kind_(kind),
+      size_(table.get_size(kind)),
+      is_version_due_(size_),
+      is_entry_due_(size_),
+      is_lacked_(size_) {}
+
+bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_recovering) {
+  is_recovering_ = is_recovering;
+  const bool is_new = std::exchange(last_hash_, table_.get_hash(kind_)) != table_.get_hash(kind_);
+  if (is_new && has_slots) {
+    if (comparison_ && comparison_->attempt_count == 0 && now_us >= settled_us_) {
+      end_comparison();
+    }
+    const Pacing& pacing = get_pacing(kind_, is_recovering_);
+    latest_settled_us_ =
+        now_us >= settled_us_ ? now_us + pacing.max_settling_us : latest_settled_us_;
+    settled_us_ = now_us + pacing.settling_us;
+  }
+  return std::exchange(has_merged_change_, false) || is_new;
+}
+
+bool AntiEntropy::is_settled(LocalTimeUs now_us) const {
+  return now_us >= std::min(settled_us_, latest_settled_us_) &&
+         table_.get_hash(kind_) == last_hash_;
+}
+
+Summary AntiEntropy::make_summary(std::uint32_t hash_count, std::uint64_t salt) const {
+  const std::uint64_t hash = mix_bits(table_.get_hash(kind_) ^ mix_bits(salt));
+  return {hash_count, static_cast<std::uint32_t>(hash % hash_count)};
+}
+
+void AntiEntropy::schedule_comparison(LocalTimeUs now_us, const Statement& statement,
+                                      bool is_forced) {
+  if (!comparison_) {
+    comparison_ = Comparison{statement, is_forced};
+    comparison_us_ = std::max(now_us, quiet_until_us_) + draw_contention_delay_us(context_);
+  }
+  comparison_->is_own_need |= is_forced || statement.sender != comparison_->statement.sender;
+  // After a failure, the strongest neighbor may be one that does not hear this radio.
+  if (comparison_->attempt_count == 0 && failure_count_ == 0 &&
+      statement.rssi_dbm > comparison_->statement.rssi_dbm) {
+    comparison_->statement = statement;
+    comparison_->is_forced = is_forced;
+  }
+}
+
+std::uint8_t AntiEntropy::find_power_index(float rssi_dbm) const {
+  const RadioParameters& radio = context_.provisioning.radio;
+  const double spare_db = rssi_dbm - radio.sensitivity_dbm - power_margin_db;
+  std::uint8_t index = 0;
+  while (index + 1U < radio.power_level_count &&
+         radio.tx_power_dbm[0] - radio.tx_power_dbm.at(index + 1) <= spare_db) {
+    ++index;
+  }
+  return index;
+}
+
+void AntiEntropy::postpone_comparisons(LocalTimeUs now_us, std::int64_t airtime_us) {
+  const Pacing& pacing = get_pacing(kind_, is_recovering_);
+  const LocalTimeUs spaced_us = std::max(quiet_until_us_, now_us) + pacing.spacing * airtime_us;
+  quiet_until_us_ = std::max(quiet_until_us_, std::clamp(spaced_us, now_us + 3 * min_reply_delay_us,
+                                                         now_us + pacing.max_quiet_us));
+}
+
+void AntiEntropy::fill_buckets(std::size_t bucket_count, ExchangeMessage& message) const {
+  message.bucket_hashes.resize(bucket_count);
+  RadioId index = 0;
+  for (std::size_t bucket = 0; bucket < bucket_count; ++bucket) {
+    std::uint64_t hash = 0;
+    for (; index * bucket_count / size_ == bucket; ++index) {
+      hash ^= table_.hash_entry(kind_, index);
+    }
+    message.bucket_hashes[bucket] = static_cast<std::uint8_t>(
+        hash == 0 ? empty_bucket_hash : 1 + mix_bits(hash ^ message.nonce) % UINT8_MAX);
+  }
+}
+
+void AntiEntropy::answer_buckets(const ExchangeMessage& message) {
+  const std::size_t bucket_count = message.bucket_hashes.size();
+  ExchangeMessage own{.nonce = message.nonce};
+  fill_buckets(bucket_count, own);
+  for (RadioId index = 0; index < size_; ++index) {
+    const std::size_t bucket = index * bucket_count / size_;
+    if (own.bucket_hashes[bucket] != message.bucket_hashes[bucket]) {
+      // A bucket of live tracks is empty too.
+      const bool is_lacked =
+          message.bucket_hashes[bucket] == empty_bucket_hash && kind_ != EntryKind::track;
+      (is_lacked ? is_entry_due_ : is_version_due_)[index] = true;
+    }
+  }
+  offer_index_ = 0;
+}
+
+bool AntiEntropy::answer_versions(const ExchangeMessage& message) {
+  bool has_lack = false;
+  const bool is_ordered = has_ordered_versions(kind_);
+  for (const auto [index, version] : message.versions) {
+    const Version own_version = table_.get_version(kind_, index, message.nonce);
+    if (own_version == version) {
+      continue;
+    }
+    // Without an order, the peer answers an entry with its own one if that is newer.
+    if (is_ordered ? own_version > version : own_version != absent_version) {
+      is_entry_due_[index] = true;
+    } else if (message.step == ExchangeStep::offer) {
+      is_version_due_[index] = is_lacked_[index] = has_lack = true;
+    }
+  }
+  return has_lack;
+}
+
+void AntiEntropy::end_comparison() {
+  comparison_.reset();
+  comparison_us_ = no_timeout;
+  is_lacked_.assign(size_, false);
+}
+
+void AntiEntropy::update_comparison(const ExchangeMessage& message, const Statement& statement) {
+  if (!comparison_) {
+    return;
+  }
+  const RadioId peer = comparison_->statement.sender;
+  const bool has_equal_hash = is_equal(statement);
+  // A radio with the same entries compares them in place of this one.
+  const bool is_redundant = has_equal_hash && message.step != ExchangeStep::summary &&
+                            message.peer == peer && comparison_->attempt_count == 0;
+  if ((message.sender == peer && has_equal_hash) || is_redundant) {
+    failure_count_ = 0;
+    end_comparison();
+  } else if (message.sender == peer) {
+    comparison_->statement = statement;
+  }
+}
+
+void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& message,
+                                  const Statement& statement, std::int64_t airtime_us) {
+  const bool is_named =
+      message.step != ExchangeStep::summary && message.peer == context_.get_own_id();
+  const std::uint64_t previous_hash = table_.get_hash(kind_);
+  for (const IndexedEntry& entry : message.entries) {
+    const bool is_own_newer = table_.merge_entry(entry);
+    is_entry_due_[entry.index] = is_own_newer && (is_named || is_entry_due_[entry.index]);
+    is_version_due_[entry.index] = is_version_due_[entry.index] && offer_index_;
+    is_lacked_[entry.index] = false;
+  }
+  if (kind_ == EntryKind::track) {
+    table_.update_track_hash();
+  }
+  if (table_.get_hash(kind_) != previous_hash) {
+    has_merged_change_ = true;
+    last_hash_ = table_.get_hash(kind_);
+    failure_count_ = 0;
+    if (comparison_ && is_named) {
+      comparison_->attempt_count = 1;
+    }
+  }
+  update_comparison(message, statement);
+  if (message.step == ExchangeStep::summary) {
+    return;
+  }
+  postpone_comparisons(now_us, airtime_us);
+  // An offer is valid for one peer. Another one repeats its frame.
+  if (!is_named || (offer_index_ && peer_ != message.sender)) {
+    return;
+  }
+  if (message.step == ExchangeStep::buckets) {
+    answer_buckets(message);
+  }
+  if (answer_versions(message)) {
+    // The next attempts repeat only the request.
+    comparison_ = Comparison{statement, false, 1, true};
+    comparison_us_ = now_us + context_.draw_delay_us(attempt_interval_us);
+  }
+  peer_ = message.sender;
+  const bool is_idle = reply_us_ == no_timeout;
+  const std::uint8_t power_index =
+      message.needs_full_power ? 0 : find_power_index(statement.rssi_dbm);
+  power_index_ = is_idle ? power_index : std::min(power_index, power_index_);
+  reply_us_ = is_idle ? now_us + context_.draw_delay_us(min_reply_delay_us) : reply_us_;
+}
+
+RadioId AntiEntropy::fill_versions(const std::vector<bool>& is_selected,
+                                   ExchangeMessage& message) const {
+  RadioId index = message.begin_index;
+  while (index < size_ &&
+         (!is_selected[index] ||
+          message.versions.append({index, table_.get_version(kind_, index, message.nonce)}))) {
+    ++index;
+  }
+  return index;
+}
+
+bool AntiEntropy::fill_reply(ExchangeMessage& message) {
+  message.peer = peer_;
+  message.power_index = power_index_;
+  message.step = ExchangeStep::entries;
+  for (const bool is_urgent : {true, false}) {
+    for (RadioId index = 0; index < size_; ++index) {
+      if (is_entry_due_[index] && table_.is_urgent(index) == is_urgent) {
+        const std::optional<EntryValue> value = table_.find_value(kind_, index);
+        is_entry_due_[index] = value.has_value();
+        if (value && !message.entries.append({index, *value})) {
+          break;
+        }
+      }
+    }
+  }
+  if (message.entries.size() > 0) {
+    return true;
+  }
+  message.step = offer_index_ ? ExchangeStep::offer : ExchangeStep::request;
+  message.begin_index = offer_index_.value_or(0);
+  const RadioId end_index = fill_versions(is_version_due_, message);
+  message.end_index = offer_index_ ? end_index : 0;
+  return offer_index_ || message.versions.size() > 0;
+}
+
+bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) {
+  const Comparison comparison = comparison_.value_or(Comparison{});
+  const bool has_failed = comparison.attempt_count >=
+                          (comparison.is_own_need ? own_attempt_count : other_attempt_count);
+  if (has_failed || (!comparison.is_forced && is_equal(comparison.statement))) {
+    failure_count_ = has_failed ? std::min(failure_count_ + 1, max_failure_count) : 0;
+    quiet_until_us_ =
+        has_failed ? now_us + failure_pause_us * (1U << static_cast<unsigned>(failure_count_))
+                   : quiet_until_us_;
+    end_comparison();
+    return false;
+  }
+  // A restarted radio has a deadline, and its peer has the entries ready.
+  const bool is_continuing =
+      is_recovering_ && comparison.attempt_count > 0 && busy_level_ < max_busy_level;
+  if ((now_us < quiet_until_us_ && !is_continuing) || reply_us_ != no_timeout ||
+      (comparison.attempt_count == 0 && !is_settled(now_us))) {
+    comparison_us_ =
+        std::max(now_us, is_continuing ? 0 : quiet_until_us_) + draw_contention_delay_us(context_);
+    return false;
+  }
+  message.peer = comparison.statement.sender;
+  message.needs_full_power = comparison.attempt_count >= 2 || failure_count_ > 0;
+  // All who have heard the same summary must hear that this radio answers it.
+  message.power_index = comparison.is_own_need && !message.needs_full_power
+                            ? find_power_index(comparison.statement.rssi_dbm)
+                            : 0;
+  fill_versions(is_lacked_, message);
+  message.step = message.versions.size() > 0 ? ExchangeStep::request : ExchangeStep::buckets;
+  if (message.step == ExchangeStep::buckets) {
+    fill_buckets(size_ <= max_unbucketed_size ? 1 : decltype(message.bucket_hashes)::capacity,
+                 message);
+  }
+  return true;
+}
+
+bool AntiEntropy::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
+  if (!table_.is_comparable(kind_)) {
+    end_comparison();
+    offer_index_.reset();
+    reply_us_ = no_timeout;
+    return false;
+  }
+  if (now_us >= reply_us_ && fill_reply(message)) {
+    return true;
+  }
+  reply_us_ = now_us >= reply_us_ ? no_timeout : reply_us_;
+  return now_us >= comparison_us_ && fill_comparison(now_us, message);
+}
+
+void AntiEntropy::record_busy_channel(LocalTimeUs now_us) {
+  // A congested channel also hides the frames that would postpone this comparison.
+  busy_level_ = std::min(busy_level_ + 1, max_busy_level);
+  const LocalTimeUs pause_us =
+      std::min(min_reply_delay_us << busy_level_, get_pacing(kind_, is_recovering_).max_quiet_us);
+  quiet_until_us_ = std::max(quiet_until_us_, now_us + pause_us);
+  comparison_us_ = comparison_ ? now_us + pause_us : no_timeout;
+  if (comparison_ && !comparison_->is_own_need && busy_level_ > 1) {
+    end_comparison();
+  }
+}
+
+void AntiEntropy::record_sent(LocalTimeUs now_us, const ExchangeMessage& message,
+                              std::int64_t airtime_us) {
+  postpone_comparisons(now_us, airtime_us);
+  // `fill_comparison` waits until no reply is due.
+  if (reply_us_ == no_timeout || message.step == ExchangeStep::buckets) {
+    if (comparison_) {
+      ++comparison_->attempt_count;
+      busy_level_ -= busy_level_ > 0 ? 1 : 0;
+      comparison_us_ = now_us + context_.draw_delay_us(attempt_interval_us);
+    }
+    return;
+  }
+  for (const IndexedEntry& entry : message.entries) {
+    is_entry_due_[entry.index] = false;
+  }
+  for (const IndexedVersion& entry : message.versions) {
+    is_version_due_[entry.index] = false;
+  }
+  if (message.step == ExchangeStep::offer) {
+    offer_index_ = message.end_index < size_ ? std::optional(message.end_index) : std::nullopt;
+  }
+  reply_us_ = now_us + context_.draw_delay_us(reply_spacing * airtime_us);
+}
+
+}  // namespace ridgeline::core

@@ -1,0 +1,110 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "protocol/reconciliation/replicated_table.hpp"
+
+namespace ridgeline::core {
+
+/// Finds and repairs the differences to neighbors in the entries of one kind.
+///
+/// A radio that hears another summary than its own names that neighbor in a frame with bucket
+/// hashes. The neighbor offers its versions in the buckets that differ. Both then send the entries
+/// that the other lacks, and every radio that overhears them merges them too.
+class AntiEntropy {
+ public:
+  AntiEntropy(const Context& context, ReplicatedTable& table, EntryKind kind);
+
+  /// Returns true if the entries have changed since the last call. Call once a second.
+  /// `has_slots` means that dissemination is about to spread such a change.
+  bool detect_change(LocalTimeUs now_us, bool has_slots, bool is_recovering);
+  [[nodiscard]] Summary make_summary(std::uint32_t hash_count, std::uint64_t salt) const;
+  /// False while neighbors are likely to differ only because dissemination is under way.
+  [[nodiscard]] bool is_settled(LocalTimeUs now_us) const;
+
+  /// A neighbor's summary.
+  struct Statement {
+    RadioId sender = 0;
+    /// The signal strength that it has, or would have, at full power.
+    float rssi_dbm = 0;
+    Summary summary{};
+    std::uint64_t salt = 0;
+  };
+  [[nodiscard]] bool is_equal(const Statement& statement) const {
+    return make_summary(statement.summary.hash_count, statement.salt) == statement.summary;
+  }
+  /// Schedules a comparison with the sender, unless one with another neighbor takes precedence.
+  /// Without `is_forced`, it is dropped once the summary is equal.
+  void schedule_comparison(LocalTimeUs now_us, const Statement& statement, bool is_forced);
+  /// `statement` is the summary of `message`, and `airtime_us` the length of its frame.
+  void receive_message(LocalTimeUs now_us, const ExchangeMessage& message,
+                       const Statement& statement, std::int64_t airtime_us);
+
+  [[nodiscard]] LocalTimeUs get_due_us() const { return std::min(reply_us_, comparison_us_); }
+  /// Fills `message`, which has its nonce, with as much as its lists hold. Returns false, and
+  /// postpones `get_due_us`, if there is nothing to send now.
+  bool fill_message(LocalTimeUs now_us, ExchangeMessage& message);
+  /// The lists of `message` may have been shortened.
+  void record_sent(LocalTimeUs now_us, const ExchangeMessage& message, std::int64_t airtime_us);
+  /// Carrier sense has stopped a frame with bucket hashes.
+  void record_busy_channel(LocalTimeUs now_us);
+  /// Replaces the bucket hashes of `message` with `bucket_count` new ones.
+  void fill_buckets(std::size_t bucket_count, ExchangeMessage& message) const;
+
+ private:
+  struct Comparison {
+    Statement statement;
+    bool is_forced = false;
+    int attempt_count = 0;
+    /// This radio is probably the one that is behind, so no other one does the comparison for it.
+    bool is_own_need = false;
+  };
+
+  [[nodiscard]] std::uint8_t find_power_index(float rssi_dbm) const;
+  void postpone_comparisons(LocalTimeUs now_us, std::int64_t airtime_us);
+  void update_comparison(const ExchangeMessage& message, const Statement& statement);
+  void answer_buckets(const ExchangeMessage& message);
+  /// Returns true if the sender has an entry that this radio lacks.
+  bool answer_versions(const ExchangeMessage& message);
+  void end_comparison();
+  /// Returns the index after the last one that `message` covers.
+  RadioId fill_versions(const std::vector<bool>& is_selected, ExchangeMessage& message) const;
+  bool fill_reply(ExchangeMessage& message);
+  bool fill_comparison(LocalTimeUs now_us, ExchangeMessage& message);
+
+  const Context& context_;
+  ReplicatedTable& table_;
+  EntryKind kind_;
+  RadioId size_;
+
+  std::uint64_t last_hash_ = 0;
+  bool is_recovering_ = false;
+  bool has_merged_change_ = false;
+  /// The table counts as settled from the first time on, and despite changes from the second.
+  LocalTimeUs settled_us_ = 0;
+  LocalTimeUs latest_settled_us_ = 0;
+
+  std::optional<Comparison> comparison_;
+  LocalTimeUs comparison_us_ = no_timeout;
+  /// No comparison starts before this, so that exchanges take a bounded share of the channel.
+  LocalTimeUs quiet_until_us_ = 0;
+  /// The number of consecutive comparisons that did not end with equal hashes.
+  int failure_count_ = 0;
+  /// Rises with each busy channel, and falls with each idle one.
+  unsigned busy_level_ = 0;
+
+  /// By index: what is to be sent from `reply_us_` on.
+  std::vector<bool> is_version_due_;
+  std::vector<bool> is_entry_due_;
+  /// By index: the peer of `comparison_` has offered a newer entry, which has yet to arrive.
+  std::vector<bool> is_lacked_;
+  /// The first index of the rest of an offer to `peer_`.
+  std::optional<RadioId> offer_index_;
+  RadioId peer_ = 0;
+  std::uint8_t power_index_ = 0;
+  LocalTimeUs reply_us_ = no_timeout;
+};
+
+}  // namespace ridgeline::core

@@ -1,0 +1,432 @@
+#include "protocol/reconciliation/reconciler.hpp"
+
+#include <algorithm>
+#include <cstdlib>
+#include <utility>
+
+namespace ridgeline::core {
+namespace {
+
+/// A frame waits for an idle channel this many times, and is then sent regardless.
+constexpr int max_deferral_count = 12;
+/// A frame that needs a whole slot starts within this time, in which carrier sense separates them.
+constexpr int backoff_window_us = 3000;
+constexpr std::size_t max_frame_bytes = 160;
+/// A radio at its airtime budget waits for a frame of this size, rather than send mostly framing.
+constexpr std::size_t min_budget_bytes = 128;
+/// Notices may use this share of the spare power at any charge and without GNSS time, and borrow
+/// this much airtime at full power.
+constexpr double notice_power_share = 0.25;
+constexpr std::int64_t max_borrowed_airtime_us = 1'000'000;
+/// Groups with different GNSS times cannot read each other's slots, so one radio of a neighborhood
+/// states its notices without a slot at this interval.
+constexpr LocalTimeUs unslotted_summary_interval_us = 45 * microseconds_per_second;
+constexpr LocalTimeUs slotless_neighbor_timeout_us = 60 * microseconds_per_second;
+/// The own slot has a summary at this interval, and in each of this many rounds after a change.
+constexpr LocalTimeUs slot_summary_interval_us = 55 * microseconds_per_second;
+constexpr int frequent_summary_round_count = 4;
+
+std::uint64_t make_slot_salt(RadioId sender, const Slot& slot) {
+  return static_cast<std::uint64_t>(slot.start_us) * max_radio_count + sender;
+}
+
+LocalTimeUs get_repayment_us(const Context& context, std::int64_t airtime_us,
+                             std::uint8_t power_index) {
+  const double allowed_mw = std::max(
+      1e-3, notice_power_share * get_spare_power_mw(context.provisioning, context.settings));
+  return static_cast<LocalTimeUs>(static_cast<double>(airtime_us) *
+                                  get_transmit_power_mw(context.provisioning, power_index) /
+                                  allowed_mw);
+}
+
+/// Returns the largest payload that fits between two owners' reports.
+std::size_t find_slot_capacity(const Context& context) {
+  const Slot slot = context.layout->get_extra_slot(0);
+  const RadioParameters& radio = context.provisioning.radio;
+  const double bytes = static_cast<double>(slot.length_us - slot.delay_us - backoff_window_us) *
+                           radio.bitrate_bps / 8e6 -
+                       radio.overhead_bytes;
+  return static_cast<std::size_t>(std::clamp<double>(bytes, flag_frame_bytes, max_frame_bytes));
+}
+
+template <typename List>
+void shorten_list(std::size_t kept_count, std::size_t total_count, List& list) {
+  list.resize(
+      std::min(list.size(), std::max<std::size_t>(1, list.size() * kept_count / total_count)));
+}
+
+}  // namespace
+
+Reconciler::Reconciler(RadioState& radio)
+    : radio_(radio),
+      context_(radio.context),
+      flag_codec_(context_.provisioning),
+      codec_(context_, radio.link.get_cipher()),
+      table_(radio),
+      announcer_(radio),
+      exchanges_{AntiEntropy(context_, table_, EntryKind::notice),
+                 AntiEntropy(context_, table_, EntryKind::track),
+                 AntiEntropy(context_, table_, EntryKind::time_error)},
+      summary_timer_(context_),
+      release_(radio, table_) {}
+
+void Reconciler::update_timeout() {
+  LocalTimeUs due_us = std::min(announcer_.get_due_us(), summary_timer_.get_due_us());
+  for (const AntiEntropy& exchange : exchanges_) {
+    due_us = std::min(due_us, exchange.get_due_us());
+  }
+  timeout_us_ = std::max(due_us, retry_us_);
+}
+
+void Reconciler::announce_request(LocalTimeUs now_us) {
+  announcer_.announce_request(now_us);
+  update_timeout();
+}
+
+void Reconciler::update_timers(LocalTimeUs now_us) {
+  table_.update_cutoff(now_us);
+  table_.update_track_hash();
+  announcer_.update_announcement(now_us);
+  for (const EntryKind kind : entry_kinds) {
+    if (!get_exchange(kind).detect_change(now_us, radio_.link.has_slots(now_us),
+                                          release_.is_recovering())) {
+      continue;
+    }
+    frequent_summary_end_us_ = now_us + frequent_summary_round_count * get_round_us();
+    if (kind == EntryKind::notice) {
+      summary_timer_.restart(now_us);
+    } else {
+      release_.record_change();
+    }
+  }
+  if (radio_.clock.has_time()) {
+    release_.update_view(now_us);
+  }
+  update_timeout();
+}
+
+std::uint32_t Reconciler::make_slot_summary(LocalTimeUs now_us, const Slot& slot) {
+  table_.update_cutoff(now_us);
+  slot_summary_expiry_us_ = now_us + 2 * get_round_us();
+  const bool is_frequent = now_us < frequent_summary_end_us_ || release_.is_recovering();
+  if (!is_frequent && now_us < periodic_summary_us_) {
+    return 0;
+  }
+  periodic_summary_us_ = now_us + slot_summary_interval_us;
+  const std::uint64_t salt = make_slot_salt(context_.get_own_id(), slot);
+  std::uint32_t summary = 0;
+  std::uint32_t digit_weight = 1;
+  for (const EntryKind kind : entry_kinds) {
+    const AntiEntropy& exchange = get_exchange(kind);
+    // A radio without entries learns of the difference from its neighbors' summaries.
+    const bool is_stated =
+        table_.is_comparable(kind) && exchange.is_settled(now_us) &&
+        (table_.get_hash(kind) != 0 || (release_.is_recovering() && kind != EntryKind::time_error));
+    summary +=
+        is_stated ? digit_weight * (1 + exchange.make_summary(slot_hash_count, salt).hash) : 0;
+    digit_weight *= slot_hash_count + 1;
+  }
+  return summary;
+}
+
+void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm,
+                                      std::uint32_t summary) {
+  release_.record_neighbor(now_us, rssi_dbm);
+  if (summary == 0 && !release_.needs_comparison()) {
+    return;
+  }
+  table_.update_cutoff(now_us);
+  for (const EntryKind kind : entry_kinds) {
+    const std::uint32_t digit = summary % (slot_hash_count + 1);
+    summary /= slot_hash_count + 1;
+    if (!table_.is_comparable(kind) || !get_exchange(kind).is_settled(now_us)) {
+      continue;
+    }
+    const AntiEntropy::Statement statement{
+        frame.sender, rssi_dbm, digit > 0 ? Summary{slot_hash_count, digit - 1} : Summary{},
+        make_slot_salt(frame.sender, frame.slot)};
+    const bool is_equal = get_exchange(kind).is_equal(statement);
+    if (kind == EntryKind::track && digit > 0) {
+      release_.record_summary(now_us, is_equal, slot_hash_count);
+    }
+    const bool is_forced = kind == EntryKind::track && release_.needs_comparison();
+    if (!is_equal || is_forced) {
+      get_exchange(kind).schedule_comparison(now_us, statement, is_forced);
+      update_timeout();
+    }
+  }
+}
+
+std::uint32_t Reconciler::get_message_time(LocalTimeUs local_us) const {
+  return static_cast<std::uint32_t>(radio_.clock.get_time_us(local_us) / exchange_time_unit_us);
+}
+
+bool Reconciler::is_acceptable(const ExchangeMessage& message, LocalTimeUs start_us) const {
+  const auto is_in_range = [&](const auto& entry) {
+    return entry.index < table_.get_size(message.kind);
+  };
+  return message.sender != context_.get_own_id() && table_.is_comparable(message.kind) &&
+         message.power_index < context_.provisioning.radio.power_level_count &&
+         std::ranges::all_of(message.versions, is_in_range) &&
+         std::ranges::all_of(message.entries, is_in_range) &&
+         (message.kind != EntryKind::track ||
+          std::abs(std::int64_t{message.time} - get_message_time(start_us)) <= 1);
+}
+
+bool Reconciler::receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
+  const std::optional<ExchangeMessage> message = codec_.open_message(frame.payload);
+  table_.update_cutoff(now_us);
+  if (!message || !is_acceptable(*message, frame.start_us)) {
+    return message.has_value();
+  }
+  const RadioParameters& radio = context_.provisioning.radio;
+  const auto reduction_db =
+      static_cast<float>(radio.tx_power_dbm[0] - radio.tx_power_dbm.at(message->power_index));
+  const AntiEntropy::Statement statement{message->sender,
+                                         frame.rssi_dbm + reduction_db,
+                                         {frame_hash_count, message->hash},
+                                         message->nonce};
+  const std::int64_t airtime_us = get_airtime_us(radio, frame.payload.size());
+  AntiEntropy& exchange = get_exchange(message->kind);
+  exchange.receive_message(now_us, *message, statement, airtime_us);
+  if (message->kind == EntryKind::track) {
+    release_.record_message(now_us, *message, exchange.is_equal(statement));
+  }
+  if (message->step == ExchangeStep::summary) {
+    summary_timer_.record_summary(now_us, airtime_us, exchange.is_equal(statement));
+    if (!message->is_in_mesh) {
+      slotless_neighbor_expiry_us_ = now_us + slotless_neighbor_timeout_us;
+    }
+    if (exchange.is_equal(statement)) {
+      unslotted_summary_us_ = now_us + unslotted_summary_interval_us;
+    } else {
+      exchange.schedule_comparison(now_us, statement, false);
+    }
+  }
+  return true;
+}
+
+bool Reconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
+  // A radio without notices and slots has nothing to ask for until it hears another radio.
+  if (!std::exchange(has_heard_frame_, true)) {
+    summary_timer_.restart(now_us);
+    update_timeout();
+  }
+  if (const std::optional<FlagMessage> message = flag_codec_.open_message(frame.payload)) {
+    announcer_.receive_message(now_us, *message);
+  } else if (!ExchangeCodec::has_marker(frame.payload) || !receive_exchange_frame(now_us, frame)) {
+    return false;
+  }
+  announcer_.update_announcement(now_us);
+  update_timeout();
+  return true;
+}
+
+bool Reconciler::is_in_mesh(LocalTimeUs now_us) const {
+  return now_us < slot_summary_expiry_us_ && radio_.link.has_slots(now_us) &&
+         radio_.clock.has_frame_since(now_us - 2 * get_round_us());
+}
+
+bool Reconciler::should_send_summary(LocalTimeUs now_us) const {
+  if (!is_in_mesh(now_us)) {
+    return radio_.table.has_notices() || !radio_.link.has_slots(now_us);
+  }
+  return radio_.table.has_notices() &&
+         (summary_timer_.is_change_recent() ? now_us < slotless_neighbor_expiry_us_
+                                            : now_us >= unslotted_summary_us_);
+}
+
+bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s) {
+  if (const std::optional<FlagMessage> message = announcer_.find_message(now_us, now_s)) {
+    message_ = *message;
+    return true;
+  }
+  const auto start_message = [&](EntryKind kind) -> ExchangeMessage& {
+    ExchangeMessage& message = message_.emplace<ExchangeMessage>();
+    message.nonce = context_.platform.get_random();
+    message.kind = kind;
+    message.sender = context_.get_own_id();
+    message.hash = get_exchange(kind).make_summary(frame_hash_count, message.nonce).hash;
+    message.time =
+        kind == EntryKind::track && table_.is_comparable(kind) ? get_message_time(now_us) : 0;
+    message.may_be_outdated = kind == EntryKind::track && radio_.view.may_have_lost_positions();
+    return message;
+  };
+  for (const EntryKind kind : entry_kinds) {
+    AntiEntropy& exchange = get_exchange(kind);
+    if (now_us >= exchange.get_due_us() && exchange.fill_message(now_us, start_message(kind))) {
+      return true;
+    }
+  }
+  if (now_us < summary_timer_.get_due_us()) {
+    return false;
+  }
+  if (!should_send_summary(now_us)) {
+    summary_timer_.start_next_interval(now_us);
+    return false;
+  }
+  start_message(EntryKind::notice).is_in_mesh = is_in_mesh(now_us);
+  return true;
+}
+
+std::size_t Reconciler::get_capacity(LocalTimeUs now_us, const ExchangeMessage& message) {
+  const Provisioning& provisioning = context_.provisioning;
+  const bool disturbs_slots = message.power_index == 0 && radio_.link.has_slots(now_us);
+  const std::size_t max_bytes =
+      std::min<std::size_t>(provisioning.radio.max_payload_bytes,
+                            disturbs_slots ? find_slot_capacity(context_) : max_frame_bytes);
+  const std::size_t min_bytes =
+      has_scarce_airtime(provisioning) ? flag_frame_bytes : std::min(min_budget_bytes, max_bytes);
+  std::size_t allowed_bytes = radio_.budget.get_allowed_bytes(now_us, false, true);
+  if (allowed_bytes < min_bytes && message.kind == EntryKind::notice &&
+      energy_repaid_us_ - now_us < get_repayment_us(context_, max_borrowed_airtime_us, 0)) {
+    allowed_bytes = radio_.link.request_unslotted_capacity(now_us, flag_frame_bytes);
+  }
+  return allowed_bytes < min_bytes ? 0 : std::min(allowed_bytes, max_bytes);
+}
+
+std::size_t Reconciler::seal_message(ExchangeMessage& message, std::span<std::uint8_t> buffer) {
+  std::size_t size = codec_.seal_message(message, buffer);
+  while (size > buffer.size() &&
+         message.bucket_hashes.size() + message.versions.size() + message.entries.size() > 1) {
+    const std::size_t version_count = message.versions.size();
+    shorten_list(buffer.size(), size, message.entries);
+    shorten_list(buffer.size(), size, message.versions);
+    if (message.step == ExchangeStep::offer && message.versions.size() < version_count) {
+      message.end_index = message.versions[message.versions.size()].index;
+    }
+    get_exchange(message.kind).fill_buckets(message.bucket_hashes.size() / 2, message);
+    size = codec_.seal_message(message, buffer);
+  }
+  // The least payload holds the longest notices only in a flag frame.
+  const Notice* notice =
+      message.entries.size() > 0 ? std::get_if<Notice>(&message.entries[0].value) : nullptr;
+  if (size > buffer.size() && notice != nullptr) {
+    std::ranges::copy(
+        flag_codec_.seal_message({FlagMessageKind::echo, message.entries[0].index, *notice},
+                                 message.nonce),
+        buffer.begin());
+    return flag_frame_bytes;
+  }
+  return size;
+}
+
+LocalTimeUs Reconciler::draw_slot_wait_us(LocalTimeUs now_us, std::size_t payload_bytes) const {
+  if (!radio_.link.has_slots(now_us)) {
+    return 0;
+  }
+  const SlotLayout& layout = *context_.layout;
+  const IncidentTimeUs start_us = radio_.clock.get_slot_time_us(now_us) +
+                                  context_.schedule.get_turnaround_us() +
+                                  2 * context_.provisioning.transmit_lead_us;
+  const Period period = layout.find_period(start_us);
+  Slot slot = layout.get_extra_slot(period);
+  const std::int64_t offset_us = start_us - slot.start_us;
+  // A late timer must not miss every slot.
+  const std::int64_t last_offset_us =
+      std::max(slot.length_us - get_airtime_us(context_.provisioning.radio, payload_bytes),
+               slot.delay_us + backoff_window_us + context_.provisioning.transmit_lead_us);
+  if (offset_us >= slot.delay_us && offset_us <= last_offset_us) {
+    return 0;
+  }
+  slot = offset_us < slot.delay_us ? slot : layout.get_extra_slot(period + 1);
+  return slot.start_us + slot.delay_us - start_us + context_.draw_index(backoff_window_us);
+}
+
+void Reconciler::record_busy_channel(LocalTimeUs now_us) {
+  const auto* message = std::get_if<ExchangeMessage>(&message_);
+  if (message != nullptr && message->step == ExchangeStep::buckets) {
+    get_exchange(message->kind).record_busy_channel(now_us);
+    deferral_count_ = 0;
+  }
+}
+
+void Reconciler::send_message(LocalTimeUs now_us) {
+  std::array<std::uint8_t, max_frame_bytes> buffer{};
+  std::size_t size = flag_frame_bytes;
+  std::uint8_t power_index = 0;
+  if (auto* message = std::get_if<ExchangeMessage>(&message_)) {
+    const std::size_t capacity = get_capacity(now_us, *message);
+    if (capacity == 0) {
+      retry_us_ = now_us + min_reply_delay_us;
+      return;
+    }
+    size = seal_message(*message, std::span(buffer).first(capacity));
+    power_index = message->power_index;
+    if (size > capacity) {
+      record_sent(now_us, size);
+      return;
+    }
+  } else {
+    std::ranges::copy(flag_codec_.seal_message(*std::get_if<FlagMessage>(&message_),
+                                               context_.platform.get_random()),
+                      buffer.begin());
+  }
+  // At full power, a frame that overlaps a report destroys it in the whole neighborhood.
+  if (const LocalTimeUs wait_us = draw_slot_wait_us(now_us, power_index == 0 ? size : 0);
+      wait_us > 0) {
+    retry_us_ = now_us + wait_us;
+    return;
+  }
+  const std::optional<UnslottedFrame> frame = radio_.link.send_unslotted(
+      now_us, std::span(buffer).first(size), deferral_count_ < max_deferral_count, power_index);
+  deferral_count_ = std::min(deferral_count_ + 1, max_deferral_count);
+  retry_us_ = (frame ? frame->start_us : now_us) + radio_.link.draw_deferral_us();
+  if (frame && frame->is_conditional) {
+    submission_ = {frame->start_us, size};
+  } else if (frame) {
+    record_sent(now_us, size);
+  } else {
+    record_busy_channel(now_us);
+  }
+}
+
+void Reconciler::handle_timeout(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s) {
+  submission_.reset();
+  table_.update_cutoff(now_us);
+  if (select_message(now_us, now_s)) {
+    send_message(now_us);
+  } else {
+    deferral_count_ = 0;
+  }
+  update_timeout();
+}
+
+void Reconciler::handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent) {
+  if (!submission_ || submission_->start_us != start_us) {
+    return;
+  }
+  const std::size_t payload_bytes = submission_->payload_bytes;
+  submission_.reset();
+  if (is_sent) {
+    record_sent(now_us, payload_bytes);
+  } else {
+    radio_.link.refund_unslotted(payload_bytes);
+    record_busy_channel(now_us);
+  }
+  update_timeout();
+}
+
+void Reconciler::record_sent(LocalTimeUs now_us, std::size_t payload_bytes) {
+  deferral_count_ = 0;
+  const auto* message = std::get_if<ExchangeMessage>(&message_);
+  if (message == nullptr) {
+    announcer_.record_sent(now_us, *std::get_if<FlagMessage>(&message_));
+    return;
+  }
+  const std::int64_t airtime_us = get_airtime_us(context_.provisioning.radio, payload_bytes);
+  if (message->kind == EntryKind::notice) {
+    energy_repaid_us_ = std::max(energy_repaid_us_, now_us) +
+                        get_repayment_us(context_, airtime_us, message->power_index);
+  }
+  if (message->step == ExchangeStep::summary) {
+    summary_timer_.start_next_interval(now_us);
+    unslotted_summary_us_ = now_us + unslotted_summary_interval_us;
+  } else {
+    get_exchange(message->kind).record_sent(now_us, *message, airtime_us);
+    // The next summaries reveal an exchange that has failed.
+    frequent_summary_end_us_ = std::max(frequent_summary_end_us_, now_us + 2 * get_round_us());
+  }
+}
+
+}  // namespace ridgeline::core

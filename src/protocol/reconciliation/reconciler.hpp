@@ -1,0 +1,99 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <variant>
+
+#include "protocol/node/unslotted_exchange.hpp"
+#include "protocol/reconciliation/announcer.hpp"
+#include "protocol/reconciliation/anti_entropy.hpp"
+#include "protocol/reconciliation/release_policy.hpp"
+#include "protocol/reconciliation/summary_timer.hpp"
+
+namespace ridgeline::core {
+
+/// Keeps the `ReplicatedTable` equal to those of the neighbors, with or without GNSS time and
+/// storage. It gives the channel to the announcer first, and then to each kind of entry in turn.
+/// See journal/reconciler.md.
+class Reconciler final : public UnslottedExchange {
+ public:
+  explicit Reconciler(RadioState& radio);
+
+  void announce_request(LocalTimeUs now_us) override;
+  void update_timers(LocalTimeUs now_us) override;
+  bool receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame) override;
+  void handle_timeout(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s) override;
+  void handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent) override;
+  [[nodiscard]] LocalTimeUs get_next_timeout() const override { return timeout_us_; }
+  [[nodiscard]] LocalTimeUs get_min_delay_us() const override { return min_reply_delay_us; }
+
+  /// The clock has been set or has stepped, or a pause has ended.
+  void handle_discontinuity(LocalTimeUs now_us) { release_.restart_timers(now_us); }
+  /// Returns the summary for the frame in the own `slot`, or 0 if none is due.
+  std::uint32_t make_slot_summary(LocalTimeUs now_us, const Slot& slot);
+  /// Call for each slotted frame, with its summary or 0.
+  void receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm,
+                            std::uint32_t summary);
+
+ private:
+  /// A frame that the host sends only if the channel stays idle.
+  struct Submission {
+    LocalTimeUs start_us = 0;
+    std::size_t payload_bytes = 0;
+  };
+
+  AntiEntropy& get_exchange(EntryKind kind) {
+    return exchanges_.at(static_cast<std::size_t>(kind));
+  }
+  [[nodiscard]] LocalTimeUs get_round_us() const {
+    return context_.schedule.get_round_s() * microseconds_per_second;
+  }
+  [[nodiscard]] std::uint32_t get_message_time(LocalTimeUs local_us) const;
+  [[nodiscard]] bool is_acceptable(const ExchangeMessage& message, LocalTimeUs start_us) const;
+  bool receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame& frame);
+  /// Sets `message_` to the most urgent one that is due. Returns false if there is none.
+  bool select_message(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s);
+  /// True if this radio exchanges slotted frames with others.
+  [[nodiscard]] bool is_in_mesh(LocalTimeUs now_us) const;
+  [[nodiscard]] bool should_send_summary(LocalTimeUs now_us) const;
+  /// Returns the largest payload that the budgets allow for `message`, or 0 to wait for more.
+  std::size_t get_capacity(LocalTimeUs now_us, const ExchangeMessage& message);
+  /// Shortens `message` until it fits `buffer`, and returns the size of its frame.
+  std::size_t seal_message(ExchangeMessage& message, std::span<std::uint8_t> buffer);
+  /// Returns 0 if a frame that is sent now lies between two owners' reports.
+  [[nodiscard]] LocalTimeUs draw_slot_wait_us(LocalTimeUs now_us, std::size_t payload_bytes) const;
+  void record_busy_channel(LocalTimeUs now_us);
+  void send_message(LocalTimeUs now_us);
+  void record_sent(LocalTimeUs now_us, std::size_t payload_bytes);
+  void update_timeout();
+
+  RadioState& radio_;
+  const Context& context_;
+  FlagFrameCodec flag_codec_;
+  ExchangeCodec codec_;
+  ReplicatedTable table_;
+  Announcer announcer_;
+  std::array<AntiEntropy, entry_kinds.size()> exchanges_;
+  SummaryTimer summary_timer_;
+  ReleasePolicy release_;
+
+  bool has_heard_frame_ = false;
+  /// Until these times, the own slot states the summaries, and a neighbor cannot receive it.
+  LocalTimeUs slot_summary_expiry_us_ = 0;
+  LocalTimeUs slotless_neighbor_expiry_us_ = 0;
+  /// The own slot has a summary in each round until the first time, and again from the second.
+  LocalTimeUs frequent_summary_end_us_ = 0;
+  LocalTimeUs periodic_summary_us_ = 0;
+  /// No neighbor has sent an equal summary without a slot for a while from this time on.
+  LocalTimeUs unslotted_summary_us_ = 0;
+  /// When the energy of the frames with notices will have been saved.
+  LocalTimeUs energy_repaid_us_ = 0;
+
+  std::variant<FlagMessage, ExchangeMessage> message_;
+  std::optional<Submission> submission_;
+  int deferral_count_ = 0;
+  LocalTimeUs retry_us_ = 0;
+  LocalTimeUs timeout_us_ = no_timeout;
+};
+
+}  // namespace ridgeline::core

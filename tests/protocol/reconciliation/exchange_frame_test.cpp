@@ -1,0 +1,121 @@
+#include <gtest/gtest.h>
+
+#include "protocol/harness/gossip_frame_codec.hpp"
+#include "protocol/reconciliation/exchange_codec.hpp"
+#include "protocol/reconciliation/random_notice.hpp"
+
+namespace ridgeline::harness {
+namespace {
+
+using core::EntryKind;
+using core::ExchangeMessage;
+using core::ExchangeStep;
+
+constexpr std::uint32_t radio_count = 400;
+
+core::EntryValue draw_value(EntryKind kind, std::mt19937_64& random) {
+  const auto draw_coordinate = [&] { return static_cast<std::int16_t>(random() % 4000 - 2000); };
+  const auto time_s = static_cast<IncidentTimeS>(random() % max_incident_duration_s);
+  if (kind == EntryKind::notice) {
+    return core::draw_notice(random);
+  }
+  if (kind == EntryKind::time_error) {
+    return time_s + 1;
+  }
+  core::Track track{time_s / 2, time_s, {draw_coordinate(), draw_coordinate()}};
+  track.motion = static_cast<core::MotionClass>(random() % core::airborne_motion);
+  track.attributes.time_error_level = random() % 16;
+  return track;
+}
+
+ExchangeMessage draw_message(std::mt19937_64& random) {
+  const auto draw_radio = [&] { return static_cast<RadioId>(random() % radio_count); };
+  ExchangeMessage message{random(), core::entry_kinds.at(random() % core::entry_kinds.size()),
+                          static_cast<ExchangeStep>(random() % 5), draw_radio()};
+  message.hash = random() % core::frame_hash_count;
+  message.time = message.kind == EntryKind::track ? random() % (1U << 24U) : 0;
+  if (message.step == ExchangeStep::summary) {
+    message.is_in_mesh = random() % 2 == 0;
+    return message;
+  }
+  message.peer = draw_radio();
+  message.power_index = random() % max_power_level_count;
+  message.begin_index = message.step == ExchangeStep::offer ? draw_radio() : 0;
+  message.end_index = message.step == ExchangeStep::offer ? draw_radio() + 1 : 0;
+  const core::Version max_version =
+      core::has_ordered_versions(message.kind) ? core::live_version : core::max_hashed_version;
+  for (std::size_t count = 1 + random() % 10; count > 0; --count) {
+    if (message.step == ExchangeStep::buckets) {
+      message.bucket_hashes.append(random() % 2 * (random() % 256));
+    } else if (message.step == ExchangeStep::entries) {
+      message.entries.append({draw_radio(), draw_value(message.kind, random)});
+    } else {
+      const std::array versions{core::absent_version, max_version,
+                                static_cast<core::Version>(random() % max_version)};
+      message.versions.append({draw_radio(), versions.at(random() % versions.size())});
+    }
+  }
+  return message;
+}
+
+TEST(ExchangeFrameTest, RandomMessagesRoundTrip) {
+  ExchangeFrameCodec codec(make_provisioning(radio_count));
+  for (std::uint64_t seed = 1; seed <= 1000; ++seed) {
+    std::mt19937_64 random(seed);
+    const ExchangeMessage message = draw_message(random);
+    ASSERT_EQ(codec.open_message(codec.seal_message(message)), message) << "seed=" << seed;
+  }
+}
+
+TEST(ExchangeFrameTest, OnlyAnUnchangedFrameOfTheSameIncidentOpens) {
+  Provisioning provisioning = make_provisioning(radio_count);
+  ExchangeFrameCodec codec(provisioning);
+  const Bytes frame = codec.seal_message({.nonce = 7, .sender = 3, .hash = 99});
+  ASSERT_TRUE(codec.open_message(frame));
+  for (std::size_t bit = 0; bit < 8 * frame.size(); ++bit) {
+    Bytes changed = frame;
+    changed[bit / 8] ^= 1U << (bit % 8);
+    EXPECT_FALSE(codec.open_message(changed)) << "bit=" << bit;
+  }
+  ++provisioning.incident_start_unix_s;
+  EXPECT_FALSE(ExchangeFrameCodec(provisioning).open_message(frame));
+}
+
+TEST(ExchangeFrameTest, NodeKeepsRunningAfterRandomAuthenticMessages) {
+  TestMesh mesh(make_provisioning(radio_count));
+  mesh.settings.assign(coded_settings.begin(), coded_settings.end());
+  mesh.run_until(0);
+  for (RadioId radio = 2; radio < radio_count; ++radio) {
+    mesh.crash_radio(radio);
+  }
+  mesh.run_until(60);
+  ExchangeFrameCodec codec(make_provisioning(radio_count));
+  for (std::uint64_t seed = 1; seed <= 500; ++seed) {
+    std::mt19937_64 random(seed);
+    ExchangeMessage message = draw_message(random);
+    message.peer = 0;
+    message.time = mesh.get_time_us() / core::exchange_time_unit_us;
+    mesh.deliver_frame(0, mesh.get_time_us(), codec.seal_message(message));
+    mesh.run_until(mesh.get_time_s() + 0.1);
+  }
+  mesh.run_until(200);
+  EXPECT_EQ(mesh.get_entry(0, 1).status, EntryStatus::live);
+  EXPECT_EQ(mesh.get_entry(1, 0).status, EntryStatus::live);
+}
+
+TEST(SlotSummaryTest, ConfirmationWithTwoDigitsTakesOneByte) {
+  constexpr std::uint32_t max_summary =
+      (core::slot_hash_count + 1) * (core::slot_hash_count + 1) - 1;
+  const GossipFrameCodec codec(make_provisioning(radio_count));
+  core::Body body;
+  codec.get_message_codec().encode_bare_report(0, body, max_summary);
+  EXPECT_EQ(body.size, 1U);
+  std::uint32_t summary = 0;
+  EXPECT_EQ(codec.get_message_codec().decode_bare_report(body.get_bytes(), &summary), 0U);
+  EXPECT_EQ(summary, max_summary);
+  codec.get_message_codec().encode_bare_report(0, body, max_summary, 0);
+  EXPECT_EQ(body.size, 0U);
+}
+
+}  // namespace
+}  // namespace ridgeline::harness
