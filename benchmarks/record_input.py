@@ -25,6 +25,9 @@ DEFAULTS = {
     "receive_mw": 60, "transmit_mw": 100, "amplifier_efficiency": 0.33, "initial_charge": 1,
 }
 SUPPORTED_FAULT_KINDS = {"crash", "pause", "partition", "loss", "gnss_outage", "emergency"}
+# These change the airtime, its limit or the links. Each is supported only at this value.
+UNSUPPORTED_KEYS = {"profile": "none", "region": "none", "spreading_factor": 0, "hourly_airtime": 1,
+                    "tx_power_spread_db": 0, "sensitivity_spread_db": 0, "noise_rise_db": 0}
 STATUS_NAMES = ("unknown", "live", "stale", "recovered")
 UNKNOWN, LIVE, STALE, RECOVERED = range(len(STATUS_NAMES))
 VIEW_HEADER = ("time_s,observer,subject,scored,status,east_m,north_m,radius_m,age_s,"
@@ -137,6 +140,9 @@ def read_scenario(path: Path) -> Scenario:
     limits: dict[str, float] = dict(DEFAULTS)
     for name in ("radio", "channel", "gnss", "motion", "budget"):
         limits.update(document.get(name, {}))
+    for key, supported_value in UNSUPPORTED_KEYS.items():
+        if limits.get(key, supported_value) != supported_value:
+            raise ValueError(f"{path}: {key}={limits[key]} is not supported")
     if "range_m" not in document.get("channel", {}):
         limits["range_m"] *= get_range_factor(document.get("radio", {}),
                                               limits["path_loss_exponent"])

@@ -19,7 +19,8 @@ PAGE_PATH = REPOSITORY_DIRECTORY / "docs/results.md"
 OUTPUT_DIRECTORY = PAGE_PATH.with_suffix("")
 CACHE_PATH = OUTPUT_DIRECTORY / "runs.csv"
 # For each section that is a table of conditions, its files in scenarios/.
-CONDITION_PATTERNS = {"suite": "suite/*.toml", "shift": "lumen-ridge.toml"}
+CONDITION_PATTERNS = {"suite": "suite/*.toml", "hardware": "hardware/*.toml",
+                      "shift": "lumen-ridge.toml"}
 SECTIONS = (*CONDITION_PATTERNS, "comparison")
 
 
@@ -74,7 +75,7 @@ def parse_arguments() -> argparse.Namespace:
                         help="the parts of the page to run (default: all)")
     parser.add_argument("--build-directory", type=Path, default=REPOSITORY_DIRECTORY / "build")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="simulations at a time")
-    group = parser.add_argument_group("sections suite and shift")
+    group = parser.add_argument_group("sections suite, hardware and shift")
     group.add_argument("--seeds", nargs="+", type=int, default=[101, 102, 103], metavar="SEED")
     group.add_argument("--protocol", default="ridgeline")
     group.add_argument("--print-only", action="store_true",
@@ -92,7 +93,8 @@ def parse_arguments() -> argparse.Namespace:
     arguments = parser.parse_args()
     arguments.print_only |= bool(arguments.conditions or arguments.set)
     if arguments.print_only and set(arguments.sections) == {"comparison"}:
-        parser.error("--print-only, --conditions and --set need the section suite or shift")
+        parser.error("--print-only, --conditions and --set need the section suite, hardware or "
+                     "shift")
     for name in (SIMULATOR_PATH, ORACLE_PATH):
         if not (path := arguments.build_directory / name).is_file():
             parser.error(f"{path} does not exist; run make build-tests")

@@ -14,6 +14,7 @@
 #include "plan/geographic_export.hpp"
 #include "plan/summary.hpp"
 #include "scenario/input_error.hpp"
+#include "scenario/radio_region.hpp"
 #include "scoring/connectivity.hpp"
 
 namespace ridgeline {
@@ -71,6 +72,9 @@ void check_inputs(const PlanOptions& options, const Scenario& scenario, const Re
   if (equipment.tx_power_dbm <= scenario.radio.sensitivity_dbm) {
     throw InputError(fmt::format("--tx-power-dbm {} must exceed radio.sensitivity_dbm = {}",
                                  equipment.tx_power_dbm, scenario.radio.sensitivity_dbm));
+  }
+  if (const auto cause = find_power_error(scenario, equipment.tx_power_dbm)) {
+    throw InputError(fmt::format("--tx-power-dbm {}", *cause));
   }
   std::vector<std::filesystem::path> export_names;
   std::ranges::transform(export_files, std::back_inserter(export_names), &ExportFile::name);

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 #include <numeric>
 #include <tuple>
 
@@ -146,7 +148,15 @@ std::vector<Bounds> Plan::list_rectangles(Coverage selected_coverage) const {
 
 double get_default_margin_db(const Scenario& scenario) {
   constexpr double normal_quantile_95 = 1.645;
-  return min_scored_margin_db + normal_quantile_95 * scenario.channel.shadowing_db;
+  const ChannelParameters& channel = scenario.channel;
+  // Each direction has the sum of three uniform deviations, and the weaker of the two counts.
+  const double deviation_db = std::hypot(2 * channel.tx_power_spread_db,
+                                         2 * channel.sensitivity_spread_db, channel.noise_rise_db) /
+                              std::sqrt(12);
+  const double mean_loss_db = channel.noise_rise_db / 2 + deviation_db * std::numbers::inv_sqrtpi;
+  return min_scored_margin_db + mean_loss_db +
+         normal_quantile_95 *
+             std::hypot(channel.shadowing_db, deviation_db * std::sqrt(1 - std::numbers::inv_pi));
 }
 
 Plan plan_repeaters(const Scenario& scenario, const PlanSettings& settings,

@@ -8,6 +8,8 @@
 
 namespace ridgeline {
 
+inline constexpr double min_bitrate_bps = 100;
+
 inline constexpr std::array<std::string_view, 8> parameter_table_names = {
     "origin", "radio", "channel", "gnss", "motion", "budget", "storage", "terrain"};
 
@@ -22,7 +24,7 @@ void visit_number_keys(ScenarioType& scenario, std::string_view table_name, Visi
     declare("latitude_deg", scenario.origin.latitude_deg, -90, 90);
     declare("longitude_deg", scenario.origin.longitude_deg, -180, 180);
   } else if (table_name == "radio") {
-    declare("bitrate_bps", scenario.radio.bitrate_bps, 100, 1e7);
+    declare("bitrate_bps", scenario.radio.bitrate_bps, min_bitrate_bps, 1e7);
     declare("overhead_bytes", scenario.radio.overhead_bytes, 0, 255);
     declare("max_payload_bytes", scenario.radio.max_payload_bytes, 1, max_frame_payload_bytes);
     declare("turnaround_ms", scenario.radio.turnaround_ms, 0, 1000);
@@ -73,14 +75,19 @@ void visit_number_keys(ScenarioType& scenario, std::string_view table_name, Visi
   }
 }
 
-/// Like `visit_number_keys`, for the effects that are off by default. The writer omits those.
+/// Like `visit_number_keys`, for the keys that the writer omits at their defaults.
 template <typename ScenarioType, typename Visitor>
 void visit_optional_number_keys(ScenarioType& scenario, std::string_view table_name,
                                 Visitor&& visit) {
   const auto declare = [&](std::string_view key, auto& member, double min, double max) {
     visit(key, member, ValueRange{min, max});
   };
-  if (table_name == "channel") {
+  if (table_name == "radio") {
+    declare("spreading_factor", scenario.radio.spreading_factor, 0, 12);
+    declare("bandwidth_hz", scenario.radio.bandwidth_hz, 1000, 1e7);
+    declare("coding_rate", scenario.radio.coding_rate, 5, 8);
+    declare("preamble_symbols", scenario.radio.preamble_symbols, 6, 64);
+  } else if (table_name == "channel") {
     declare("bit_error_rate", scenario.channel.bit_error_rate, 0, 0.01);
     declare("carrier_miss", scenario.channel.carrier_miss, 0, 1);
     declare("carrier_margin_db", scenario.channel.carrier_margin_db, 0, 100);

@@ -8,6 +8,7 @@
 #include <regex>
 #include <sstream>
 
+#include "scenario/radio_region.hpp"
 #include "scenario/text_file.hpp"
 
 namespace ridgeline {
@@ -47,6 +48,9 @@ Repeater read_repeater(TableReader& table, const Scenario& scenario, std::size_t
   if (repeater.tx_power_dbm <= scenario.radio.sensitivity_dbm) {
     table.throw_key_error("tx_power_dbm", fmt::format("must exceed radio.sensitivity_dbm = {}",
                                                       scenario.radio.sensitivity_dbm));
+  }
+  if (const auto cause = find_power_error(scenario, repeater.tx_power_dbm)) {
+    table.throw_key_error("tx_power_dbm", *cause);
   }
   return repeater;
 }

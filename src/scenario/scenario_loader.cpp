@@ -9,6 +9,7 @@
 #include "scenario/contract_table.hpp"
 #include "scenario/fault_table.hpp"
 #include "scenario/generator/generator.hpp"
+#include "scenario/hardware_keys.hpp"
 #include "scenario/incident/incident_movement.hpp"
 #include "scenario/input_path.hpp"
 #include "scenario/link_budget.hpp"
@@ -49,6 +50,7 @@ void read_parameter_table(TableReader& table, std::string_view name, Scenario& s
   visit_number_keys(scenario, name, read_key);
   visit_optional_number_keys(scenario, name, read_key);
   if (name == "radio") {
+    resolve_modulation(table, scenario);
     read_power_levels(table, scenario.radio);
     table.read_boolean("late_capture", scenario.radio.late_capture);
   } else if (name == "channel") {
@@ -141,7 +143,7 @@ void read_terrain_grid(TableReader& root, Scenario& scenario, decltype(read_link
 }
 
 Scenario read_settings(TableReader& root, const std::filesystem::path& path) {
-  Scenario scenario;
+  Scenario scenario = read_hardware_defaults(root);
   scenario.path = path;
   scenario.input_paths = {path};
   root.read_number("seed", scenario.seed, {0, max_seed});
@@ -151,6 +153,7 @@ Scenario read_settings(TableReader& root, const std::filesystem::path& path) {
       read_parameter_table(*table, name, scenario);
     }
   }
+  check_region_rules(root, scenario);
   apply_default_range(root, scenario);
   if (auto table = root.find_table("contract")) {
     scenario.contract = read_contract(*table);

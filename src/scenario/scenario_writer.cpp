@@ -10,13 +10,15 @@
 #include "scenario/link_budget.hpp"
 #include "scenario/number_keys.hpp"
 #include "scenario/output_file.hpp"
+#include "scenario/radio_profile.hpp"
 #include "scenario/scenario.hpp"
 
 namespace ridgeline {
 namespace {
 
 std::string format_optional_keys(const Scenario& scenario, std::string_view table_name) {
-  const Scenario default_scenario;
+  const Scenario default_scenario =
+      make_default_scenario(scenario.radio_profile, scenario.radio_region);
   std::map<std::string_view, double> defaults;
   visit_optional_number_keys(
       default_scenario, table_name,
@@ -28,6 +30,16 @@ std::string format_optional_keys(const Scenario& scenario, std::string_view tabl
                                  text += fmt::format("{} = {}\n", key, value);
                                }
                              });
+  if (table_name == "radio" && !scenario.radio_profile.empty()) {
+    text += fmt::format("profile = \"{}\"\n", scenario.radio_profile);
+  }
+  if (table_name == "radio" && !scenario.radio_region.empty()) {
+    text += fmt::format("region = \"{}\"\n", scenario.radio_region);
+  }
+  if (table_name == "channel" &&
+      scenario.channel.mid_frame_fades != default_scenario.channel.mid_frame_fades) {
+    text += fmt::format("mid_frame_fades = {}\n", scenario.channel.mid_frame_fades);
+  }
   return text;
 }
 
@@ -45,8 +57,6 @@ std::string format_parameter_table(const Scenario& scenario, std::string_view na
         std::span(scenario.radio.tx_power_dbm).first(scenario.radio.power_level_count);
     text += fmt::format("tx_power_dbm = [{}]\n", fmt::join(levels, ", "));
     text += fmt::format("late_capture = {}\n", scenario.radio.late_capture);
-  } else if (name == "channel" && scenario.channel.mid_frame_fades) {
-    text += "mid_frame_fades = true\n";
   } else if (name == "terrain") {
     // `crs` and `elevation_unit` override any `terrain.prj` that the directory already holds.
     text += "grid = \"terrain.asc\"\ncrs = \"local\"\nelevation_unit = \"m\"\n";

@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "scenario/radio_profile.hpp"
+
 namespace ridgeline {
 namespace {
 
@@ -15,6 +17,12 @@ TEST(BitErrors, FskFollowsTheNoncoherentCurveThroughTheSensitivity) {
   const double margin_ratio = std::pow(10, (13.353 - 10.944) / 10);
   EXPECT_NEAR(model.get_frame_error_rate(margin_ratio, 255), 1 - std::pow(1 - 1e-5, 2096), 2e-4);
   EXPECT_EQ(model.get_frame_error_rate(100, 255), 0);
+}
+
+TEST(BitErrors, Sx1262LosesOnePercentOfItsReferenceFramesAtTheLoraSensitivity) {
+  const Scenario scenario = make_default_scenario("sx1262-lora", "");
+  const BitErrorModel model(scenario.radio, scenario.channel.bit_error_rate);
+  EXPECT_NEAR(model.get_frame_error_rate(1, 64 + 2), 0.01, 0.0002);
 }
 
 /// Integrates the error rate of noncoherent orthogonal signals over the Rice distribution.

@@ -27,6 +27,30 @@ Scenario make_incident(const std::vector<Vector2>& positions_m) {
   return scenario;
 }
 
+TEST(DefaultMargin, Leaves3DecibelsToTheWeakerDirectionOf95PercentOfLinks) {
+  for (const double spread_db : {0.0, 2.0, 5.0}) {
+    Scenario scenario = make_static_scenario({});
+    scenario.channel = {.tx_power_spread_db = spread_db,
+                        .sensitivity_spread_db = spread_db,
+                        .noise_rise_db = 2 * spread_db};
+    const double distance_m = 2500 * std::pow(10, -get_default_margin_db(scenario) / 35);
+    std::vector<Vector2> positions_m(8000);
+    for (std::size_t radio = 1; radio < positions_m.size(); radio += 2) {
+      positions_m[radio].east = distance_m;
+    }
+    scenario.tracks = make_static_scenario(positions_m).tracks;
+    const LinkModel links(scenario);
+    double scored_count = 0;
+    for (RadioId radio = 0; radio < 8000; radio += 2) {
+      const RadioId other = radio + 1;
+      float margin_db = 0;
+      links.fill_two_way_margins(radio, {&other, 1}, {&margin_db, 1});
+      scored_count += margin_db >= 3 ? 1 : 0;
+    }
+    EXPECT_NEAR(scored_count / 4000, 0.95, 0.012) << "spread_db=" << spread_db;
+  }
+}
+
 /// Adds ridges 200 m high at `east_m` = -1000 and 1000, on a strip 400 m wide.
 void add_ridges(Scenario& scenario) {
   ElevationGrid grid{41, 4, {100, 100}, {-2000, -150}, {}};

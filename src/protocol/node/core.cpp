@@ -43,6 +43,12 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
       radio.power_level_count > max_power_level_count) {
     return "radio.bitrate_bps must be positive, and radio.tx_power_dbm must have 1 to 8 values";
   }
+  if (radio.spreading_factor != 0 &&
+      (radio.spreading_factor < 7 || radio.spreading_factor > 12 || radio.bandwidth_hz == 0 ||
+       radio.coding_rate < 5 || radio.coding_rate > 8)) {
+    return "LoRa needs a radio.spreading_factor of 7 to 12, a radio.coding_rate of 5 to 8, and "
+           "radio.bandwidth_hz";
+  }
   if (provisioning.key == IncidentKey{}) {
     return "the key is all zeros; use one from `ridgeline keygen`";
   }
