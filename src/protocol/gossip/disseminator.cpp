@@ -60,7 +60,7 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
 
 void Disseminator::update_active_count() {
   GossipContext& context = state_.context;
-  const IncidentTimeS min_time_s = std::max(0, context.now_cs / 100 - max_active_age_s);
+  const IncidentTimeS min_time_s = std::max<TimeCs>(0, context.now_cs / 100 - max_active_age_s);
   float count = 0;
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
     const bool is_active =

@@ -95,7 +95,7 @@ class MessageCoder {
       return;
     }
     if (!has_ordered_versions(kind)) {
-      Version hash = std::max(version, 1) - 1;
+      Version hash = std::max<Version>(version, 1) - 1;
       code_index(coder_, max_hashed_version, hash);
       version = hash + 1;
     } else {
