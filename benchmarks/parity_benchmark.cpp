@@ -12,8 +12,9 @@ namespace {
 
 /// The reports from `base_index` on.
 struct ArrayStore final : CodewordStore {
-  [[nodiscard]] std::optional<Codeword> find_codeword(ReportIndex index) const override {
-    return codewords[index - base_index];
+  [[nodiscard]] const Codeword* find_codeword(ReportIndex index) const override {
+    const std::optional<Codeword>& codeword = codewords[index - base_index];
+    return codeword ? &*codeword : nullptr;
   }
   void accept_codeword(ReportIndex index, Codeword codeword) override {
     codewords[index - base_index] = codeword;
@@ -41,7 +42,8 @@ std::vector<Workload> make_workloads(const benchmark::State& state) {
     Receiver receiver;
     receiver.codewords = drop_reports(random, workload.reports, static_cast<int>(state.range(1)));
     for (const auto& [index, codeword] : workload.reports) {
-      workload.store.codewords.push_back(receiver.find_codeword(index));
+      workload.store.codewords.push_back(
+          receiver.codewords.contains(index) ? std::optional(codeword) : std::nullopt);
     }
     const RowCounts row_counts =
         split_rows(receiver.count_missing_bits(workload.reports), frame_count, 8);

@@ -63,6 +63,16 @@ Two unchanged functions moved by +1% and -29% between the two runs, which shows 
 | 100, 50%, 2 | 132 | 77 |
 | 400, 35%, 8 | 1,198 | 724 |
 
+In the product's node, two more changes left the report of 600 s of the reference scenario identical. Both runs were simultaneous, with about 100,000 samples each.
+
+| change | functions | before | after |
+|---|---|---|---|
+| `find_codeword` returns a pointer. GCC built the `std::optional` on the stack, and the reload stalled | The lookup and its callers | 8,517 | 7,299 |
+| `AdaptiveBit` multiplies by a reciprocal instead of dividing | `decode_digest` | 5,940 | 4,505 |
+
+The decoder and its lookups now take 18% of the simulator's time. Subtracting the known reports is the largest part, with 6%. Its samples are on two hashes
+per report and on the loop over the set bits, whose branch is unpredictable. Summing the hashes by the low five bits of the codeword would remove that branch; it was not tried.
+
 ## Memory
 
 | step | bytes for one node of 400 |

@@ -50,8 +50,9 @@ constexpr core::LayerWidths widths = [] {
 }();
 
 struct ArrayStore final : core::CodewordStore {
-  [[nodiscard]] std::optional<Codeword> find_codeword(ReportIndex index) const override {
-    return codewords[static_cast<std::size_t>(index)];
+  [[nodiscard]] const Codeword* find_codeword(ReportIndex index) const override {
+    const std::optional<Codeword>& codeword = codewords[static_cast<std::size_t>(index)];
+    return codeword ? &*codeword : nullptr;
   }
   void accept_codeword(ReportIndex index, Codeword codeword) override {
     codewords[static_cast<std::size_t>(index)] = codeword;
@@ -95,7 +96,7 @@ void run_workload(const Workload& workload, DecoderLoad& load) {
     core::ParityBlock block;
     block.row_counts.fill(workload.row_count);
     for (const ReportIndex index : indexes) {
-      block.toggle_report(seed, index, sender.find_codeword(index).value_or(0));
+      block.toggle_report(seed, index, *sender.find_codeword(index));
     }
     count_instructions(load.max_add_frame_instructions,
                        [&] { decoder->add_frame(seed, block, indexes, receiver); });

@@ -17,11 +17,9 @@ constexpr int min_lagging_report_count = 32;
 
 }  // namespace
 
-std::optional<Codeword> FrameReceiver::find_codeword(ReportIndex index) const {
+const Codeword* FrameReceiver::find_codeword(ReportIndex index) const {
   const ReportWindow& window = state_.window;
-  return window.contains(index) && window[index].has_codeword
-             ? std::optional(window[index].codeword)
-             : std::nullopt;
+  return window.contains(index) && window[index].has_codeword ? &window[index].codeword : nullptr;
 }
 
 void FrameReceiver::record_event(ReportIndex index, ReportEvent event) const {
@@ -208,7 +206,7 @@ void FrameReceiver::read_payload(Period period, const Digest& digest, RadioId se
     const ReportIndex index = digest.get_index(entry);
     if (entry.is_carried) {
       const Codeword codeword = digest.codewords[--codeword_count];
-      if (!find_codeword(index)) {
+      if (find_codeword(index) == nullptr) {
         store_codeword(index, codeword, ReportEvent::received);
         decoder_.notify_stored_codeword(index);
       }

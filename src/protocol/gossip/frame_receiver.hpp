@@ -37,7 +37,7 @@ class FrameReceiver final : private CodewordStore {
     bool is_near = false;
   };
 
-  [[nodiscard]] std::optional<Codeword> find_codeword(ReportIndex index) const override;
+  [[nodiscard]] const Codeword* find_codeword(ReportIndex index) const override;
   void accept_codeword(ReportIndex index, Codeword codeword) override {
     store_codeword(index, codeword, ReportEvent::decoded);
   }

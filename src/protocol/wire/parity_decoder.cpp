@@ -33,8 +33,8 @@ bool is_redundant(ParitySeed seed, const ParityBlock& block, std::span<const Rep
   std::uint32_t checksum = block.checksum;
   // The newest reports are the most likely to be missing.
   for (std::size_t entry = indexes.size(); entry-- > 0;) {
-    const auto codeword = store.find_codeword(indexes[entry]);
-    if (!codeword) {
+    const Codeword* codeword = store.find_codeword(indexes[entry]);
+    if (codeword == nullptr) {
       return false;
     }
     checksum ^= ReportHash(seed, indexes[entry]).get_checksum(*codeword);
@@ -49,12 +49,12 @@ class ParityDecoder::ProbeStore final : public CodewordStore {
  public:
   ProbeStore(ParityDecoder& decoder, CodewordStore& store) : decoder_(decoder), store_(store) {}
 
-  [[nodiscard]] std::optional<Codeword> find_codeword(ReportIndex index) const override {
+  [[nodiscard]] const Codeword* find_codeword(ReportIndex index) const override {
     return store_.find_codeword(index);
   }
   void accept_codeword(ReportIndex index, Codeword codeword) override {
     decoder_.is_probe_verified_ = true;
-    if (const auto stored = store_.find_codeword(index); !stored) {
+    if (const Codeword* stored = store_.find_codeword(index); stored == nullptr) {
       store_.accept_codeword(index, codeword);
     } else if (*stored != codeword) {
       decoder_.conflict_index_ = index;
@@ -104,8 +104,8 @@ bool ParityDecoder::cancel_stored_reports(Syndrome syndrome,
   frame.cancelled_words = {};
   for (const ReportIndex index : named_indexes) {
     const auto offset = static_cast<std::int32_t>(index - first_index);
-    const auto codeword = store.find_codeword(index);
-    if (!codeword) {
+    const Codeword* codeword = store.find_codeword(index);
+    if (codeword == nullptr) {
       if (missing_count == std::ssize(frame.missing_offsets)) {
         return false;
       }
@@ -171,8 +171,8 @@ void ParityDecoder::start_probe(const CodewordStore& store) {
         continue;
       }
       const std::int32_t offset = frame.window_offset + bit;
-      const auto codeword = store.find_codeword(frame.first_index + offset);
-      if (!codeword || free_count-- <= 0) {
+      const Codeword* codeword = store.find_codeword(frame.first_index + offset);
+      if (codeword == nullptr || free_count-- <= 0) {
         continue;
       }
       syndrome.block.toggle_report(syndrome.seed, frame.first_index + offset, *codeword);

@@ -283,7 +283,7 @@ void ParitySolver::substitute_codewords(const CodewordStore& store) {
     }
     unknown.is_stored = false;
     budget_ -= 2 * hash_cost;
-    if (const auto codeword = store.find_codeword(base_index_ + unknown.offset)) {
+    if (const Codeword* codeword = store.find_codeword(base_index_ + unknown.offset)) {
       mark_changed(unknown.frame_mask, 0);
       cancel_unknown(unknown, *codeword);
     }

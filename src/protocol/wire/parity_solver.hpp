@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -15,7 +14,9 @@ namespace ridgeline::core {
 class CodewordStore {
  public:
   virtual ~CodewordStore() = default;
-  [[nodiscard]] virtual std::optional<Codeword> find_codeword(ReportIndex index) const = 0;
+  /// Returns null for a missing report. A `std::optional` would be returned through memory, which
+  /// takes longer than the lookup.
+  [[nodiscard]] virtual const Codeword* find_codeword(ReportIndex index) const = 0;
   /// Takes a verified codeword. It must ignore an `index` that is already stored or has expired.
   /// Of the decoder's methods, it may call only `notify_stored_codeword`.
   virtual void accept_codeword(ReportIndex index, Codeword codeword) = 0;

@@ -60,9 +60,9 @@ class Receiver final : public CodewordStore {
  public:
   explicit Receiver(int roster_size = radio_count) : decoder(widths, roster_size) {}
 
-  [[nodiscard]] std::optional<Codeword> find_codeword(ReportIndex index) const override {
+  [[nodiscard]] const Codeword* find_codeword(ReportIndex index) const override {
     const auto entry = codewords.find(index);
-    return entry == codewords.end() ? std::nullopt : std::optional(entry->second);
+    return entry == codewords.end() ? nullptr : &entry->second;
   }
   void accept_codeword(ReportIndex index, Codeword codeword) override {
     accepted.emplace_back(index, codeword);
