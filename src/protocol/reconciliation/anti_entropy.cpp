@@ -61,13 +61,18 @@ AntiEntropy::AntiEntropy(const Context& context, ReplicatedTable& table, EntryKi
 bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_recovering) {
   is_recovering_ = is_recovering;
   const bool is_new = std::exchange(last_hash_, table_.get_hash(kind_)) != table_.get_hash(kind_);
-  if (is_new && has_slots) {
-    if (comparison_ && comparison_->attempt_count == 0 && now_us >= settled_us_) {
+  // Neighbors agree at once on a subject that falls silent.
+  const bool is_spreading = kind_ == EntryKind::track ? table_.take_resumption() : is_new;
+  if (is_spreading && has_slots) {
+    if (comparison_ && comparison_->attempt_count == 0 && !comparison_->is_own_need) {
       end_comparison();
     }
     const Pacing& pacing = get_pacing(kind_, is_recovering_);
-    latest_settled_us_ =
-        now_us >= settled_us_ ? now_us + pacing.max_settling_us : latest_settled_us_;
+    // A restarted radio waits only for the tracks that follow its first fix.
+    if (now_us >= settled_us_ &&
+        (kind_ != EntryKind::track || !is_recovering_ || settled_us_ == 0)) {
+      latest_settled_us_ = now_us + pacing.max_settling_us;
+    }
     settled_us_ = now_us + pacing.settling_us;
   }
   return std::exchange(has_merged_change_, false) || is_new;
@@ -75,7 +80,7 @@ bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_reco
 
 bool AntiEntropy::is_settled(LocalTimeUs now_us) const {
   return now_us >= std::min(settled_us_, latest_settled_us_) &&
-         table_.get_hash(kind_) == last_hash_;
+         (kind_ == EntryKind::track || table_.get_hash(kind_) == last_hash_);
 }
 
 Summary AntiEntropy::make_summary(std::uint32_t hash_count, std::uint64_t salt) const {

@@ -118,9 +118,11 @@ std::uint32_t Reconciler::make_slot_summary(LocalTimeUs now_us, const Slot& slot
   std::uint32_t digit_weight = 1;
   for (const EntryKind kind : entry_kinds) {
     const AntiEntropy& exchange = get_exchange(kind);
+    // A restarted neighbor needs the summary of the tracks at any time.
     // A radio without entries learns of the difference from its neighbors' summaries.
     const bool is_stated =
-        table_.is_comparable(kind) && exchange.is_settled(now_us) &&
+        table_.is_comparable(kind) &&
+        (exchange.is_settled(now_us) || (kind == EntryKind::track && !release_.is_recovering())) &&
         (table_.get_hash(kind) != 0 || (release_.is_recovering() && kind != EntryKind::time_error));
     summary +=
         is_stated ? digit_weight * (1 + exchange.make_summary(slot_hash_count, salt).hash) : 0;
@@ -139,7 +141,7 @@ void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
   for (const EntryKind kind : entry_kinds) {
     const std::uint32_t digit = summary % (slot_hash_count + 1);
     summary /= slot_hash_count + 1;
-    if (!table_.is_comparable(kind) || !get_exchange(kind).is_settled(now_us)) {
+    if (!table_.is_comparable(kind)) {
       continue;
     }
     const AntiEntropy::Statement statement{
@@ -150,7 +152,7 @@ void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
       release_.record_summary(now_us, is_equal, slot_hash_count);
     }
     const bool is_forced = kind == EntryKind::track && release_.needs_comparison();
-    if (!is_equal || is_forced) {
+    if ((!is_equal || is_forced) && get_exchange(kind).is_settled(now_us)) {
       get_exchange(kind).schedule_comparison(now_us, statement, is_forced);
       update_timeout();
     }

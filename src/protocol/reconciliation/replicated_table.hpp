@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "protocol/node/radio_state.hpp"
@@ -22,6 +24,8 @@ class ReplicatedTable {
   void update_cutoff(LocalTimeUs now_us);
   /// Notices the silent subjects that have reported again. Call once a second.
   void update_track_hash();
+  /// Returns true if a silent subject has reported again since the last call.
+  bool take_resumption() { return std::exchange(has_resumption_, false); }
   /// False for tracks, unless other radios have verified the clock.
   [[nodiscard]] bool is_comparable(EntryKind kind) const {
     return kind != EntryKind::track || cutoff_s_.has_value();
@@ -56,9 +60,10 @@ class ReplicatedTable {
   std::optional<IncidentTimeS> cutoff_s_;
   /// The version of this radio's own track on other radios, which each boot forgets.
   Version own_version_ = absent_version;
-  /// A superset of the silent subjects that have a track. It never exceeds its initial capacity.
+  /// The silent subjects that have a track. It never exceeds its initial capacity.
   std::vector<RadioId> silent_subjects_;
   bool is_list_outdated_ = false;
+  bool has_resumption_ = false;
   std::uint64_t track_hash_ = 0;
 };
 
