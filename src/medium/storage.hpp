@@ -9,12 +9,12 @@
 
 namespace ridgeline {
 
-/// A radio's persistent storage. Memory grows with the highest offset written; the caller enforces
+/// A radio's persistent storage. Only the pages that were written take memory; the caller enforces
 /// `storage_capacity_bytes`.
 class Storage {
  public:
-  /// Bytes from offset 0; all later bytes are 0.
-  using Content = std::vector<std::uint8_t>;
+  /// Pages from offset 0. The bytes of an empty page, and of all later pages, are 0.
+  using Content = std::vector<std::vector<std::uint8_t>>;
 
   void read(std::size_t offset, std::span<std::uint8_t> bytes) const;
   void write(std::size_t offset, std::span<const std::uint8_t> bytes);
@@ -37,8 +37,9 @@ class Storage {
   template <typename Visitor>
   void visit_unsynced_writes(Visitor visit) const;
   void clear_unsynced_writes();
+  void read_durable(std::size_t offset, std::span<std::uint8_t> bytes) const;
+  void write_durable(std::size_t offset, std::span<const std::uint8_t> bytes);
 
-  /// Long enough for all unsynced writes.
   Content durable_content_;
   std::vector<UnsyncedWrite> unsynced_writes_;
   /// The bytes of all unsynced writes, concatenated.

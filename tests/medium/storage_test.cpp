@@ -32,7 +32,17 @@ TEST(Storage, DurableContentExcludesOverlappingUnsyncedWrites) {
   storage.complete_sync();
   storage.write(0, Bytes{2, 2});
   storage.write(1, Bytes{3, 3, 3});
-  EXPECT_THAT(storage.get_durable_content(), ElementsAre(1, 1, 1, 0));
+  Storage restored;
+  restored.replace_content(storage.get_durable_content());
+  EXPECT_THAT(read_bytes(restored, 0, 4), ElementsAre(1, 1, 1, 0));
+}
+
+TEST(Storage, KeepsAWriteAcrossPagesAndZeroBeforeIt) {
+  Storage storage;
+  storage.write(3 * 4096 - 2, Bytes{1, 2, 3, 4});
+  storage.complete_sync();
+  EXPECT_THAT(read_bytes(storage, 3 * 4096 - 3, 6), ElementsAre(0, 1, 2, 3, 4, 0));
+  EXPECT_THAT(read_bytes(storage, 0, 3 * 4096 - 2), Each(0));
 }
 
 TEST(Storage, CrashKeepsSyncedWritesAndLosesKeepsOrTearsEachOther) {
