@@ -131,7 +131,7 @@ struct Scorer::State {
     MinuteTally& minute = get_minute(world.get_time_us());
     Tally collected;
     for (ThreadTally& thread : thread_tallies) {
-      thread.caches.steady.flush_runs(thread.tally);
+      thread.caches.steady.flush_counts(thread.tally);
       merge_tally(collected, thread.tally);
       minute.relay_view_count += thread.relay_view_count;
       thread = ThreadTally(setup.radio_count);

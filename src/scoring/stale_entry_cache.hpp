@@ -34,11 +34,6 @@ class StaleEntryCache {
     return evidence;
   }
 
-  /// Hides the cache miss of a later `find_evidence`.
-  void prefetch(std::size_t subject, const MapEntry& entry) const {
-    __builtin_prefetch(&keys_[get_index(subject, entry)]);
-  }
-
  private:
   static constexpr unsigned way_bit_count = 3;
 

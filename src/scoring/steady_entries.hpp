@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <span>
@@ -14,36 +15,47 @@ namespace ridgeline {
 
 /// One thread's fast path of `check_entries`, for views at a whole second.
 ///
-/// An entry is steady if it was live in the previous view, equals one of
-/// `World::expected_entries`, and is within every limit. Most observers show the same entry for a
-/// subject, so a run of equal entries is compared with the truth, and tallied, once.
+/// All observers show one of a few entries for a subject. An entry is steady if an equal one has
+/// passed the full checks in this second, and it changes nothing in its `PairHistory` but
+/// `newest_shown_s`. Equal entries are tallied together.
 class SteadyEntries {
  public:
-  explicit SteadyEntries(std::size_t radio_count) : runs_(radio_count) {}
+  explicit SteadyEntries(std::size_t radio_count) : slots_(radio_count << way_bit_count) {}
 
+  /// Requires that `entry` has passed the checks that do not read a `PairHistory`, and would pass
+  /// them in any view at `world.time_s`. `error_cm` is valid for a live entry.
+  void add_checked_entry(const World& world, RadioId subject, const MapEntry& entry,
+                         std::uint32_t error_cm, Tally& tally);
   /// Counts the steady entries from `subject` on. Returns the first subject that needs the full
   /// checks, the observer, or the radio count.
   std::size_t accept_entries(const World& world, const ObserverView& view,
                              std::span<const std::uint64_t> scored_subjects, std::size_t subject,
-                             ObserverHistory& history, Tally& tally);
-  /// Adds the open runs to `tally`, which is incomplete until then.
-  void flush_runs(Tally& tally);
+                             bool is_rebuild_due, ObserverHistory& history, Tally& tally);
+  /// Adds the counted entries to `tally`, which is incomplete until then.
+  void flush_counts(Tally& tally);
 
  private:
-  /// The last steady entry for one subject.
-  struct Run {
-    MapEntry entry{no_time_s, {}, {}, no_time_s, 0, 0, {}};
+  static constexpr unsigned way_bit_count = 3;
+
+  struct alignas(64) Slot {
+    /// The bytes of a `MapEntry` from `fix_time_s` to `age_ms`: all numbers that the checks read.
+    std::array<std::uint64_t, 4> numbers{};
+    IncidentTimeS time_s = no_time_s;
     std::uint32_t error_cm = 0;
+    std::uint32_t radius_cm = 0;
+    std::uint32_t age_ds = 0;
     /// The number of scored entries that are not yet in the tally.
     std::uint32_t scored_count = 0;
+    EntryStatus status = EntryStatus::unknown;
+    bool has_emergency = false;
     bool is_aboard = false;
   };
 
-  /// Returns false, without a change, if the live `entry` is not expected or breaks a limit.
-  bool start_run(const World& world, std::size_t subject, const MapEntry& entry, Tally& tally);
-  void flush_run(std::size_t subject, Tally& tally);
+  static std::size_t get_slot_index(std::size_t subject, const MapEntry& entry,
+                                    IncidentTimeS time_s);
+  void flush_slot(std::size_t index, Tally& tally);
 
-  std::vector<Run> runs_;
+  std::vector<Slot> slots_;
 };
 
 }  // namespace ridgeline

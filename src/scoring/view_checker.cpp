@@ -10,7 +10,6 @@ namespace ridgeline {
 namespace {
 
 constexpr std::int64_t microseconds_per_millisecond = 1000;
-constexpr std::size_t prefetch_distance = 8;
 
 /// The truth about one shown entry.
 struct EntryFacts {
@@ -29,16 +28,16 @@ class ViewChecker {
         caches_(caches),
         tally_(tally),
         view_second_(static_cast<IncidentTimeS>(view.time_us / microseconds_per_second)),
+        is_on_whole_second_(view.time_us == world.get_time_us()),
         is_rebuild_due_(world.is_rebuild_due(view.observer)),
         is_vanished_check_due_(history.is_vanished_check_pending && is_rebuild_due_ &&
                                world.is_settled(view.observer)) {}
 
   void check_all_entries(std::span<const std::uint64_t> scored_subjects) {
-    const bool is_on_whole_second = view_.time_us == world_.get_time_us();
     for (std::size_t subject = 0; subject < view_.entries.size(); ++subject) {
-      if (is_on_whole_second && history_.pairs[subject].is_live) {
-        subject = caches_.steady.accept_entries(world_, view_, scored_subjects, subject, history_,
-                                                tally_);
+      if (is_on_whole_second_ && !is_vanished_check_due_) {
+        subject = caches_.steady.accept_entries(world_, view_, scored_subjects, subject,
+                                                is_rebuild_due_, history_, tally_);
       }
       if (subject < view_.entries.size() && subject != view_.observer) {
         check_entry(static_cast<RadioId>(subject), view_.entries[subject],
@@ -54,6 +53,7 @@ class ViewChecker {
     if (entry.status == EntryStatus::live && !pair.is_live) {
       history_.held_before_live_s[subject] = history_.get_held_time_s(subject);
     }
+    has_finding_ = false;
     EntryFacts facts;
     if (entry.status == EntryStatus::unknown) {
       check_unknown(subject, pair);
@@ -64,19 +64,26 @@ class ViewChecker {
       check_staleness(subject, entry, facts.evidence);
       check_ordering(subject, entry, pair);
     }
+    if (entry.has_emergency && !world_.statuses[subject].has_raised_emergency) {
+      add_violation(Check::emergency, subject, "the entry has a flag that was never raised");
+    }
+    // Whether another `estimate_time_s` is allowed depends on the observer's clock.
+    if (is_on_whole_second_ && !has_finding_ &&
+        (entry.status != EntryStatus::live || entry.estimate_time_s == view_second_)) {
+      caches_.steady.add_checked_entry(world_, subject, entry, facts.error_cm, tally_);
+    }
     update_liveness(pair, entry.status == EntryStatus::live, is_scored);
     if (is_scored) {
       check_rebuild(subject, pair);
       tally_accuracy(subject, entry, pair, facts.error_cm);
     }
-    if (entry.has_emergency && !world_.statuses[subject].has_raised_emergency) {
-      add_violation(Check::emergency, subject, "the entry has a flag that was never raised");
-    }
   }
 
   [[nodiscard]] EntryFacts find_facts(RadioId subject, const MapEntry& entry) const {
-    if (const std::size_t later = subject + prefetch_distance; later < view_.entries.size()) {
-      caches_.stale.prefetch(later, view_.entries[later]);
+    const auto& [newest, previous] = world_.expected_entries[subject];
+    const ExpectedEntry& expected = entry.fix_time_s == newest.fix_time_s ? newest : previous;
+    if (is_on_whole_second_ && expected.matches_entry(entry)) {
+      return {{Provenance::authentic, expected.confirmed_time_s}, expected.error_cm};
     }
     const TruePosition truth =
         view_.true_positions.empty() ? world_.positions[subject] : view_.true_positions[subject];
@@ -96,6 +103,7 @@ class ViewChecker {
   /// time since the entry's confirmation.
   [[gnu::cold]] void report_outside_radius(RadioId subject, const MapEntry& entry,
                                            std::uint32_t error_cm) {
+    has_finding_ = true;
     const TrueRadioState& status = world_.statuses[subject];
     const std::int64_t confirmed_us = view_.time_us - entry.age_ms * microseconds_per_millisecond;
     if (status.has_limit_fault || status.limit_fault_end_us >= confirmed_us) {
@@ -266,6 +274,7 @@ class ViewChecker {
   [[gnu::noinline, gnu::cold]] void add_violation(Check check, RadioId subject,
                                                   fmt::format_string<Values&...> format,
                                                   Values... values) {
+    has_finding_ = true;
     tally_.violations.add_violation({view_.time_us, view_.observer, subject, check, {}},
                                     [&] { return fmt::format(format, values...); });
   }
@@ -276,8 +285,11 @@ class ViewChecker {
   EntryCaches& caches_;
   Tally& tally_;
   const IncidentTimeS view_second_;
+  const bool is_on_whole_second_;
   const bool is_rebuild_due_;
   const bool is_vanished_check_due_;
+  /// The current entry has a violation, or an error that a fault excuses.
+  bool has_finding_ = false;
 };
 
 }  // namespace

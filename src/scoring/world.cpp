@@ -19,7 +19,7 @@ ExpectedEntry build_expected_entry(const World& world, RadioId subject,
           report->fix.position,
           estimate,
           world.time_s,
-          static_cast<std::uint32_t>(world.time_s - report->confirmed_time_s) * 1000,
+          report->confirmed_time_s,
           get_error_cm(estimate, world.positions[subject])};
 }
 

@@ -45,9 +45,15 @@ struct ExpectedEntry {
   Position fix_position;
   Position estimate;
   IncidentTimeS estimate_time_s = 0;
-  /// No live entry has the default value, so a default `ExpectedEntry` accepts none.
-  std::uint32_t min_age_ms = live_age_limit_ms;
+  /// `no_time_s` if the subject has no such fix.
+  IncidentTimeS confirmed_time_s = no_time_s;
   std::uint32_t error_cm = 0;
+
+  [[nodiscard]] bool matches_entry(const MapEntry& entry) const {
+    return confirmed_time_s != no_time_s && entry.status == EntryStatus::live &&
+           entry.fix_time_s == fix_time_s && entry.fix_position == fix_position &&
+           entry.estimate == estimate && entry.estimate_time_s == estimate_time_s;
+  }
 };
 
 /// Returns the distance from `estimate` to `truth`, rounded up.
