@@ -12,6 +12,8 @@ namespace ridgeline {
 namespace {
 
 constexpr std::size_t window_second_count = settling_s + 1;
+/// A new `Intersection` omits this many of the oldest runs, and is valid until they have expired.
+constexpr std::int64_t uncached_run_count = 15;
 
 void intersect_sets(RadioSet& set, std::span<const std::uint64_t> other) {
   std::transform(set.begin(), set.end(), other.begin(), set.begin(), std::bit_and<>());
@@ -125,10 +127,12 @@ void Connectivity::add_second(BitMatrix links, RadioSet settled,
     link_history_.pop_front();
     if (--runs_.front().second_count == 0) {
       runs_.pop_front();
+      ++first_run_number_;
     }
   }
   if (settled != settled_) {
     settled_ = std::move(settled);
+    first_run_number_ += std::ssize(runs_);
     runs_.clear();
     for (const Links& earlier_links : link_history_) {
       append_run(earlier_links);
@@ -139,11 +143,22 @@ void Connectivity::add_second(BitMatrix links, RadioSet settled,
 }
 
 RadioSet Connectivity::get_scored_subjects(RadioId observer) const {
-  RadioSet subjects = settled_;
-  subjects[observer / bits_per_word] &= ~(std::uint64_t{1} << (observer % bits_per_word));
-  for (const Run& run : runs_) {
-    intersect_sets(subjects, run.pairs.rows[run.pairs.row_indices[observer]]);
+  const auto intersect_runs = [&](RadioSet& subjects, std::int64_t begin, std::int64_t end) {
+    for (std::int64_t number = begin; number < end; ++number) {
+      const JoinedPairs& pairs = runs_[static_cast<std::size_t>(number - first_run_number_)].pairs;
+      intersect_sets(subjects, pairs.rows[pairs.row_indices[observer]]);
+    }
+  };
+  const std::int64_t end = first_run_number_ + std::ssize(runs_);
+  Intersection& cached = intersections_[observer];
+  if (cached.begin < first_run_number_) {
+    cached.begin = cached.end = std::min(first_run_number_ + uncached_run_count, end - 1);
+    cached.subjects = settled_;
   }
+  intersect_runs(cached.subjects, std::exchange(cached.end, end), end);
+  RadioSet subjects = cached.subjects;
+  intersect_runs(subjects, first_run_number_, cached.begin);
+  subjects[observer / bits_per_word] &= ~(std::uint64_t{1} << (observer % bits_per_word));
   return subjects;
 }
 

@@ -33,13 +33,15 @@ JoinedPairs find_joined_pairs(const BitMatrix& links, const RadioSet& members,
 /// of the whole window are kept, and evaluated again whenever the settled set changes.
 class Connectivity {
  public:
-  explicit Connectivity(std::size_t radio_count) : radio_count_(radio_count) {}
+  explicit Connectivity(std::size_t radio_count)
+      : radio_count_(radio_count), intersections_(radio_count) {}
 
   /// Called once per second, in order. One of `one_way_links` may be the first link of a path from
   /// a subject, so a radio that sends but cannot hear is still scored as a subject.
   void add_second(BitMatrix links, RadioSet settled, std::optional<BitMatrix> one_way_links = {});
   /// Returns the subjects that were joined to `observer` in each second of the window, which has
-  /// `settling_s + 1` seconds. The result excludes `observer`.
+  /// `settling_s + 1` seconds. The result excludes `observer`. Calls may run in parallel for
+  /// distinct observers.
   [[nodiscard]] RadioSet get_scored_subjects(RadioId observer) const;
   /// Returns the radios with a direct link to `radio` in each of the last `second_count` seconds,
   /// or in the whole window if that is shorter.
@@ -59,12 +61,23 @@ class Connectivity {
     std::optional<BitMatrix> one_way;
   };
 
+  /// The subjects that one observer has in all runs with numbers from `begin` to before `end`.
+  struct Intersection {
+    std::int64_t begin = -1;
+    std::int64_t end = -1;
+    RadioSet subjects;
+  };
+
   void append_run(const Links& links);
 
   std::size_t radio_count_;
   RadioSet settled_;
   std::deque<Links> link_history_;
   std::deque<Run> runs_;
+  /// The number of `runs_.front()`. No number is used twice.
+  std::int64_t first_run_number_ = 0;
+  /// By observer: a cache of `get_scored_subjects`.
+  mutable std::vector<Intersection> intersections_;
 };
 
 }  // namespace ridgeline
