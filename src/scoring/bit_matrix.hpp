@@ -23,6 +23,10 @@ constexpr void set_bit(std::span<std::uint64_t> words, std::size_t index) {
   words[index / bits_per_word] |= std::uint64_t{1} << (index % bits_per_word);
 }
 
+constexpr void clear_bit(std::span<std::uint64_t> words, std::size_t index) {
+  words[index / bits_per_word] &= ~(std::uint64_t{1} << (index % bits_per_word));
+}
+
 /// Calls `visit(index)` for each set bit, in ascending order.
 template <typename Visitor>
 void visit_set_bits(std::span<const std::uint64_t> words, Visitor visit) {

@@ -158,7 +158,7 @@ RadioSet Connectivity::get_scored_subjects(RadioId observer) const {
   intersect_runs(cached.subjects, std::exchange(cached.end, end), end);
   RadioSet subjects = cached.subjects;
   intersect_runs(subjects, first_run_number_, cached.begin);
-  subjects[observer / bits_per_word] &= ~(std::uint64_t{1} << (observer % bits_per_word));
+  clear_bit(subjects, observer);
   return subjects;
 }
 

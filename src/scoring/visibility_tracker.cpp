@@ -32,19 +32,23 @@ void VisibilityTracker::add_view(const ObserverView& view) {
   map.has_view = true;
   map.has_live_entry =
       std::ranges::find(view.entries, EntryStatus::live, &MapEntry::status) != view.entries.end();
-  map.missing_people.assign(get_word_count(person_count), 0);
-  for (std::size_t subject = 0; subject < person_count; ++subject) {
-    if (view.entries[subject].status != EntryStatus::live && subject != view.observer) {
-      set_bit(map.missing_people, subject);
+  map.missing_people.resize(get_word_count(person_count));
+  for (std::size_t first = 0; first < person_count; first += bits_per_word) {
+    std::uint64_t word = 0;
+    for (std::size_t subject = std::min(first + bits_per_word, person_count); subject-- > first;) {
+      word = 2 * word + (view.entries[subject].status != EntryStatus::live ? 1 : 0);
     }
+    map.missing_people[first / bits_per_word] = word;
   }
-  map.total.missing_counts.resize(person_count);
+  if (view.observer < person_count) {
+    clear_bit(map.missing_people, view.observer);
+  }
   map.total.add_view(map.missing_people);
 }
 
 void VisibilityTracker::ViewCounts::add_view(const RadioSet& missing_people) {
   ++view_count;
-  visit_set_bits(missing_people, [&](std::size_t subject) { ++missing_counts[subject]; });
+  missing_counts.add_set(missing_people);
 }
 
 bool VisibilityTracker::is_stopped(std::size_t radio) const {
@@ -64,8 +68,7 @@ bool VisibilityTracker::is_missing_at_post(std::size_t radio) const {
 }
 
 VisibilityTracker::SecondCounts VisibilityTracker::count_views() const {
-  const ViewCounts no_views{0, std::vector<std::uint32_t>(people_.size())};
-  SecondCounts counts{no_views, no_views};
+  SecondCounts counts;
   for (RadioId observer = 0; observer < world_.get_radio_count(); ++observer) {
     if (maps_[observer].has_view) {
       counts.all.add_view(maps_[observer].missing_people);
@@ -91,10 +94,10 @@ void VisibilityTracker::tally_person(std::size_t subject, const SecondCounts& co
   PersonTally& person = people_[subject];
   for (LiveCount* count : {&person.on_all_maps, &minutes_.back()}) {
     count->add_entries(other_view_count + other_stopped_count,
-                       other_view_count - counts.all.missing_counts[subject]);
+                       other_view_count - counts.all.missing_counts.get_count(subject));
   }
   const auto is_missing_from_most = [&](const ViewCounts& views) {
-    return 2 * views.missing_counts[subject] + own_view_count > views.view_count;
+    return 2 * views.missing_counts.get_count(subject) + own_view_count > views.view_count;
   };
   const bool is_cut_off = is_missing_at_post(subject) || is_missing_from_most(counts.voters);
   tally_second(person.cut_off, is_cut_off || (counts.all.view_count == 0 && is_stopped(subject)));
@@ -165,10 +168,10 @@ void VisibilityTracker::list_partly_missing(std::vector<PersonTally>& people,
       continue;
     }
     const ViewCounts& total = maps_[observer].total;
-    for (std::size_t subject = 0; subject < total.missing_counts.size(); ++subject) {
+    for (std::size_t subject = 0; subject < people.size(); ++subject) {
       if (subject != observer) {
-        on_other_maps[subject].add_entries(total.view_count,
-                                           total.view_count - total.missing_counts[subject]);
+        on_other_maps[subject].add_entries(
+            total.view_count, total.view_count - total.missing_counts.get_count(subject));
       }
     }
   }

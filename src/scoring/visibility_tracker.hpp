@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "scoring/bit_counters.hpp"
 #include "scoring/tally.hpp"
 #include "scoring/world.hpp"
 
@@ -27,7 +28,7 @@ class VisibilityTracker {
   struct ViewCounts {
     std::uint32_t view_count = 0;
     /// By person.
-    std::vector<std::uint32_t> missing_counts;
+    BitCounters missing_counts;
 
     void add_view(const RadioSet& missing_people);
   };
