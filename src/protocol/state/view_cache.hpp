@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 #include <cstring>
@@ -39,8 +40,7 @@ struct ViewTime {
 /// thread-safe.
 class ViewCache {
  public:
-  explicit ViewCache(std::size_t radio_count)
-      : radio_count_(radio_count), slots_(radio_count << way_bit_count) {}
+  explicit ViewCache(std::size_t radio_count) : slots_(radio_count << way_bit_count) {}
 
   /// Returns true if `time` is determined by the low 32 bits of its `latest_ms`.
   [[nodiscard]] static bool is_cacheable(ViewTime time) {
@@ -48,22 +48,28 @@ class ViewCache {
            time.latest_ms / 1000 == time.now_s;
   }
 
-  /// Returns the entry that `fill_entry(entry)` writes, which must depend only on `shown` and
-  /// `time`, and must be `MapEntry{}` for `ShownTrack{}`. Requires `is_cacheable(time)`.
+  /// Sets `entry` as `fill_entry(entry)` does, which must depend only on `shown` and `time`, must
+  /// write `MapEntry{}` for `ShownTrack{}`, and no `flag_version`. Requires `is_cacheable(time)`.
   template <typename FillEntry>
-  const MapEntry& get_entry(std::size_t subject, const ShownTrack& shown, ViewTime time,
-                            FillEntry fill_entry) {
+  void copy_entry(std::size_t subject, const ShownTrack& shown, ViewTime time, MapEntry& entry,
+                  FillEntry fill_entry) {
     const auto latest_ms = static_cast<std::uint32_t>(time.latest_ms);
-    // The second is not in the hash, so that a track keeps its slot, which stays in the CPU cache.
-    const std::uint32_t sum = static_cast<std::uint32_t>(shown.confirmed_time_s) + latest_ms % 1000;
-    Slot& slot = slots_[(sum * 0x9e37'79b1U >> (32 - way_bit_count)) * radio_count_ + subject];
+    Slot& slot = slots_[get_slot_index(subject, shown, time)];
     if (slot.latest_ms != latest_ms || std::memcmp(&slot.shown, &shown, sizeof(shown)) != 0)
         [[unlikely]] {
+      fill_entry(entry);
       slot.latest_ms = latest_ms;
       slot.shown = shown;
-      fill_entry(slot.entry);
+      std::memcpy(slot.entry_bytes.data(), &entry, slot.entry_bytes.size());
+      return;
     }
-    return slot.entry;
+    std::memcpy(static_cast<void*>(&entry), slot.entry_bytes.data(), slot.entry_bytes.size());
+    entry.flag_version = 0;
+  }
+
+  /// Hides the cache miss of a later `copy_entry`.
+  void prefetch_entry(std::size_t subject, const ShownTrack& shown, ViewTime time) const {
+    __builtin_prefetch(&slots_[get_slot_index(subject, shown, time)]);
   }
 
  private:
@@ -72,10 +78,19 @@ class ViewCache {
   struct alignas(64) Slot {
     std::uint32_t latest_ms = 0;
     ShownTrack shown;
-    MapEntry entry;
+    /// `MapEntry{}` has only zero bytes.
+    std::array<std::byte, offsetof(MapEntry, flag_version)> entry_bytes{};
   };
+  static_assert(sizeof(Slot) == 64);
+  static_assert(sizeof(MapEntry) == offsetof(MapEntry, flag_version) + sizeof(std::uint64_t));
 
-  std::size_t radio_count_;
+  static std::size_t get_slot_index(std::size_t subject, const ShownTrack& shown, ViewTime time) {
+    // The second is not in the hash, so that a track keeps its slot, which stays in the CPU cache.
+    const std::uint32_t sum = static_cast<std::uint32_t>(shown.confirmed_time_s) +
+                              static_cast<std::uint32_t>(time.latest_ms) % 1000;
+    return (subject << way_bit_count) + (sum * 0x9e37'79b1U >> (32 - way_bit_count));
+  }
+
   std::vector<Slot> slots_;
 };
 
