@@ -77,7 +77,8 @@ void Storage::read(std::size_t offset, std::span<std::uint8_t> bytes) const {
 
 void Storage::write(std::size_t offset, std::span<const std::uint8_t> bytes) {
   // The sync follows soon, and would otherwise wait for one cache miss per write.
-  if (const std::size_t index = offset / page_bytes; index < durable_content_.size() && !durable_content_[index].empty()) {
+  if (const std::size_t index = offset / page_bytes;
+      index < durable_content_.size() && !durable_content_[index].empty()) {
     __builtin_prefetch(&durable_content_[index][offset % page_bytes]);
   }
   unsynced_writes_.push_back(

@@ -32,7 +32,13 @@ constexpr std::int64_t microseconds_per_minute = 60 * microseconds_per_second;
 /// One thread's results within the current minute.
 struct ThreadTally {
   explicit ThreadTally(std::size_t radio_count) : caches(radio_count) {
+    clear_results(radio_count);
+  }
+
+  void clear_results(std::size_t radio_count) {
+    tally = {};
     tally.radios.resize(radio_count);
+    relay_view_count = 0;
   }
 
   Tally tally;
@@ -134,7 +140,7 @@ struct Scorer::State {
       thread.caches.steady.flush_counts(thread.tally);
       merge_tally(collected, thread.tally);
       minute.relay_view_count += thread.relay_view_count;
-      thread = ThreadTally(setup.radio_count);
+      thread.clear_results(setup.radio_count);
     }
     add_to_minute(minute, collected);
     merge_tally(total, collected);

@@ -1,40 +1,35 @@
 #include "scoring/steady_entries.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
+#include <limits>
 #include <utility>
+
+#include "protocol/platform/prefetch.hpp"
 
 namespace ridgeline {
 namespace {
 
 constexpr std::size_t number_bytes = offsetof(MapEntry, motion);
-constexpr std::size_t slot_prefetch_distance = 16;
 
-/// A test of some flags of a `PairHistory`, without a branch for each.
-struct FlagTest {
-  /// The flags that are true in `required` must be set, and those in `forbidden` must be clear.
-  FlagTest(PairHistory required, PairHistory forbidden)
-      : value(get_flags(required)), mask(value | get_flags(forbidden)) {}
+std::uint32_t get_flags(const PairHistory& pair) {
+  return std::bit_cast<std::array<std::uint32_t, 2>>(pair)[1];
+}
 
-  static std::uint32_t get_flags(const PairHistory& pair) {
-    return std::bit_cast<std::array<std::uint32_t, 2>>(pair)[1];
+/// Returns the flags that must be set, and those that must be clear, in a history that an entry
+/// with `status` neither changes nor contradicts.
+std::pair<PairHistory, PairHistory> get_steady_flags(EntryStatus status) {
+  if (status == EntryStatus::unknown) {
+    return {{}, {.is_live = true, .was_shown_since_boot = true}};
   }
-  [[nodiscard]] std::uint32_t find_differences(const PairHistory& pair) const {
-    return (get_flags(pair) & mask) ^ value;
-  }
-
-  std::uint32_t value;
-  std::uint32_t mask;
-};
-
-const FlagTest not_live_test({.was_shown_since_boot = true},
-                             {.is_live = true, .is_storage_lost = true, .has_regressed = true});
-/// By `EntryStatus`: the histories that an entry leaves unchanged and does not contradict.
-const std::array<FlagTest, 4> status_tests = {
-    FlagTest({}, {.is_live = true, .was_shown_since_boot = true}),
-    FlagTest({.is_live = true, .was_shown_since_boot = true},
-             {.is_storage_lost = true, .has_regressed = true, .is_connected_stale = true}),
-    not_live_test, not_live_test};
+  const bool is_live = status == EntryStatus::live;
+  return {{.is_live = is_live, .was_shown_since_boot = true},
+          {.is_live = !is_live,
+           .is_storage_lost = true,
+           .has_regressed = true,
+           .is_connected_stale = is_live}};
+}
 
 }  // namespace
 
@@ -55,64 +50,80 @@ void SteadyEntries::add_checked_entry(const World& world, RadioId subject, const
   std::memcpy(slot.numbers.data(), &entry, number_bytes);
   slot.time_s = world.time_s;
   slot.error_cm = error_cm;
-  slot.radius_cm = entry.radius_cm;
-  slot.age_ds = get_age_ds(entry);
+  const auto [set_flags, clear_flags] = get_steady_flags(entry.status);
+  slot.flag_values = get_flags(set_flags);
+  slot.flag_mask = slot.flag_values | get_flags(clear_flags);
+  const bool is_unknown = entry.status == EntryStatus::unknown;
+  slot.max_shown_s = is_unknown ? std::numeric_limits<IncidentTimeS>::max() : entry.fix_time_s;
+  slot.fix_time_s = is_unknown ? no_time_s : entry.fix_time_s;
   slot.status = entry.status;
   slot.has_emergency = entry.has_emergency;
   slot.is_aboard = world.is_aboard[subject] != 0;
 }
 
-std::size_t SteadyEntries::accept_entries(const World& world, const ObserverView& view,
-                                          std::span<const std::uint64_t> scored_subjects,
-                                          std::size_t subject, bool is_rebuild_due,
-                                          ObserverHistory& history, Tally& tally) {
-  // Local copies stay in registers, because no store in the loop can alias them.
-  const std::span entries =
-      view.entries.first(subject <= view.observer ? view.observer : view.entries.size());
-  const std::span pairs(history.pairs);
-  const std::span slots(slots_);
+inline bool SteadyEntries::Slot::accepts_entry(const MapEntry& entry, const PairHistory& pair,
+                                               IncidentTimeS now_s) const {
+  return time_s == now_s && status == entry.status && has_emergency == entry.has_emergency &&
+         std::memcmp(&entry, numbers.data(), number_bytes) == 0 &&
+         (get_flags(pair) & flag_mask) == flag_values && pair.newest_shown_s <= max_shown_s;
+}
+
+std::uint64_t SteadyEntries::accept_entries(const World& world, const ObserverView& view,
+                                            std::size_t first_subject, std::uint64_t scored_word,
+                                            bool is_rebuild_due, ObserverHistory& history,
+                                            Tally& tally) {
+  const std::size_t count = std::min(bits_per_word, view.entries.size() - first_subject);
+  const MapEntry* const entries = &view.entries[first_subject];
+  PairHistory* const pairs = &history.pairs[first_subject];
   const IncidentTimeS time_s = world.time_s;
-  // By whether the entry is scored.
-  const std::array<FlagTest, 2> scoring_tests = {
-      FlagTest({}, {.is_connected_stale = true}),
-      FlagTest({.was_live_since_boot = is_rebuild_due}, {})};
-  LiveCount counts;
-  std::uint64_t unrecovered_count = 0;
-  std::size_t first_unrecovered = 0;
-  for (; subject < entries.size(); ++subject) {
-    const std::size_t later = std::min(subject + slot_prefetch_distance, entries.size() - 1);
-    __builtin_prefetch(&slots[get_slot_index(later, entries[later], time_s)]);
-    __builtin_prefetch(&pairs[std::min(subject + pair_prefetch_distance, pairs.size() - 1)]);
-    const MapEntry& entry = entries[subject];
-    Slot& slot = slots[get_slot_index(subject, entry, time_s)];
-    if (slot.time_s != time_s || slot.status != entry.status ||
-        slot.has_emergency != entry.has_emergency ||
-        std::memcmp(&entry, slot.numbers.data(), number_bytes) != 0) [[unlikely]] {
-      break;
-    }
-    // The statuses of consecutive subjects are unpredictable, so none of this may branch on them.
-    const PairHistory pair = pairs[subject];
-    const std::uint32_t scored_count = test_bit(scored_subjects, subject) ? 1 : 0;
-    const std::uint32_t live_count = entry.status == EntryStatus::live ? 1 : 0;
-    const IncidentTimeS shown_s = std::array{
-        entry.fix_time_s, pair.newest_shown_s}[entry.status == EntryStatus::unknown ? 1 : 0];
-    if ((status_tests[static_cast<std::size_t>(entry.status)].find_differences(pair) |
-         scoring_tests[scored_count].find_differences(pair)) != 0 ||
-        shown_s < pair.newest_shown_s) [[unlikely]] {
-      break;
-    }
-    pairs[subject].newest_shown_s = shown_s;
-    slot.scored_count += scored_count;
-    counts.add_entries(scored_count, scored_count & live_count);
-    first_unrecovered = unrecovered_count == 0 ? subject : first_unrecovered;
-    unrecovered_count +=
-        scored_count & ~live_count & (time_s - pair.status_change_s >= settling_s ? 1U : 0U);
+  std::array<Slot*, bits_per_word> slots;
+  for (std::size_t index = 0; index < count; ++index) {
+    slots[index] = &slots_[get_slot_index(first_subject + index, entries[index], time_s)];
+    __builtin_prefetch(slots[index]);
   }
-  tally.radios[view.observer].as_observer.add_entries(counts.scored_count, counts.live_count);
-  if (unrecovered_count > 0) {
-    tally.unrecovered.add_entries({unrecovered_count, {view.observer, first_unrecovered}});
+  core::prefetch_values(
+      std::span<const PairHistory>(history.pairs)
+          .subspan(std::min(first_subject + pair_prefetch_distance, history.pairs.size() - count),
+                   count));
+
+  // The statuses of consecutive subjects are unpredictable, so this loop does not branch on them.
+  std::uint64_t rejected_word = 0;
+  std::uint64_t not_live_word = 0;
+  for (std::size_t index = count; index-- > 0;) {
+    Slot& slot = *slots[index];
+    not_live_word *= 2;
+    if (!slot.accepts_entry(entries[index], pairs[index], time_s)) [[unlikely]] {
+      rejected_word |= std::uint64_t{1} << index;
+      continue;
+    }
+    not_live_word += slot.status != EntryStatus::live ? 1 : 0;
+    pairs[index].newest_shown_s = std::max(pairs[index].newest_shown_s, slot.fix_time_s);
+    slot.scored_count += (scored_word >> index) & 1U;
   }
-  return subject;
+
+  std::uint64_t unrecovered_word = 0;
+  visit_set_bits(std::array{not_live_word & scored_word}, [&](std::size_t index) {
+    if (is_rebuild_due && !pairs[index].was_live_since_boot) [[unlikely]] {
+      --slots[index]->scored_count;
+      rejected_word |= std::uint64_t{1} << index;
+    } else {
+      unrecovered_word |= std::uint64_t{time_s - pairs[index].status_change_s >= settling_s}
+                          << index;
+    }
+  });
+  visit_set_bits(std::array{not_live_word & ~scored_word}, [&](std::size_t index) {
+    rejected_word |= std::uint64_t{pairs[index].is_connected_stale} << index;
+  });
+
+  scored_word &= ~rejected_word;
+  tally.radios[view.observer].as_observer.add_entries(std::popcount(scored_word),
+                                                      std::popcount(scored_word & ~not_live_word));
+  if (unrecovered_word != 0) {
+    tally.unrecovered.add_entries(
+        {static_cast<std::uint64_t>(std::popcount(unrecovered_word)),
+         {view.observer, first_subject + std::countr_zero(unrecovered_word)}});
+  }
+  return rejected_word;
 }
 
 void SteadyEntries::flush_counts(Tally& tally) {
@@ -131,9 +142,11 @@ void SteadyEntries::flush_slot(std::size_t index, Tally& tally) {
   tally.radios[index >> way_bit_count].as_subject.add_entries(count, is_live ? count : 0);
   ClassTally& subject_class = slot.is_aboard ? tally.aboard : tally.foot;
   if (is_live) {
+    MapEntry entry;
+    std::memcpy(static_cast<void*>(&entry), slot.numbers.data(), number_bytes);
     subject_class.error_cm.add_value(slot.error_cm, count);
-    subject_class.radius_cm.add_value(slot.radius_cm, count);
-    tally.age_ds.add_value(slot.age_ds, count);
+    subject_class.radius_cm.add_value(entry.radius_cm, count);
+    tally.age_ds.add_value(get_age_ds(entry), count);
   } else {
     subject_class.error_cm.add_infinite(count);
     subject_class.radius_cm.add_infinite(count);

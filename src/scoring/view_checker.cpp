@@ -34,15 +34,20 @@ class ViewChecker {
                                world.is_settled(view.observer)) {}
 
   void check_all_entries(std::span<const std::uint64_t> scored_subjects) {
-    for (std::size_t subject = 0; subject < view_.entries.size(); ++subject) {
-      if (is_on_whole_second_ && !is_vanished_check_due_) {
-        subject = caches_.steady.accept_entries(world_, view_, scored_subjects, subject,
-                                                is_rebuild_due_, history_, tally_);
-      }
-      if (subject < view_.entries.size() && subject != view_.observer) {
-        check_entry(static_cast<RadioId>(subject), view_.entries[subject],
-                    test_bit(scored_subjects, subject));
-      }
+    for (std::size_t first = 0; first < view_.entries.size(); first += bits_per_word) {
+      const std::uint64_t remaining_word =
+          is_on_whole_second_ && !is_vanished_check_due_
+              ? caches_.steady.accept_entries(world_, view_, first,
+                                              scored_subjects[first / bits_per_word],
+                                              is_rebuild_due_, history_, tally_)
+              : ~std::uint64_t{0};
+      visit_set_bits(std::array{remaining_word}, [&](std::size_t index) {
+        if (const std::size_t subject = first + index;
+            subject < view_.entries.size() && subject != view_.observer) {
+          check_entry(static_cast<RadioId>(subject), view_.entries[subject],
+                      test_bit(scored_subjects, subject));
+        }
+      });
     }
     history_.is_vanished_check_pending &= !is_vanished_check_due_;
   }
