@@ -80,7 +80,11 @@ per report and on the loop over the set bits, whose branch is unpredictable. Sum
 | First measurement | 233,572 |
 | Size the decoder by the roster: 320 columns and 640 unknowns instead of 512 and 1,024 | -29,000 |
 | Allocate the step logs of the subject table only for the protocols that use them | -14,400 |
-| Result, with 3,000 bytes that other components added meanwhile | 193,532 |
+| With 3,000 bytes that other components added meanwhile | 193,532 |
+| With the reconciler, and an example in which the radios separate, so that it reaches the deepest stack: 13,124 bytes instead of 2,348 | 200,124 |
+| Name a frame's reports by 16-bit offsets | -4,912 |
+| Decode an exchange message in place | -3,360 |
+| Result | 191,852 |
 
 Among 400 radios, in 600 s each at six hops and over two kinds of ridges, 35 of 2.97 million systems had 320 columns or more, and 31 of those were in one run.
 36 had 512 unknown reports or more. A frame that does not fit is not lost: its reports are requested again.

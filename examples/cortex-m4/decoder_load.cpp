@@ -77,7 +77,7 @@ void count_instructions(unsigned& max_count, Function function) {
 }
 
 void run_workload(const Workload& workload, DecoderLoad& load) {
-  std::vector<ReportIndex> indexes(workload.report_count);
+  std::vector<std::uint16_t> indexes(workload.report_count);
   std::iota(indexes.begin(), indexes.end(), 0);
   ArrayStore sender;
   for (const ReportIndex index : indexes) {
@@ -98,8 +98,9 @@ void run_workload(const Workload& workload, DecoderLoad& load) {
     for (const ReportIndex index : indexes) {
       block.toggle_report(seed, index, *sender.find_codeword(index));
     }
-    count_instructions(load.max_add_frame_instructions,
-                       [&] { decoder->add_frame(seed, block, indexes, receiver); });
+    count_instructions(load.max_add_frame_instructions, [&] {
+      decoder->add_frame(seed, block, {0, indexes}, receiver);
+    });
     while (decoder->has_pending_work()) {
       core::SliceResult result;
       count_instructions(load.max_slice_instructions,

@@ -12,7 +12,10 @@ using ridgeline::LocalTimeUs;
 using ridgeline::microseconds_per_second;
 
 constexpr std::int64_t start_unix_s = 1'800'000'000;
-constexpr LocalTimeUs duration_us = 120 * microseconds_per_second;
+constexpr LocalTimeUs duration_us = 240 * microseconds_per_second;
+/// The radios are out of each other's range in this interval, and one raises its emergency flag.
+constexpr LocalTimeUs separation_us = 60 * microseconds_per_second;
+constexpr LocalTimeUs reunion_us = 150 * microseconds_per_second;
 constexpr LocalTimeUs time_step_us = 500;
 
 struct Radio {
@@ -46,8 +49,10 @@ struct Radio {
       const LocalTimeUs end_us = start_us + get_airtime_us(provisioning.radio, payload.size());
       peer.platform->is_peer_transmitting = start_us <= now_us && now_us < end_us;
       if (end_us <= now_us) {
-        peer.node->handle_frame(now_us,
-                                {.start_us = start_us, .payload = payload, .rssi_dbm = -70});
+        if (now_us < separation_us || now_us >= reunion_us) {
+          peer.node->handle_frame(now_us,
+                                  {.start_us = start_us, .payload = payload, .rssi_dbm = -70});
+        }
         platform->queued_frames.pop_front();
       }
     }
@@ -79,6 +84,9 @@ bool run_two_radios(std::span<const ridgeline::SettingValue> settings) {
   for (LocalTimeUs now_us = 0; now_us <= duration_us; now_us += time_step_us) {
     observer.handle_events(now_us, subject);
     subject.handle_events(now_us, observer);
+    if (now_us == separation_us) {
+      subject.node->handle_emergency(now_us, /*is_raised=*/true);
+    }
   }
 
   std::vector<ridgeline::MapEntry> view(observer.provisioning.radio_count);

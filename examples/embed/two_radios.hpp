@@ -46,7 +46,7 @@ struct MemoryPlatform final : ridgeline::Platform {
 /// Provisions one radio of a roster of 400.
 ridgeline::Provisioning make_provisioning(ridgeline::RadioId radio_id);
 
-/// Runs radios 0 and 1 for two minutes, and prints radio 1's entry on the map of radio 0.
+/// Runs radios 0 and 1 for four minutes, and prints radio 1's entry on the map of radio 0.
 /// Returns true if that entry is live.
 bool run_two_radios(std::span<const ridgeline::SettingValue> settings = {});
 

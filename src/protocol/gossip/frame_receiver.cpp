@@ -199,7 +199,11 @@ void FrameReceiver::read_offer(const Digest& digest, const DigestEntry& entry,
 }
 
 void FrameReceiver::read_payload(Period period, const Digest& digest, RadioId sender) {
-  named_indexes_.clear();
+  if (digest.entries.empty()) {
+    return;
+  }
+  const ReportIndex first_index = digest.get_index(digest.entries[digest.entries.size() - 1]);
+  named_offsets_.clear();
   std::size_t codeword_count = digest.codewords.size();
   for (std::size_t position = digest.entries.size(); position-- > 0;) {
     const DigestEntry& entry = digest.entries[position];
@@ -211,12 +215,12 @@ void FrameReceiver::read_payload(Period period, const Digest& digest, RadioId se
         decoder_.notify_stored_codeword(index);
       }
     } else if (entry.status == ReportStatus::held) {
-      named_indexes_.append(index);
+      named_offsets_.append(static_cast<std::uint16_t>(index - first_index));
     }
   }
   if (!digest.is_plain) {
     decoder_.add_frame(make_parity_seed(period, sender), digest.parity,
-                       {named_indexes_.begin(), named_indexes_.end()}, *this);
+                       {first_index, {named_offsets_.begin(), named_offsets_.end()}}, *this);
   }
 }
 

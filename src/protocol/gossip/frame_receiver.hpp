@@ -13,7 +13,7 @@ class FrameReceiver final : private CodewordStore {
   FrameReceiver(GossipState& state, std::size_t max_entry_count)
       : state_(state),
         decoder_(state.context.code.get_layer_widths(), state.context.radio_count),
-        named_indexes_(max_entry_count) {}
+        named_offsets_(max_entry_count) {}
 
   void clear() { decoder_.clear(); }
   /// `digest` is null for a bare report, and `own_report` is empty in an extra frame.
@@ -53,7 +53,7 @@ class FrameReceiver final : private CodewordStore {
 
   GossipState& state_;
   ParityDecoder decoder_;
-  BoundedList<ReportIndex> named_indexes_;
+  BoundedList<std::uint16_t> named_offsets_;
 };
 
 }  // namespace ridgeline::core::gossip

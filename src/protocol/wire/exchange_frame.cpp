@@ -187,18 +187,23 @@ bool ExchangeCodec::has_marker(std::span<const std::uint8_t> payload) {
 }
 
 std::optional<ExchangeMessage> ExchangeCodec::open_message(std::span<const std::uint8_t> payload) {
+  // All paths return this object, so the stack holds no second message of 4 KB.
+  std::optional<ExchangeMessage> message;
   if (!has_marker(payload)) {
-    return std::nullopt;
+    return message;
   }
   std::array<std::uint8_t, max_frame_payload_bytes> plaintext{};
   const std::uint64_t nonce = load_little_endian(payload.subspan(1, nonce_bytes));
   if (!cipher_.open(make_frame_context(nonce), payload.subspan(clear_bytes), plaintext)) {
-    return std::nullopt;
+    return message;
   }
-  ExchangeMessage message{.nonce = nonce};
+  message.emplace().nonce = nonce;
   RangeDecoder decoder{std::span(plaintext).first(payload.size() - clear_bytes - tag_bytes)};
-  MessageCoder(decoder, context_).code_message(message);
-  return decoder.is_valid() ? std::optional(message) : std::nullopt;
+  MessageCoder(decoder, context_).code_message(*message);
+  if (!decoder.is_valid()) {
+    message.reset();
+  }
+  return message;
 }
 
 }  // namespace ridgeline::core

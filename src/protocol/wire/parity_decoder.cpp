@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <functional>
-#include <limits>
 #include <utility>
 
 namespace ridgeline::core {
@@ -20,24 +19,24 @@ int get_column_capacity(int radio_count) {
   return std::clamp(radio_count * 4 / 5, max_row_count, ParityEliminator::max_column_count);
 }
 
-bool is_well_formed(const ParityBlock& block, std::span<const ReportIndex> indexes) {
-  return !indexes.empty() && indexes.front() >= 0 &&
-         std::ranges::adjacent_find(indexes, std::greater_equal{}) == indexes.end() &&
-         indexes.back() - indexes.front() <= std::numeric_limits<std::int32_t>::max() &&
+bool is_well_formed(const ParityBlock& block, ReportSet named) {
+  return !named.offsets.empty() && named.first_index >= 0 &&
+         std::ranges::adjacent_find(named.offsets, std::greater_equal{}) == named.offsets.end() &&
          std::ranges::max(block.row_counts) <= max_row_count;
 }
 
 /// Returns whether `store` has all named reports, and they match the checksum.
-bool is_redundant(ParitySeed seed, const ParityBlock& block, std::span<const ReportIndex> indexes,
+bool is_redundant(ParitySeed seed, const ParityBlock& block, ReportSet named,
                   const CodewordStore& store) {
   std::uint32_t checksum = block.checksum;
   // The newest reports are the most likely to be missing.
-  for (std::size_t entry = indexes.size(); entry-- > 0;) {
-    const Codeword* codeword = store.find_codeword(indexes[entry]);
+  for (std::size_t entry = named.offsets.size(); entry-- > 0;) {
+    const ReportIndex index = named.first_index + named.offsets[entry];
+    const Codeword* codeword = store.find_codeword(index);
     if (codeword == nullptr) {
       return false;
     }
-    checksum ^= ReportHash(seed, indexes[entry]).get_checksum(*codeword);
+    checksum ^= ReportHash(seed, index).get_checksum(*codeword);
   }
   return checksum == 0;
 }
@@ -71,14 +70,12 @@ ParityDecoder::ParityDecoder(const LayerWidths& widths, int radio_count)
   latest_frame_.missing_offsets.resize(get_column_capacity(radio_count));
 }
 
-void ParityDecoder::add_frame(ParitySeed seed, const ParityBlock& block,
-                              std::span<const ReportIndex> named_indexes,
+void ParityDecoder::add_frame(ParitySeed seed, const ParityBlock& block, ReportSet named,
                               const CodewordStore& store) {
-  if (is_searching_ || !is_well_formed(block, named_indexes) ||
-      is_redundant(seed, block, named_indexes, store)) {
+  if (is_searching_ || !is_well_formed(block, named) || is_redundant(seed, block, named, store)) {
     return;
   }
-  has_latest_frame_ = cancel_stored_reports({seed, block}, named_indexes, store);
+  has_latest_frame_ = cancel_stored_reports({seed, block}, named, store);
   if (!has_latest_frame_) {
     return;
   }
@@ -87,23 +84,21 @@ void ParityDecoder::add_frame(ParitySeed seed, const ParityBlock& block,
     start_search();
     return;
   }
-  solver_.add_frame(frame.syndrome, frame.first_index,
-                    std::span(frame.missing_offsets).first(frame.missing_count));
+  solver_.add_frame(frame.syndrome, {frame.first_index,
+                                     std::span(frame.missing_offsets).first(frame.missing_count)});
 }
 
 /// Fills `latest_frame_`. Returns false if the missing reports exceed its capacity.
-bool ParityDecoder::cancel_stored_reports(Syndrome syndrome,
-                                          std::span<const ReportIndex> named_indexes,
+bool ParityDecoder::cancel_stored_reports(Syndrome syndrome, ReportSet named,
                                           const CodewordStore& store) {
   LatestFrame& frame = latest_frame_;
-  const ReportIndex first_index = named_indexes.front();
-  const auto window_offset = static_cast<std::int32_t>(
-      std::max<ReportIndex>(0, named_indexes.back() - first_index - search_window_size + 1));
+  const ReportIndex first_index = named.first_index;
+  const int window_offset = std::max(0, named.offsets.back() - search_window_size + 1);
   const int word_count = syndrome.block.count_row_words();
   int missing_count = 0;
   frame.cancelled_words = {};
-  for (const ReportIndex index : named_indexes) {
-    const auto offset = static_cast<std::int32_t>(index - first_index);
+  for (const std::uint16_t offset : named.offsets) {
+    const ReportIndex index = first_index + offset;
     const Codeword* codeword = store.find_codeword(index);
     if (codeword == nullptr) {
       if (missing_count == std::ssize(frame.missing_offsets)) {
@@ -160,7 +155,7 @@ void ParityDecoder::start_probe(const CodewordStore& store) {
   const std::span missing_offsets = std::span(frame.missing_offsets).first(frame.missing_count);
   auto next_missing = missing_offsets.begin();
   Syndrome syndrome = frame.syndrome;
-  std::array<std::int32_t, ParityEliminator::max_column_count> offsets;
+  std::array<std::uint16_t, ParityEliminator::max_column_count> offsets;
   auto* end = offsets.data();
   int free_count =
       std::min(max_group_size, get_column_capacity(radio_count_) - frame.missing_count);
@@ -185,7 +180,7 @@ void ParityDecoder::start_probe(const CodewordStore& store) {
   if (end != offsets.data()) {
     end = std::copy(next_missing, missing_offsets.end(), end);
     solver_.clear();
-    solver_.add_frame(syndrome, frame.first_index, {offsets.data(), end});
+    solver_.add_frame(syndrome, {frame.first_index, {offsets.data(), end}});
   }
 }
 

@@ -29,12 +29,12 @@ class ParityDecoder {
   /// The memory grows with `radio_count`: 31 KiB for 400 radios, and at most 59 KiB.
   ParityDecoder(const LayerWidths& widths, int radio_count);
 
-  /// Cancels the reports that `store` holds, and stores the remainder. `named_indexes` are the
-  /// reports that `block` covers, strictly ascending and not negative. A frame is ignored if it is
+  /// Cancels the reports that `store` holds, and stores the remainder. `named` has the
+  /// reports that `block` covers. A frame is ignored if it is
   /// malformed, lacks more reports than one linear system has columns, or arrives during a conflict
   /// search.
-  void add_frame(ParitySeed seed, const ParityBlock& block,
-                 std::span<const ReportIndex> named_indexes, const CodewordStore& store);
+  void add_frame(ParitySeed seed, const ParityBlock& block, ReportSet named,
+                 const CodewordStore& store);
   /// Tells the decoder that the store has received report `index` by other means. It is cheap.
   void notify_stored_codeword(ReportIndex index) { solver_.notify_stored_codeword(index); }
 
@@ -57,15 +57,14 @@ class ParityDecoder {
     ReportIndex first_index = 0;
     int missing_count = 0;
     /// Relative to `first_index`, as is `window_offset`.
-    std::vector<std::int32_t> missing_offsets;
+    std::vector<std::uint16_t> missing_offsets;
     std::int32_t window_offset = 0;
     /// Bit `i` is set if the report at `window_offset + i` was cancelled from `syndrome`.
     std::array<std::uint32_t, search_window_size / 32> cancelled_words{};
   };
   class ProbeStore;
 
-  bool cancel_stored_reports(Syndrome syndrome, std::span<const ReportIndex> named_indexes,
-                             const CodewordStore& store);
+  bool cancel_stored_reports(Syndrome syndrome, ReportSet named, const CodewordStore& store);
   void start_search();
   void start_probe(const CodewordStore& store);
   std::optional<ReportIndex> continue_search(CodewordStore& store);

@@ -50,8 +50,8 @@ void ParitySolver::clear() {
   changed_masks_ = {};
 }
 
-void ParitySolver::add_frame(const Syndrome& syndrome, ReportIndex first_index,
-                             std::span<const std::int32_t> offsets) {
+void ParitySolver::add_frame(const Syndrome& syndrome, ReportSet missing) {
+  const auto [first_index, offsets] = missing;
   if (used_mask_ == 0 || first_index - base_index_ <= min_offset ||
       first_index - base_index_ + offsets.back() > std::numeric_limits<std::int32_t>::max()) {
     clear();

@@ -22,6 +22,12 @@ class CodewordStore {
   virtual void accept_codeword(ReportIndex index, Codeword codeword) = 0;
 };
 
+/// The reports `first_index + offsets[i]`. `offsets` is strictly ascending.
+struct ReportSet {
+  ReportIndex first_index = 0;
+  std::span<const std::uint16_t> offsets;
+};
+
 /// What is left of a parity block after a receiver has cancelled the reports that it holds.
 struct Syndrome {
   ParitySeed seed = 0;
@@ -42,10 +48,8 @@ class ParitySolver {
       : widths_(widths), unknowns_(2 * column_capacity), eliminator_(column_capacity) {}
 
   void clear();
-  /// Stores a frame that lacks the reports `first_index + offsets[i]`, and evicts the oldest ones
-  /// if necessary. `offsets` is strictly ascending, not empty and not negative.
-  void add_frame(const Syndrome& syndrome, ReportIndex first_index,
-                 std::span<const std::int32_t> offsets);
+  /// Stores a frame, and evicts the oldest ones if necessary. `missing` is not empty.
+  void add_frame(const Syndrome& syndrome, ReportSet missing);
   void notify_stored_codeword(ReportIndex index);
 
   [[nodiscard]] bool has_pending_work() const { return phase_ != Phase::idle; }

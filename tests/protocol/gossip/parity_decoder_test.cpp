@@ -183,13 +183,12 @@ TEST(ParityDecoder, DiscardsFramesOnClear) {
 
 TEST(ParityDecoder, IgnoresMalformedFrames) {
   const Frame valid = make_frame(1, {{base_index, 0}, {base_index + 1, 0}}, {20, 0, 0, 0, 0});
-  std::vector<Frame> frames(6, valid);
-  frames[0].indexes.clear();
-  frames[1].indexes = {base_index + 1, base_index};
-  frames[2].indexes = {base_index, base_index};
-  frames[3].indexes = {-1, 0};
-  frames[4].indexes = {0, base_index};
-  frames[5].block.row_counts[1] = max_row_count + 1;
+  std::vector<Frame> frames(5, valid);
+  frames[0].offsets.clear();
+  frames[1].offsets = {1, 0};
+  frames[2].offsets = {0, 0};
+  frames[3].first_index = -1;
+  frames[4].block.row_counts[1] = max_row_count + 1;
   Receiver receiver;
   for (const Frame& frame : frames) {
     receiver.add_frame(frame);

@@ -44,14 +44,18 @@ inline CodewordMap make_reports(std::mt19937_64& random, int count) {
 struct Frame {
   ParitySeed seed = 0;
   ParityBlock block;
-  std::vector<ReportIndex> indexes;
+  ReportIndex first_index = 0;
+  std::vector<std::uint16_t> offsets;
 };
 
 inline Frame make_frame(ParitySeed seed, const CodewordMap& reports, const RowCounts& row_counts) {
-  Frame frame{.seed = seed, .block = {.row_counts = row_counts}, .indexes = {}};
+  Frame frame{.seed = seed,
+              .block = {.row_counts = row_counts},
+              .first_index = reports.empty() ? 0 : reports.begin()->first,
+              .offsets = {}};
   for (const auto& [index, codeword] : reports) {
     frame.block.toggle_report(seed, index, codeword);
-    frame.indexes.push_back(index);
+    frame.offsets.push_back(index - frame.first_index);
   }
   return frame;
 }
@@ -74,7 +78,7 @@ class Receiver final : public CodewordStore {
     decoder.notify_stored_codeword(index);
   }
   void add_frame(const Frame& frame) {
-    decoder.add_frame(frame.seed, frame.block, frame.indexes, *this);
+    decoder.add_frame(frame.seed, frame.block, {frame.first_index, frame.offsets}, *this);
   }
   void run_slice() {
     const SliceResult result = decoder.run_slice(*this);
