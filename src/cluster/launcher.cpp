@@ -276,8 +276,7 @@ class Launcher {
     std::vector<std::string> command = settings_.radio_command;
     command.insert(command.end(), {"--roster", roster_path.string()});
     command.insert(command.end(),
-                   {"--radio-count", std::to_string(scenario_.get_radio_count()), "--http",
-                    "127.0.0.1:0", "--medium", fmt::format("127.0.0.1:{}", join.radio_port),
+                   {"--radio-count", std::to_string(scenario_.get_radio_count()), "--medium", fmt::format("127.0.0.1:{}", join.radio_port),
                     "--incident-start", std::to_string(join.timebase.incident_start_unix_s)});
     supervisor_.emplace(std::move(command), settings_.work_directory, sink_);
     supervisor_->set_options(join.host_index, settings_.first_radio_options);
@@ -319,6 +318,9 @@ class Launcher {
     }));
     for (const std::string& description : supervisor_->reap_failed_radios()) {
       spdlog::error("{}", description);
+    }
+    for (const RadioSecond& radio : second.radios) {
+      supervisor_->record_http_port(radio.radio_id, radio.http_port);
     }
     medium_usage_ = medium_->measure_usage();
     print_map_address(second);

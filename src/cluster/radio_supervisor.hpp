@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/child_process.hpp"
+#include "cluster/http_ports.hpp"
 #include "cluster/record_file.hpp"
 
 namespace ridgeline {
@@ -13,7 +14,7 @@ namespace ridgeline {
 /// Runs one host's radio processes, and applies faults to them and to their state directories.
 class RadioSupervisor {
  public:
-  /// `command` starts a radio once `--id` and `--state-directory` are appended. `sink` gets a
+  /// `command` starts a radio once `--id`, `--state-directory` and `--http` are appended. `sink` gets a
   /// `ProcessEnd` for each process.
   RadioSupervisor(std::vector<std::string> command, std::filesystem::path work_directory,
                   RecordSink sink);
@@ -22,6 +23,8 @@ class RadioSupervisor {
   void set_options(RadioId radio, std::vector<std::string> options) {
     options_[radio] = std::move(options);
   }
+  /// A restart of `radio` will listen on the same `port`.
+  void record_http_port(RadioId radio, std::uint16_t port);
   void apply_changes(const std::vector<RadioChange>& changes);
   [[nodiscard]] bool has_storage(RadioId radio) const;
   void save_storage(const StorageSnapshotRequest& request);
@@ -44,6 +47,7 @@ class RadioSupervisor {
   std::filesystem::path work_directory_;
   RecordSink sink_;
   std::map<RadioId, ChildProcess> processes_;
+  HttpPorts http_ports_;
 };
 
 /// Returns the last line of a text file, or an empty string.

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -24,6 +25,7 @@ struct IncidentInfo {
   Roster roster;
   /// Null without terrain.
   std::shared_ptr<const ElevationGrid> terrain;
+  std::optional<RadioId> command_post{};
 
   /// Returns the roster name, or `Radio N` if that is empty.
   [[nodiscard]] std::string get_name(std::size_t radio_id) const;

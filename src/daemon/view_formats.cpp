@@ -7,6 +7,7 @@
 #include <iterator>
 #include <nlohmann/json.hpp>
 
+#include "protocol/state/notice.hpp"
 #include "xml/xml.hpp"
 
 namespace ridgeline {
@@ -59,6 +60,11 @@ void append_entry_json(std::string& json, const IncidentInfo& incident, const Vi
                  get_status_name(entry), entry.has_emergency);
   if (entry.flag_version != 0) {
     fmt::format_to(output, FMT_COMPILE(R"(,"emergency_version":{})"), entry.flag_version);
+  }
+  // A notice whose sender has never known the time has the least one, which is 1.
+  if (const IncidentTimeS time_s = core::Notice::get_version_time_s(entry.flag_version);
+      entry.has_emergency && time_s > 1) {
+    fmt::format_to(output, FMT_COMPILE(R"(,"emergency_time_s":{})"), time_s);
   }
   if (view.restored_clears.contains(radio_id)) {
     json += R"(,"is_clear_restored":true)";
@@ -221,6 +227,7 @@ std::string format_incident_json(const IncidentInfo& incident) {
                          {"vehicle_speed_mps", incident.motion.vehicle_speed_mps},
                          {"vehicle_acceleration_mps2", incident.motion.vehicle_acceleration_mps2},
                          {"boarding_s", incident.motion.boarding_s}}},
+{"command_post", incident.command_post ? Json(*incident.command_post) : Json()},
                        {"stale_age_s", stale_age_ms / 1000},
                        {"has_terrain", incident.terrain != nullptr}};
   return dump_with_array(object, "roster", incident.roster.size(), [&](std::size_t radio_id) {
@@ -228,6 +235,7 @@ std::string format_incident_json(const IncidentInfo& incident) {
     if (const RadioKind kind = incident.roster[radio_id].kind; kind != RadioKind::unspecified) {
       person["kind"] = get_kind_name(kind);
     }
+    person["division"] = incident.roster[radio_id].division;
     return person;
   });
 }

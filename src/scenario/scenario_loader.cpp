@@ -210,6 +210,7 @@ Scenario load_scenario_without_tracks(const std::filesystem::path& path,
     read_roster_file(root, scenario);
   }
   append_repeaters(scenario, repeaters);
+  read_command_post(root, scenario);
   if (copy_path.empty()) {
     read_terrain_grid(root, scenario, read_map_grid);
   } else if (root.find_table("terrain")) {

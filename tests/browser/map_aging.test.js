@@ -102,7 +102,7 @@ test("a restart of the radio removes no position or emergency and resets no age"
     [ENTRIES[0], createEntry({ status: "recovered", age_s: 30, emergency_version: 1 })],
     "second",
   );
-  assert.equal((await map.getRowFigures(1))[0], "Recovered 31 s");
+  assert.equal((await map.getRowFigures(1))[0], "Last known 31 s");
   assert.equal(await map.page.isVisible("#emergency-banner"), false);
 });
 
@@ -118,7 +118,7 @@ test("across a change of the key, the age orders last known positions", async (c
   await map.pollAgain([ENTRIES[0], createRecovered(200)], "second");
   assert.equal((await map.getRowFigures(1))[0], "Stale 102 s");
   await map.pollAgain([ENTRIES[0], createRecovered(30)], "second");
-  assert.equal((await map.getRowFigures(1))[0], "Recovered 31 s");
+  assert.equal((await map.getRowFigures(1))[0], "Last known 31 s");
 });
 
 test("the page reloads if the radio restarts with another incident", async (context) => {

@@ -49,3 +49,28 @@ test("a real cluster's map shows positions and emergencies, and sets its own fla
     MARKUP_PERSON.name,
   ]);
 });
+
+test("the page reconnects after the cluster has restarted its radio", async (context) => {
+  const directory = createDirectory({
+    "scenario.toml": `duration_s = 600\ntracks = "tracks.csv"\ngnss.first_fix_s = 1
+      fault = [{ at_s = 40, kind = "crash", radios = [0], duration_s = 3 }]`,
+    "tracks.csv": "time_s,radio,east_m,north_m,aboard\n0,0,0,0,0\n0,1,450,0,0\n",
+  });
+  const browser = await launchBrowser();
+  const page = await createPage(context, browser, "http://127.0.0.1:");
+  context.after(() => browser.close());
+  const cluster = await startServer(directory, "cluster scenario.toml");
+  context.after(cluster.stop);
+  const waitForBootId = async (predicate) => {
+    for (;;) {
+      const response = await page.waitForResponse("**/api/view", { timeout: DELIVERY_TIMEOUT_MS });
+      // The crash can cut a response.
+      const view = await response.json().catch(() => undefined);
+      if (view && predicate(view.boot_id)) return view.boot_id;
+    }
+  };
+  await page.goto(cluster.url);
+  const firstBootId = await waitForBootId(() => true);
+  await waitForBootId((bootId) => bootId !== firstBootId);
+  await page.locator("#connection-banner").waitFor({ state: "hidden" });
+});

@@ -258,7 +258,7 @@ describe("the page of a radio process in a mesh", { concurrency: 6 }, () => {
     await waitForText(page, row, "Live", DELIVERY_TIMEOUT_MS);
   });
 
-  test("the card gives the bearing across a pole, or says why it has none", async (context) => {
+  test("the card gives the bearing across a pole, also from the last own position", async (context) => {
     const tables = "origin.latitude_deg = -90\norigin.longitude_deg = 0\n";
     const tracks = ["0,0,0,100,0", "0,1,150,-1000,0"];
     const { mesh, page } = await openMesh(context, { radioCount: 2, tables, tracks });
@@ -271,7 +271,12 @@ describe("the page of a radio process in a mesh", { concurrency: 6 }, () => {
       DELIVERY_TIMEOUT_MS,
     );
     await mesh.killRadio(0);
-    await waitForText(page, "#details", "this radio is not live", DELIVERY_TIMEOUT_MS);
+    await waitForText(
+      page,
+      "#details",
+      /at 1[67]\d° from true north, from your last position/,
+      DELIVERY_TIMEOUT_MS,
+    );
   });
 
   test("the dialog closes when a raise that timed out takes effect", async (context) => {

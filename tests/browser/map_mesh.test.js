@@ -33,7 +33,7 @@ describe("key changes, notices and labels in a mesh of radio processes", { concu
     await page.click('#people [data-radio="1"]');
     const stored = await mesh.waitForEntry(0, 1, (entry) => entry.status === "recovered");
     await waitForRefresh(page);
-    await waitForText(page, "#details", /Stale|Recovered/, DELIVERY_TIMEOUT_MS);
+    await waitForText(page, "#details", /Stale|Last known/, DELIVERY_TIMEOUT_MS);
     assert.match(await page.innerText("#details"), /Stale/);
     assert.notEqual(await getCardPosition(page), formatCoordinates(stored));
   });

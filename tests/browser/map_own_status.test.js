@@ -21,7 +21,8 @@ async function openMap(context, entries = ENTRIES) {
 /** Shows a view with `ownStatus`, and returns the visible texts at `selector`. */
 async function showStatus(map, ownStatus, selector = "#notices p") {
   map.ownStatus = ownStatus;
-  await map.pollAgain(ENTRIES);
+  const own = createEntry({ emergency: !!ownStatus.is_emergency_requested, emergency_time_s: 400 });
+  await map.pollAgain(ENTRIES.with(0, own));
   return map.page.locator(`${selector}:visible`).allInnerTexts();
 }
 

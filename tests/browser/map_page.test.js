@@ -57,7 +57,7 @@ test("each status has its own shape and word", async (context) => {
   );
   const { labels, circles } = await map.getScene();
   assert.equal(circles.length, 4);
-  for (const label of ["Muñoz · 11 s", "Lookout · stale 91 s", "Medic · recovered 51 min"]) {
+  for (const label of ["Muñoz · 11 s", "Lookout · stale 91 s", "Medic · last known 51 min"]) {
     assert.ok(labels.includes(label), `${label} is not in ${labels}`);
   }
 });
@@ -124,7 +124,7 @@ test("an emergency shows without a position and during a search", async (context
   assert.equal(await map.page.title(), "2 EMERGENCIES · Ridgeline");
   assert.deepEqual((await map.getScene()).labels, [
     "Lookout · stale 91 s",
-    "Medic · recovered 51 min",
+    "Medic · last known 51 min",
   ]);
 });
 

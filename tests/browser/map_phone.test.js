@@ -3,6 +3,7 @@ import { after, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import {
   PHONE,
+  countVisible,
   createPage,
   hasCountOverflow,
   hasHorizontalOverflow,
@@ -31,24 +32,6 @@ async function openMap(context, entries, viewport = PORTRAIT) {
   await map.respond(entries);
   await map.page.tap("#everyone-tab");
   return map;
-}
-
-/** Returns the number of elements at `selector` that are neither clipped nor covered. */
-function countVisible(page, selector) {
-  return page.locator(selector).evaluateAll(
-    (elements) =>
-      elements.filter((element) => {
-        const { left, right, top, bottom } = element.getBoundingClientRect();
-        const [x, y] = [(left + right) / 2, (top + bottom) / 2];
-        const points = [
-          [x, top + 2],
-          [x, bottom - 2],
-          [left + 2, y],
-          [right - 2, y],
-        ];
-        return points.every((point) => element.contains(document.elementFromPoint(...point)));
-      }).length,
-  );
 }
 
 async function assertRowCount(page, minRowCount) {

@@ -128,7 +128,7 @@ test("the slider and the selectors show the chosen observer's map against the tr
   assert.equal(await page.inputValue("#subject"), "2");
   for (const [observer, label] of [
     [3, "Stale"],
-    [1, "Recovered"],
+    [1, "Last known"],
   ]) {
     await page.selectOption("#observer", String(observer));
     const row = recordedViews.find(

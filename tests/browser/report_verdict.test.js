@@ -86,10 +86,7 @@ test("the person at the command post is cut off if those whom it sees lack them"
     900,
     'command_post = 0\nfault = [{ at_s = 300, kind = "gnss_outage", radios = [0] }]',
   );
-  assert.match(
-    await page.innerText("#verdict"),
-    /has gaps.*Cut off: Radio 0 /s,
-  );
+  assert.match(await page.innerText("#verdict"), /has gaps.*Cut off: Radio 0 /s);
 });
 
 test("a second raise without GNSS counts once a map has its version", async (context) => {

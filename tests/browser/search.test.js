@@ -93,3 +93,30 @@ test("a letter after a number distinguishes crews", () => {
     assert.deepEqual(findNames(people, query), names, query);
   }
 });
+
+test("a division is found by its whole name, with or without the word in the roster", () => {
+  const people = [
+    { name: "Adams", division: "B" },
+    { name: "Baker", division: "A", role: "Medic" },
+    { name: "Cole", division: "Division A" },
+    { name: "Dale", division: "AA", role: "Division supervisor" },
+    { name: "Eads", division: "North Ridge" },
+  ];
+  const expectedNames = {
+    "division a": ["Baker", "Cole"],
+    "Div. B": ["Adams"],
+    "medic division a": ["Baker"],
+    "division aa": ["Dale"],
+    "division sup": ["Dale"],
+    "division z": [],
+    "north ridge": ["Eads"],
+  };
+  for (const [query, names] of Object.entries(expectedNames)) {
+    assert.deepEqual(findNames(people, query), names, query);
+  }
+});
+
+test("a word's start precedes its middle, and a name precedes a crew", () => {
+  const people = [{ name: "Singh" }, { name: "Lee", crew: "Ngata Crew" }, { name: "Ng" }];
+  assert.deepEqual(findNames(people, "ng"), ["Ng", "Lee", "Singh"]);
+});

@@ -4,6 +4,7 @@
 #include <pugixml.hpp>
 
 #include "daemon/fixtures.hpp"
+#include "protocol/state/notice.hpp"
 #include "daemon/monitoring.hpp"
 
 namespace ridgeline {
@@ -58,6 +59,18 @@ TEST(ViewJsonTest, UnknownHasNoPositionAndRecoveredHasNoFix) {
   EXPECT_EQ(entries[1], json::parse(R"({"radio": 1, "status": "unknown", "emergency": false})"));
   EXPECT_FALSE(entries[3].contains("fix"));
   EXPECT_EQ(entries[3]["last_known"]["time_s"], 900);
+}
+
+TEST(ViewJsonTest, StatesTheTimeOfARaiseThatHasOne) {
+  const auto format_entry = [](const core::Notice& notice) {
+    ViewSnapshot view = make_view();
+    view.entries[1].has_emergency = notice.is_raised;
+    view.entries[1].flag_version = notice.get_version();
+    return json::parse(format_view_json(make_incident(), view))["entries"][1];
+  };
+  EXPECT_EQ(format_entry({.time_s = 930, .is_raised = true, .sequence = 3})["emergency_time_s"], 930);
+  EXPECT_FALSE(format_entry({.time_s = 930}).contains("emergency_time_s"));
+  EXPECT_FALSE(format_entry(core::first_raise_notice).contains("emergency_time_s"));
 }
 
 TEST(IncidentJsonTest, KeepsRosterTextAndNamesUnlistedRadios) {

@@ -1,4 +1,4 @@
-import { formatDuration } from "./format.js";
+import { STATUS_LABELS, formatDuration } from "./format.js";
 import { getStatusSymbol } from "./symbols.js";
 
 /**
@@ -16,7 +16,7 @@ import { getStatusSymbol } from "./symbols.js";
 
 const MAX_NAME_LENGTH = 24;
 
-/** @param {Entry} entry */
+/** @param {{ageS: number, isLowerBound?: boolean}} entry */
 export function formatAge({ ageS, isLowerBound }) {
   return `${isLowerBound ? "≥ " : ""}${formatDuration(ageS)}`;
 }
@@ -50,7 +50,7 @@ export function createEntryMarkers(entry, { observer, selected, matches }) {
   if (hasEmergency) symbols.push("emergency");
   if (isSelected) symbols.push("selection");
   const ranks = [!isDimmed, status !== "live", isObserver, isSelected, hasEmergency];
-  const statusPrefix = status === "live" ? "" : `${status} `;
+  const statusPrefix = status === "live" ? "" : `${STATUS_LABELS[status].toLowerCase()} `;
   return [
     {
       radio: person.radio,

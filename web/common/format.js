@@ -4,7 +4,7 @@
 export const STATUS_LABELS = {
   live: "Live",
   stale: "Stale",
-  recovered: "Recovered",
+  recovered: "Last known",
   unknown: "Not heard",
 };
 

@@ -9,6 +9,13 @@ import { renderHillshade } from "./terrain.js";
 /** @typedef {import("./scene.js").Marker} Marker */
 /** @typedef {(context: CanvasRenderingContext2D, viewport: import("./scene.js").Viewport) => void} Overlay */
 
+/** The scale bar is at the top, the buttons are on the right, and the coordinates at the bottom. */
+const FIT_PADDING = { left: 24, top: 54, right: 76, bottom: 38 };
+/** A marker that moves farther into the padding causes another fit. */
+const FIT_TOLERANCE_PX = 10;
+/** The share of the map's shorter side that a circle takes, which leaves it room to grow. */
+const CIRCLE_SHARE = 0.7;
+
 /** @param {L.LatLng} point */
 function convertToPosition(point) {
   return { eastM: point.lng, northM: point.lat };
@@ -40,6 +47,8 @@ export class PlaneMap {
   /** @type {number | undefined} */
   #followedRadio;
   #handleFollowChange;
+  /** @type {{radios?: Set<number>} | undefined} The last fit, until anything else sets the view. */
+  #fit;
 
   /**
    * @param {HTMLElement} container
@@ -82,13 +91,15 @@ export class PlaneMap {
       if (event.key.startsWith("Arrow")) this.followRadio(undefined);
     });
     for (const type of ["pointerdown", "wheel", "keydown"]) {
-      container.addEventListener(type, () => (this.hasUserMoved = true), {
-        capture: true,
-        passive: true,
-      });
+      const handleInput = () => {
+        this.hasUserMoved = true;
+        this.#fit = undefined;
+      };
+      container.addEventListener(type, handleInput, { capture: true, passive: true });
     }
     new ResizeObserver(() => {
       this.#map.invalidateSize({ animate: false });
+      if (this.#fit) this.#fitBounds(this.#fit.radios);
       this.#centerFollowedMarker();
       this.#draw();
     }).observe(container);
@@ -111,7 +122,27 @@ export class PlaneMap {
     const previous = this.#getFollowedPoint();
     this.#markers = markers.sort((first, second) => first.priority - second.priority);
     if (!previous?.equals(this.#getFollowedPoint() ?? previous)) this.#centerFollowedMarker();
+    if (this.#fit && !this.#areMarkersInView(this.#fit.radios)) this.#fitBounds(this.#fit.radios);
     this.#scheduleDraw();
+  }
+
+  /** @param {Set<number>} [radios] */
+  #listPoints(radios) {
+    return this.#markers
+      .filter((marker) => radios?.has(marker.radio) ?? true)
+      .map((marker) => convertToPoint(marker.position));
+  }
+
+  /** @param {Set<number>} [radios] */
+  #areMarkersInView(radios) {
+    const { x: width, y: height } = this.#map.getSize();
+    const { left, top, right, bottom } = FIT_PADDING;
+    return this.#listPoints(radios).every((point) => {
+      const { x, y } = this.#map.latLngToContainerPoint(point);
+      return (
+        Math.max(left - x, top - y, x + right - width, y + bottom - height) <= FIT_TOLERANCE_PX
+      );
+    });
   }
 
   get isFollowing() {
@@ -129,33 +160,41 @@ export class PlaneMap {
   }
 
   /**
-   * Shows all markers, or those of `radios`.
+   * Shows all markers, or those of `radios`, and keeps them in view until anything else sets it.
    * @param {Set<number>} [radios]
    */
   fitMarkers(radios) {
-    const markers = this.#markers.filter((marker) => radios?.has(marker.radio) ?? true);
-    if (markers.length === 0) return;
+    if (this.#listPoints(radios).length === 0) return;
     this.followRadio(undefined);
+    this.#fit = { radios };
+    this.#fitBounds(radios);
+  }
+
+  /** @param {Set<number>} [radios] */
+  #fitBounds(radios) {
+    const points = this.#listPoints(radios);
+    if (points.length === 0) return;
     this.#map.invalidateSize({ animate: false });
-    this.#map.fitBounds(L.latLngBounds(markers.map((marker) => convertToPoint(marker.position))), {
-      // The scale bar is at the top, and the buttons are on the right.
-      paddingTopLeft: [24, 48],
-      paddingBottomRight: [66, 32],
+    this.#map.fitBounds(L.latLngBounds(points), {
+      paddingTopLeft: [FIT_PADDING.left, FIT_PADDING.top],
+      paddingBottomRight: [FIT_PADDING.right, FIT_PADDING.bottom],
       maxZoom: 0,
       animate: false,
     });
   }
 
   /**
-   * Centers `position`, at a scale that separates a crew.
+   * Centers `position`, at a scale that separates a crew, or else shows all within `radiusM` of it.
    * @param {PlanePosition} position
    */
-  showPosition(position) {
+  showPosition(position, radiusM = 0) {
     this.hasUserMoved = true;
+    this.#fit = undefined;
     this.#map.invalidateSize({ animate: false });
-    this.#map.setView(convertToPoint(position), Math.max(this.#map.getZoom(), -0.5), {
-      animate: false,
-    });
+    const { x: width, y: height } = this.#map.getSize();
+    const circleZoom = Math.log2((CIRCLE_SHARE * Math.min(width, height)) / (2 * radiusM));
+    const zoom = Math.min(Math.max(this.#map.getZoom(), -0.5), circleZoom);
+    this.#map.setView(convertToPoint(position), zoom, { animate: false });
   }
 
   /**
@@ -191,7 +230,7 @@ export class PlaneMap {
       showPoint("Pointer", /** @type {L.LeafletMouseEvent} */ (event).latlng),
     );
     showCenter();
-    this.#addControl(readout, "bottomright");
+    this.#addControl(readout, "bottomleft");
   }
 
   #getFollowedPoint() {

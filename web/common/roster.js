@@ -1,4 +1,4 @@
-/** @typedef {{radio: number, name: string, crew: string, role: string}} Person */
+/** @typedef {{radio: number, name: string, crew: string, role: string, division?: string}} Person */
 
 /**
  * Returns the crew, role and radio number on one line.

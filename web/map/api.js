@@ -4,6 +4,8 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * The documents of the radio's HTTP API, as far as the page reads them. See docs/radio.md.
  * @typedef {object} Incident
  * @property {number} observer
+ * @property {number | null} command_post
+ * @property {number} incident_start_unix_s
  * @property {import("../common/geodesy.js").GeodeticPosition} origin
  * @property {import("./reach.js").MotionLimits} motion
  * @property {number} stale_age_s
@@ -16,6 +18,7 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * @property {"unknown"} status
  * @property {boolean} emergency
  * @property {number} [emergency_version]
+ * @property {number} [emergency_time_s]
  * @property {boolean} [is_emergency_restored]
  * @property {boolean} [is_clear_restored]
  * @property {boolean} [is_position_withheld]
@@ -24,6 +27,7 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * @property {"live" | "stale" | "recovered"} status
  * @property {boolean} emergency
  * @property {number} [emergency_version]
+ * @property {number} [emergency_time_s]
  * @property {boolean} [is_emergency_restored]
  * @property {boolean} [is_clear_restored]
  * @property {number} east_m
@@ -32,6 +36,7 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * @property {number} longitude_deg
  * @property {number} radius_m
  * @property {number} age_s
+ * @property {number} estimate_time_s
  * @property {import("./reach.js").MotionState} motion
  * @property {Point} [confirmed]
  * @property {{time_s: number}} [fix]

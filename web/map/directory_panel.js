@@ -20,7 +20,7 @@ function getSilentEntries(entries) {
 
 /** The search field and the lists of silent people and of everyone. */
 export class DirectoryPanel {
-  /** @type {Set<number> | undefined} The result of the active search. */
+  /** @type {Set<number> | undefined} The result of the active search, best match first. */
   matches;
   #list;
   #radiosByCrew;
@@ -35,7 +35,8 @@ export class DirectoryPanel {
    */
   constructor(roster, { handleSelection, handleChange, handleSubmit }) {
     this.#list = new PersonList(getElement("people"), handleSelection);
-    this.#radiosByCrew = sortRoster(roster).map((person) => person.radio);
+    const sortedRoster = sortRoster(roster);
+    this.#radiosByCrew = sortedRoster.map((person) => person.radio);
 
     const selectTab = (/** @type {"silent" | "everyone"} */ tab) => {
       this.#tab = tab;
@@ -45,11 +46,13 @@ export class DirectoryPanel {
     };
     getElement("silent-tab").addEventListener("click", () => selectTab("silent"));
     getElement("everyone-tab").addEventListener("click", () => selectTab("everyone"));
-    const index = new SearchIndex(roster);
+    const index = new SearchIndex(sortedRoster);
     const search = getTypedElement("search", HTMLInputElement);
+    let tabBeforeSearch = this.#tab;
     search.addEventListener("input", () => {
+      if (!this.matches) tabBeforeSearch = this.#tab;
       this.matches = search.value.trim() ? index.findRadios(search.value) : undefined;
-      selectTab("everyone");
+      selectTab(this.matches ? "everyone" : tabBeforeSearch);
     });
     search.addEventListener("keydown", (event) => {
       if (event.key === "Enter") handleSubmit();
@@ -65,14 +68,14 @@ export class DirectoryPanel {
    * @param {number} [selected]
    */
   showEntries(entries, selected) {
-    const everyone = this.#radiosByCrew
-      .filter((radio) => this.matches?.has(radio) ?? true)
-      .map((radio) => entries[radio]);
+    const everyone = [...(this.matches ?? this.#radiosByCrew)].map((radio) => entries[radio]);
     const lists = { silent: getSilentEntries(everyone), everyone };
-    for (const [tab, list] of Object.entries(lists)) {
+    for (const tab of Object.keys(lists)) {
       getElement(`${tab}-tab`).ariaPressed = String(tab === this.#tab);
-      setText(getElement(`${tab}-count`), String(list.length));
     }
+    const silentTotal = this.matches ? ` of ${getSilentEntries(entries).length}` : "";
+    setText(getElement("silent-count"), lists.silent.length + silentTotal);
+    setText(getElement("everyone-count"), String(everyone.length));
     const shown = lists[this.#tab];
     this.#list.showEntries(shown.slice(0, this.#rowLimit), selected);
     getElement("show-more").hidden = shown.length <= this.#rowLimit;

@@ -1,7 +1,10 @@
 import { getElement, getTypedElement, setText, showText } from "../common/dom.js";
+import { formatAge } from "../common/entry_marker.js";
+import { STATUS_LABELS } from "../common/format.js";
 import { ConflictError, clearEmergency, raiseEmergency } from "./api.js";
+import { describeEchoedRaise } from "./mesh_reach.js";
 import { OwnRequest } from "./own_request.js";
-import { PersonList } from "./person_list.js";
+import { PersonList, describePosition } from "./person_list.js";
 import { stopwatch } from "./stopwatch.js";
 
 /**
@@ -54,18 +57,42 @@ function showNameSuffixes() {
   }
 }
 
+/**
+ * Returns the texts of a row in the banner: the emergency's age, and what is known of the position.
+ * @param {import("./view_store.js").MapEntry} entry
+ * @param {number} observer
+ */
+function describeEmergency(entry, observer) {
+  const [, radius] = describePosition(entry);
+  const isSilent = entry.position && entry.status !== "live";
+  const position = isSilent ? STATUS_LABELS[entry.status].toLowerCase() : radius;
+  return [
+    `${formatAge(entry.emergencyAge ?? { ageS: 0 })} ago`,
+    entry.person.radio === observer ? "YOU" : position,
+  ];
+}
+
 /** The banner that lists all emergencies, and the buttons and the notice for this radio's own flag. */
 export class EmergencyPanel {
+  #incident;
   #list;
+  /** @type {import("./view_store.js").MapEntry[]} */
+  #entries = [];
   /** @type {number[]} The radios in the banner, newest emergency first. */
   #radios = [];
   #ownRequest = new OwnRequest();
   /** @type {boolean | undefined} The flag of the request whose failure the dialog shows. */
   #failedFlag;
 
-  /** @param {(radio: number) => void} handleSelection */
-  constructor(handleSelection) {
-    this.#list = new PersonList(getElement("emergencies"), handleSelection);
+  /**
+   * @param {import("./api.js").Incident} incident
+   * @param {(radio: number) => void} handleSelection
+   */
+  constructor(incident, handleSelection) {
+    this.#incident = incident;
+    this.#list = new PersonList(getElement("emergencies"), handleSelection, (entry) =>
+      describeEmergency(entry, incident.observer),
+    );
     getElement("emergency-button").addEventListener("click", () =>
       this.#openDialog(!this.#ownRequest.isRaised),
     );
@@ -79,6 +106,7 @@ export class EmergencyPanel {
 
   /** @param {import("./view_store.js").MapEntry[]} entries In radio order. */
   showEntries(entries) {
+    this.#entries = entries;
     const listed = new Set(this.#radios);
     const added = entries.filter((entry) => entry.hasEmergency && !listed.has(entry.person.radio));
     // A version starts with the time of its request.
@@ -91,6 +119,9 @@ export class EmergencyPanel {
     const heading = emergencies.length > 1 ? `${emergencies.length} EMERGENCIES` : "EMERGENCY";
     const hasEmergency = emergencies.length > 0;
     this.#list.showEntries(emergencies);
+    getElement("emergencies")
+      .querySelector(`[data-radio="${this.#incident.observer}"]`)
+      ?.classList.add("own");
     getElement("emergency-banner").hidden = !hasEmergency;
     setText(getElement("emergency-heading"), hasEmergency ? heading : "");
     document.title = hasEmergency ? `${heading} · Ridgeline` : "Ridgeline";
@@ -117,10 +148,14 @@ export class EmergencyPanel {
 
   #showOwnRequest() {
     const request = this.#ownRequest;
-    const { text, isConfirmed } = request.getNotice(stopwatch.getElapsedMs());
+    const timeMs = stopwatch.getElapsedMs();
+    const { text, isConfirmed } = request.getNotice(timeMs, () => {
+      const raiseAgeS = this.#entries[this.#incident.observer].emergencyAge?.ageS ?? 0;
+      return describeEchoedRaise(this.#entries, this.#incident, raiseAgeS);
+    });
     showText("delivery-notice", text);
     getElement("delivery-notice").classList.toggle("confirmed", isConfirmed);
-    getElement("withdraw-button").hidden = !request.isRaiseMissing;
+    getElement("withdraw-button").hidden = !request.isRaiseMissing || request.isSending(timeMs);
     showText("emergency-button", request.isRaised ? "Clear emergency" : "Raise emergency");
   }
 

@@ -1,10 +1,11 @@
 import { getElement, setText } from "../common/dom.js";
 import { createEntryMarkers } from "../common/entry_marker.js";
 import { PlaneMap } from "../common/plane_map.js";
-import { showDetails } from "./details_card.js";
+import { showDetails, showScrollCue } from "./details_card.js";
 import { DirectoryPanel } from "./directory_panel.js";
 import { EmergencyPanel } from "./emergency_panel.js";
-import { showOwnStatus } from "./own_status_panel.js";
+import { connectExportLinks } from "./export.js";
+import { showOwnStatus, showPositionNotice } from "./own_status_panel.js";
 import { ignoreRepeatedRowTaps } from "./person_list.js";
 
 /** @typedef {import("./view_store.js").MapEntry} MapEntry */
@@ -18,6 +19,10 @@ export class MapPage {
   #entries = [];
   /** @type {number | undefined} */
   #selected;
+  /** @type {Element | null} What had the focus when the card was opened. */
+  #opener = null;
+  /** @type {import("./api.js").OwnStatus | undefined} */
+  #ownStatus;
 
   /** @param {import("./api.js").Incident} incident */
   constructor(incident) {
@@ -34,8 +39,17 @@ export class MapPage {
       handleChange: () => this.#render(),
       handleSubmit: () => this.#showMatches(),
     });
-    this.#emergencies = new EmergencyPanel(handleSelection);
-    getElement("details-close").addEventListener("click", () => this.#selectPerson(undefined));
+    this.#emergencies = new EmergencyPanel(incident, handleSelection);
+    getElement("details-close").addEventListener("click", () => this.#closeCard());
+    getElement("details").addEventListener("scroll", showScrollCue);
+    document.addEventListener("keydown", ({ key, target }) => {
+      // Escape first closes a dialog, or empties the search field.
+      const hasOtherEffect =
+        document.querySelector("dialog[open]") ||
+        (target instanceof HTMLInputElement && target.value !== "");
+      if (key === "Escape" && !hasOtherEffect && this.#selected !== undefined) this.#closeCard();
+    });
+    connectExportLinks(incident, () => this.#entries);
     getElement("details-follow").addEventListener("click", () => this.#toggleFollowing());
     ignoreRepeatedRowTaps();
     setText(getElement("observer"), incident.roster[incident.observer].name);
@@ -56,25 +70,41 @@ export class MapPage {
    * @param {number} timeMs
    */
   showOwnStatus(view, timeMs) {
+    this.#ownStatus = view.own_status;
     showOwnStatus(view.own_status);
     this.#emergencies.applyView(view, this.#observer, timeMs);
   }
 
   /** @param {number | undefined} radio */
   #selectPerson(radio) {
+    if (radio !== this.#selected) {
+      this.#opener = document.activeElement;
+      getElement("details").scrollTop = 0;
+    }
     this.#selected = radio;
     this.map.followRadio(radio);
     this.#render();
   }
 
+  /** Returns the focus to what opened the card, or else to the person's row or the map. */
+  #closeCard() {
+    const row = document.querySelector(`.person[data-radio="${this.#selected}"]`);
+    const opener = this.#opener;
+    this.#selectPerson(undefined);
+    const target = [opener, row].find(
+      (element) => element?.matches(".person") && element.isConnected,
+    );
+    (target instanceof HTMLElement ? target : getElement("map")).focus();
+  }
+
   /** @param {number} radio */
   #showPerson(radio) {
-    const { position } = this.#entries[radio];
+    const { position, status, radiusM } = this.#entries[radio];
     // The map must not stay centered on the previous person.
     if (!position) this.map.fitMarkers();
     this.#selectPerson(radio);
     this.map.hasUserMoved = true;
-    if (position) this.map.showPosition(position);
+    if (position) this.map.showPosition(position, status === "live" ? 0 : radiusM);
   }
 
   #toggleFollowing() {
@@ -84,8 +114,8 @@ export class MapPage {
 
   #showMatches() {
     const { matches } = this.#directory;
+    if (matches?.size === 1) return this.#showPerson([...matches][0]);
     if (this.#selected !== undefined && matches?.size && !matches.has(this.#selected)) {
-      if (matches.size === 1) return this.#showPerson([...matches][0]);
       this.#selectPerson(undefined);
     }
     this.map.hasUserMoved = true;
@@ -99,6 +129,7 @@ export class MapPage {
     this.map.setMarkers(entries.flatMap((entry) => createEntryMarkers(entry, focus)));
     this.#directory.showEntries(entries, selected);
     this.#emergencies.showEntries(entries);
+    showPositionNotice(entries, this.#ownStatus);
     showDetails(selected === undefined ? undefined : entries[selected], entries[this.#observer]);
     for (const status of ["live", "stale", "recovered", "unknown"]) {
       const count = entries.filter((entry) => entry.status === status).length;

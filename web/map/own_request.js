@@ -3,11 +3,13 @@ import { getVersionUnderNewKey } from "./view_store.js";
 /** How long the page shows that another radio has echoed a clear. */
 const CLEAR_NOTICE_DURATION_MS = 30_000;
 
+/** A raise that no view shows after this time is unconfirmed. */
+const SENDING_TIMEOUT_MS = 5000;
+
 const RAISE_NOTICES = {
   none: "Your emergency may have reached nobody. Call by voice.",
   pending: "Your emergency has reached nobody: it is not sent yet. Call by voice.",
   sent: "Your emergency is sent, but has reached nobody so far. Call by voice.",
-  echoed: "Another radio has received your emergency.",
 };
 
 const CLEAR_NOTICES = {
@@ -17,6 +19,7 @@ const CLEAR_NOTICES = {
   echoed: "Another radio has received your clear.",
 };
 
+const SENDING_NOTICE = "Sending your emergency…";
 const UNCONFIRMED_NOTICE = "The radio has not confirmed your emergency. Call by voice.";
 const LOST_NOTICE =
   "The radio restarted and lost your emergency, so others may not see it. Raise it again.";
@@ -37,7 +40,7 @@ export class OwnRequest {
   #raise;
   /**
    * A raise that no view shows. Any raise beyond `counter` is this one or a later one.
-   * @type {{timeMs: number, counter?: import("./api.js").RaiseCounter} | undefined}
+   * @type {{timeMs: number, hasFailed?: boolean, counter?: import("./api.js").RaiseCounter} | undefined}
    */
   #attempt;
   /** True from a request that this page has seen until the echo of a clear. */
@@ -62,6 +65,15 @@ export class OwnRequest {
   }
 
   /**
+   * True if a raise that no view shows yet may still be on its way.
+   * @param {number} timeMs
+   */
+  isSending(timeMs) {
+    const attempt = this.#attempt;
+    return !!attempt && !attempt.hasFailed && timeMs - attempt.timeMs < SENDING_TIMEOUT_MS;
+  }
+
+  /**
    * Calls `sendRaise`, and follows that raise whether or not it throws.
    * @param {() => Promise<void>} sendRaise
    * @param {number} timeMs
@@ -69,7 +81,12 @@ export class OwnRequest {
   async attemptRaise(sendRaise, timeMs) {
     const counter = this.raiseCounter;
     this.#attempt = { timeMs };
-    await sendRaise();
+    try {
+      await sendRaise();
+    } catch (cause) {
+      if (this.#attempt) this.#attempt.hasFailed = true;
+      throw cause;
+    }
     // After a failure, raises since the last view could all be earlier ones of other clients.
     if (this.#attempt && counter) this.#attempt.counter = counter;
   }
@@ -148,10 +165,14 @@ export class OwnRequest {
     }
   }
 
-  /** @param {number} timeMs */
-  getNotice(timeMs) {
+  /**
+   * @param {number} timeMs
+   * @param {() => {text: string, isConfirmed: boolean}} describeEcho For a raise with an echo.
+   */
+  getNotice(timeMs, describeEcho) {
     const status = this.#status;
     if (this.isRaiseMissing) {
+      if (this.isSending(timeMs)) return { text: SENDING_NOTICE, isConfirmed: false };
       return { text: this.#attempt ? UNCONFIRMED_NOTICE : LOST_NOTICE, isConfirmed: false };
     }
     if (!status) return { text: "", isConfirmed: false };
@@ -160,9 +181,14 @@ export class OwnRequest {
       return { text: isRecent ? CLEAR_NOTICES.echoed : "", isConfirmed: true };
     }
     const suffix = status.is_emergency_acknowledged ? "" : " Not saved: a restart would undo it.";
-    return {
-      text: (this.isRaised ? RAISE_NOTICES : CLEAR_NOTICES)[status.emergency_delivery] + suffix,
-      isConfirmed: status.emergency_delivery === "echoed",
-    };
+    const delivery = status.emergency_delivery;
+    if (!this.isRaised) {
+      return { text: CLEAR_NOTICES[delivery] + suffix, isConfirmed: delivery === "echoed" };
+    }
+    const { text, isConfirmed } =
+      delivery === "echoed"
+        ? describeEcho()
+        : { text: RAISE_NOTICES[delivery], isConfirmed: false };
+    return { text: text + suffix, isConfirmed };
   }
 }

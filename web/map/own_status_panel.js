@@ -1,5 +1,5 @@
 import { getElement, showText } from "../common/dom.js";
-import { formatDuration } from "../common/format.js";
+import { formatCount, formatDuration } from "../common/format.js";
 
 /** @typedef {import("./api.js").OwnStatus} OwnStatus */
 
@@ -32,4 +32,25 @@ export function showOwnStatus(status) {
   showText("visibility-notice", VISIBILITY_NOTICES[status.visibility_fault]);
   showText("battery", describeBattery(status));
   getElement("battery").classList.toggle("low", status.is_battery_low);
+}
+
+/**
+ * Explains positions that are missing because of this radio's own state.
+ * @param {import("./view_store.js").MapEntry[]} entries
+ * @param {OwnStatus | undefined} status
+ */
+export function showPositionNotice(entries, status) {
+  const withheldCount = entries.filter((entry) => entry.isPositionWithheld).length;
+  const lacksTime = ["no_gnss", "gnss_time_refused", "clock_uncertain"].includes(
+    status?.visibility_fault ?? "",
+  );
+  let text = "";
+  if (lacksTime && !entries.some((entry) => entry.position)) {
+    text = "The map is empty: this radio needs GNSS time to show anyone. Emergencies still arrive.";
+  } else if (withheldCount > 0) {
+    text =
+      `This radio restarted, and is checking ${formatCount(withheldCount, "last known position")} ` +
+      "with other radios. That takes about 2 minutes.";
+  }
+  showText("position-notice", text);
 }

@@ -30,6 +30,21 @@ export function ignoreRepeatedRowTaps() {
   document.addEventListener("click", handleClick, { capture: true });
 }
 
+/**
+ * Returns the two texts at the right of a row in the lists of people.
+ * @param {MapEntry} entry
+ */
+export function describePosition(entry) {
+  if (entry.position) {
+    return [
+      `${STATUS_LABELS[entry.status]} ${formatAge(entry)}`,
+      `${entry.isLowerBound ? "≥" : "±"} ${formatRadius(entry.radiusM)}`,
+    ];
+  }
+  if (entry.isPositionWithheld) return ["Catching up", "no position"];
+  return [entry.hasEmergency ? "Emergency" : STATUS_LABELS.unknown, "no position"];
+}
+
 /** A button that summarizes one person. */
 class PersonRow {
   #symbol = createSymbol("unknown");
@@ -58,8 +73,9 @@ class PersonRow {
   /**
    * @param {MapEntry} entry
    * @param {boolean} isSelected
+   * @param {string[]} texts
    */
-  update(entry, isSelected) {
+  update(entry, isSelected, [status, detail]) {
     const symbolName = entry.hasEmergency ? "emergency" : getStatusSymbol(entry);
     if (this.#symbol.dataset.symbol !== symbolName) {
       const symbol = createSymbol(symbolName);
@@ -68,10 +84,8 @@ class PersonRow {
     }
     this.button.dataset.status = entry.status;
     this.button.ariaCurrent = String(isSelected);
-    const label = entry.isPositionWithheld ? "Catching up" : STATUS_LABELS[entry.status];
-    setText(this.#status, entry.position ? `${label} ${formatAge(entry)}` : label);
-    const radius = `${entry.isLowerBound ? "≥" : "±"} ${formatRadius(entry.radiusM)}`;
-    setText(this.#radius, entry.position ? radius : "no position");
+    setText(this.#status, status);
+    setText(this.#radius, detail);
   }
 }
 
@@ -79,14 +93,17 @@ class PersonRow {
 export class PersonList {
   #list;
   #handleSelection;
+  #describeEntry;
   /** @type {Map<number, PersonRow>} */
   #rows = new Map();
 
   /**
    * @param {HTMLElement} list
    * @param {(radio: number) => void} handleSelection
+   * @param {(entry: MapEntry) => string[]} describeEntry
    */
-  constructor(list, handleSelection) {
+  constructor(list, handleSelection, describeEntry = describePosition) {
+    this.#describeEntry = describeEntry;
     this.#list = list;
     this.#handleSelection = handleSelection;
   }
@@ -101,7 +118,7 @@ export class PersonList {
       const row =
         this.#rows.get(radio) ?? new PersonRow(entry.person, () => this.#handleSelection(radio));
       this.#rows.set(radio, row);
-      row.update(entry, radio === selected);
+      row.update(entry, radio === selected, this.#describeEntry(entry));
       return row.item;
     });
     updateChildren(this.#list, items);

@@ -4,6 +4,7 @@
  * A run of words and the numbers that follow it. "Crew 12 #3" is one phrase.
  * `letter` is the single letter after the last number, as in "Crew 12A", or empty.
  * @typedef {{words: string[], numbers: number[], letter: string}} Phrase
+ * @typedef {{radio: number, division: string, namePhrases: Phrase[], crewPhrases: Phrase[], phrases: Phrase[]}} SearchRecord
  */
 
 /**
@@ -76,29 +77,70 @@ function hasText(phrase, text) {
   return phrase.words.some((word) => word.includes(text)) || hasPrefix(phrase, text);
 }
 
-/** Finds people by name, crew, role and radio number. */
+/**
+ * Returns the words and numbers of `text`, with single spaces around each.
+ * @param {string} text
+ */
+function formatWords(text) {
+  return ` ${(normalizeText(text).match(/\d+|[^\d\s\p{P}\p{Cf}]+/gu) ?? []).join(" ")} `;
+}
+
+/**
+ * Returns 0 if each of `words` starts a word of the name, 1 if of any field, and otherwise 2.
+ * @param {{namePhrases: Phrase[], phrases: Phrase[]}} record
+ * @param {string[]} words
+ */
+function getRank({ namePhrases, phrases }, words) {
+  const hasAllPrefixes = (/** @type {Phrase[]} */ field) =>
+    words.every((word) => field.some((phrase) => hasPrefix(phrase, word)));
+  return [hasAllPrefixes(namePhrases), hasAllPrefixes(phrases), true].indexOf(true);
+}
+
+/** Finds people by name, crew, role, division and radio number. */
 export class SearchIndex {
   #records;
 
   /** @param {Person[]} roster */
   constructor(roster) {
-    this.#records = roster.map(({ radio, name, crew, role }) => ({
+    this.#records = roster.map(({ radio, name, crew, role, division = "" }) => ({
       radio,
       crewPhrases: parsePhrases(crew),
-      phrases: [name, crew, role, `Radio ${radio}`].flatMap(parsePhrases),
+      namePhrases: parsePhrases(name),
+      // "A" and "Division A" name the same division.
+      division: formatWords(division).replace(/^ div(ision)? (?=.)/, " "),
+      phrases: [name, crew, role, division, `Radio ${radio}`].flatMap(parsePhrases),
     }));
   }
 
   /**
-   * Returns the radios that match every word and number of `query`. A number matches only a whole
-   * number, so "engine 1" excludes "Engine 12". A crew's number precedes a number in another field,
-   * so "crew 2" excludes "Pine Crew #2" if there is a Crew 2. Likewise, "crew 12a" and "crew 12"
-   * exclude each other's crew.
+   * Returns the matching radios: first those whose words start with the query's, then in the roster's
+   * order. "division a" selects that whole division, in which any other words are searched.
    * @param {string} query
    */
   findRadios(query) {
+    const [, before, after = ""] = /^(.*?) div(?:ision)?( .+)$/.exec(formatWords(query)) ?? [];
+    const [division] = [...new Set(this.#records.map((record) => record.division))]
+      .filter((name) => name.trim() !== "" && after.startsWith(name))
+      .sort((first, second) => second.length - first.length);
+    if (division === undefined) return this.#findMatches(this.#records, query);
+    const members = this.#records.filter((record) => record.division === division);
+    const remainder = `${before} ${after.slice(division.length)}`.trim();
+    return remainder
+      ? this.#findMatches(members, remainder)
+      : new Set(members.map(({ radio }) => radio));
+  }
+
+  /**
+   * Returns the radios of `records` that match every word and number of `query`. A number matches only a whole
+   * number, so "engine 1" excludes "Engine 12". A crew's number precedes a number in another field,
+   * so "crew 2" excludes "Pine Crew #2" if there is a Crew 2. Likewise, "crew 12a" and "crew 12"
+   * exclude each other's crew.
+   * @param {SearchRecord[]} records
+   * @param {string} query
+   */
+  #findMatches(records, query) {
     const predicates = parsePhrases(query).flatMap((phrase) => this.#createPredicates(phrase));
-    let matches = this.#records.filter(
+    let matches = records.filter(
       ({ phrases }) =>
         predicates.length > 0 && predicates.every((predicate) => phrases.some(predicate)),
     );
@@ -121,7 +163,11 @@ export class SearchIndex {
       preferMatches("crewPhrases", isCrew);
       preferMatches("crewPhrases", (phrase) => isCrew(phrase) && phrase.letter === letter);
     }
-    return new Set(matches.map(({ radio }) => radio));
+    const words = parsePhrases(query).flatMap((phrase) => phrase.words);
+    const ranked = matches.map((record) => ({ radio: record.radio, rank: getRank(record, words) }));
+    return new Set(
+      ranked.sort((first, second) => first.rank - second.rank).map(({ radio }) => radio),
+    );
   }
 
   /**

@@ -4,8 +4,12 @@ import { getReachCm } from "./reach.js";
 /**
  * @typedef {import("../common/entry_marker.js").Entry &
  *     {coordinates?: import("../common/geodesy.js").GeodeticPosition,
- *     isPositionWithheld?: boolean, flagVersion: number}} MapEntry
- * @typedef {{isRaised: boolean, version: number, bootId: string}} Flag
+ *     isPositionWithheld?: boolean, flagVersion: number, emergencyAge?: Age,
+ *     positionUnixS?: number, contact?: {unixS: number, radiusM: number}}} MapEntry
+ *     `contact` is the last confirmation, with the radius at that time.
+ * @typedef {{ageS: number, isLowerBound?: boolean}} Age
+ * @typedef {{isRaised: boolean, version: number, bootId: string, timeS?: number, seenTimeMs: number}} Flag
+ *     `timeS` is the incident time of the raise, and `seenTimeMs` when the page first had it.
  * @typedef {{reported: KnownEntry, bootId: string, keyId: string, requestTimeMs: number, responseTimeMs: number}} Report
  */
 
@@ -28,9 +32,16 @@ export function getVersionUnderNewKey(version, reported) {
  * @param {Flag | undefined} held
  * @param {import("./api.js").View["entries"][number]} reported
  * @param {string} bootId
+ * @param {number} timeMs
  */
-function mergeFlag(held, reported, bootId) {
-  const next = { isRaised: reported.emergency, version: reported.emergency_version ?? 0, bootId };
+function mergeFlag(held, reported, bootId, timeMs) {
+  const next = {
+    isRaised: reported.emergency,
+    version: reported.emergency_version ?? 0,
+    bootId,
+    timeS: reported.emergency_time_s,
+    seenTimeMs: held?.isRaised ? held.seenTimeMs : timeMs,
+  };
   if (!held || next.version > held.version) return next;
   if (!next.isRaised) return held.isRaised && held.bootId === bootId ? next : held;
   const isOutdated =
@@ -58,6 +69,14 @@ function isNewerReport(next, held) {
 }
 
 /**
+ * Returns the incident time of the view that holds `reported`, to within about 1 s.
+ * @param {KnownEntry} reported
+ */
+function getViewTimeS({ status, estimate_time_s: timeS, age_s: ageS }) {
+  return status === "live" ? timeS : timeS + ageS;
+}
+
+/**
  * Returns the position, age, radius and status that `reported` implies `elapsedMs` after it was taken.
  * @param {import("./api.js").Incident} incident
  * @param {KnownEntry} reported
@@ -68,14 +87,21 @@ function extrapolateEntry(incident, reported, elapsedMs, isLowerBound) {
   const reportedAgeMs = Math.round(reported.age_s * 1000);
   const ageMs = reportedAgeMs + Math.ceil(elapsedMs);
   // The reach is rounded up, so a difference of two values can be up to 1 cm short.
-  const growthCm =
-    getReachCm(incident.motion, reported.motion, ageMs) -
-    getReachCm(incident.motion, reported.motion, reportedAgeMs) +
-    1;
+  const reportedReachCm = getReachCm(incident.motion, reported.motion, reportedAgeMs);
+  const growthCm = getReachCm(incident.motion, reported.motion, ageMs) - reportedReachCm + 1;
   const hasExpired =
     reported.status === "live" && (isLowerBound || ageMs >= incident.stale_age_s * 1000);
   const point = (hasExpired && reported.confirmed) || reported;
+  const contactTimeS = getViewTimeS(reported) - reported.age_s;
+  const positionTimeS = hasExpired
+    ? contactTimeS
+    : (reported.last_known?.time_s ?? reported.estimate_time_s);
   return {
+    positionUnixS: incident.incident_start_unix_s + positionTimeS,
+    contact: {
+      unixS: incident.incident_start_unix_s + Math.round(contactTimeS),
+      radiusM: Math.max(0, reported.radius_m - reportedReachCm / 100),
+    },
     position: { eastM: point.east_m, northM: point.north_m },
     coordinates: point,
     status: hasExpired ? /** @type {const} */ ("stale") : reported.status,
@@ -89,6 +115,8 @@ function extrapolateEntry(incident, reported, elapsedMs, isLowerBound) {
 export class ViewStore {
   #incident;
   #keyId = "";
+  /** @type {number | undefined} Incident time less the page's time, from the last view with a position. */
+  #clockOffsetS;
   /** @type {{flag?: Flag, known?: Report, isPositionWithheld?: boolean}[]} */
   #records;
 
@@ -113,8 +141,10 @@ export class ViewStore {
         record.flag.version = getVersionUnderNewKey(record.flag.version, reported);
       }
       // `OwnRequest` reports the loss of this radio's own raise.
-      const heldFlag = radio === this.#incident.observer ? undefined : record.flag;
-      record.flag = mergeFlag(heldFlag, reported, bootId);
+      const isOwnChange =
+        radio === this.#incident.observer && !(record.flag?.isRaised && reported.emergency);
+      const heldFlag = isOwnChange ? undefined : record.flag;
+      record.flag = mergeFlag(heldFlag, reported, bootId, responseTimeMs);
       if (reported.status === "unknown") {
         record.isPositionWithheld = reported.is_position_withheld;
         return;
@@ -123,6 +153,25 @@ export class ViewStore {
       if (!record.known || isNewerReport(report, record.known)) record.known = report;
     });
     this.#keyId = keyId;
+    const timed =
+      entries.find((entry) => entry.status === "live") ??
+      entries.find((entry) => entry.status !== "unknown");
+    if (timed && timed.status !== "unknown") {
+      this.#clockOffsetS = getViewTimeS(timed) - requestTimeMs / 1000;
+    }
+  }
+
+  /**
+   * Without the time of the raise, or of the incident, the page knows only how long it has shown it.
+   * @param {Flag} flag
+   * @param {number} timeMs
+   * @returns {Age}
+   */
+  #getEmergencyAge({ timeS, seenTimeMs }, timeMs) {
+    if (timeS === undefined || this.#clockOffsetS === undefined) {
+      return { ageS: (timeMs - seenTimeMs) / 1000, isLowerBound: true };
+    }
+    return { ageS: Math.max(0, timeMs / 1000 + this.#clockOffsetS - timeS) };
   }
 
   /**
@@ -135,12 +184,14 @@ export class ViewStore {
     return this.#records.map(({ flag, known, isPositionWithheld }, radio) => {
       const hasEmergency = flag?.isRaised ?? false;
       const flagVersion = flag?.version ?? 0;
+      const emergencyAge = flag?.isRaised ? this.#getEmergencyAge(flag, timeMs) : undefined;
       const person = this.#incident.roster[radio];
       if (!known) {
         return {
           person,
           hasEmergency,
           flagVersion,
+          emergencyAge,
           status: "unknown",
           ageS: 0,
           radiusM: 0,
@@ -153,6 +204,7 @@ export class ViewStore {
         person,
         hasEmergency,
         flagVersion,
+        emergencyAge,
         isAboard: reported.motion.aboard,
         ...extrapolateEntry(
           this.#incident,

@@ -32,6 +32,10 @@ struct Notice {
     return static_cast<std::uint64_t>(time_s) << 17U | std::uint64_t{sequence} << 1U |
            (is_raised ? 1U : 0U);
   }
+  /// Returns the `time_s` of the notice with `version`.
+  static IncidentTimeS get_version_time_s(std::uint64_t version) {
+    return static_cast<IncidentTimeS>(version >> 17U);
+  }
   [[nodiscard]] bool is_newer_than(const Notice& other) const {
     return get_order_key() > other.get_order_key();
   }

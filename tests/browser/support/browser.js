@@ -85,3 +85,21 @@ export function hasCountOverflow(page) {
 export async function waitForRefresh(page) {
   for (let count = 0; count < 3; count++) await page.waitForResponse("**/api/view");
 }
+
+/** Returns the number of elements at `selector` that are neither clipped nor covered. */
+export function countVisible(page, selector) {
+  return page.locator(selector).evaluateAll(
+    (elements) =>
+      elements.filter((element) => {
+        const { left, right, top, bottom } = element.getBoundingClientRect();
+        const [x, y] = [(left + right) / 2, (top + bottom) / 2];
+        const points = [
+          [x, top + 2],
+          [x, bottom - 2],
+          [left + 2, y],
+          [right - 2, y],
+        ];
+        return points.every((point) => element.contains(document.elementFromPoint(...point)));
+      }).length,
+  );
+}

@@ -13,6 +13,7 @@ export function createEntry(overrides) {
     longitude_deg: -121,
     radius_m: 65,
     age_s: 10,
+    estimate_time_s: 500,
     motion: { aboard: false, speed_ceiling_mps: 0, foot_limit_s: 20 },
     ...overrides,
   };

@@ -28,8 +28,11 @@ export function createDirectory(files) {
 }
 
 export function formatRosterCsv(people) {
-  const rows = people.map(({ name, crew, role }, radio) => `${radio},${name},${crew},${role}\n`);
-  return `radio,name,crew,role\n${rows.join("")}`;
+  const rows = people.map(
+    ({ name, crew, role, division = "" }, radio) =>
+      `${radio},${name},${crew},${role},${division}\n`,
+  );
+  return `radio,name,crew,role,division\n${rows.join("")}`;
 }
 
 export function runRidgeline(directory, commandLine) {
