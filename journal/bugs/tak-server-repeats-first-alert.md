@@ -7,7 +7,8 @@
   strings, among them `911 Alert`.
 - **Fix:** The type is `911`. ATAK's `EmergencyDetailHandler` raises an alert for any type, and documents this one. The
   sender repeats its alerts itself.
-- **Test:** `test_tak_server_does_not_repeat_an_alert` in tests/daemon/test_cot.py. No real server or client was run.
+- **Test:** `test_each_alert_behind_tak_server_contains_a_moving_person` in tests/daemon/test_cot_server.py applies that rule to a real radio's
+  output, until the walker has left the first alert's circle. No real server or client was run.
 - **Cost:** A client that joins after the sender has died gets no alert from the server.
 
 Cancelling before each update, or alternating two uids, was rejected: clients would announce the end of a running

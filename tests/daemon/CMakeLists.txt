@@ -1,6 +1,6 @@
 find_package(nlohmann_json REQUIRED)
 find_package(pugixml REQUIRED)
-ridgeline_add_process_tests(daemon cot http own_status)
+ridgeline_add_process_tests(daemon cot cot_server http own_status)
 ridgeline_add_tests(daemon ridgeline_daemon ridgeline_harness nlohmann_json::nlohmann_json pugixml::pugixml
                     PkgConfig::httplib)
 ridgeline_add_process_tests(daemon command_line emergency fixture gpsd mesh)

@@ -65,6 +65,8 @@ class FakeMedium(threading.Thread):
         self.is_stopping = False
         # The IDs of the radios whose frames are transmitted, but reach nobody.
         self.unheard_senders = set()
+        # The eastward speed of all radios since the start. Set it before the first one runs.
+        self.speed_cmps = 0
 
     def send_message(self, message_type, radio_id, fields, address=None):
         body = struct.pack("<BBH", 1, message_type, radio_id) + fields
@@ -113,7 +115,8 @@ class FakeMedium(threading.Thread):
                 for radio_id in self.addresses:
                     sample = struct.pack(
                         "<qqiihhI?", self.start_unix_s + second, sample_time_us,
-                        radio_id * 10_000, 0, 0, 0, 500, False,
+                        radio_id * 10_000 + self.speed_cmps * second, 0, self.speed_cmps, 0, 500,
+                        False,
                     )
                     self.send_message(GNSS_DELIVERY, radio_id, sample)
                 second += 1

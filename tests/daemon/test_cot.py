@@ -250,15 +250,6 @@ def test_each_event_has_its_own_segment(incident: Incident, listener: socket.soc
     assert struct.unpack_from("I", tcp_info, data_segments_in_offset)[0] > len(uids)
 
 
-def test_tak_server_does_not_repeat_an_alert(incident: Incident, listener: socket.socket) -> None:
-    repeated_types = {"911 Alert", "Ring The Bell", "Geo-fence Breached", "Troops In Contact",
-                      "In Contact", "Alert"}
-    start_sender(incident, listener).send_request("/api/emergency", "PUT")
-    with listener.accept()[0] as connection:
-        alert = read_event(connection, ALERT)
-    assert alert.find("detail/emergency").attrib["type"] not in repeated_types
-
-
 def read_alert_uid_and_kill(radio: Radio, listener: socket.socket) -> str:
     """Raise the emergency of `radio`, kill its process, and return the uid of its alert."""
     radio.send_request("/api/emergency", "PUT")
