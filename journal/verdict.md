@@ -47,6 +47,6 @@ in a healthy mesh, until the next reports arrive. It shows a path from the post,
 - **Exports** are written by the page, although the radio has the same formats. Caching the radio's files would export old ages, and lose what the page kept across a restart. A test compares the two.
 - **A restarted radio's port** is held by a bound socket of the launcher. Without it, one of the launcher's own connections could take the port, and the radio would exit.
   At most 256 are held, to stay below the usual limit of 1,024 descriptors.
-- **TAK, unread events.** The tester's script timed out because the sender now replaces a stalled connection, and the script read that one instead of the restarted sender's. Reading all
+- **TAK, unread events.** The tester's script timed out because the first sender now opens a further connection, which the script took for the restarted sender's. Reading all
   connections, it finds 30 late events, 5 of them alerts. They are in the server's receive buffer, so no sender can recall them: that stays a known issue.
   tests/daemon/test_cot_server.py checks what a sender can do: they are older than the cancellation, which is repeated after them.

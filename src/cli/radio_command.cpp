@@ -76,7 +76,7 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
                             .motion = scenario.motion,
                             .roster = scenario.roster,
                             .terrain = scenario.terrain.grid,
-.command_post = scenario.command_post};
+                            .command_post = scenario.command_post};
   configuration.state_directory = options.state_directory;
   if (options.previous_key_path) {
     const std::span<const SettingValue> settings = configuration.protocol.get_settings();

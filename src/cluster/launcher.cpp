@@ -276,8 +276,9 @@ class Launcher {
     std::vector<std::string> command = settings_.radio_command;
     command.insert(command.end(), {"--roster", roster_path.string()});
     command.insert(command.end(),
-                   {"--radio-count", std::to_string(scenario_.get_radio_count()), "--medium", fmt::format("127.0.0.1:{}", join.radio_port),
-                    "--incident-start", std::to_string(join.timebase.incident_start_unix_s)});
+                   {"--radio-count", std::to_string(scenario_.get_radio_count()), "--medium",
+                    fmt::format("127.0.0.1:{}", join.radio_port), "--incident-start",
+                    std::to_string(join.timebase.incident_start_unix_s)});
     supervisor_.emplace(std::move(command), settings_.work_directory, sink_);
     supervisor_->set_options(join.host_index, settings_.first_radio_options);
     if (join.time_us > 0) {

@@ -14,8 +14,8 @@ namespace ridgeline {
 /// Runs one host's radio processes, and applies faults to them and to their state directories.
 class RadioSupervisor {
  public:
-  /// `command` starts a radio once `--id`, `--state-directory` and `--http` are appended. `sink` gets a
-  /// `ProcessEnd` for each process.
+  /// `command` starts a radio once `--id`, `--state-directory` and `--http` are appended. `sink`
+  /// gets a `ProcessEnd` for each process.
   RadioSupervisor(std::vector<std::string> command, std::filesystem::path work_directory,
                   RecordSink sink);
 

@@ -213,23 +213,24 @@ std::string describe_entry(const MapEntry& entry) {
 }
 
 std::string format_incident_json(const IncidentInfo& incident) {
-  const Json object = {{"version", api_version},
-                       {"observer", incident.observer},
-                       {"radio_count", incident.roster.size()},
-                       {"protocol", incident.protocol_name},
-                       {"incident_start_unix_s", incident.start_unix_s},
-                       {"incident_duration_s", incident.duration_s},
-                       {"origin",
-                        {{"latitude_deg", incident.origin.latitude_deg},
-                         {"longitude_deg", incident.origin.longitude_deg}}},
-                       {"motion",
-                        {{"foot_speed_mps", incident.motion.foot_speed_mps},
-                         {"vehicle_speed_mps", incident.motion.vehicle_speed_mps},
-                         {"vehicle_acceleration_mps2", incident.motion.vehicle_acceleration_mps2},
-                         {"boarding_s", incident.motion.boarding_s}}},
-{"command_post", incident.command_post ? Json(*incident.command_post) : Json()},
-                       {"stale_age_s", stale_age_ms / 1000},
-                       {"has_terrain", incident.terrain != nullptr}};
+  const Json object = {
+      {"version", api_version},
+      {"observer", incident.observer},
+      {"radio_count", incident.roster.size()},
+      {"protocol", incident.protocol_name},
+      {"incident_start_unix_s", incident.start_unix_s},
+      {"incident_duration_s", incident.duration_s},
+      {"origin",
+       {{"latitude_deg", incident.origin.latitude_deg},
+        {"longitude_deg", incident.origin.longitude_deg}}},
+      {"motion",
+       {{"foot_speed_mps", incident.motion.foot_speed_mps},
+        {"vehicle_speed_mps", incident.motion.vehicle_speed_mps},
+        {"vehicle_acceleration_mps2", incident.motion.vehicle_acceleration_mps2},
+        {"boarding_s", incident.motion.boarding_s}}},
+      {"command_post", incident.command_post ? Json(*incident.command_post) : Json()},
+      {"stale_age_s", stale_age_ms / 1000},
+      {"has_terrain", incident.terrain != nullptr}};
   return dump_with_array(object, "roster", incident.roster.size(), [&](std::size_t radio_id) {
     Json person = make_person_json(incident, radio_id);
     if (const RadioKind kind = incident.roster[radio_id].kind; kind != RadioKind::unspecified) {

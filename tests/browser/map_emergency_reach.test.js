@@ -70,7 +70,7 @@ test("the banner gives each emergency's age, and marks the own one", async (cont
   await map.page.clock.runFor(10_000);
   assert.deepEqual(await map.page.locator("#emergencies span").allTextContents(), [
     ...["51 s ago", "YOU"],
-    ...["6 min ago", "± 124 m"],
+    ...["6 min ago", "live"],
     ...["1 h 57 min ago", "stale"],
     ...["≥ 11 s ago", "no position"],
   ]);

@@ -4,8 +4,8 @@
 #include <pugixml.hpp>
 
 #include "daemon/fixtures.hpp"
-#include "protocol/state/notice.hpp"
 #include "daemon/monitoring.hpp"
+#include "protocol/state/notice.hpp"
 
 namespace ridgeline {
 namespace {
@@ -68,7 +68,8 @@ TEST(ViewJsonTest, StatesTheTimeOfARaiseThatHasOne) {
     view.entries[1].flag_version = notice.get_version();
     return json::parse(format_view_json(make_incident(), view))["entries"][1];
   };
-  EXPECT_EQ(format_entry({.time_s = 930, .is_raised = true, .sequence = 3})["emergency_time_s"], 930);
+  EXPECT_EQ(format_entry({.time_s = 930, .is_raised = true, .sequence = 3})["emergency_time_s"],
+            930);
   EXPECT_FALSE(format_entry({.time_s = 930}).contains("emergency_time_s"));
   EXPECT_FALSE(format_entry(core::first_raise_notice).contains("emergency_time_s"));
 }

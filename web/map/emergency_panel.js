@@ -4,7 +4,7 @@ import { STATUS_LABELS } from "../common/format.js";
 import { ConflictError, clearEmergency, raiseEmergency } from "./api.js";
 import { describeEchoedRaise } from "./mesh_reach.js";
 import { OwnRequest } from "./own_request.js";
-import { PersonList, describePosition } from "./person_list.js";
+import { PersonList } from "./person_list.js";
 import { stopwatch } from "./stopwatch.js";
 
 /**
@@ -63,9 +63,7 @@ function showNameSuffixes() {
  * @param {number} observer
  */
 function describeEmergency(entry, observer) {
-  const [, radius] = describePosition(entry);
-  const isSilent = entry.position && entry.status !== "live";
-  const position = isSilent ? STATUS_LABELS[entry.status].toLowerCase() : radius;
+  const position = entry.position ? STATUS_LABELS[entry.status].toLowerCase() : "no position";
   return [
     `${formatAge(entry.emergencyAge ?? { ageS: 0 })} ago`,
     entry.person.radio === observer ? "YOU" : position,

@@ -34,7 +34,7 @@ export function ignoreRepeatedRowTaps() {
  * Returns the two texts at the right of a row in the lists of people.
  * @param {MapEntry} entry
  */
-export function describePosition(entry) {
+function describePosition(entry) {
   if (entry.position) {
     return [
       `${STATUS_LABELS[entry.status]} ${formatAge(entry)}`,
