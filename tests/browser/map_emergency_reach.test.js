@@ -69,7 +69,7 @@ test("the banner gives each emergency's age, and marks the own one", async (cont
   ]);
   await map.page.clock.runFor(10_000);
   assert.deepEqual(await map.page.locator("#emergencies span").allTextContents(), [
-    ...["51 s ago", "YOU"],
+    ...["51 s ago", "YOU, live"],
     ...["6 min ago", "live"],
     ...["1 h 57 min ago", "stale"],
     ...["≥ 11 s ago", "no position"],
@@ -99,7 +99,7 @@ describe("real radios", { concurrency: 3 }, () => {
     for (const subject of [2, 3, 4]) await mesh.startRadio(subject);
     await waitForText(page, "#notices .confirmed", "post is in reach", DELIVERY_TIMEOUT_MS);
     await page.reload();
-    await waitForText(page, "#emergencies .own", /^Radio 0\d+ (s|min) ago.*YOU$/);
+    await waitForText(page, "#emergencies .own", /^Radio 0\d+ (s|min) ago.*YOU, live$/);
     assert.doesNotMatch(await page.innerText("#emergencies .row-status"), /^\d s/);
   });
 

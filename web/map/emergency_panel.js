@@ -64,9 +64,11 @@ function showNameSuffixes() {
  */
 function describeEmergency(entry, observer) {
   const position = entry.position ? STATUS_LABELS[entry.status].toLowerCase() : "no position";
+  // A notice explains a missing own position, and a phone has no room for both.
+  const ownPosition = entry.position ? `YOU, ${position}` : "YOU";
   return [
     `${formatAge(entry.emergencyAge ?? { ageS: 0 })} ago`,
-    entry.person.radio === observer ? "YOU" : position,
+    entry.person.radio === observer ? ownPosition : position,
   ];
 }
 
