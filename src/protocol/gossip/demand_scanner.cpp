@@ -11,7 +11,7 @@ constexpr float extra_frame_wait = 10000;
 /// So do this wait of one anchor or of one site, and this backlog.
 constexpr float max_anchor_wait_s = 4;
 constexpr float max_site_wait_s = 16;
-constexpr float full_backlog_bits = 500;
+constexpr float full_backlog_bits = 800;
 
 /// An old report weighs more, by the square of its age in this unit.
 constexpr float age_scale_s = 8;

@@ -36,7 +36,7 @@ Disseminator::Disseminator(const Context& context, SubjectTable& table, OwnEmerg
       scanner_(state_),
       builder_(state_, scanner_.get_items(), digest_),
       receiver_(state_, get_max_entry_count(state_.context.radio_count)),
-      access_(state_.context, state_.load) {}
+      access_(state_.context, state_.sites, state_.load) {}
 
 void Disseminator::advance_time(IncidentTimeUs time_us, Period period) {
   const SlotLayout& layout = state_.context.layout;

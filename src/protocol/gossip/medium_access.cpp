@@ -9,6 +9,7 @@ namespace ridgeline::core::gossip {
 namespace {
 
 constexpr float mean_period_count = 4;
+constexpr float max_extension_count = 2;
 constexpr float busy_exponent = 3;
 constexpr float activity_decay_s = 15;
 /// The backoff range is this share of the long slot, or more if carrier sense is slow.
@@ -32,9 +33,9 @@ bool MediumAccess::draw_deferral() const {
       std::pow(1 - load_.get_busy_share(), busy_exponent / get_access_gain()));
 }
 
-std::int64_t MediumAccess::get_max_backoff_us(const Slot& slot) const {
+std::int64_t MediumAccess::get_max_backoff_us() const {
   const RadioParameters& radio = context_.node.provisioning.radio;
-  const auto length_us = static_cast<double>(slot.length_us);
+  const auto length_us = static_cast<double>(context_.layout.get_long_slot_us());
   return static_cast<std::int64_t>(
       std::min(std::max(backoff_sense_count * (1000 * radio.turnaround_ms + radio.carrier_sense_us),
                         backoff_share * length_us),
@@ -42,7 +43,21 @@ std::int64_t MediumAccess::get_max_backoff_us(const Slot& slot) const {
 }
 
 Slot MediumAccess::draw_backoff(Slot slot) const {
-  slot.delay_us += context_.node.draw_index(static_cast<int>(get_max_backoff_us(slot)) + 1);
+  slot.delay_us += context_.node.draw_index(static_cast<int>(get_max_backoff_us()) + 1);
+  return slot;
+}
+
+Slot MediumAccess::extend_slot(Slot slot) const {
+  const SlotLayout& layout = context_.layout;
+  const Period period = layout.get_period(slot);
+  for (int count = 1; count <= max_extension_count && layout.get_group_size() == 1; ++count) {
+    const auto owner =
+        static_cast<RadioId>((layout.get_end_index(period + count) - 1) % context_.radio_count);
+    if (owner == context_.own_id || sites_.is_neighbor(owner)) {
+      break;
+    }
+    slot.length_us += layout.get_period_us();
+  }
   return slot;
 }
 
@@ -51,9 +66,9 @@ Slot MediumAccess::align_frame(Slot slot, std::size_t body_bytes) const {
   const std::int64_t backoff_us =
       slot.delay_us - context_.layout.get_extra_slot(context_.layout.get_period(slot)).delay_us;
   const std::int64_t latest_delay_us =
-      slot.length_us - schedule.get_turnaround_us() - 2 * schedule.get_guard_us() -
+      context_.layout.get_long_slot_us() - schedule.get_turnaround_us() - 2 * schedule.get_guard_us() -
       get_airtime_us(context_.node.provisioning.radio, sender_bytes + body_bytes + tag_bytes);
-  slot.delay_us = std::max(slot.delay_us, latest_delay_us - get_max_backoff_us(slot) + backoff_us);
+  slot.delay_us = std::max(slot.delay_us, latest_delay_us - get_max_backoff_us() + backoff_us);
   return slot;
 }
 

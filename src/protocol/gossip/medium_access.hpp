@@ -3,14 +3,15 @@
 #include <optional>
 
 #include "protocol/gossip/load_control.hpp"
+#include "protocol/gossip/site_table.hpp"
 
 namespace ridgeline::core::gossip {
 
 /// Decides in which long slots a radio with urgent demand contends, and when its frame starts.
 class MediumAccess {
  public:
-  MediumAccess(const GossipContext& context, const LoadControl& load)
-      : context_(context), load_(load) {}
+  MediumAccess(const GossipContext& context, const SiteTable& sites, const LoadControl& load)
+      : context_(context), sites_(sites), load_(load) {}
 
   /// Call once a second.
   void decay_activity();
@@ -25,6 +26,9 @@ class MediumAccess {
   /// Returns `slot` with a random backoff. That comes before the frame is built and limits its
   /// size, so that full frames start at different times too.
   [[nodiscard]] Slot draw_backoff(Slot slot) const;
+  /// Extends `slot` over the following slots of radios that are no neighbors. Few of the receivers
+  /// hear those, and a longer frame spends less on framing and naming.
+  [[nodiscard]] Slot extend_slot(Slot slot) const;
   /// Delays a frame with `body_bytes` toward the slot's end. So all frames of a slot
   /// overlap, and carrier sense lets the longest one win.
   [[nodiscard]] Slot align_frame(Slot slot, std::size_t body_bytes) const;
@@ -35,9 +39,10 @@ class MediumAccess {
   [[nodiscard]] float get_access_gain() const {
     return 1 + activity_ * (1 - load_.get_busy_share());
   }
-  [[nodiscard]] std::int64_t get_max_backoff_us(const Slot& slot) const;
+  [[nodiscard]] std::int64_t get_max_backoff_us() const;
 
   const GossipContext& context_;
+  const SiteTable& sites_;
   const LoadControl& load_;
   /// A decaying count of the own extra frames.
   float activity_ = 0;

@@ -44,6 +44,7 @@ class SiteTable {
     return ColumnMask{1} << neighbors_[neighbor].site & sites_;
   }
   [[nodiscard]] int get_neighbor_count() const { return static_cast<int>(neighbor_ids_.size()); }
+  [[nodiscard]] bool is_neighbor(RadioId radio) const { return neighbors_[radio].is_listed; }
   [[nodiscard]] float get_margin_db(RadioId neighbor) const {
     return neighbors_[neighbor].margin_db;
   }
