@@ -7,14 +7,14 @@ namespace ridgeline::core::gossip {
 namespace {
 
 /// This weighted wait justifies an extra frame.
-constexpr float extra_frame_wait = 10000;
+constexpr float extra_frame_wait = 60000;
 /// So do this wait of one anchor or of one site, and this backlog.
 constexpr float max_anchor_wait_s = 4;
-constexpr float max_site_wait_s = 16;
+constexpr float max_site_wait_s = 24;
 constexpr float full_backlog_bits = 800;
 
 /// An old report weighs more, by the square of its age in this unit.
-constexpr float age_scale_s = 8;
+constexpr float age_scale_s = 6;
 constexpr float max_scaled_age = 2.5;
 constexpr float weight_per_bit = 0.4;
 constexpr float request_weight = 14;
@@ -22,7 +22,7 @@ constexpr float anchor_request_weight = 30;
 constexpr float fresh_anchor_weight = 20;
 constexpr float startup_factor = 12;
 /// A radio with few neighbors has few other senders whose slots it could wait for.
-constexpr float sparse_neighbor_count = 40;
+constexpr float sparse_neighbor_count = 60;
 
 /// A step's bits count less than a keyframe's.
 constexpr float step_backlog_share = 0.6;

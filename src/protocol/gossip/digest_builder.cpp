@@ -16,7 +16,7 @@ constexpr float min_payload_bits = 24;
 /// The plan is an estimate, so a body that exceeds its capacity is built again.
 constexpr int max_build_count = 4;
 /// A request is repeated after this time, or after this share of the report's age.
-constexpr float min_retry_s = 2;
+constexpr float min_retry_s = 1.5;
 constexpr float retry_age_share = 0.3;
 
 }  // namespace

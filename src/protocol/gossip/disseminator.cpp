@@ -9,7 +9,7 @@ namespace ridgeline::core::gossip {
 namespace {
 
 /// A digest in the own slot needs no frame of its own, so this urgency justifies it.
-constexpr float min_slot_urgency = 0.05;
+constexpr float min_slot_urgency = 0.022;
 /// Frames that arrive until the horizon add to the demand.
 constexpr float min_projected_urgency = 0.8;
 constexpr float low_battery_factor = 0.1;

@@ -5,13 +5,13 @@
 namespace ridgeline::core::gossip {
 namespace {
 
-constexpr float near_distance_m = 300;
+constexpr float near_distance_m = 220;
 /// See `clear_omitted_demand`.
-constexpr float min_omitted_wait_s = 5;
+constexpr float min_omitted_wait_s = 7;
 /// A nearby radio's request postpones the same own request by this.
 constexpr float request_suppression_s = 3;
 /// A requested report counts as having waited this long.
-constexpr float request_wait_s = 2.5;
+constexpr float request_wait_s = 4;
 /// A sender is lagging if it lacks this many held reports that are older than half a round.
 constexpr int min_lagging_report_count = 32;
 

@@ -10,10 +10,10 @@ namespace ridgeline::core::gossip {
 namespace {
 
 /// A bitmap may reach this far beyond the oldest item, since it is also the only feedback.
-constexpr float bitmap_depth_s = 0.3;
+constexpr float bitmap_depth_s = 0.5;
 /// The value of one more index of feedback. That of a plain payload also covers the flag that marks
 /// a carried report.
-constexpr float bitmap_value_bits = 0.4;
+constexpr float bitmap_value_bits = 0.25;
 constexpr float plain_bitmap_value_bits = 1;
 /// Over ridges, plain payloads cause losses that need more of them. With grouped slots, favoring
 /// parity costs more than it gains.

@@ -13,9 +13,9 @@ namespace {
 constexpr float neighbor_timeout_round_count = 4;
 constexpr float established_round_count = 2.5;
 constexpr float update_interval_s = 2.5;
-constexpr float site_radius_m = 250;
+constexpr float site_radius_m = 180;
 /// A weaker neighbor forms a site only if it is the nearest one in its quadrant.
-constexpr float min_site_margin_db = 3.5;
+constexpr float min_site_margin_db = 5;
 constexpr float min_reach_margin_db = 4;
 /// A frame has probably reached a site that is at most this much farther from its sender than this
 /// radio is from either.
@@ -27,7 +27,7 @@ constexpr float range_interval_s = 4;
 /// The ground is open if the range exceeds this share of the reach, and the next constant.
 constexpr float open_ground_share = 0.8;
 constexpr float min_open_range_m = 800;
-constexpr float supply_weight = 5;
+constexpr float supply_weight = 12;
 constexpr float roster_weight = 37.3;
 constexpr std::array<float, reach_level_count> level_reaches_m = {
     400, 600, 900, 1350, 2025, 3040, 4560, 6830, std::numeric_limits<float>::max()};
