@@ -26,11 +26,8 @@ constexpr float sparse_neighbor_count = 60;
 
 /// A step's bits count less than a keyframe's.
 constexpr float step_backlog_share = 0.6;
-/// For each own request that has waited for the next constant.
-constexpr float request_backlog_bits = 4;
-constexpr float min_backlog_request_wait_s = 3;
-/// The same for a request for an anchor.
-constexpr float anchor_request_backlog_bits = 20;
+/// For each own request for an anchor that has waited for the next constant.
+constexpr float anchor_request_backlog_bits = 14;
 constexpr float min_backlog_anchor_wait_s = 1.5;
 
 float square(float value) { return value * value; }
@@ -102,7 +99,6 @@ bool DemandScanner::add_request(ReportIndex index, ReportStatus status, TimeCs t
     backlog.bit_count += wait_s > min_backlog_anchor_wait_s ? anchor_request_backlog_bits : 0;
   } else {
     backlog.weighted_wait += wait_s * request_weight / context_.active_scale;
-    backlog.bit_count += wait_s > min_backlog_request_wait_s ? request_backlog_bits : 0;
   }
   return true;
 }

@@ -17,7 +17,7 @@ constexpr float min_payload_bits = 24;
 constexpr int max_build_count = 4;
 /// A request is repeated after this time, or after this share of the report's age.
 constexpr float min_retry_s = 1.5;
-constexpr float retry_age_share = 0.3;
+constexpr float retry_age_share = 0.35;
 
 }  // namespace
 
@@ -60,6 +60,7 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits) {
   const MessageCodec& codec = state_.codec;
   digest_.reset(state_.window.get_end());
   digest_.reach_levels = state_.sites.get_reach_levels();
+  digest_.is_hub = state_.sites.is_hub();
   digest_.has_baseless = has_baseless_report();
   digest_.responder = digest_.has_baseless ? state_.anchors.get_responder() : std::nullopt;
   state_.startup.fill_digest(digest_);

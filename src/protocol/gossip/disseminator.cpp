@@ -184,9 +184,7 @@ std::optional<Slot> Disseminator::build_extra_frame(IncidentTimeUs time_us, cons
   const SlotLayout& layout = state_.context.layout;
   const Period period = layout.get_period(slot);
   advance_time(time_us, period);
-  // The deferral is for work that neighbors share. A named responder has no substitute.
   if (layout.get_end_index(period) != state_.window.get_end() ||
-      (access_.draw_deferral() && !state_.anchors.has_demand()) ||
       get_urgency(state_.context.now_cs) < 1 ||
       !builder_.build_body(period, std::nullopt, capacity_bytes, body)) {
     return std::nullopt;
@@ -194,15 +192,9 @@ std::optional<Slot> Disseminator::build_extra_frame(IncidentTimeUs time_us, cons
   return access_.align_frame(slot, body.size);
 }
 
-void Disseminator::handle_transmit_result(const Slot& slot, const Body& body, bool is_sent) {
+void Disseminator::handle_sent_frame(const Slot& slot, const Body& body) {
   const GossipContext& context = state_.context;
   const bool is_owned = slot.kind == SlotKind::uplink;
-  if (!is_owned) {
-    state_.load.record_carrier_sense(!is_sent);
-  }
-  if (!is_sent) {
-    return;
-  }
   if (is_owned) {
     sent_index_ = get_report_index(slot, context.own_id);
     sent_cs_ = to_time_cs(slot.start_us);

@@ -47,8 +47,7 @@ class Disseminator {
   /// If an extra frame is due, builds it and returns `slot` with the frame's delay.
   std::optional<Slot> build_extra_frame(IncidentTimeUs time_us, const Slot& slot,
                                         std::size_t capacity_bytes, Body& body);
-  /// The frame is on the air, or carrier sense has dropped it.
-  void handle_transmit_result(const Slot& slot, const Body& body, bool is_sent);
+  void handle_sent_frame(const Slot& slot, const Body& body);
   [[nodiscard]] bool is_relay() const { return access_.is_active(); }
 
  private:

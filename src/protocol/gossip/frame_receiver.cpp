@@ -5,13 +5,13 @@
 namespace ridgeline::core::gossip {
 namespace {
 
-constexpr float near_distance_m = 220;
+constexpr float near_distance_m = 300;
 /// See `clear_omitted_demand`.
-constexpr float min_omitted_wait_s = 7;
+constexpr float min_omitted_wait_s = 5;
 /// A nearby radio's request postpones the same own request by this.
 constexpr float request_suppression_s = 3;
 /// A requested report counts as having waited this long.
-constexpr float request_wait_s = 4;
+constexpr float request_wait_s = 3;
 /// A sender is lagging if it lacks this many held reports that are older than half a round.
 constexpr int min_lagging_report_count = 32;
 
@@ -68,6 +68,9 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   }
   if (digest == nullptr) {
     return;
+  }
+  if (digest->is_hub) {
+    sites.record_hub();
   }
   sender.is_near = sites.find_distance_m(sender_id).value_or(near_distance_m) < near_distance_m;
   state_.notices.record_received(*digest, sender.unreached);

@@ -10,10 +10,8 @@ namespace ridgeline::core::gossip {
 namespace {
 
 constexpr float busy_filter_s = 5;
-/// Lost and colliding frames occupy the channel too.
+/// Lost frames occupy the channel too.
 constexpr float airtime_factor = 1.3;
-constexpr float sensed_filter_count = 12;
-constexpr float sensed_filter_s = 15;
 constexpr float max_busy_share = 0.9;
 constexpr float price_exponent = 8;
 
@@ -44,10 +42,8 @@ void LoadControl::update_means() {
                               static_cast<float>(layout.get_period_us());
   const float share =
       airtime_factor * static_cast<float>(std::exchange(digest_airtime_us_, 0)) / long_slots_us;
-  received_share_ += (share - received_share_) / busy_filter_s;
-  sensed_share_ -= sensed_share_ / sensed_filter_s;
-  // Frames that collide are not received, so only carrier sense reveals a collapse.
-  busy_share_ = std::min(std::max(received_share_, sensed_share_), max_busy_share);
+  busy_share_ += (share - busy_share_) / (busy_filter_s * context_.time_scale);
+  busy_share_ = std::min(busy_share_, max_busy_share);
   price_ = std::pow(1 - busy_share_ * busy_share_, -price_exponent);
 
   const float decay = 1 - 1 / (latency_filter_round_count * static_cast<float>(context_.round_s));
@@ -58,10 +54,6 @@ void LoadControl::update_means() {
 
 void LoadControl::record_digest(std::size_t body_bytes) {
   digest_airtime_us_ += get_airtime_us(context_.node.provisioning.radio, body_bytes + tag_bytes);
-}
-
-void LoadControl::record_carrier_sense(bool is_busy) {
-  sensed_share_ += ((is_busy ? 1.0F : 0.0F) - sensed_share_) / sensed_filter_count;
 }
 
 void LoadControl::record_report(ReportIndex index, float distance_m, bool is_aboard) {

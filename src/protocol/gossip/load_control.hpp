@@ -14,12 +14,11 @@ class LoadControl {
   void update_means();
   /// A frame with a digest and this body was sent or received.
   void record_digest(std::size_t body_bytes);
-  /// Carrier sense preceded an extra frame.
-  void record_carrier_sense(bool is_busy);
   /// A subject's newest report has arrived from `distance_m` away.
   void record_report(ReportIndex index, float distance_m, bool is_aboard);
 
-  /// Returns the share of the long slots' time in which this radio hears a digest.
+  /// Returns the share of the long slots' time in which this radio receives a digest. It stays
+  /// below about 0.4, because a saturated channel loses most frames to collisions.
   [[nodiscard]] float get_busy_share() const { return busy_share_; }
   /// Returns 1.1 at a busy share of 0.1, 2 at 0.3 and 10 at 0.5.
   [[nodiscard]] float get_price() const { return price_; }
@@ -34,8 +33,6 @@ class LoadControl {
 
   const GossipContext& context_;
   std::int64_t digest_airtime_us_ = 0;
-  float received_share_ = 0;
-  float sensed_share_ = 0;
   float busy_share_ = 0;
   float price_ = 1;
   float latency_sum_s_ = 0;

@@ -8,12 +8,11 @@
 namespace ridgeline::core::gossip {
 namespace {
 
-constexpr float mean_period_count = 4;
+constexpr float mean_period_count = 5;
 constexpr float max_extension_count = 2;
-constexpr float busy_exponent = 3;
 constexpr float activity_decay_s = 15;
 /// The backoff range is this share of the long slot, or more if carrier sense is slow.
-constexpr float backoff_share = 0.2;
+constexpr float backoff_share = 0.15;
 constexpr float max_backoff_share = 0.33;
 constexpr float backoff_sense_count = 6;
 
@@ -26,11 +25,6 @@ Slot MediumAccess::draw_slot(IncidentTimeUs time_us) const {
   return context_.layout.get_extra_slot(
       context_.layout.find_period(time_us) + 1 +
       context_.node.draw_index(std::max(2, static_cast<int>(2 * mean_count))));
-}
-
-bool MediumAccess::draw_deferral() const {
-  return !context_.node.draw_event(
-      std::pow(1 - load_.get_busy_share(), busy_exponent / get_access_gain()));
 }
 
 std::int64_t MediumAccess::get_max_backoff_us() const {
@@ -49,8 +43,11 @@ Slot MediumAccess::draw_backoff(Slot slot) const {
 
 Slot MediumAccess::extend_slot(Slot slot) const {
   const SlotLayout& layout = context_.layout;
+  if (layout.get_group_size() > 1 || sites_.has_hub_neighbor()) {
+    return slot;
+  }
   const Period period = layout.get_period(slot);
-  for (int count = 1; count <= max_extension_count && layout.get_group_size() == 1; ++count) {
+  for (int count = 1; count <= max_extension_count; ++count) {
     const auto owner =
         static_cast<RadioId>((layout.get_end_index(period + count) - 1) % context_.radio_count);
     if (owner == context_.own_id || sites_.is_neighbor(owner)) {
@@ -66,7 +63,8 @@ Slot MediumAccess::align_frame(Slot slot, std::size_t body_bytes) const {
   const std::int64_t backoff_us =
       slot.delay_us - context_.layout.get_extra_slot(context_.layout.get_period(slot)).delay_us;
   const std::int64_t latest_delay_us =
-      context_.layout.get_long_slot_us() - schedule.get_turnaround_us() - 2 * schedule.get_guard_us() -
+      context_.layout.get_long_slot_us() - schedule.get_turnaround_us() -
+      2 * schedule.get_guard_us() -
       get_airtime_us(context_.node.provisioning.radio, sender_bytes + body_bytes + tag_bytes);
   slot.delay_us = std::max(slot.delay_us, latest_delay_us - get_max_backoff_us() + backoff_us);
   return slot;

@@ -21,8 +21,6 @@ class MediumAccess {
 
   /// Returns the next slot to contend in, after `time_us`.
   [[nodiscard]] Slot draw_slot(IncidentTimeUs time_us) const;
-  /// Returns true, more often on a busy channel, if the radio should leave the slot to others.
-  [[nodiscard]] bool draw_deferral() const;
   /// Returns `slot` with a random backoff. That comes before the frame is built and limits its
   /// size, so that full frames start at different times too.
   [[nodiscard]] Slot draw_backoff(Slot slot) const;

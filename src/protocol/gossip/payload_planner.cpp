@@ -13,7 +13,7 @@ namespace {
 constexpr float bitmap_depth_s = 0.5;
 /// The value of one more index of feedback. That of a plain payload also covers the flag that marks
 /// a carried report.
-constexpr float bitmap_value_bits = 0.25;
+constexpr float bitmap_value_bits = 0.33;
 constexpr float plain_bitmap_value_bits = 1;
 /// Over ridges, plain payloads cause losses that need more of them. With grouped slots, favoring
 /// parity costs more than it gains.

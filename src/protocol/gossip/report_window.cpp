@@ -6,16 +6,14 @@
 namespace ridgeline::core::gossip {
 namespace {
 
-/// The window has two rounds and this time. Old steps are cheaper than anchors.
-constexpr float history_extra_s = 40;
+/// Old steps are cheaper than the anchors that would replace them.
+constexpr float window_round_count = 4.5;
 /// Delays an anchor request while a keyframe may arrive.
 constexpr float keyframe_wait_s = 5;
 
 std::size_t count_window_reports(const GossipContext& context) {
-  const auto extra_count =
-      static_cast<int>(history_extra_s) * context.radio_count / context.round_s;
-  return static_cast<std::size_t>(
-      std::clamp<int>(2 * context.radio_count + extra_count, bitmap_unit, UINT16_MAX));
+  const auto count = static_cast<int>(window_round_count * static_cast<float>(context.radio_count));
+  return static_cast<std::size_t>(std::clamp<int>(count, bitmap_unit, UINT16_MAX));
 }
 
 }  // namespace

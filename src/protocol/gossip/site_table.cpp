@@ -13,13 +13,16 @@ namespace {
 constexpr float neighbor_timeout_round_count = 4;
 constexpr float established_round_count = 2.5;
 constexpr float update_interval_s = 2.5;
-constexpr float site_radius_m = 180;
+constexpr float site_radius_m = 220;
 /// A weaker neighbor forms a site only if it is the nearest one in its quadrant.
-constexpr float min_site_margin_db = 5;
+constexpr float min_site_margin_db = 4.5;
+/// A hub hears this share of the roster.
+constexpr float min_hub_share = 0.25;
+constexpr float hub_timeout_round_count = 2;
 constexpr float min_reach_margin_db = 4;
 /// A frame has probably reached a site that is at most this much farther from its sender than this
 /// radio is from either.
-constexpr float reach_tolerance_m = 450;
+constexpr float reach_tolerance_m = 400;
 /// The range is this quantile, relative to the neighbor count, of the distances of unheard radios.
 constexpr float range_quantile = 0.3;
 constexpr float range_factor = 0.9;
@@ -57,7 +60,7 @@ void SiteTable::clear() {
   neighbor_ids_.clear();
   sites_ = established_sites_ = located_ = 0;
   has_distant_neighbor_ = {};
-  range_cs_ = update_cs_ = long_ago_cs;
+  range_cs_ = update_cs_ = hub_cs_ = long_ago_cs;
 }
 
 inline std::optional<Point> SiteTable::find_point(RadioId radio) const {
@@ -87,6 +90,16 @@ void SiteTable::record_frame(RadioId sender, float margin_db) {
   }
   neighbor.margin_db = (neighbor.margin_db + margin_db) / 2;
   neighbor.heard_cs = context_.now_cs;
+}
+
+bool SiteTable::is_hub() const {
+  return static_cast<float>(get_neighbor_count()) >=
+         min_hub_share * static_cast<float>(context_.radio_count);
+}
+
+bool SiteTable::has_hub_neighbor() const {
+  return context_.get_elapsed_s(hub_cs_) <
+         hub_timeout_round_count * static_cast<float>(context_.round_s);
 }
 
 void SiteTable::set_column(std::size_t column, Point point, float population) {

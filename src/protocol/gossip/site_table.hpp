@@ -44,6 +44,10 @@ class SiteTable {
     return ColumnMask{1} << neighbors_[neighbor].site & sites_;
   }
   [[nodiscard]] int get_neighbor_count() const { return static_cast<int>(neighbor_ids_.size()); }
+  /// See `Digest::is_hub`.
+  [[nodiscard]] bool is_hub() const;
+  void record_hub() { hub_cs_ = context_.now_cs; }
+  [[nodiscard]] bool has_hub_neighbor() const;
   [[nodiscard]] bool is_neighbor(RadioId radio) const { return neighbors_[radio].is_listed; }
   [[nodiscard]] float get_margin_db(RadioId neighbor) const {
     return neighbors_[neighbor].margin_db;
@@ -111,6 +115,7 @@ class SiteTable {
   float range_m_ = 0;
   TimeCs range_cs_ = long_ago_cs;
   TimeCs update_cs_ = long_ago_cs;
+  TimeCs hub_cs_ = long_ago_cs;
   bool has_new_neighbor_ = false;
 };
 

@@ -154,7 +154,7 @@ void CodedNode::send_report(LocalTimeUs now_us) {
                                    get_digest_capacity(now_us, slot), body);
   if (body.size <= *capacity) {
     radio_.link.send(slot, body, 0);
-    disseminator_.handle_transmit_result(slot, body, true);
+    disseminator_.handle_sent_frame(slot, body);
   }
 }
 
@@ -197,17 +197,17 @@ void CodedNode::build_extra_frame(LocalTimeUs now_us) {
 
 void CodedNode::send_extra_frame(LocalTimeUs now_us) {
   const Body& body = *extra_body_;
-  if (radio_.link.get_capacity(now_us, *extra_slot_, false) >= body.size) {
-    const bool is_busy = radio_.link.is_channel_busy();
-    if (is_busy || radio_.link.send_if_idle(now_us, *extra_slot_, body, 0)) {
-      disseminator_.handle_transmit_result(*extra_slot_, body, !is_busy);
-    }
+  if (radio_.link.get_capacity(now_us, *extra_slot_, false) >= body.size &&
+      !radio_.link.is_channel_busy() && radio_.link.send_if_idle(now_us, *extra_slot_, body, 0)) {
+    disseminator_.handle_sent_frame(*extra_slot_, body);
   }
   plan_extra_frame(now_us);
 }
 
 void CodedNode::handle_conditional_result(const ConditionalFrame& frame, bool is_sent) {
-  disseminator_.handle_transmit_result(frame.slot, frame.body, is_sent);
+  if (is_sent) {
+    disseminator_.handle_sent_frame(frame.slot, frame.body);
+  }
 }
 
 }  // namespace ridgeline::core

@@ -57,6 +57,7 @@ class DigestCoder {
         code_index(coder_, reach_level_count, level);
       }
     }
+    coder_.code_flag(2, digest_.is_hub);
     coder_.code_flag(4, digest_.is_plain);
     coder_.code_flag(6, digest_.has_baseless);
     if (digest_.has_baseless) {

@@ -69,7 +69,7 @@ struct Digest {
     seen_count.reset();
     responder.reset();
     missing_begin = missing_span = bitmap_depth = bitmap_size = 0;
-    has_baseless = is_plain = false;
+    is_hub = has_baseless = is_plain = false;
     entries.clear();
     codewords.clear();
     anchors.clear();
@@ -96,6 +96,8 @@ struct Digest {
   std::uint32_t table_summary = 0;
   /// Empty on open ground, where the receivers' own range estimate is accurate enough.
   std::optional<ReachLevels> reach_levels;
+  /// The sender hears so many radios that it would lose a frame that runs over their slots.
+  bool is_hub = false;
 
   /// During its startup, the number of subjects that the sender has seen live since its boot.
   std::optional<std::uint16_t> seen_count;

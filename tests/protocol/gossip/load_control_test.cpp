@@ -44,14 +44,6 @@ TEST_F(LoadControlTest, SameLatencyWidensTheSlackOnlyOnABusyChannel) {
   EXPECT_GT(load.get_slack_level(true), 0);
 }
 
-TEST_F(LoadControlTest, CarrierSenseRevealsACollapseWithoutReceptions) {
-  for (int count = 0; count < 30; ++count) {
-    load.record_carrier_sense(true);
-  }
-  load.update_means();
-  EXPECT_GT(load.get_busy_share(), 0.7);
-}
-
 TEST_F(LoadControlTest, ColdStartLeavesTheSlackUnchanged) {
   radio.state.context.start_cs = radio.state.context.now_cs - to_centiseconds(60);
   run_seconds(30, 15, 25);
