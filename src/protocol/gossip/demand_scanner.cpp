@@ -20,7 +20,9 @@ constexpr float weight_per_bit = 0.4;
 constexpr float request_weight = 14;
 constexpr float anchor_request_weight = 30;
 constexpr float fresh_anchor_weight = 20;
-constexpr float startup_factor = 12;
+constexpr float startup_factor = 25;
+/// A small roster has few slots for a digest to ride on, and an idle channel.
+constexpr float small_roster_exponent = 1.7;
 /// A radio with few neighbors has few other senders whose slots it could wait for.
 constexpr float sparse_neighbor_count = 60;
 
@@ -104,10 +106,12 @@ bool DemandScanner::add_request(ReportIndex index, ReportStatus status, TimeCs t
 }
 
 float DemandScanner::get_urgency(const Backlog& backlog) const {
+  const float roster_factor =
+ std::pow(context_.active_scale, context_.active_scale < 1 ? small_roster_exponent : 0.5F);
   // On a longer path, more hops share the same latency budget.
   const float weighted_share = backlog.weighted_wait / extra_frame_wait *
                                (startup_.is_starting() ? startup_factor : 1) *
-                               load_.get_path_factor() / std::sqrt(context_.active_scale) /
+                               load_.get_path_factor() / roster_factor /
                                context_.wait_scale / load_.get_price();
   const float wait_share = (square(backlog.max_anchor_wait_s / max_anchor_wait_s) +
                             square(backlog.max_site_wait_s / max_site_wait_s)) /

@@ -17,7 +17,7 @@ constexpr float min_payload_bits = 24;
 constexpr int max_build_count = 4;
 /// A request is repeated after this time, or after this share of the report's age.
 constexpr float min_retry_s = 1.5;
-constexpr float retry_age_share = 0.35;
+constexpr float retry_age_share = 0.2;
 
 }  // namespace
 

@@ -135,7 +135,7 @@ void FrameReceiver::read_entries(const Digest& digest, const Sender& sender) {
     }
     if (entry.status == ReportStatus::held) {
       read_offer(digest, entry, sender);
-      offers_missing_base = offers_missing_base || window.needs_anchor(window[index].subject);
+      offers_missing_base = offers_missing_base || window.is_baseless(index);
       continue;
     }
     read_request(digest, entry, sender);

@@ -170,6 +170,8 @@ void ReportWindow::request_gaps(ReportIndex index) {
         request_report(gap);
       }
     }
+  }
+  if (!is_baseless(index)) {
     return;
   }
   request_report(index);

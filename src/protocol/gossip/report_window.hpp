@@ -59,6 +59,12 @@ class ReportWindow {
     return next_index < begin_index_ ||
            (next_index < end_index_ && (*this)[next_index].has_codeword);
   }
+  /// True if the report takes an anchor. A gap that has lasted for two rounds may never close: the neighbors can have skipped that
+  /// report by an anchor.
+  [[nodiscard]] bool is_baseless(ReportIndex index) const {
+    const RadioId subject = (*this)[index].subject;
+    return needs_anchor(subject) || index - next_indexes_[subject] >= 2 * context_.radio_count;
+  }
   /// Only an applied step counts as held. Otherwise a step after a gap would spread, and every
   /// receiver would request the gap from neighbors that lack it too.
   [[nodiscard]] ReportStatus get_status(ReportIndex index) const {
@@ -69,7 +75,7 @@ class ReportWindow {
     if (index < next_indexes_[report.subject] || report.subject == context_.own_id) {
       return ReportStatus::held;
     }
-    return needs_anchor(report.subject) ? ReportStatus::baseless : ReportStatus::lacking;
+    return is_baseless(index) ? ReportStatus::baseless : ReportStatus::lacking;
   }
 
   /// Returns true if the report is new, and is now the last one applied to its subject's track.

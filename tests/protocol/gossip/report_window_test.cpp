@@ -44,6 +44,16 @@ TEST_F(ReportWindowTest, OnlyTheNextReportIsRequestedOnceItIsOverdue) {
   EXPECT_FALSE(window[get_index(0)].is_requested);
 }
 
+TEST_F(ReportWindowTest, GapOfTwoRoundsAlsoRequestsTheAnchor) {
+  radio.store_track(subject, 3);
+  window.store_report(get_index(1), 0);
+  EXPECT_EQ(window.get_status(get_index(1)), ReportStatus::lacking);
+  window.store_report(get_index(0), 0);
+  EXPECT_EQ(window.get_status(get_index(0)), ReportStatus::baseless);
+  EXPECT_TRUE(window[get_index(0)].is_requested);
+  EXPECT_TRUE(window[get_index(2)].is_requested);
+}
+
 TEST_F(ReportWindowTest, StepWithoutABaseAppliesOnceTheAnchorArrives) {
   window.store_report(get_index(0), radio.encode_delta(2));
   EXPECT_EQ(track.confirmed_time_s, no_time);

@@ -17,6 +17,11 @@ struct LayoutCase {
   std::uint32_t max_payload_bytes = 255;
 };
 
+void PrintTo(const LayoutCase& value, std::ostream* stream) {
+  *stream << value.radio_count << "_radios_" << value.bitrate_bps << "_bps_"
+          << value.max_payload_bytes << "_bytes";
+}
+
 class SlotLayoutTest : public testing::TestWithParam<LayoutCase> {
  protected:
   static Provisioning make_case_provisioning() {
@@ -117,11 +122,7 @@ INSTANTIATE_TEST_SUITE_P(Rosters, SlotLayoutTest,
                                          LayoutCase{400}, LayoutCase{601}, LayoutCase{2000},
                                          LayoutCase{6000}, LayoutCase{400, 5000},
                                          LayoutCase{1000, 20000, 32}, LayoutCase{400, 250000}),
-                         [](const testing::TestParamInfo<LayoutCase>& test) {
-                           return std::to_string(test.param.radio_count) + "_radios_" +
-                                  std::to_string(static_cast<int>(test.param.bitrate_bps)) +
-                                  "_bps_" + std::to_string(test.param.max_payload_bytes) + "_bytes";
-                         });
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace ridgeline::core
