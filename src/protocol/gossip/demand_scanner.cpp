@@ -20,11 +20,14 @@ constexpr float weight_per_bit = 0.4;
 constexpr float request_weight = 14;
 constexpr float anchor_request_weight = 30;
 constexpr float fresh_anchor_weight = 20;
-constexpr float startup_factor = 25;
+constexpr float startup_factor = 20;
 /// A small roster has few slots for a digest to ride on, and an idle channel.
-constexpr float small_roster_exponent = 1.7;
+constexpr float small_roster_exponent = 1.6;
 /// A radio with few neighbors has few other senders whose slots it could wait for.
 constexpr float sparse_neighbor_count = 60;
+
+/// A radio with a low battery forwards only what its substitute has left for this long.
+constexpr float low_battery_delay_s = 8;
 
 /// A step's bits count less than a keyframe's.
 constexpr float step_backlog_share = 0.6;
@@ -62,10 +65,13 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
 bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog) {
   Report& report = window_[index];
   report.is_requested = false;
-  if (report.demand == 0) {
+  const bool has_substitute = context_.now_cs < context_.substitute_end_cs;
+  const float excess_s =
+      to_seconds(time_cs - report.since_cs) - (has_substitute ? low_battery_delay_s : 0);
+  if (report.demand == 0 || (has_substitute && excess_s < 0)) {
     return false;
   }
-  const float wait_s = std::max(0.0F, to_seconds(time_cs - report.since_cs));
+  const float wait_s = std::max(0.0F, excess_s);
   const float age = std::min(max_scaled_age, static_cast<float>(window_.get_end() - index) *
                                                  (reference_round_s / age_scale_s) /
                                                  static_cast<float>(context_.radio_count));
@@ -106,13 +112,13 @@ bool DemandScanner::add_request(ReportIndex index, ReportStatus status, TimeCs t
 }
 
 float DemandScanner::get_urgency(const Backlog& backlog) const {
-  const float roster_factor =
- std::pow(context_.active_scale, context_.active_scale < 1 ? small_roster_exponent : 0.5F);
+  const float scale = context_.active_scale;
+  // The product of both factors would send a frame for each single report.
+  const float rate_factor = std::max((startup_.is_starting() ? startup_factor : 1) / std::sqrt(scale),
+                                      std::pow(scale, -small_roster_exponent));
   // On a longer path, more hops share the same latency budget.
-  const float weighted_share = backlog.weighted_wait / extra_frame_wait *
-                               (startup_.is_starting() ? startup_factor : 1) *
-                               load_.get_path_factor() / roster_factor /
-                               context_.wait_scale / load_.get_price();
+  const float weighted_share = backlog.weighted_wait / extra_frame_wait * rate_factor *
+                               load_.get_path_factor() / context_.wait_scale / load_.get_price();
   const float wait_share = (square(backlog.max_anchor_wait_s / max_anchor_wait_s) +
                             square(backlog.max_site_wait_s / max_site_wait_s)) /
                            square(context_.wait_scale);

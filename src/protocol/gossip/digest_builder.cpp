@@ -34,6 +34,7 @@ bool DigestBuilder::build_body(Period period, std::optional<Codeword> own_codewo
     digest_.table_summary = table_summary;
     state_.codec.encode_digest(own_codeword, digest_, body);
     if (body.size <= capacity_bytes) {
+ body.is_relayed = !digest_.is_plain || !digest_.codewords.empty() || !digest_.anchors.empty() || !digest_.notices.empty();
       return true;
     }
     capacity_bits -= static_cast<float>(8 * (body.size - capacity_bytes) + (4U << (2 * count)));
@@ -61,6 +62,7 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits) {
   digest_.reset(state_.window.get_end());
   digest_.reach_levels = state_.sites.get_reach_levels();
   digest_.is_hub = state_.sites.is_hub();
+  digest_.is_battery_low = state_.context.is_battery_low;
   digest_.has_baseless = has_baseless_report();
   digest_.responder = digest_.has_baseless ? state_.anchors.get_responder() : std::nullopt;
   state_.startup.fill_digest(digest_);

@@ -12,7 +12,6 @@ namespace {
 constexpr float min_slot_urgency = 0.022;
 /// Frames that arrive until the horizon add to the demand.
 constexpr float min_projected_urgency = 0.8;
-constexpr float low_battery_factor = 0.1;
 /// A radio is cut off if it hears nothing in this many slots after its own.
 constexpr float silence_slot_count = 14;
 constexpr float min_silence_s = 0.5;
@@ -53,6 +52,7 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.startup.clear();
   state_.notices.clear();
   state_.lagging_columns = 0;
+  state_.context.substitute_end_cs = long_ago_cs;
   state_.echoed_index = state_.own_conflict_end_index = sent_index_ = audible_index_ = -1;
   receiver_.clear();
   advance_time(time_us);
@@ -81,7 +81,7 @@ void Disseminator::update_active_count() {
 
 void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
   advance_time(time_us);
-  is_battery_low_ = is_battery_low;
+  state_.context.is_battery_low = is_battery_low;
   ReportWindow& window = state_.window;
   // The first site in a direction has no other source for the keyframes from before its discovery.
   if (const ColumnMask first_sites = state_.sites.update_sites(); first_sites != 0) {
@@ -150,7 +150,7 @@ void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, 
 
 float Disseminator::get_urgency(TimeCs time_cs) {
   state_.notices.queue_changes();
-  return scanner_.scan_demand(time_cs) * (is_battery_low_ ? low_battery_factor : 1);
+  return scanner_.scan_demand(time_cs);
 }
 
 void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,

@@ -55,7 +55,7 @@ class Disseminator {
   void update_active_count();
   /// Advances the window to `time_us`, and at least to the end of `period`.
   void advance_time(IncidentTimeUs time_us, Period period = 0);
-  /// Returns `DemandScanner::scan_demand`, less for a radio with a low battery.
+  /// Returns `DemandScanner::scan_demand`, with the newest notices.
   float get_urgency(TimeCs time_cs);
   [[nodiscard]] ReportIndex get_report_index(const Slot& slot, RadioId owner) const {
     return ReportIndex{slot.cycle} * state_.context.radio_count + owner;
@@ -68,7 +68,6 @@ class Disseminator {
   DigestBuilder builder_;
   FrameReceiver receiver_;
   MediumAccess access_;
-  bool is_battery_low_ = false;
   /// The last own report that was sent, and the last one that a received frame closely followed.
   ReportIndex sent_index_ = -1;
   ReportIndex audible_index_ = -1;

@@ -5,6 +5,9 @@
 namespace ridgeline::core::gossip {
 namespace {
 
+/// A neighbor with this margin reaches most of the same sites.
+constexpr float min_substitute_margin_db = 15;
+constexpr int substitute_round_count = 4;
 constexpr float near_distance_m = 300;
 /// See `clear_omitted_demand`.
 constexpr float min_omitted_wait_s = 5;
@@ -71,6 +74,12 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   }
   if (digest->is_hub) {
     sites.record_hub();
+  }
+  if (GossipContext& context = state_.context;
+      context.is_battery_low && !digest->is_battery_low &&
+      sites.get_margin_db(sender_id) >= min_substitute_margin_db) {
+    context.substitute_end_cs = context.now_cs + 100 * substitute_round_count * context.round_s;
+    sender.unreached = 0;
   }
   sender.is_near = sites.find_distance_m(sender_id).value_or(near_distance_m) < near_distance_m;
   state_.notices.record_received(*digest, sender.unreached);

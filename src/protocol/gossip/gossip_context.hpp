@@ -60,6 +60,9 @@ struct GossipContext {
   /// them, a long round leaves less time until an entry is stale, and is no reason to wait longer.
   float active_scale;
   float wait_scale;
+  bool is_battery_low = false;
+  /// Until then, a strong neighbor with more charge forwards in place of this radio.
+  TimeCs substitute_end_cs = long_ago_cs;
   TimeCs now_cs = 0;
   /// When the clock was set or last stepped.
   TimeCs start_cs = 0;

@@ -43,14 +43,16 @@ Slot MediumAccess::draw_backoff(Slot slot) const {
 
 Slot MediumAccess::extend_slot(Slot slot) const {
   const SlotLayout& layout = context_.layout;
-  if (layout.get_group_size() > 1 || sites_.has_hub_neighbor()) {
+  if (layout.get_group_size() > 1) {
     return slot;
   }
   const Period period = layout.get_period(slot);
   for (int count = 1; count <= max_extension_count; ++count) {
-    const auto owner =
-        static_cast<RadioId>((layout.get_end_index(period + count) - 1) % context_.radio_count);
-    if (owner == context_.own_id || sites_.is_neighbor(owner)) {
+    const ReportIndex index = layout.get_end_index(period + count - 1);
+    const auto owner = static_cast<RadioId>(index % context_.radio_count);
+    const bool is_owned = layout.get_end_index(period + count) > index;
+    if (is_owned &&
+        (owner == context_.own_id || sites_.is_neighbor(owner) || sites_.has_hub_neighbor())) {
       break;
     }
     slot.length_us += layout.get_period_us();

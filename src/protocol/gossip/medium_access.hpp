@@ -24,7 +24,7 @@ class MediumAccess {
   /// Returns `slot` with a random backoff. That comes before the frame is built and limits its
   /// size, so that full frames start at different times too.
   [[nodiscard]] Slot draw_backoff(Slot slot) const;
-  /// Extends `slot` over the following slots of radios that are no neighbors. Few of the receivers
+  /// Extends `slot` over the following slots that no neighbor owns. Few of the receivers
   /// hear those, and a longer frame spends less on framing and naming.
   [[nodiscard]] Slot extend_slot(Slot slot) const;
   /// Delays a frame with `body_bytes` toward the slot's end. So all frames of a slot

@@ -48,20 +48,20 @@ SlotLayout::SlotLayout(const Provisioning& provisioning, const Settings& setting
 void SlotLayout::select_group_size(const RadioParameters& radio) {
   const std::int64_t full_slot_us =
       get_airtime_us(radio, radio.max_payload_bytes) + 3 * min_extra_delay_us_;
-  const auto fits_body = [&](std::size_t body_bytes) {
+  const auto get_min_slot_us = [&](std::size_t body_bytes) {
     const std::int64_t frame_us = get_airtime_us(radio, tag_bytes + body_bytes) + 2 * guard_us_;
-    return get_long_slot_us() >= std::min(frame_us, full_slot_us) &&
-           get_long_slot_us() >= 2 * min_extra_delay_us_ + min_extra_frame_us_;
+    return std::max(std::min(frame_us, full_slot_us), 2 * min_extra_delay_us_ + min_extra_frame_us_);
   };
+  // A slot carries one extra frame per neighborhood, so a longer one would only add collisions.
+  const std::int64_t stride = round_us_ / (radio_count_ * get_min_slot_us(min_equal_body_bytes));
   group_size_ = 1;
-  period_stride_ =
-      static_cast<int>(std::max<std::int64_t>(1, round_us_ / (radio_count_ * full_slot_us)));
+  period_stride_ = static_cast<int>(std::max<std::int64_t>(1, stride));
   period_count_ = radio_count_ * period_stride_;
-  if (period_stride_ > 1 || fits_body(min_equal_body_bytes)) {
+  if (stride > 0) {
     return;
   }
   const std::size_t body_bytes = lane_count_ > 1 ? shared_long_body_bytes : owned_long_body_bytes;
-  while (!fits_body(body_bytes) && period_count_ > round_s_) {
+  while (get_long_slot_us() < get_min_slot_us(body_bytes) && period_count_ > round_s_) {
     ++group_size_;
     period_count_ = (radio_count_ + group_size_ - 1) / group_size_;
   }

@@ -69,7 +69,7 @@ struct Digest {
     seen_count.reset();
     responder.reset();
     missing_begin = missing_span = bitmap_depth = bitmap_size = 0;
-    is_hub = has_baseless = is_plain = false;
+    is_hub = is_battery_low = has_baseless = is_plain = false;
     entries.clear();
     codewords.clear();
     anchors.clear();
@@ -98,6 +98,7 @@ struct Digest {
   std::optional<ReachLevels> reach_levels;
   /// The sender hears so many radios that it would lose a frame that runs over their slots.
   bool is_hub = false;
+  bool is_battery_low = false;
 
   /// During its startup, the number of subjects that the sender has seen live since its boot.
   std::optional<std::uint16_t> seen_count;

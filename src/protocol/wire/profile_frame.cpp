@@ -12,10 +12,12 @@ constexpr std::uint8_t profile_key_domain = 0x83;
 /// The wire version that introduced profile frames, whose key they keep.
 constexpr std::uint8_t profile_key_version = 6;
 /// The first byte spares most other frames a decryption.
-constexpr std::uint8_t direct_marker = 0xe6;
-constexpr std::uint8_t relayed_marker = 0xe7;
+constexpr std::uint8_t marker_base = 0xe4;
+constexpr std::uint8_t relayed_bit = 1;
+constexpr std::uint8_t short_nonce_bit = 2;
+constexpr std::size_t random_bytes = 3;
 constexpr std::size_t clock_bytes = 4;
-constexpr std::size_t clear_bytes = 1 + clock_bytes;
+constexpr std::size_t salt_field_bytes = 1 + clock_bytes;
 constexpr std::size_t profile_hash_bytes = 2;
 constexpr std::size_t header_bytes = clock_bytes + profile_hash_bytes;
 
@@ -125,8 +127,13 @@ std::optional<ProfileRecord> read_record(ReadCursor& cursor) {
 }
 
 /// Radios share this nonce within a second, which the cipher's synthetic IV allows.
-FrameContext make_frame_context(std::span<const std::uint8_t> frame) {
-  return {.salt = load_little_endian(frame.first(clear_bytes))};
+std::size_t count_clear_bytes(bool has_nonce_bits) {
+  return salt_field_bytes + (has_nonce_bits ? random_bytes : 0);
+}
+
+FrameContext make_frame_context(std::span<const std::uint8_t> clear) {
+  return {.slot_start_us = static_cast<IncidentTimeUs>(load_little_endian(clear.subspan(salt_field_bytes))),
+          .salt = load_little_endian(clear.first(salt_field_bytes))};
 }
 
 }  // namespace
@@ -134,9 +141,13 @@ FrameContext make_frame_context(std::span<const std::uint8_t> frame) {
 ProfileMessage::ProfileMessage(const ProfileHeader& header, std::size_t capacity_bytes)
     : header_(header),
       capacity_(std::clamp(capacity_bytes, min_profile_frame_bytes, max_profile_frame_bytes) -
-                clear_bytes - tag_bytes),
+                salt_field_bytes - tag_bytes),
       size_(header_bytes),
       read_offset_(header_bytes) {
+  if (capacity_bytes < min_profile_frame_bytes + random_bytes) {
+    header_.nonce_bits.reset();
+  }
+  capacity_ -= header_.nonce_bits ? random_bytes : 0;
   WriteCursor cursor{bytes_};
   cursor.write(header.peer_clock_s, clock_bytes);
   cursor.write(header.profile_hash, profile_hash_bytes);
@@ -167,28 +178,35 @@ ProfileFrameCodec::ProfileFrameCodec(const IncidentKey& key)
 
 std::span<const std::uint8_t> ProfileFrameCodec::seal_message(
     const ProfileMessage& message, std::array<std::uint8_t, max_profile_frame_bytes>& buffer) {
+  const std::optional<std::uint32_t>& nonce_bits = message.header_.nonce_bits;
+  const std::size_t clear_bytes = count_clear_bytes(nonce_bits.has_value());
   const auto frame = std::span(buffer).first(clear_bytes + message.size_ + tag_bytes);
-  frame[0] = message.header_.is_relayed ? relayed_marker : direct_marker;
+  frame[0] = marker_base | (message.header_.is_relayed ? relayed_bit : 0) |
+             (nonce_bits ? 0 : short_nonce_bit);
+  store_little_endian(nonce_bits.value_or(0), frame.first(clear_bytes).subspan(salt_field_bytes));
   store_little_endian(message.header_.clock_s, frame.subspan(1, clock_bytes));
-  cipher_.seal(make_frame_context(frame), std::span(message.bytes_).first(message.size_),
+  cipher_.seal(make_frame_context(frame.first(clear_bytes)), std::span(message.bytes_).first(message.size_),
                frame.subspan(clear_bytes));
   return frame;
 }
 
 std::optional<ProfileMessage> ProfileFrameCodec::open_message(
     std::span<const std::uint8_t> payload) {
+  if (payload.empty() || (payload[0] & ~(relayed_bit | short_nonce_bit)) != marker_base) {
+    return std::nullopt;
+  }
+  const std::size_t clear_bytes = count_clear_bytes((payload[0] & short_nonce_bit) == 0);
   if (payload.size() < clear_bytes + header_bytes + tag_bytes ||
-      payload.size() > max_profile_frame_bytes ||
-      (payload[0] != direct_marker && payload[0] != relayed_marker)) {
+      payload.size() > max_profile_frame_bytes) {
     return std::nullopt;
   }
   ProfileMessage message({}, payload.size());
-  if (!cipher_.open(make_frame_context(payload), payload.subspan(clear_bytes), message.bytes_)) {
+  if (!cipher_.open(make_frame_context(payload.first(clear_bytes)), payload.subspan(clear_bytes), message.bytes_)) {
     return std::nullopt;
   }
   message.size_ = payload.size() - clear_bytes - tag_bytes;
   ReadCursor cursor{message.bytes_};
-  message.header_ = {payload[0] == relayed_marker, ReadCursor{payload, 1}.read<std::uint32_t>(),
+  message.header_ = {(payload[0] & relayed_bit) != 0, ReadCursor{payload, 1}.read<std::uint32_t>(),
                      cursor.read<std::uint32_t>(), cursor.read<std::uint16_t>()};
   return message;
 }

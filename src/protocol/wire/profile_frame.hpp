@@ -26,6 +26,9 @@ struct ProfileHeader {
   std::uint32_t peer_clock_s = 0;
   /// The sender's `hash_profile`, with the salt `clock_s`.
   std::uint16_t profile_hash = 0;
+  /// Random bits that make the nonce unique. A frame omits them if its capacity is below
+  /// `min_profile_frame_bytes` plus their size.
+  std::optional<std::uint32_t> nonce_bits = std::nullopt;
 };
 
 /// The sender's `hash_parameter` values from `first_index` on, with the salt `clock_s`.
