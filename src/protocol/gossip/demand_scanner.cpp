@@ -26,7 +26,7 @@ constexpr float small_roster_exponent = 1.6;
 /// A radio with few neighbors has few other senders whose slots it could wait for.
 constexpr float sparse_neighbor_count = 60;
 
-/// A radio with a low battery forwards only what its substitute has left for this long.
+/// A radio with a low battery answers only the requests that its substitute has left for this long.
 constexpr float low_battery_delay_s = 8;
 
 /// A step's bits count less than a keyframe's.
@@ -65,7 +65,9 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
 bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog) {
   Report& report = window_[index];
   report.is_requested = false;
-  const bool has_substitute = context_.now_cs < context_.substitute_end_cs;
+  const bool has_substitute =
+      context_.now_cs < context_.substitute_end_cs && report.subject != context_.own_id;
+  report.demand &= has_substitute ? ~site_columns : ~ColumnMask{0};
   const float excess_s =
       to_seconds(time_cs - report.since_cs) - (has_substitute ? low_battery_delay_s : 0);
   if (report.demand == 0 || (has_substitute && excess_s < 0)) {
@@ -114,8 +116,9 @@ bool DemandScanner::add_request(ReportIndex index, ReportStatus status, TimeCs t
 float DemandScanner::get_urgency(const Backlog& backlog) const {
   const float scale = context_.active_scale;
   // The product of both factors would send a frame for each single report.
-  const float rate_factor = std::max((startup_.is_starting() ? startup_factor : 1) / std::sqrt(scale),
-                                      std::pow(scale, -small_roster_exponent));
+  const float rate_factor =
+      std::max((startup_.is_starting() ? startup_factor : 1) / std::sqrt(std::max(1.0F, scale)),
+               std::pow(scale, -small_roster_exponent));
   // On a longer path, more hops share the same latency budget.
   const float weighted_share = backlog.weighted_wait / extra_frame_wait * rate_factor *
                                load_.get_path_factor() / context_.wait_scale / load_.get_price();

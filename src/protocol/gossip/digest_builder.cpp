@@ -34,7 +34,8 @@ bool DigestBuilder::build_body(Period period, std::optional<Codeword> own_codewo
     digest_.table_summary = table_summary;
     state_.codec.encode_digest(own_codeword, digest_, body);
     if (body.size <= capacity_bytes) {
- body.is_relayed = !digest_.is_plain || !digest_.codewords.empty() || !digest_.anchors.empty() || !digest_.notices.empty();
+      body.is_relayed = !digest_.is_plain || !digest_.codewords.empty() ||
+                        !digest_.anchors.empty() || !digest_.notices.empty();
       return true;
     }
     capacity_bits -= static_cast<float>(8 * (body.size - capacity_bytes) + (4U << (2 * count)));

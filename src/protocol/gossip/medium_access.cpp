@@ -21,7 +21,8 @@ constexpr float backoff_sense_count = 6;
 void MediumAccess::decay_activity() { activity_ -= activity_ / activity_decay_s; }
 
 Slot MediumAccess::draw_slot(IncidentTimeUs time_us) const {
-  const float mean_count = mean_period_count * std::sqrt(context_.roster_scale) / get_access_gain();
+  const float mean_count =
+      mean_period_count * std::sqrt(std::max(1.0F, context_.roster_scale)) / get_access_gain();
   return context_.layout.get_extra_slot(
       context_.layout.find_period(time_us) + 1 +
       context_.node.draw_index(std::max(2, static_cast<int>(2 * mean_count))));

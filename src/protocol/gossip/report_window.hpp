@@ -59,8 +59,8 @@ class ReportWindow {
     return next_index < begin_index_ ||
            (next_index < end_index_ && (*this)[next_index].has_codeword);
   }
-  /// True if the report takes an anchor. A gap that has lasted for two rounds may never close: the neighbors can have skipped that
-  /// report by an anchor.
+  /// True if the report takes an anchor. A gap that has lasted for two rounds may never close: the
+  /// neighbors can have skipped that report by an anchor.
   [[nodiscard]] bool is_baseless(ReportIndex index) const {
     const RadioId subject = (*this)[index].subject;
     return needs_anchor(subject) || index - next_indexes_[subject] >= 2 * context_.radio_count;

@@ -261,7 +261,8 @@ ProfileHeader ProfileExchange::make_header(LocalTimeUs now_us) {
   }
   const std::uint32_t clock_s = *clock_offset_s_ + get_uptime_s(now_us);
   return {is_relaying_, clock_s, peer_offset_s_.value_or(*clock_offset_s_) + get_uptime_s(now_us),
-          hash_profile(radio_.context, clock_s), static_cast<std::uint32_t>(radio_.context.platform.get_random())};
+          hash_profile(radio_.context, clock_s),
+          static_cast<std::uint32_t>(radio_.context.platform.get_random())};
 }
 
 void ProfileExchange::handle_timeout(LocalTimeUs now_us) {

@@ -29,6 +29,7 @@ void CodedNode::handle_clock_step(LocalTimeUs now_us) {
   disseminator_.handle_discontinuity(get_time_us(now_us));
   radio_.link.forget_conditional_frame();
   decoding_us_ = no_timeout;
+  used_period_ = -1;
   plan_extra_frame(now_us);
   plan_report(now_us, 0);
   reconciler_.handle_discontinuity(now_us);
@@ -133,6 +134,7 @@ std::size_t CodedNode::get_digest_capacity(LocalTimeUs now_us, const Slot& slot)
 
 void CodedNode::send_report(LocalTimeUs now_us) {
   const Slot slot = layout_.get_report_slot(report_index_);
+  used_period_ = layout_.get_period(slot);
   const std::optional<std::size_t> capacity = radio_.link.get_capacity(now_us, slot, false);
   // A beacon may exceed a short slot by one byte.
   if (capacity >= salt_bytes - 1 && !radio_.clock.is_verified()) {
@@ -179,8 +181,9 @@ void CodedNode::build_extra_frame(LocalTimeUs now_us) {
   // A frame in the slot before the own one would leave that nothing to send.
   const Period period = layout_.get_period(*extra_slot_);
   const Period report_period = layout_.get_period(layout_.get_report_slot(report_index_));
-  const bool is_near_report = report_period == period || report_period == period + 1;
-  const std::size_t capacity = is_near_report || radio_.link.is_awaiting_result(now_us)
+  const bool is_blocked =
+      period <= used_period_ || report_period == period || report_period == period + 1;
+  const std::size_t capacity = is_blocked || radio_.link.is_awaiting_result(now_us)
                                    ? 0
                                    : get_digest_capacity(now_us, *extra_slot_);
   const std::optional<Slot> slot =
@@ -188,6 +191,7 @@ void CodedNode::build_extra_frame(LocalTimeUs now_us) {
                                                      extra_body_.emplace())
                    : std::nullopt;
   if (slot) {
+    used_period_ = period;
     extra_slot_ = slot;
     extra_us_ = radio_.link.get_submit_time_us(*extra_slot_);
   } else {

@@ -58,6 +58,8 @@ class CodedNode final : public RadioNode {
   std::optional<Slot> extra_slot_;
   std::optional<Body> extra_body_;
   LocalTimeUs extra_us_ = no_timeout;
+  /// The last period with an own frame. A second one there would repeat its nonce.
+  Period used_period_ = -1;
   LocalTimeUs decoding_us_ = no_timeout;
 };
 

@@ -50,7 +50,8 @@ void SlotLayout::select_group_size(const RadioParameters& radio) {
       get_airtime_us(radio, radio.max_payload_bytes) + 3 * min_extra_delay_us_;
   const auto get_min_slot_us = [&](std::size_t body_bytes) {
     const std::int64_t frame_us = get_airtime_us(radio, tag_bytes + body_bytes) + 2 * guard_us_;
-    return std::max(std::min(frame_us, full_slot_us), 2 * min_extra_delay_us_ + min_extra_frame_us_);
+    return std::max(std::min(frame_us, full_slot_us),
+                    2 * min_extra_delay_us_ + min_extra_frame_us_);
   };
   // A slot carries one extra frame per neighborhood, so a longer one would only add collisions.
   const std::int64_t stride = round_us_ / (radio_count_ * get_min_slot_us(min_equal_body_bytes));

@@ -132,7 +132,8 @@ std::size_t count_clear_bytes(bool has_nonce_bits) {
 }
 
 FrameContext make_frame_context(std::span<const std::uint8_t> clear) {
-  return {.slot_start_us = static_cast<IncidentTimeUs>(load_little_endian(clear.subspan(salt_field_bytes))),
+  return {.slot_start_us =
+              static_cast<IncidentTimeUs>(load_little_endian(clear.subspan(salt_field_bytes))),
           .salt = load_little_endian(clear.first(salt_field_bytes))};
 }
 
@@ -185,8 +186,8 @@ std::span<const std::uint8_t> ProfileFrameCodec::seal_message(
              (nonce_bits ? 0 : short_nonce_bit);
   store_little_endian(nonce_bits.value_or(0), frame.first(clear_bytes).subspan(salt_field_bytes));
   store_little_endian(message.header_.clock_s, frame.subspan(1, clock_bytes));
-  cipher_.seal(make_frame_context(frame.first(clear_bytes)), std::span(message.bytes_).first(message.size_),
-               frame.subspan(clear_bytes));
+  cipher_.seal(make_frame_context(frame.first(clear_bytes)),
+               std::span(message.bytes_).first(message.size_), frame.subspan(clear_bytes));
   return frame;
 }
 
@@ -201,7 +202,8 @@ std::optional<ProfileMessage> ProfileFrameCodec::open_message(
     return std::nullopt;
   }
   ProfileMessage message({}, payload.size());
-  if (!cipher_.open(make_frame_context(payload.first(clear_bytes)), payload.subspan(clear_bytes), message.bytes_)) {
+  if (!cipher_.open(make_frame_context(payload.first(clear_bytes)), payload.subspan(clear_bytes),
+                    message.bytes_)) {
     return std::nullopt;
   }
   message.size_ = payload.size() - clear_bytes - tag_bytes;
