@@ -20,10 +20,10 @@ constexpr double notice_power_share = 0.25;
 constexpr std::int64_t max_borrowed_airtime_us = 1'000'000;
 /// Groups with different GNSS times cannot read each other's slots, so one radio of a neighborhood
 /// states its notices without a slot at this interval.
-constexpr LocalTimeUs unslotted_summary_interval_us = 45 * microseconds_per_second;
+constexpr LocalTimeUs unslotted_summary_interval_us = 150 * microseconds_per_second;
 constexpr LocalTimeUs slotless_neighbor_timeout_us = 60 * microseconds_per_second;
 /// The own slot has a summary at this interval, and in each of this many rounds after a change.
-constexpr LocalTimeUs slot_summary_interval_us = 55 * microseconds_per_second;
+constexpr LocalTimeUs slot_summary_interval_us = 85 * microseconds_per_second;
 constexpr int frequent_summary_round_count = 4;
 
 std::uint64_t make_slot_salt(RadioId sender, const Slot& slot) {
