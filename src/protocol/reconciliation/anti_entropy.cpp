@@ -28,7 +28,8 @@ constexpr Pacing recovery_pacing{8'000'000, 25'000'000, 12, 4'000'000};
 constexpr int own_attempt_count = 5;
 constexpr int other_attempt_count = 2;
 constexpr LocalTimeUs attempt_interval_us = 1'500'000;
-/// The pause after a failed comparison doubles up to `max_failure_count` times.
+/// The pause after a failed comparison doubles up to `max_failure_count` times, except after a
+/// boot.
 constexpr LocalTimeUs failure_pause_us = 2 * microseconds_per_second;
 constexpr int max_failure_count = 4;
 /// Each frame postpones its sender's next one by this many airtimes.
@@ -280,9 +281,10 @@ bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) 
                           (comparison.is_own_need ? own_attempt_count : other_attempt_count);
   if (has_failed || (!comparison.is_forced && is_equal(comparison.statement))) {
     failure_count_ = has_failed ? std::min(failure_count_ + 1, max_failure_count) : 0;
-    quiet_until_us_ =
-        has_failed ? now_us + failure_pause_us * (1U << static_cast<unsigned>(failure_count_))
-                   : quiet_until_us_;
+    if (has_failed) {
+      const LocalTimeUs pause_us = failure_pause_us << static_cast<unsigned>(failure_count_);
+      quiet_until_us_ = now_us + (is_recovering_ ? failure_pause_us : pause_us);
+    }
     end_comparison();
     return false;
   }

@@ -22,6 +22,9 @@ constexpr double strong_margin_db = 8;
 constexpr double cautious_margin_db = 3;
 /// Equal summaries with this many bits in total are evidence for all tracks.
 constexpr int min_equal_bit_count = 16;
+/// The weight of a summary in `different_share_`, and the share up to which neighbors agree.
+constexpr float summary_weight = 0.2F;
+constexpr float max_different_share = 0.5F;
 /// Each neighbor has probably been heard after this many rounds.
 constexpr int agreement_round_count = 3;
 
@@ -72,7 +75,7 @@ void ReleasePolicy::record_neighbor(LocalTimeUs now_us, float rssi_dbm) {
 }
 
 void ReleasePolicy::record_summary(LocalTimeUs now_us, bool is_equal, std::uint32_t hash_count) {
-  dissent_us_ = is_equal ? dissent_us_ : now_us;
+  different_share_ += summary_weight * ((is_equal ? 0.0F : 1.0F) - different_share_);
   agreement_start_us_ = equal_bit_count_ == 0 ? now_us : agreement_start_us_;
   const std::int64_t previous_count = equal_bit_count_;
   equal_bit_count_ = is_equal ? equal_bit_count_ + std::bit_width(hash_count) - 1 : 0;
@@ -113,9 +116,9 @@ void ReleasePolicy::record_message(LocalTimeUs now_us, const ExchangeMessage& me
   }
 }
 
-ReleasePolicy::Evidence ReleasePolicy::get_expected_evidence(LocalTimeUs now_us) const {
+ReleasePolicy::Evidence ReleasePolicy::get_expected_evidence() const {
   // If all neighbors have restarted and agree, none of them has anything better.
-  return radio_.view.may_have_lost_positions() && dissent_us_ > now_us - get_rounds_us(1)
+  return radio_.view.may_have_lost_positions() && different_share_ > max_different_share
              ? Evidence::confirmed
              : Evidence::shared;
 }
@@ -135,7 +138,7 @@ std::optional<ReleasePolicy::Evidence> ReleasePolicy::find_required_evidence(
   }
   const bool has_neighbor =
       frame_times_us_.back() > now_us - get_rounds_us(std::ssize(frame_times_us_) + 1);
-  return has_neighbor ? get_expected_evidence(now_us) : Evidence::none;
+  return has_neighbor ? get_expected_evidence() : Evidence::none;
 }
 
 void ReleasePolicy::update_view(LocalTimeUs now_us) {
@@ -152,7 +155,7 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
     std::ranges::fill(offered_times_s_, no_time);
   }
   const std::optional<Evidence> required = find_required_evidence(now_us);
-  const Evidence expected = get_expected_evidence(now_us);
+  const Evidence expected = get_expected_evidence();
   // Such a radio has shown nothing newer than what it holds, so it need not check later tracks.
   const bool is_storage_trusted = view.is_first_run() || view.has_original_storage();
   bool has_withheld_track = false;

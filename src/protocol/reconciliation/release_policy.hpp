@@ -55,7 +55,7 @@ class ReleasePolicy {
     return round_count * radio_.context.schedule.get_round_s() * microseconds_per_second;
   }
   /// Returns the least evidence that suffices at the deadline, while a neighbor is in range.
-  [[nodiscard]] Evidence get_expected_evidence(LocalTimeUs now_us) const;
+  [[nodiscard]] Evidence get_expected_evidence() const;
   /// Returns the least evidence with which a track is shown now.
   [[nodiscard]] std::optional<Evidence> find_required_evidence(LocalTimeUs now_us) const;
 
@@ -67,8 +67,9 @@ class ReleasePolicy {
   LocalTimeUs release_us_ = no_timeout;
   /// The times of the last frames over strong links, newest first.
   std::array<LocalTimeUs, 3> frame_times_us_{-no_timeout, -no_timeout, -no_timeout};
-  /// The last different summary, the first equal one after it, and the bits of all those.
-  LocalTimeUs dissent_us_ = -no_timeout;
+  /// A moving average over the summaries.
+  float different_share_ = 0;
+  /// The first equal summary after the last different one, and the bits of all those.
   LocalTimeUs agreement_start_us_ = 0;
   std::int64_t equal_bit_count_ = 0;
   LocalTimeUs last_offer_us_ = 0;
