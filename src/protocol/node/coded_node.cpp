@@ -45,6 +45,7 @@ void CodedNode::handle_tick(LocalTimeUs now_us, bool was_paused) {
     reconciler_.handle_discontinuity(now_us);
   }
   disseminator_.handle_second(get_time_us(now_us), radio_.budget.get_energy().is_low());
+  reconciler_.set_price(disseminator_.get_price());
 }
 
 void CodedNode::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm) {

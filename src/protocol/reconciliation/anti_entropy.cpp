@@ -18,11 +18,12 @@ struct Pacing {
   /// Each frame postpones new comparisons by this many airtimes, up to `max_quiet_us`.
   int spacing;
   LocalTimeUs max_quiet_us;
+  float max_price;
 };
-constexpr Pacing urgent_pacing{3'000'000, 20'000'000, 12, 3'000'000};
-constexpr Pacing track_pacing{15'000'000, 70'000'000, 60, 20'000'000};
+constexpr Pacing urgent_pacing{3'000'000, 20'000'000, 12, 3'000'000, 5};
+constexpr Pacing track_pacing{15'000'000, 70'000'000, 60, 20'000'000, 12};
 /// For the tracks of a radio that has restarted.
-constexpr Pacing recovery_pacing{8'000'000, 25'000'000, 12, 4'000'000};
+constexpr Pacing recovery_pacing{8'000'000, 25'000'000, 12, 4'000'000, 6};
 
 /// The number of attempts for a radio's own need, and for a neighbor's.
 constexpr int own_attempt_count = 5;
@@ -79,6 +80,10 @@ bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_reco
   return std::exchange(has_merged_change_, false) || is_new;
 }
 
+void AntiEntropy::set_price(float price) {
+  price_ = std::min(price, get_pacing(kind_, is_recovering_).max_price);
+}
+
 bool AntiEntropy::is_settled(LocalTimeUs now_us) const {
   return now_us >= std::min(settled_us_, latest_settled_us_) &&
          (kind_ == EntryKind::track || table_.get_hash(kind_) == last_hash_);
@@ -93,7 +98,8 @@ void AntiEntropy::schedule_comparison(LocalTimeUs now_us, const Statement& state
                                       bool is_forced) {
   if (!comparison_) {
     comparison_ = Comparison{statement, is_forced};
-    comparison_us_ = std::max(now_us, quiet_until_us_) + draw_contention_delay_us(context_);
+    comparison_us_ =
+        std::max(now_us, quiet_until_us_) + stretch_delay_us(draw_contention_delay_us(context_));
   }
   comparison_->is_own_need |= is_forced || statement.sender != comparison_->statement.sender;
   // After a failure, the strongest neighbor may be one that does not hear this radio.
@@ -151,12 +157,18 @@ void AntiEntropy::answer_buckets(const ExchangeMessage& message) {
   offer_index_ = 0;
 }
 
-bool AntiEntropy::answer_versions(const ExchangeMessage& message) {
+void AntiEntropy::answer_versions(LocalTimeUs now_us, const ExchangeMessage& message,
+                                  const Statement& statement) {
   bool has_lack = false;
+  bool has_resumed_subject = false;
   const bool is_ordered = has_ordered_versions(kind_);
   for (const auto [index, version] : message.versions) {
     const Version own_version = table_.get_version(kind_, index, message.nonce);
     if (own_version == version) {
+      continue;
+    }
+    if (std::max(own_version, version) == live_version) {
+      has_resumed_subject |= std::min(own_version, version) != absent_version;
       continue;
     }
     // Without an order, the peer answers an entry with its own one if that is newer.
@@ -166,7 +178,16 @@ bool AntiEntropy::answer_versions(const ExchangeMessage& message) {
       is_version_due_[index] = is_lacked_[index] = has_lack = true;
     }
   }
-  return has_lack;
+  if (has_lack) {
+    // The next attempts repeat only the request.
+    comparison_ = Comparison{statement, false, 1, true};
+    comparison_us_ = now_us + context_.draw_delay_us(attempt_interval_us);
+  } else if (has_resumed_subject && std::ranges::count(is_lacked_, true) == 0) {
+    // The hashes differ until dissemination has delivered that subject's track.
+    end_comparison();
+    settled_us_ = latest_settled_us_ =
+        now_us + stretch_delay_us(get_pacing(kind_, is_recovering_).settling_us);
+  }
 }
 
 void AntiEntropy::end_comparison() {
@@ -212,6 +233,7 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
     failure_count_ = 0;
     if (comparison_ && is_named) {
       comparison_->attempt_count = 1;
+      comparison_us_ = now_us + context_.draw_delay_us(attempt_interval_us);
     }
   }
   update_comparison(message, statement);
@@ -226,11 +248,7 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
   if (message.step == ExchangeStep::buckets) {
     answer_buckets(message);
   }
-  if (answer_versions(message)) {
-    // The next attempts repeat only the request.
-    comparison_ = Comparison{statement, false, 1, true};
-    comparison_us_ = now_us + context_.draw_delay_us(attempt_interval_us);
-  }
+  answer_versions(now_us, message, statement);
   peer_ = message.sender;
   const bool is_idle = reply_us_ == no_timeout;
   const std::uint8_t power_index =
@@ -283,7 +301,7 @@ bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) 
     failure_count_ = has_failed ? std::min(failure_count_ + 1, max_failure_count) : 0;
     if (has_failed) {
       const LocalTimeUs pause_us = failure_pause_us << static_cast<unsigned>(failure_count_);
-      quiet_until_us_ = now_us + (is_recovering_ ? failure_pause_us : pause_us);
+      quiet_until_us_ = now_us + stretch_delay_us(is_recovering_ ? failure_pause_us : pause_us);
     }
     end_comparison();
     return false;
@@ -293,8 +311,8 @@ bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) 
       is_recovering_ && comparison.attempt_count > 0 && busy_level_ < max_busy_level;
   if ((now_us < quiet_until_us_ && !is_continuing) || reply_us_ != no_timeout ||
       (comparison.attempt_count == 0 && !is_settled(now_us))) {
-    comparison_us_ =
-        std::max(now_us, is_continuing ? 0 : quiet_until_us_) + draw_contention_delay_us(context_);
+    comparison_us_ = std::max(now_us, is_continuing ? 0 : quiet_until_us_) +
+                     stretch_delay_us(draw_contention_delay_us(context_));
     return false;
   }
   message.peer = comparison.statement.sender;
@@ -346,7 +364,7 @@ void AntiEntropy::record_sent(LocalTimeUs now_us, const ExchangeMessage& message
     if (comparison_) {
       ++comparison_->attempt_count;
       busy_level_ -= busy_level_ > 0 ? 1 : 0;
-      comparison_us_ = now_us + context_.draw_delay_us(attempt_interval_us);
+      comparison_us_ = now_us + stretch_delay_us(context_.draw_delay_us(attempt_interval_us));
     }
     return;
   }

@@ -20,6 +20,9 @@ class AntiEntropy {
   /// Returns true if the entries have changed since the last call. Call once a second.
   /// `has_slots` means that dissemination is about to spread such a change.
   bool detect_change(LocalTimeUs now_us, bool has_slots, bool is_recovering);
+  /// `price` is at least 1, and rises with the load of the channel. It stretches the delays of
+  /// comparisons, whose frames would otherwise add to the congestion that causes the differences.
+  void set_price(float price);
   [[nodiscard]] Summary make_summary(std::uint32_t hash_count, std::uint64_t salt) const;
   /// False while neighbors are likely to differ only because dissemination is under way.
   [[nodiscard]] bool is_settled(LocalTimeUs now_us) const;
@@ -63,11 +66,14 @@ class AntiEntropy {
   };
 
   [[nodiscard]] std::uint8_t find_power_index(float rssi_dbm) const;
+  [[nodiscard]] LocalTimeUs stretch_delay_us(LocalTimeUs delay_us) const {
+    return static_cast<LocalTimeUs>(price_ * static_cast<float>(delay_us));
+  }
   void postpone_comparisons(LocalTimeUs now_us, std::int64_t airtime_us);
   void update_comparison(const ExchangeMessage& message, const Statement& statement);
   void answer_buckets(const ExchangeMessage& message);
-  /// Returns true if the sender has an entry that this radio lacks.
-  bool answer_versions(const ExchangeMessage& message);
+  void answer_versions(LocalTimeUs now_us, const ExchangeMessage& message,
+                       const Statement& statement);
   void end_comparison();
   /// Returns the index after the last one that `message` covers.
   RadioId fill_versions(const std::vector<bool>& is_selected, ExchangeMessage& message) const;
@@ -80,6 +86,7 @@ class AntiEntropy {
   RadioId size_;
 
   std::uint64_t last_hash_ = 0;
+  float price_ = 1;
   bool is_recovering_ = false;
   bool has_merged_change_ = false;
   /// The table counts as settled from the first time on, and despite changes from the second.

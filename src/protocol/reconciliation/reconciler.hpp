@@ -29,6 +29,12 @@ class Reconciler final : public UnslottedExchange {
 
   /// The clock has been set or has stepped, or a pause has ended.
   void handle_discontinuity(LocalTimeUs now_us) { release_.restart_timers(now_us); }
+  /// See `AntiEntropy::set_price`.
+  void set_price(float price) {
+    for (AntiEntropy& exchange : exchanges_) {
+      exchange.set_price(price);
+    }
+  }
   /// Returns the summary for the frame in the own `slot`, or 0 if none is due.
   std::uint32_t make_slot_summary(LocalTimeUs now_us, const Slot& slot);
   /// Call for each slotted frame, with its summary or 0.

@@ -38,6 +38,7 @@ ReleasePolicy::ReleasePolicy(RadioState& radio, const ReplicatedTable& table)
 
 void ReleasePolicy::restart_timers(LocalTimeUs now_us) {
   equal_bit_count_ = 0;
+  agreement_start_us_ = now_us;
   if (!is_complete_) {
     release_us_ = std::max(boot_release_us, now_us + comparison_time_us);
     std::ranges::fill(evidence_, Evidence::none);
@@ -76,7 +77,7 @@ void ReleasePolicy::record_neighbor(LocalTimeUs now_us, float rssi_dbm) {
 
 void ReleasePolicy::record_summary(LocalTimeUs now_us, bool is_equal, std::uint32_t hash_count) {
   different_share_ += summary_weight * ((is_equal ? 0.0F : 1.0F) - different_share_);
-  agreement_start_us_ = equal_bit_count_ == 0 ? now_us : agreement_start_us_;
+  agreement_start_us_ = is_equal ? agreement_start_us_ : now_us;
   const std::int64_t previous_count = equal_bit_count_;
   equal_bit_count_ = is_equal ? equal_bit_count_ + std::bit_width(hash_count) - 1 : 0;
   // No summary counts twice, since the tracks may have changed.
@@ -123,6 +124,11 @@ ReleasePolicy::Evidence ReleasePolicy::get_expected_evidence() const {
              : Evidence::shared;
 }
 
+bool ReleasePolicy::is_undisputed(LocalTimeUs now_us) const {
+  return now_us - agreement_start_us_ >=
+         std::max(get_rounds_us(agreement_round_count), response_time_us);
+}
+
 std::optional<ReleasePolicy::Evidence> ReleasePolicy::find_required_evidence(
     LocalTimeUs now_us) const {
   const MapView& view = radio_.view;
@@ -131,10 +137,10 @@ std::optional<ReleasePolicy::Evidence> ReleasePolicy::find_required_evidence(
     return Evidence::disputed;
   }
   if (now_us < release_us_) {
-    const bool has_agreement = equal_bit_count_ >= min_equal_bit_count &&
-                               now_us - agreement_start_us_ >=
-                                   std::max(get_rounds_us(agreement_round_count), response_time_us);
-    return has_agreement ? std::optional(Evidence::shared) : std::nullopt;
+    const bool has_agreement = is_undisputed(now_us) && equal_bit_count_ >= min_equal_bit_count;
+    const Evidence evidence =
+        view.may_have_lost_positions() ? Evidence::confirmed : Evidence::shared;
+    return has_agreement ? std::optional(evidence) : std::nullopt;
   }
   const bool has_neighbor =
       frame_times_us_.back() > now_us - get_rounds_us(std::ssize(frame_times_us_) + 1);
@@ -148,6 +154,7 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
   }
   if (is_complete_) {
     // The first holder to come into range may not have the newest track.
+    agreement_start_us_ = now_us;
     release_us_ = now_us + (now_us > rebuild_deadline_us ? comparison_time_us : 0);
   }
   // The holder of a newer track has left, and storage gives no reason to think that it was shown.
@@ -170,6 +177,9 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
           evidence != Evidence::disputed && evidence < expected && is_silent(subject);
     }
   }
+  // An unchanged table is rarely stated, and one answer has enough bits.
+  needs_comparison_ |= has_withheld_track && now_us < release_us_ && is_undisputed(now_us) &&
+                       equal_bit_count_ < min_equal_bit_count;
   is_complete_ = !has_withheld_track && (is_complete_ || now_us >= release_us_);
   if (is_complete_) {
     view.mark_complete();

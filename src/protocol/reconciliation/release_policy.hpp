@@ -54,6 +54,8 @@ class ReleasePolicy {
   [[nodiscard]] LocalTimeUs get_rounds_us(std::int64_t round_count) const {
     return round_count * radio_.context.schedule.get_round_s() * microseconds_per_second;
   }
+  /// True if each neighbor has had the time to state a different summary.
+  [[nodiscard]] bool is_undisputed(LocalTimeUs now_us) const;
   /// Returns the least evidence that suffices at the deadline, while a neighbor is in range.
   [[nodiscard]] Evidence get_expected_evidence() const;
   /// Returns the least evidence with which a track is shown now.
@@ -69,7 +71,7 @@ class ReleasePolicy {
   std::array<LocalTimeUs, 3> frame_times_us_{-no_timeout, -no_timeout, -no_timeout};
   /// A moving average over the summaries.
   float different_share_ = 0;
-  /// The first equal summary after the last different one, and the bits of all those.
+  /// The time of the last different summary, and the bits of the equal ones since.
   LocalTimeUs agreement_start_us_ = 0;
   std::int64_t equal_bit_count_ = 0;
   LocalTimeUs last_offer_us_ = 0;
