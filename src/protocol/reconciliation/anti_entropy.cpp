@@ -23,16 +23,16 @@ struct Pacing {
 constexpr Pacing urgent_pacing{3'000'000, 20'000'000, 12, 3'000'000, 5};
 constexpr Pacing track_pacing{15'000'000, 70'000'000, 60, 20'000'000, 12};
 /// For the tracks of a radio that has restarted.
-constexpr Pacing recovery_pacing{8'000'000, 25'000'000, 12, 4'000'000, 6};
+constexpr Pacing recovery_pacing{8'000'000, 25'000'000, 24, 8'000'000, 4};
 
 /// The number of attempts for a radio's own need, and for a neighbor's.
 constexpr int own_attempt_count = 5;
 constexpr int other_attempt_count = 2;
 constexpr LocalTimeUs attempt_interval_us = 1'500'000;
-/// The pause after a failed comparison doubles up to `max_failure_count` times, except after a
-/// boot.
+/// The pause after a failed comparison doubles up to this many times, and less often after a boot.
 constexpr LocalTimeUs failure_pause_us = 2 * microseconds_per_second;
 constexpr int max_failure_count = 4;
+constexpr int max_recovery_failure_count = 2;
 /// Each frame postpones its sender's next one by this many airtimes.
 constexpr int reply_spacing = 4;
 constexpr unsigned max_busy_level = 6;
@@ -160,15 +160,10 @@ void AntiEntropy::answer_buckets(const ExchangeMessage& message) {
 void AntiEntropy::answer_versions(LocalTimeUs now_us, const ExchangeMessage& message,
                                   const Statement& statement) {
   bool has_lack = false;
-  bool has_resumed_subject = false;
   const bool is_ordered = has_ordered_versions(kind_);
   for (const auto [index, version] : message.versions) {
     const Version own_version = table_.get_version(kind_, index, message.nonce);
-    if (own_version == version) {
-      continue;
-    }
-    if (std::max(own_version, version) == live_version) {
-      has_resumed_subject |= std::min(own_version, version) != absent_version;
+    if (own_version == version || std::max(own_version, version) == live_version) {
       continue;
     }
     // Without an order, the peer answers an entry with its own one if that is newer.
@@ -182,11 +177,12 @@ void AntiEntropy::answer_versions(LocalTimeUs now_us, const ExchangeMessage& mes
     // The next attempts repeat only the request.
     comparison_ = Comparison{statement, false, 1, true};
     comparison_us_ = now_us + context_.draw_delay_us(attempt_interval_us);
-  } else if (has_resumed_subject && std::ranges::count(is_lacked_, true) == 0) {
-    // The hashes differ until dissemination has delivered that subject's track.
-    end_comparison();
-    settled_us_ = latest_settled_us_ =
-        now_us + stretch_delay_us(get_pacing(kind_, is_recovering_).settling_us);
+  } else if (comparison_ && comparison_->statement.sender == message.sender &&
+             message.end_index == size_ && !has_lacks() &&
+             std::ranges::count(is_entry_due_, true) == 0) {
+    // The hashes differ in live tracks, which dissemination delivers, or in a lost part of the
+    // offer.
+    fail_comparison(now_us);
   }
 }
 
@@ -194,6 +190,15 @@ void AntiEntropy::end_comparison() {
   comparison_.reset();
   comparison_us_ = no_timeout;
   is_lacked_.assign(size_, false);
+}
+
+void AntiEntropy::fail_comparison(LocalTimeUs now_us) {
+  failure_count_ =
+      std::min(failure_count_ + 1, is_recovering_ ? max_recovery_failure_count : max_failure_count);
+  quiet_until_us_ = std::max(
+      quiet_until_us_,
+      now_us + stretch_delay_us(failure_pause_us << static_cast<unsigned>(failure_count_)));
+  end_comparison();
 }
 
 void AntiEntropy::update_comparison(const ExchangeMessage& message, const Statement& statement) {
@@ -295,20 +300,18 @@ bool AntiEntropy::fill_reply(ExchangeMessage& message) {
 
 bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) {
   const Comparison comparison = comparison_.value_or(Comparison{});
-  const bool has_failed = comparison.attempt_count >=
-                          (comparison.is_own_need ? own_attempt_count : other_attempt_count);
-  if (has_failed || (!comparison.is_forced && is_equal(comparison.statement))) {
-    failure_count_ = has_failed ? std::min(failure_count_ + 1, max_failure_count) : 0;
-    if (has_failed) {
-      const LocalTimeUs pause_us = failure_pause_us << static_cast<unsigned>(failure_count_);
-      quiet_until_us_ = now_us + stretch_delay_us(is_recovering_ ? failure_pause_us : pause_us);
-    }
+  if (!comparison.is_forced && is_equal(comparison.statement)) {
+    failure_count_ = 0;
     end_comparison();
     return false;
   }
+  if (comparison.attempt_count >=
+      (comparison.is_own_need ? own_attempt_count : other_attempt_count)) {
+    fail_comparison(now_us);
+    return false;
+  }
   // A restarted radio has a deadline, and its peer has the entries ready.
-  const bool is_continuing =
-      is_recovering_ && comparison.attempt_count > 0 && busy_level_ < max_busy_level;
+  const bool is_continuing = is_recovering_ && has_lacks() && busy_level_ < max_busy_level;
   if ((now_us < quiet_until_us_ && !is_continuing) || reply_us_ != no_timeout ||
       (comparison.attempt_count == 0 && !is_settled(now_us))) {
     comparison_us_ = std::max(now_us, is_continuing ? 0 : quiet_until_us_) +

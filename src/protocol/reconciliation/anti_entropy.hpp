@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -75,6 +76,10 @@ class AntiEntropy {
   void answer_versions(LocalTimeUs now_us, const ExchangeMessage& message,
                        const Statement& statement);
   void end_comparison();
+  void fail_comparison(LocalTimeUs now_us);
+  [[nodiscard]] bool has_lacks() const {
+    return std::ranges::find(is_lacked_, true) != is_lacked_.end();
+  }
   /// Returns the index after the last one that `message` covers.
   RadioId fill_versions(const std::vector<bool>& is_selected, ExchangeMessage& message) const;
   bool fill_reply(ExchangeMessage& message);

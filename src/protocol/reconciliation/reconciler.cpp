@@ -21,7 +21,9 @@ constexpr std::int64_t max_borrowed_airtime_us = 1'000'000;
 /// Groups with different GNSS times cannot read each other's slots, so one radio of a neighborhood
 /// states its notices without a slot at this interval.
 constexpr LocalTimeUs unslotted_summary_interval_us = 150 * microseconds_per_second;
-constexpr LocalTimeUs slotless_neighbor_timeout_us = 60 * microseconds_per_second;
+constexpr LocalTimeUs slotless_neighbor_timeout_us = 30 * microseconds_per_second;
+/// Radios in the mesh tell such a neighbor of changes at most at this interval.
+constexpr LocalTimeUs change_summary_interval_us = 5 * microseconds_per_second;
 /// The own slot has a summary at this interval, and in each of this many rounds after a change.
 constexpr LocalTimeUs slot_summary_interval_us = 85 * microseconds_per_second;
 constexpr int frequent_summary_round_count = 4;
@@ -198,6 +200,8 @@ bool Reconciler::receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame&
     summary_timer_.record_summary(now_us, airtime_us, exchange.is_equal(statement));
     if (!message->is_in_mesh) {
       slotless_neighbor_expiry_us_ = now_us + slotless_neighbor_timeout_us;
+    } else {
+      mesh_summary_us_ = now_us;
     }
     if (exchange.is_equal(statement)) {
       unslotted_summary_us_ = now_us + unslotted_summary_interval_us;
@@ -234,8 +238,10 @@ bool Reconciler::should_send_summary(LocalTimeUs now_us) const {
     return radio_.table.has_notices() || !radio_.link.has_slots(now_us);
   }
   return radio_.table.has_notices() &&
-         (summary_timer_.is_change_recent() ? now_us < slotless_neighbor_expiry_us_
-                                            : now_us >= unslotted_summary_us_);
+         (summary_timer_.is_change_recent()
+              ? now_us < slotless_neighbor_expiry_us_ &&
+                    now_us - mesh_summary_us_ > change_summary_interval_us
+              : now_us >= unslotted_summary_us_);
 }
 
 bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s) {
@@ -423,6 +429,7 @@ void Reconciler::record_sent(LocalTimeUs now_us, std::size_t payload_bytes) {
   }
   if (message->step == ExchangeStep::summary) {
     summary_timer_.start_next_interval(now_us);
+    mesh_summary_us_ = now_us;
     unslotted_summary_us_ = now_us + unslotted_summary_interval_us;
   } else {
     get_exchange(message->kind).record_sent(now_us, *message, airtime_us);

@@ -92,6 +92,8 @@ class Reconciler final : public UnslottedExchange {
   LocalTimeUs periodic_summary_us_ = 0;
   /// No neighbor has sent an equal summary without a slot for a while from this time on.
   LocalTimeUs unslotted_summary_us_ = 0;
+  /// When a radio in the mesh last stated its notices without a slot.
+  LocalTimeUs mesh_summary_us_ = 0;
   /// When the energy of the frames with notices will have been saved.
   LocalTimeUs energy_repaid_us_ = 0;
 
