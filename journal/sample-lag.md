@@ -25,5 +25,15 @@ The stored record had spare bits too. An earlier release ignores them, and after
 
 A sample is never reported after one whose time the clock has refused, because each report time postpones a backward step of the clock.
 
+## Measurements
+
+Fourteen real radios on mock receivers, all at rest, for 259 s, on one observer's map. Five have every fifth fix late, one in each phase, and four have an output interval of 2 or 3 s.
+
+| version | of these nine, live in every second | never shown | median radii of those shown | seconds outside |
+|---|---|---|---|---|
+| e62bc52 | 6 | 3 | 106 to 140 m | 0 |
+| With the lag, default protocol | 9 | 0 | 106 to 116 m | 0 |
+| With the lag, `coded` | 9 | 0 | 110 to 119 m | 0 |
+
 The daemon now never gives a position a later time than its own. That removed the 1 s allowance from every age with gpsd, and the understated age of an NMEA position
 that gpsd reports only with the next epoch's time.

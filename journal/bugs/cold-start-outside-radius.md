@@ -15,6 +15,7 @@ Both values rest on this one recording.
 
 **Still open.** A larger or longer error, and a receiver that has its first fix before the radio starts (`ExpectedFailureReceiverTest`).
 
-A restart of the radio within the minute ends the bound (`TheMinuteOutlastsARestartOfTheRadio`). A model found this by reading, and another showed it with real gpsd:
-both maps were 518 m off with a radius of 66 to 136 m, against 664 m without the restart. No fix was attempted. The bound's end would have to be
-stored, which changes the state format; otherwise every start of a radio would cost a minute at 600 m.
+**Second fix.** A restart of the radio within the minute ended the bound. A model found this by reading, and another showed it with real gpsd:
+both maps were 518 m off with a radius of 66 to 136 m, against 664 m without the restart. The sample now tells the core that its accuracy covers a cold start, and the core stores it
+in the field for [receiver jumps](restart-drops-jump-accuracy.md), so the format is unchanged (`BoundOfAColdStartOutlastsARestartOfTheRadio`,
+`test_cold_start_is_covered_after_a_restart_of_the_radio`). That field has no end time, so the next boot has 120 s at 600 m.

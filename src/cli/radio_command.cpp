@@ -50,6 +50,18 @@ std::map<std::string, GnssTimeSource> get_time_sources() {
           {"arrival", GnssTimeSource::arrival}};
 }
 
+void check_surveyed_positions(const Scenario& scenario) {
+  constexpr double max_distance_m = max_coordinate_cm / 100.0;
+  for (std::size_t radio_id = 0; radio_id < scenario.roster.size(); ++radio_id) {
+    const std::optional<GeodeticPosition>& position = scenario.roster[radio_id].surveyed_position;
+    if (position && !(get_geodesic_distance_m(*position, scenario.origin) <= max_distance_m)) {
+      throw InputError(fmt::format(
+          "the surveyed position {}, {} of radio {} is more than {} km from the scenario's origin",
+          position->latitude_deg, position->longitude_deg, radio_id, max_distance_m / 1000));
+    }
+  }
+}
+
 RadioConfiguration make_configuration(const RadioOptions& options) {
   if (options.radio_id >= options.radio_count) {
     throw InputError(fmt::format("--id {} must be below --radio-count {}", options.radio_id,
@@ -62,6 +74,7 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
     scenario.roster = read_roster(*options.roster_path, options.radio_count, scenario.warnings);
   }
   print_warnings(scenario.warnings);
+  check_surveyed_positions(scenario);
   RadioConfiguration configuration;
   configuration.provisioning =
       make_provisioning(scenario, options.radio_id, read_key_file(options.key_path),
@@ -88,6 +101,7 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
   }
   configuration.medium = parse_remote_address(options.medium);
   configuration.http = {parse_network_address(options.http), options.http_host_names};
+  configuration.provisioning.uses_mesh_time |= options.gpsd.has_value();
   const RadioKind roster_kind = scenario.roster.at(options.radio_id).kind;
   // The medium has a vehicle signal, which tells no aircraft.
   if (options.gpsd || roster_kind == RadioKind::aircraft) {

@@ -46,9 +46,11 @@ void ColdStartBound::record_receiver_time(HostTimeUs time_us, std::optional<doub
   if (time_of_day_s) {
     receiver_offset_s_ = *time_of_day_s - static_cast<double>(time_us) / 1e6;
   }
-  if (previous_s && (!receiver_offset_s_ ||
-                     std::abs(subtract_times_of_day_s(*previous_s, *receiver_offset_s_)) * 1e6 >=
-                         min_restart_silence_us)) {
+  // Queued sentences are read long after their times.
+  if (previous_s && !is_reading_queue(time_us) &&
+      (!receiver_offset_s_ ||
+       std::abs(subtract_times_of_day_s(*previous_s, *receiver_offset_s_)) * 1e6 >=
+           min_restart_silence_us)) {
     time_loss_us_ = time_loss_us_.value_or(time_us);
   }
 }
@@ -79,6 +81,30 @@ void ColdStartBound::record_fix(HostTimeUs time_us) {
   if ((std::exchange(is_starting_, false) && startup_.is_cold) || follows_time_loss) {
     first_fix_us_ = time_us;
   }
+}
+
+void ColdStartBound::record_pause(HostTimeUs begin_us, HostTimeUs end_us) {
+  const std::int64_t pause_us = end_us - begin_us;
+  last_output_us_ += pause_us;
+  for (std::optional<HostTimeUs>* time_us : {&last_report_us_, &last_sentence_us_}) {
+    *time_us = *time_us ? std::optional(**time_us + pause_us) : std::nullopt;
+  }
+  pause_end_us_ = end_us;
+  is_after_pause_ = true;
+}
+
+void ColdStartBound::record_fix_time(HostTimeUs time_us, std::int64_t unix_time_us) {
+  const std::optional<std::int64_t> previous_us = std::exchange(last_fix_unix_us_, unix_time_us);
+  const std::int64_t gap_us = previous_us ? unix_time_us - *previous_us : time_us - start_time_us_;
+  if (is_after_pause_ && gap_us >= min_cold_start_duration_us) {
+    record_possible_restart();
+    startup_.is_cold = true;
+  }
+  is_after_pause_ = is_reading_queue(time_us);
+}
+
+bool ColdStartBound::is_reading_queue(HostTimeUs time_us) const {
+  return pause_end_us_ && time_us - *pause_end_us_ < min_restart_silence_us;
 }
 
 double ColdStartBound::get_accuracy_m(HostTimeUs time_us) const {

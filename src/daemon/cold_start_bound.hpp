@@ -12,7 +12,8 @@ namespace ridgeline {
 /// possible restart of the receiver. A receiver may be silent during the search.
 class ColdStartBound {
  public:
-  explicit ColdStartBound(HostTimeUs start_time_us = 0) : last_output_us_(start_time_us) {}
+  explicit ColdStartBound(HostTimeUs start_time_us = 0)
+      : start_time_us_(start_time_us), last_output_us_(start_time_us) {}
 
   /// Call when gpsd adds, removes or identifies a device.
   void record_possible_restart();
@@ -27,6 +28,11 @@ class ColdStartBound {
   void record_receiver_time(HostTimeUs time_us, std::optional<double> time_of_day_s);
   void record_missing_fix();
   void record_fix(HostTimeUs time_us);
+  /// Call when this process has read nothing from `begin_us` to `end_us`. That is no silence of the
+  /// receiver, whose output has been queued.
+  void record_pause(HostTimeUs begin_us, HostTimeUs end_us);
+  /// Call before `record_fix`. Only the times of the queued fixes show a search during a pause.
+  void record_fix_time(HostTimeUs time_us, std::int64_t unix_time_us);
   /// Returns the least error bound for a fix at `time_us`, or 0.
   [[nodiscard]] double get_accuracy_m(HostTimeUs time_us) const;
 
@@ -44,7 +50,9 @@ class ColdStartBound {
   /// Records a silence that is long enough for a whole search as one.
   void record_output(HostTimeUs time_us);
   void extend_search(HostTimeUs time_us);
+  [[nodiscard]] bool is_reading_queue(HostTimeUs time_us) const;
 
+  HostTimeUs start_time_us_;
   /// Applies while `is_starting_`.
   Startup startup_;
   bool is_starting_ = true;
@@ -57,6 +65,10 @@ class ColdStartBound {
   std::optional<HostTimeUs> time_loss_us_;
   /// The first fix of the last cold start.
   std::optional<HostTimeUs> first_fix_us_;
+  std::optional<std::int64_t> last_fix_unix_us_;
+  std::optional<HostTimeUs> pause_end_us_;
+  /// The next fix may be the first since a time in a pause.
+  bool is_after_pause_ = false;
 };
 
 }  // namespace ridgeline

@@ -19,6 +19,8 @@ constexpr int poll_timeout_us = 50'000;
 constexpr std::chrono::milliseconds reconnect_delay{500};
 /// A connection without a report of the receiver for this long is reopened.
 constexpr std::int64_t silence_timeout_us = 15 * microseconds_per_second;
+/// The thread blocks for at most `poll_timeout_us`, so a longer iteration is a pause.
+constexpr std::int64_t min_pause_us = 2 * microseconds_per_second;
 /// At 4,800 baud, a GSA sentence and three others take this long.
 constexpr std::int64_t max_gsa_delay_us = 600'000;
 /// A sample that waits is delivered this long before the end of `gnss.latency_ms`.
@@ -120,9 +122,9 @@ void GpsdClient::read_reports(const std::stop_token& stop_token) {
   // A sentence names no device. Among several, the receiver's output comes from this connection.
   std::optional<GpsdConnection> receiver_connection;
   nmea_solutions_.reset_stated_modes();
-  idle_time_us_ = report_time_us_ = get_host_time_us();
+  idle_time_us_ = report_time_us_ = loop_time_us_ = get_host_time_us();
   while (!stop_token.stop_requested() && !connection.has_failed() &&
-         get_host_time_us() - report_time_us_ < silence_timeout_us) {
+         measure_silence_us() < silence_timeout_us) {
     // The confirmation of the watch takes effect before any further sentence of all devices.
     if (receiver_connection && !receiver_connection->is_watching() &&
         read_receiver_line(*receiver_connection)) {
@@ -147,6 +149,16 @@ void GpsdClient::read_reports(const std::stop_token& stop_token) {
       connection.wait_for_input(receiver_connection, std::chrono::microseconds(timeout_us));
     }
   }
+}
+
+std::int64_t GpsdClient::measure_silence_us() {
+  const HostTimeUs now_us = get_host_time_us();
+  const HostTimeUs previous_us = std::exchange(loop_time_us_, now_us);
+  if (now_us - previous_us >= min_pause_us) {
+    cold_start_.record_pause(previous_us, now_us);
+    report_time_us_ = std::min(now_us, report_time_us_ + now_us - previous_us);
+  }
+  return now_us - report_time_us_;
 }
 
 void GpsdClient::select_receiver_connection(std::optional<GpsdConnection>& connection) const {
@@ -293,6 +305,7 @@ void GpsdClient::handle_report(const gps_data_t& session, HostTimeUs earliest_ar
     handlers_.handle_error("gpsd repeats the position of an earlier second", false);
     return;
   }
+  cold_start_.record_fix_time(report.latest_arrival_us, report.unix_time_us);
   cold_start_.record_fix(report.latest_arrival_us);
   datum_.add_report(report_unix_s, std::data(fix.datum));
   const std::optional<double> datum_offset_m = datum_.find_offset_m();

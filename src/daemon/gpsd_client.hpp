@@ -38,6 +38,9 @@ class GpsdClient {
  private:
   void run(const std::stop_token& stop_token);
   void read_reports(const std::stop_token& stop_token);
+  /// Returns the time for which the receiver has made no report, without this process's pauses.
+  /// Call before each read.
+  std::int64_t measure_silence_us();
   /// Opens `connection` if gpsd has several receivers, and closes it if the selection has changed.
   void select_receiver_connection(std::optional<GpsdConnection>& connection) const;
   /// Returns false if `connection` has no complete line.
@@ -82,6 +85,8 @@ class GpsdClient {
   /// The last time at which no report was pending. It bounds a report's arrival across a pause.
   HostTimeUs idle_time_us_ = 0;
   HostTimeUs report_time_us_ = 0;
+  /// The last call of `measure_silence_us`.
+  HostTimeUs loop_time_us_ = 0;
   /// True once any device has sent a sentence or a packet.
   bool has_read_raw_line_ = false;
   /// True once any device has sent an NMEA sentence.

@@ -150,7 +150,8 @@ std::vector<std::string> find_health_problems(const RadioStatistics& statistics)
   if (!is_recent(statistics.last_medium_reply_us)) {
     problems.push_back(fmt::format("no reply from the medium in the last {} s", health_timeout_s));
   }
-  if (!is_recent(statistics.last_gnss_sample_us)) {
+  const bool needs_fix = !statistics.is_surveyed || statistics.time_source != TimeSource::mesh;
+  if (needs_fix && !is_recent(statistics.last_gnss_sample_us)) {
     problems.push_back(fmt::format("no usable GNSS sample in the last {} s{}{}", health_timeout_s,
                                    statistics.gnss_error.empty() ? "" : ": ",
                                    statistics.gnss_error));
@@ -161,7 +162,7 @@ std::vector<std::string> find_health_problems(const RadioStatistics& statistics)
         "other radios cannot see this radio, because its GNSS time went back and it must not reuse "
         "a time: if the new time is right, it sends only emergency flags for at least {} s more",
         statistics.lockout_remaining_s));
-  } else if (statistics.visibility_fault != VisibilityFault::none) {
+  } else if (needs_fix && statistics.visibility_fault != VisibilityFault::none) {
     problems.push_back(fmt::format(
         "other radios cannot see this radio, because {}",
         visibility_fault_causes.at(static_cast<std::size_t>(statistics.visibility_fault))));

@@ -199,6 +199,8 @@ RadioStatistics NodeHost::get_statistics() {
   statistics_.uptime_us = get_local_time_us();
   const NodeStatus status = node_->get_status(statistics_.uptime_us);
   statistics_.visibility_fault = status.visibility_fault;
+  statistics_.time_source = status.time_source;
+  statistics_.is_surveyed = options_.is_surveyed;
   statistics_.lockout_remaining_s = status.lockout_remaining_s;
   statistics_.mismatch_groups = list_mismatch_groups(*node_, statistics_.uptime_us);
   return statistics_;

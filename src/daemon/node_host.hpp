@@ -37,6 +37,8 @@ class NodeHost final : public RadioService, private Platform {
     bool keeps_flag_frames = false;
     /// The kind until `set_kind`. While it is `unspecified`, each sample has the vehicle signal.
     RadioKind kind = RadioKind::unspecified;
+    /// See `RadioStatistics`.
+    bool is_surveyed = false;
   };
 
   struct FlagHistory {

@@ -148,8 +148,9 @@ void run_radio(const RadioConfiguration& configuration) {
   StateStore& store = *state.store;
   NodeHost host(
       io_context,
-      {provisioning, configuration.medium, !configuration.gpsd, false, configuration.kind}, store,
-      std::bind_front(&Protocol::create_node, &configuration.protocol));
+      {provisioning, configuration.medium, !configuration.gpsd, false, configuration.kind,
+       configuration.incident.roster.at(provisioning.radio_id).surveyed_position.has_value()},
+      store, std::bind_front(&Protocol::create_node, &configuration.protocol));
   host.replay_flag_history(state.flag_history);
   // On a working disk, the first view already includes the result of the boot's sync.
   host.wait_for_sync(max_sync_wait);

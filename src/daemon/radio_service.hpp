@@ -42,6 +42,9 @@ struct RadioStatistics {
   VisibilityFault visibility_fault = VisibilityFault::none;
   IncidentTimeS lockout_remaining_s = 0;
   std::vector<MismatchGroup> mismatch_groups;
+  TimeSource time_source = TimeSource::none;
+  /// The roster has this radio's position, so it needs a time but no fix.
+  bool is_surveyed = false;
 
   std::optional<LocalTimeUs> last_gnss_sample_us;
   std::optional<LocalTimeUs> last_medium_reply_us;

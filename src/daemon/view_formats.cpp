@@ -107,6 +107,10 @@ Json make_status_json(const ViewSnapshot& view) {
        emergency_delivery_names.at(static_cast<std::size_t>(status.emergency_delivery))},
       {"raise_count", view.raise_count},
       {"kind", get_kind_name(view.kind)},
+      {"time_source", time_source_names.at(static_cast<std::size_t>(status.time_source))},
+      {"time_error_s", status.time_source == TimeSource::none
+                           ? Json()
+                           : Json(static_cast<double>(status.time_error_us) / 1e6)},
       {"is_battery_low", status.is_battery_low},
       {"battery_runtime_s", status.battery_runtime_s ? Json(*status.battery_runtime_s) : Json()}};
 }
@@ -132,10 +136,22 @@ Json make_person_json(const IncidentInfo& incident, std::size_t radio_id) {
           {"role", person.role}};
 }
 
+/// It is a field of its own in every format, so that no client takes it for a fix.
+void add_surveyed_position(const IncidentInfo& incident, std::size_t radio_id, Json& object) {
+  if (const auto& position = incident.roster.at(radio_id).surveyed_position) {
+    const Vector2 local_m = LocalProjection(incident.origin).to_local(*position);
+    object["surveyed"] = {{"east_m", std::round(local_m.east * 100) / 100},
+                          {"north_m", std::round(local_m.north * 100) / 100},
+                          {"latitude_deg", position->latitude_deg},
+                          {"longitude_deg", position->longitude_deg}};
+  }
+}
+
 Json make_feature(const IncidentInfo& incident, std::size_t radio_id, const MapEntry& entry) {
   Json properties = make_person_json(incident, radio_id);
   properties["status"] = get_status_name(entry);
   properties["emergency"] = entry.has_emergency;
+  add_surveyed_position(incident, radio_id, properties);
   Json geometry = nullptr;
   if (entry.status != EntryStatus::unknown) {
     const GeodeticPosition position = incident.to_geodetic(entry.estimate);
@@ -178,6 +194,16 @@ void append_waypoint(pugi::xml_node gpx, const IncidentInfo& incident, std::size
   append_element(waypoint, "cmt", {}, person.crew + separator + person.role);
   append_element(waypoint, "desc", {}, describe_entry(entry));
   append_element(waypoint, "type", {}, get_status_name(entry));
+}
+
+void append_surveyed_waypoint(pugi::xml_node gpx, const IncidentInfo& incident,
+                              std::size_t radio_id) {
+  if (const auto& position = incident.roster.at(radio_id).surveyed_position) {
+    const pugi::xml_node waypoint = append_gpx_waypoint(gpx, *position);
+    append_element(waypoint, "name", {}, incident.get_name(radio_id) + " (surveyed)");
+    append_element(waypoint, "desc", {}, "Surveyed position from the roster, not a fix");
+    append_element(waypoint, "type", {}, "surveyed");
+  }
 }
 
 /// A GPX waypoint needs coordinates, so the people without a position are listed in the metadata.
@@ -233,6 +259,7 @@ std::string format_incident_json(const IncidentInfo& incident) {
       {"has_terrain", incident.terrain != nullptr}};
   return dump_with_array(object, "roster", incident.roster.size(), [&](std::size_t radio_id) {
     Json person = make_person_json(incident, radio_id);
+    add_surveyed_position(incident, radio_id, person);
     if (const RadioKind kind = incident.roster[radio_id].kind; kind != RadioKind::unspecified) {
       person["kind"] = get_kind_name(kind);
     }
@@ -284,6 +311,7 @@ std::string format_view_gpx(const IncidentInfo& incident, const ViewSnapshot& vi
     if (view.entries[radio_id].status != EntryStatus::unknown) {
       append_waypoint(gpx, incident, radio_id, view.entries[radio_id]);
     }
+    append_surveyed_waypoint(gpx, incident, radio_id);
   }
   return serialize_xml(document, pugi::format_indent);
 }

@@ -60,7 +60,9 @@ Provisioning make_provisioning(const Scenario& scenario, RadioId radio_id, const
           .gnss = scenario.gnss,
           .motion = scenario.motion,
           .budget = scenario.get_budget(radio_id),
-          .origin = scenario.origin};
+          .origin = scenario.origin,
+          .uses_mesh_time =
+              radio_id < scenario.roster.size() && scenario.roster[radio_id].surveyed_position};
 }
 
 }  // namespace ridgeline

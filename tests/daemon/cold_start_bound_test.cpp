@@ -123,21 +123,35 @@ TEST(ColdStartBoundTest, ALongCycleWhoseTimeFollowsTheReportIsNoRestart) {
   }
 }
 
-TEST(ExpectedFailureColdStartTest, APauseOfTheRadioIsNoColdStart) {
+/// Returns the bound after a pause from 1 s to 40 s, in which the receiver has no output from
+/// `gap_begin_s` to `gap_end_s`.
+double get_accuracy_after_pause_m(int gap_begin_s, int gap_end_s) {
   ColdStartBound bound;
-  EXPECT_EQ(record_search(bound, 0, 0), 0);
-  // The radio reads no report during its pause, although the receiver keeps its fix.
-  const double accuracy_m = record_search(bound, 22, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accuracy_m, 0), "accuracy_m");
+  for (int time_s = 0; time_s <= 55; ++time_s) {
+    if (time_s == 1) {
+      bound.record_pause(second_us, 40 * second_us);
+    }
+    const HostTimeUs read_us = (time_s == 0 ? 0 : std::max(time_s, 40)) * second_us;
+    if (time_s < gap_begin_s || time_s >= gap_end_s) {
+      bound.record_sentence(read_us);
+      bound.record_receiver_time(read_us, time_s);
+      bound.record_report(read_us);
+      bound.record_fix_time(read_us, time_s * second_us);
+      bound.record_fix(read_us);
+    }
+  }
+  return bound.get_accuracy_m(55 * second_us);
 }
 
-TEST(ExpectedFailureColdStartTest, TheMinuteOutlastsARestartOfTheRadio) {
-  ColdStartBound bound;
-  EXPECT_GT(record_search(bound, 0, 10), 517);
-  // The next boot takes nothing of `bound` from storage.
-  ColdStartBound restarted_bound(20 * second_us);
-  const double accuracy_m = record_search(restarted_bound, 21, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(accuracy_m, 517), "accuracy_m");
+TEST(ColdStartBoundTest, APauseOfTheRadioIsNoColdStart) {
+  EXPECT_EQ(get_accuracy_after_pause_m(0, 0), 0);
+  EXPECT_EQ(get_accuracy_after_pause_m(10, 20), 0);
+}
+
+TEST(ColdStartBoundTest, CoversASilentSearchThatOverlapsAPause) {
+  EXPECT_GT(get_accuracy_after_pause_m(1, 40), 517);
+  EXPECT_GT(get_accuracy_after_pause_m(10, 35), 517);
+  EXPECT_GT(get_accuracy_after_pause_m(30, 52), 517);
 }
 
 TEST(ExpectedFailureColdStartTest, CoversASearchAfterARestartWithTwoSecondsOfSilence) {

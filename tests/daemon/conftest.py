@@ -67,6 +67,8 @@ class FakeMedium(threading.Thread):
         self.unheard_senders = set()
         # The eastward speed of all radios since the start. Set it before the first one runs.
         self.speed_cmps = 0
+        # The IDs of the radios that get no GNSS samples.
+        self.indoor_radios = set()
 
     def send_message(self, message_type, radio_id, fields, address=None):
         body = struct.pack("<BBH", 1, message_type, radio_id) + fields
@@ -112,7 +114,7 @@ class FakeMedium(threading.Thread):
                     self.send_message(FRAME_DELIVERY, radio_id, delivery)
             sample_time_us = self.start_time_us + second * 1_000_000
             if sample_time_us <= get_host_time_us():
-                for radio_id in self.addresses:
+                for radio_id in self.addresses.keys() - self.indoor_radios:
                     sample = struct.pack(
                         "<qqiihhI?", self.start_unix_s + second, sample_time_us,
                         radio_id * 10_000 + self.speed_cmps * second, 0, self.speed_cmps, 0, 500,

@@ -1,6 +1,7 @@
 """Reports of gpsd whose position is not the receiver's current one."""
 
 import math
+import signal
 import socket
 import struct
 import time
@@ -155,6 +156,36 @@ def test_cold_start_after_a_restart_of_the_receiver_is_covered(incident, gpsd, h
     for _ in range(5):
         gpsd.send_fix(0, mode=1)
     assert wait_for_own_entry(radio, gpsd.send_fix)["radius_m"] > 517
+
+
+def test_cold_start_is_covered_after_a_restart_of_the_radio(
+    incident: Incident, gpsd: MockGpsd
+) -> None:
+    radio = start_radio(incident, gpsd)
+    for _ in range(5):
+        gpsd.send_fix(0, mode=1)
+    wait_for_own_entry(radio, gpsd.send_fix)
+    radio.kill_process()
+    gpsd.connection.close()
+    assert wait_for_own_entry(start_radio(incident, gpsd), gpsd.send_fix)["radius_m"] > 517
+
+
+def test_pause_of_the_radio_is_no_cold_start(incident: Incident, gpsd: MockGpsd) -> None:
+    radio = incident.start_radio(0, gpsd=gpsd.address, gpsd_time="host", on_foot=True)
+    gpsd.accept_client()
+    wait_for_own_entry(radio, gpsd.send_fix)
+    radio.process.send_signal(signal.SIGSTOP)
+    for _ in range(22):
+        gpsd.send_fix(wait_for_next_second())
+    resume_time_s = time.time() - incident.start_unix_s
+    radio.process.send_signal(signal.SIGCONT)
+
+    def find_new_entry() -> dict | None:
+        gpsd.send_fix(wait_for_next_second())
+        entry = radio.get_entry(0)
+        return entry if entry["estimate_time_s"] - entry["age_s"] > resume_time_s else None
+
+    assert wait_until(find_new_entry)["radius_m"] < 517
 
 
 def test_cold_start_with_only_gsv_sentences_is_covered(incident, gpsd):

@@ -178,6 +178,35 @@ TEST_P(ReceiverJumpTest, RadiusCoversAJumpJustBeforeARestart) {
   expect_covered_jump();
 }
 
+TEST_P(OwnReportTest, BoundOfAColdStartOutlastsARestartOfTheRadio) {
+  for (const int restart_s : {22, 45}) {
+    TestMesh mesh(make_provisioning(3));
+    mesh.settings = {{"slotted_flood", GetParam() ? 1.0 : 0.0}};
+    // The first fix is at 20 s, and is 517 m off for a minute. Only the first boot sees the search.
+    mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
+      sample.position.north_cm += mesh.get_time_s() < 80 ? 51'700 : 0;
+      sample.is_cold_start = mesh.get_time_s() <= restart_s;
+      sample.accuracy_cm = sample.is_cold_start ? 55'000 : sample.accuracy_cm;
+      return mesh.get_time_s() < 20 ? std::nullopt : std::optional(sample);
+    };
+    mesh.run_until(restart_s + 0.5);
+    mesh.crash_radio(0);
+    mesh.boot_radio(0);
+    int wrong_fix_count = 0;
+    mesh.run_until(300, [&] {
+      for (const RadioId observer : {0, 1}) {
+        const MapEntry entry = mesh.get_entry(observer, 0);
+        if (entry.status == EntryStatus::live && mesh.get_error_m(observer, 0) > 500) {
+          wrong_fix_count += entry.fix_time_s > restart_s ? 1 : 0;
+          EXPECT_GT(entry.radius_cm, 51'700U) << "time_s=" << mesh.get_time_s();
+        }
+      }
+    });
+    EXPECT_GT(wrong_fix_count, 0);
+    EXPECT_LT(mesh.get_entry(1, 0).radius_cm, 15'000U);
+  }
+}
+
 TEST_P(ReceiverJumpTest, DriveWhileTheRadioIsOffIsNoJump) {
   mesh.get_radio(1).track = make_track({{0, {-1900, 0}, true}, {200, {2100, 0}, true}});
   mesh.run_until(60);

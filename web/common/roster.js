@@ -1,4 +1,12 @@
-/** @typedef {{radio: number, name: string, crew: string, role: string, division?: string}} Person */
+/**
+ * @typedef {object} Person
+ * @property {number} radio
+ * @property {string} name
+ * @property {string} crew
+ * @property {string} role
+ * @property {string} [division]
+ * @property {{east_m: number, north_m: number}} [surveyed] From the roster, and never a fix.
+ */
 
 /**
  * Returns the crew, role and radio number on one line.

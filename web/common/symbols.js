@@ -64,6 +64,7 @@ const SYMBOLS = {
     { path: "M-5-12H5L12-5V5L5 12H-5L-12 5V-5z", fill: "#fff", stroke: COLORS.emergency, width: 2 },
     { path: "M0-7V2M0 4.5V7.5", stroke: COLORS.emergency, width: 3 },
   ],
+  surveyed: [{ path: "M-6 6V-2L0-7.5 6-2V6z", fill: "#fff", stroke: COLORS.ink, width: 2 }],
   observer: [
     { path: `${formatCirclePath(9)}M0-13v4M0 13v-4M-13 0h4M13 0h-4`, stroke: COLORS.ink, width: 2 },
   ],

@@ -45,6 +45,7 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * @typedef {object} OwnStatus
  * @property {"none" | "no_gnss" | "gnss_time_refused" | "gnss_position_refused" |
  *     "clock_uncertain" | "no_neighbors" | "no_report"} visibility_fault
+ * @property {"none" | "gnss" | "mesh" | "holdover"} [time_source]
  * @property {boolean} is_emergency_requested
  * @property {boolean} is_emergency_acknowledged
  * @property {"none" | "pending" | "sent" | "echoed"} emergency_delivery

@@ -38,9 +38,11 @@ function describeStatus(entry) {
     recovered: `Last known ${age} ago, before this radio restarted`,
     unknown: entry.isPositionWithheld
       ? "Catching up: this radio has yet to check its last known position with others"
-      : entry.hasEmergency
-        ? "No position: only the emergency has reached this radio"
-        : "Not heard by this radio",
+      : entry.person.surveyed
+        ? "No fix. The map shows its surveyed position"
+        : entry.hasEmergency
+          ? "No position: only the emergency has reached this radio"
+          : "Not heard by this radio",
   }[entry.status];
 }
 

@@ -7,6 +7,7 @@ import { EmergencyPanel } from "./emergency_panel.js";
 import { connectExportLinks } from "./export.js";
 import { showOwnStatus, showPositionNotice } from "./own_status_panel.js";
 import { ignoreRepeatedRowTaps } from "./person_list.js";
+import { createSurveyedMarkers } from "./surveyed_marker.js";
 
 /** @typedef {import("./view_store.js").MapEntry} MapEntry */
 
@@ -126,7 +127,12 @@ export class MapPage {
     const entries = this.#entries;
     const selected = this.#selected;
     const focus = { observer: this.#observer, selected, matches: this.#directory.matches };
-    this.map.setMarkers(entries.flatMap((entry) => createEntryMarkers(entry, focus)));
+    this.map.setMarkers(
+      entries.flatMap((entry) => [
+        ...createSurveyedMarkers(entry, selected),
+        ...createEntryMarkers(entry, focus),
+      ]),
+    );
     this.#directory.showEntries(entries, selected);
     this.#emergencies.showEntries(entries);
     showPositionNotice(entries, this.#ownStatus);

@@ -45,7 +45,7 @@ export function showPositionNotice(entries, status) {
     status?.visibility_fault ?? "",
   );
   let text = "";
-  if (lacksTime && !entries.some((entry) => entry.position)) {
+  if (lacksTime && status?.time_source !== "mesh" && !entries.some((entry) => entry.position)) {
     text = "The map is empty: this radio needs GNSS time to show anyone. Emergencies still arrive.";
   } else if (withheldCount > 0) {
     text =

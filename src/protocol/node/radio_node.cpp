@@ -41,6 +41,7 @@ void RadioNode::handle_boot(LocalTimeUs now_us) {
   for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
     radio_.clock.record_stored_time(radio_.table[subject].track.confirmed_time_s);
   }
+  mesh_time_.postpone_request(now_us);
   radio_.emergency.load_notice();
   exchange_->handle_boot();
   radio_.emergency.set_durable_notice(radio_.view.load_durable_own_notice());
@@ -54,16 +55,18 @@ void RadioNode::restart_own_chain() {
   history_.clear();
 }
 
-bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample) {
+bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample,
+                             std::optional<std::int64_t> mesh_error_us) {
   GnssClock& clock = radio_.clock;
   const bool could_repeat_time = clock.may_repeat_time();
   const IncidentTimeUs previous_time_us = clock.has_time() ? clock.get_time_us(now_us) : 0;
-  const GnssClock::Update update =
-      sample.local_time_us < earliest_sample_us ? GnssClock::Update::refused : clock.update(sample);
+  const GnssClock::Update update = sample.local_time_us < earliest_sample_us
+                                       ? GnssClock::Update::refused
+                                       : clock.update(sample, mesh_error_us);
   if (update == GnssClock::Update::refused) {
     return false;
   }
-  last_sample_us_ = now_us;
+  last_sample_us_ = mesh_error_us ? last_sample_us_ : now_us;
   // No step may build on a report with a time that an earlier boot has used.
   if (could_repeat_time && !clock.may_repeat_time()) {
     restart_own_chain();
@@ -71,6 +74,7 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample) {
   if (update != GnssClock::Update::accepted) {
     const std::int64_t shift_us = clock.get_time_us(now_us) - previous_time_us;
     filter_.shift_times(shift_us);
+    alerts_.handle_clock_step();
     radio_.view.record_clock_shift(shift_us);
     const BackwardStep step = clock.get_backward_step();
     radio_.table.record_clock_step(step.time_s, find_time_error_level(step.size_us),
@@ -90,6 +94,7 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample) {
 void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, bool is_aboard) {
   const Context& context = radio_.context;
   profiles_.record_sample(sample);
+  mesh_time_.postpone_request(now_us);
   is_time_refused_ = !update_clock(now_us, sample);
   if (is_time_refused_) {
     context.platform.count_refusal(Refusal::gnss_time, 1);
@@ -102,6 +107,7 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
   } else {
     history_.add_observation(filter_.get_observation());
   }
+  alerts_.check_sample(now_us, radio_.table[context.get_own_id()].track, filter_, time_s);
   radio_.view.store_shift_level(filter_.get_shift_level());
   SampleRecord record{filter_.get_accepted(), std::nullopt};
   if (const auto wall_offset_us = context.platform.get_wall_clock_offset_us()) {
@@ -136,6 +142,11 @@ void RadioNode::dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
   if (exchange_->receive_frame(now_us, frame)) {
     return;
   }
+  const LocalTimeUs min_delay_us = exchange_->get_min_delay_us();
+  if (alerts_.receive_frame(now_us, frame.payload, min_delay_us) ||
+      mesh_time_.receive_frame(now_us, frame, min_delay_us)) {
+    return;
+  }
   if (profiles_.receive_frame(now_us, frame)) {
     return;
   }
@@ -155,6 +166,13 @@ void RadioNode::handle_timeout(LocalTimeUs now_us) {
     run_tick(now_us);
   }
   run_due_actions(now_us);
+  if (now_us >= alerts_.get_next_timeout()) {
+    alerts_.handle_timeout(now_us);
+  }
+  if (const std::optional<MeshTime> time = mesh_time_.handle_timeout(now_us);
+      time && update_clock(now_us, time->sample, time->excess_error_us)) {
+    mesh_time_.postpone_request(now_us);
+  }
   if (now_us >= profiles_.get_next_timeout()) {
     profiles_.handle_timeout(now_us);
   }
@@ -241,18 +259,21 @@ std::optional<IncidentTimeS> RadioNode::get_verified_time_s(LocalTimeUs now_us) 
 }
 
 LocalTimeUs RadioNode::get_next_timeout() const {
-  return std::min({tick_us_, profiles_.get_next_timeout(), get_action_time_us(),
+  return std::min({tick_us_, alerts_.get_next_timeout(), mesh_time_.get_next_timeout(),
+                   profiles_.get_next_timeout(), get_action_time_us(),
                    exchange_->get_next_timeout()});
 }
 
 LocalTimeUs RadioNode::get_earliest_channel_access(LocalTimeUs now_us) const {
-  return std::min({get_earliest_slot_access(now_us), profiles_.get_next_timeout(),
+  return std::min({get_earliest_slot_access(now_us), alerts_.get_next_timeout(),
+                   mesh_time_.get_next_timeout(), profiles_.get_next_timeout(),
                    now_us + ProfileExchange::min_delay_us, exchange_->get_next_timeout(),
                    now_us + exchange_->get_min_delay_us()});
 }
 
 void RadioNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
   radio_.view.get_view(now_us, entries);
+  alerts_.widen_entries(entries);
   radio_.emergency.fill_entry(entries[radio_.context.get_own_id()]);
 }
 
@@ -267,6 +288,8 @@ std::optional<Position> RadioNode::find_held_position(RadioId subject) const {
 NodeStatus RadioNode::get_status(LocalTimeUs now_us) const {
   NodeStatus status;
   status.visibility_fault = find_visibility_fault(radio_, filter_.get_observation(), now_us);
+  status.time_source = radio_.clock.get_source(now_us);
+  status.time_error_us = radio_.clock.has_time() ? radio_.clock.get_age_margin_us(now_us) : 0;
   status.lockout_remaining_s = radio_.clock.get_lockout_remaining_s();
   radio_.emergency.fill_status(status);
   profiles_.update_delivery(now_us, status);

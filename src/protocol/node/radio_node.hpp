@@ -2,6 +2,8 @@
 
 #include <optional>
 
+#include "protocol/dissemination/alert_exchange.hpp"
+#include "protocol/dissemination/time_exchange.hpp"
 #include "protocol/mismatch/profile_exchange.hpp"
 #include "protocol/node.hpp"
 #include "protocol/node/radio_state.hpp"
@@ -69,14 +71,17 @@ class RadioNode : public Node {
   void request_commit(LocalTimeUs now_us);
   void restart_own_chain();
   void update_storage(LocalTimeUs now_us);
-  /// Returns false if the clock refuses the sample's time.
-  bool update_clock(LocalTimeUs now_us, const GnssSample& sample);
+  /// Returns false if the clock refuses the sample's time. See `GnssClock::update`.
+  bool update_clock(LocalTimeUs now_us, const GnssSample& sample,
+                    std::optional<std::int64_t> mesh_error_us = std::nullopt);
   /// Returns the time by which emergency requests are ordered, if the clock is verified.
   [[nodiscard]] std::optional<IncidentTimeS> get_verified_time_s(LocalTimeUs now_us) const;
 
   RadioState radio_;
   SampleFilter filter_;
   UnslottedExchange* exchange_ = nullptr;
+  AlertExchange alerts_{radio_.context, radio_.clock, radio_.link, radio_.view};
+  TimeExchange mesh_time_{radio_.context, radio_.clock, radio_.link};
   SampleHistory history_;
   /// The clock has refused the last sample.
   bool is_time_refused_ = false;

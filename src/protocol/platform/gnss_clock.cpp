@@ -26,6 +26,8 @@ constexpr std::int64_t wall_clock_error_us = 1'500'000;
 /// A time after the incident's end may be wrong, so it gets as long as a catch-up to be corrected.
 constexpr std::int64_t min_late_time_duration_us = 110 * microseconds_per_second;
 
+constexpr std::int64_t source_timeout_us = 120 * microseconds_per_second;
+
 /// Makes `step` include the reports up to `time_us`, and at least `size_us`.
 void extend_step(BackwardStep& step, IncidentTimeUs time_us, std::int64_t size_us) {
   step = {std::max(step.time_s, round_up_to_seconds(time_us + 1)), std::max(step.size_us, size_us)};
@@ -40,8 +42,11 @@ GnssClock::GnssClock(const Provisioning& provisioning)
       drift_(provisioning.gnss.drift_ppm / (1e6 - provisioning.gnss.drift_ppm)),
       reservation_(provisioning.transmit_lead_us) {}
 
-GnssClock::Update GnssClock::update(const GnssSample& sample) {
-  last_input_us_ = sample.local_time_us;
+GnssClock::Update GnssClock::update(const GnssSample& sample,
+                                    std::optional<std::int64_t> mesh_error_us) {
+  if (!mesh_error_us) {
+    last_input_us_ = sample.local_time_us;
+  }
   lockout_remaining_s_ = 0;
   if (sample.unix_time_s < incident_start_unix_s_ ||
       sample.unix_time_s > incident_start_unix_s_ + max_incident_duration_s) {
@@ -49,7 +54,9 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
   }
   const IncidentTimeUs time_us =
       (sample.unix_time_s - incident_start_unix_s_) * microseconds_per_second;
-  const Mapping mapping{time_us - sample.local_time_us, sample.local_time_us};
+  const Mapping mapping{time_us - sample.local_time_us, sample.local_time_us,
+                        static_cast<std::int32_t>(mesh_error_us.value_or(0)),
+                        mesh_error_us.has_value()};
   if (time_us > incident_duration_s_ * microseconds_per_second) {
     record_late_sample(mapping);
     return Update::refused;
@@ -83,6 +90,16 @@ GnssClock::Update GnssClock::update(const GnssSample& sample) {
   candidate_count_ = 0;
   slot_correction_us_ = 0;
   return result;
+}
+
+TimeSource GnssClock::get_source(LocalTimeUs now_us) const {
+  if (!current_) {
+    return TimeSource::none;
+  }
+  if (!has_update_since(now_us - source_timeout_us)) {
+    return TimeSource::holdover;
+  }
+  return current_->is_from_mesh ? TimeSource::mesh : TimeSource::gnss;
 }
 
 void GnssClock::record_late_sample(const Mapping& sample) {
@@ -250,7 +267,8 @@ bool GnssClock::has_recent_frame(LocalTimeUs now_us) const {
 std::int64_t GnssClock::get_error_us(const Mapping& mapping, LocalTimeUs local_us) const {
   const auto elapsed_us = static_cast<double>(std::abs(local_us - mapping.sampled_us));
   // The constant covers the rounding of both clock readings and of the product.
-  return time_error_us_ + static_cast<std::int64_t>(elapsed_us * drift_) + 3;
+  return time_error_us_ + mapping.mesh_error_us + static_cast<std::int64_t>(elapsed_us * drift_) +
+         3;
 }
 
 bool GnssClock::is_consistent(const Mapping& mapping, const Mapping& sample) const {
@@ -259,7 +277,7 @@ bool GnssClock::is_consistent(const Mapping& mapping, const Mapping& sample) con
 
 std::int64_t GnssClock::get_excess_us(const Mapping& mapping, const Mapping& sample) const {
   return std::abs(sample.offset_us - mapping.offset_us) - get_error_us(mapping, sample.sampled_us) -
-         time_error_us_;
+         time_error_us_ - sample.mesh_error_us;
 }
 
 }  // namespace ridgeline::core

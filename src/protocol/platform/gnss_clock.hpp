@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "protocol/node.hpp"
 #include "protocol/platform/schedule.hpp"
 #include "protocol/platform/time_reservation.hpp"
 #include "protocol/provisioning.hpp"
@@ -39,7 +40,8 @@ class GnssClock {
   enum class Update : std::uint8_t { refused, accepted, corrected, stepped };
   /// Returns `stepped` for the first time and for a lasting shift that the drift cannot explain,
   /// except `corrected` for a leap-second correction, after which the clock is still verified.
-  Update update(const GnssSample& sample);
+  /// `mesh_error_us` marks a time from a neighbor, whose error may exceed the limit by that much.
+  Update update(const GnssSample& sample, std::optional<std::int64_t> mesh_error_us = std::nullopt);
   /// Records an authenticated frame that started `lateness_us` after its nominal time.
   void verify(LocalTimeUs now_us, std::int64_t lateness_us);
   /// Records that `time_us` went into a nonce or a map entry, so that it never recurs.
@@ -91,6 +93,7 @@ class GnssClock {
   [[nodiscard]] std::int64_t get_known_error_us() const {
     return std::max(shared_error_us_, neighbor_error_us_);
   }
+  [[nodiscard]] TimeSource get_source(LocalTimeUs now_us) const;
   [[nodiscard]] bool has_time() const { return current_.has_value(); }
   [[nodiscard]] bool is_verified() const { return is_verified_ && !may_repeat_time_; }
   /// Like `is_verified`, but also true while `may_repeat_time`.
@@ -139,6 +142,9 @@ class GnssClock {
   struct Mapping {
     std::int64_t offset_us = 0;
     LocalTimeUs sampled_us = 0;
+    /// See `update`.
+    std::int32_t mesh_error_us = 0;
+    bool is_from_mesh = false;
   };
 
   [[nodiscard]] std::int64_t get_error_us(const Mapping& mapping, LocalTimeUs local_us) const;

@@ -83,6 +83,7 @@ void SampleFilter::check_speed(IncidentTimeS time_s, double least_speed_mps, boo
     aboard_until_s_ = time_s + wide_limit_duration_s;
   }
   was_aboard_ = is_aboard;
+  least_speed_cmps_ = static_cast<std::uint32_t>(std::max(0.0, least_speed_mps * 100));
 }
 
 MotionClass SampleFilter::classify_motion(IncidentTimeS time_s, double ceiling_mps,

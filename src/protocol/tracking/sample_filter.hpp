@@ -41,6 +41,12 @@ class SampleFilter {
   [[nodiscard]] const Observation& get_accepted() const { return accepted_; }
   /// Treats the first sample as a shift if it is out of reach of an earlier boot's `get_accepted`.
   void restore_accepted(const Observation& observation) { restored_ = observation; }
+  /// Returns a lower bound on the last sample's speed, even if that sample was refused.
+  [[nodiscard]] std::uint32_t get_least_speed_cmps() const { return least_speed_cmps_; }
+  /// Returns the lowest class that the radio may claim at `time_s`, whatever its vehicle signal.
+  [[nodiscard]] MotionClass get_least_motion(IncidentTimeS time_s) const {
+    return classify_motion(time_s, 0, false);
+  }
 
  private:
   [[nodiscard]] std::uint64_t get_reach_cm(const Observation& origin, IncidentTimeS time_s) const;
@@ -61,6 +67,7 @@ class SampleFilter {
   Observation refused_;
   int refused_count_ = 0;
   bool was_aboard_ = false;
+  std::uint32_t least_speed_cmps_ = 0;
   /// The bound on the error that lasting shifts may have, until `shift_until_s_`.
   std::uint32_t shift_error_cm_ = 0;
   IncidentTimeS shift_until_s_ = no_time;
