@@ -194,6 +194,7 @@ One file per bug: its symptom, its cause, and the fixes that were tried.
 - [An earlier release overwrote newer state](rollback-overwrote-state.md)
 - [A sample that was counted for the next second had too low an age](rounded-up-sample-age.md)
 - [A sample 1 ms before its second was dropped as a repeat](sample-before-second-dropped.md)
+- [A forged sample lag gave a negative fix time](sample-lag-before-the-held-fix.md)
 - [The scorer excused older last known positions that the contract forbids](scorer-excused-older-positions.md)
 - [No check noticed a map without a dead person's final position](scorer-missed-outdated-positions.md)
 - [An emergency has a second TAK alert after a long downtime of its sender](second-tak-alert-after-downtime.md)

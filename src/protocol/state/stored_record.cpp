@@ -106,7 +106,7 @@ void widen_slack(int stored_bound_m, int error_bound_m, Track& track) {
 /// The incident's duration is no bound, because a radio may be restarted with another one.
 bool has_valid_values(const StoredRecord& record) {
   const Track& track = record.track;
-  const bool has_valid_times = track.fix_time_s >= 0 &&
+  const bool has_valid_times = track.fix_time_s >= track.sample_lag_s &&
                                track.fix_time_s <= track.confirmed_time_s &&
                                track.confirmed_time_s <= max_notice_time_s;
   return (has_valid_times || track == Track{}) && track.motion <= max_motion &&

@@ -67,7 +67,13 @@ bool SubjectTable::merge_anchor(RadioId subject, const Track& track) {
                              !has_current_time(subject) && track.attributes.time_error_level == 0;
   // A time that may be too late does not prove that `track` is newer than one with a true time.
   const bool may_be_older = has_current_time(subject) && get_earliest_time_s(track) < held_s;
-  if ((!is_newer && !restores_base) || may_be_older || track.fix_time_s < state.track.fix_time_s) {
+  // A sample lag must not move the fix before the incident's start, or before the held fix.
+  const bool has_older_sample =
+      subject != context_.get_own_id() &&
+      track.fix_time_s - track.sample_lag_s <
+          std::max<IncidentTimeS>(0, state.track.fix_time_s - state.track.sample_lag_s);
+  if ((!is_newer && !restores_base) || may_be_older || has_older_sample ||
+      track.fix_time_s < state.track.fix_time_s) {
     return false;
   }
   set_track(subject, track, track.is_chain_start ? ReportEvent::applied : ReportEvent::repaired);

@@ -100,7 +100,8 @@ Track TrackModel::apply_step(const Track& base, const Step& step) const {
   }
   if (step.is_delta) {
     track.fix_time_s = track.confirmed_time_s;
-    track.sample_lag_s = step.sample_lag_s;
+    // No subject states a longer lag, which could move the fix before that of `base`.
+    track.sample_lag_s = std::min<IncidentTimeS>(step.sample_lag_s, round_s_ - 1);
     track.cell = get_expected_cell(base) + step.residual;
     track.drift = rotate_cell(derive_drift(base, track), step.turn);
   }

@@ -33,6 +33,17 @@ TEST_F(ReportWindowTest, StepAfterAGapWaitsAndRequestsIt) {
   EXPECT_EQ(window.get_status(get_index(0)), ReportStatus::held);
 }
 
+TEST_F(ReportWindowTest, AnchorWhoseSamplePrecedesTheIncidentOrTheHeldFixIsRefused) {
+  window.merge_anchor(subject, {.fix_time_s = 2, .confirmed_time_s = 2, .sample_lag_s = 3});
+  EXPECT_EQ(track, Track{});
+
+  const Track held{.fix_time_s = get_time_s(2), .confirmed_time_s = get_time_s(2)};
+  window.merge_anchor(subject, held);
+  window.merge_anchor(
+      subject, {.fix_time_s = get_time_s(2), .confirmed_time_s = get_time_s(1), .sample_lag_s = 1});
+  EXPECT_EQ(track, held);
+}
+
 TEST_F(ReportWindowTest, OnlyTheNextReportIsRequestedOnceItIsOverdue) {
   radio.store_track(subject, 2);
   const float age_s = radio.state.context.get_elapsed_s(100 * get_time_s(1));
