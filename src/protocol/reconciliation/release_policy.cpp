@@ -91,9 +91,12 @@ void ReleasePolicy::record_message(LocalTimeUs now_us, const ExchangeMessage& me
                                    bool is_equal) {
   record_summary(now_us, is_equal, frame_hash_count);
   const Evidence evidence = message.may_be_outdated ? Evidence::shared : Evidence::confirmed;
+  const bool is_own_offer =
+      message.step == ExchangeStep::offer && message.peer == radio_.context.get_own_id();
+  has_answer_ |= is_equal || is_own_offer;
   if (is_equal && !is_complete_) {
     add_evidence(0, radio_.table.get_size(), evidence);
-  } else if (message.step == ExchangeStep::offer && message.peer == radio_.context.get_own_id()) {
+  } else if (is_own_offer) {
     // The versions dispute those that are newer.
     add_evidence(message.begin_index, message.end_index, evidence);
   }
@@ -166,7 +169,8 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
   // Such a radio has shown nothing newer than what it holds, so it need not check later tracks.
   const bool is_storage_trusted = view.is_first_run() || view.has_original_storage();
   bool has_withheld_track = false;
-  needs_comparison_ = false;
+  // A radio with empty storage withholds nothing, and still lacks positions.
+  needs_comparison_ = view.may_have_lost_positions() && !has_answer_ && now_us < release_us_;
   for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
     const Evidence evidence = get_evidence(subject);
     if (required && evidence >= *required && (is_withheld(subject) || is_storage_trusted)) {

@@ -75,6 +75,8 @@ class ReleasePolicy {
   LocalTimeUs agreement_start_us_ = 0;
   std::int64_t equal_bit_count_ = 0;
   LocalTimeUs last_offer_us_ = 0;
+  /// A neighbor has stated an equal table, or what differs.
+  bool has_answer_ = false;
   bool needs_comparison_ = false;
   /// The deadline has passed, and no track is withheld.
   bool is_complete_ = false;

@@ -21,6 +21,23 @@ TEST_F(ReleasePolicyTest, AgreementOfTheNeighborsReleasesBeforeTheDeadline) {
   expect_final_position();
 }
 
+TEST_F(ReleasePolicyTest, RadioWithEmptyStorageAsksThoughNoSummaryArrives) {
+  lose_subject();
+  // Of the slotted frames, only confirmations without a summary pass to and from the observer.
+  mesh.get_radio(observer).is_view_checked = false;
+  mesh.filter_frame = [this](const AirFrame& frame, RadioId receiver) {
+    return codec.open_message(frame.payload) ||
+           (frame.sender != observer &&
+            (receiver != observer || frame.payload.size() == core::tag_bytes));
+  };
+  for (RadioId radio = 1; radio < subject; ++radio) {
+    mesh.get_radio(radio).is_view_checked = false;
+  }
+  restart_radio(observer, 1, Bytes{});
+  run_for(40);
+  EXPECT_TRUE(mesh.get_radio(observer).node->find_held_position(subject));
+}
+
 TEST_F(ReleasePolicyTest, OfferedTrackIsAwaitedBeyondTheDeadline) {
   const Bytes old_storage = lose_subject();
   drop_step(core::ExchangeStep::entries);
