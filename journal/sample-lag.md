@@ -23,6 +23,9 @@ Two lags would save that fix for a receiver that alternates, as at an interval o
 The lag was first a member of `Attributes`. That made a step 10 bytes instead of 8, and the Cortex-M4 image had 440 bytes of RAM to spare, so it now uses spare bits of `Track` and `Step`.
 The stored record had spare bits too. An earlier release ignores them, and after a rollback shows such a last known position up to 7 s too young.
 
+The default protocol and `slotted` use a lag only from the second missing sample within eight rounds. Without that rule, many radios that lose GNSS sent one more fix and then fell silent.
+In `scenarios/faults/overlapping.toml`, the default protocol then lost one last known position on two of ten seeds, against none before. `coded` uses the lag at once.
+
 A sample is never reported after one whose time the clock has refused, because each report time postpones a backward step of the clock.
 
 ## Measurements

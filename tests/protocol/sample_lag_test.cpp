@@ -78,7 +78,8 @@ TEST_P(SampleLagTest, AgeAndStoredFixFollowTheLastSampleOfADeadReceiver) {
   const auto get_last_time_s = [](RadioId radio) { return 131 + 2 * radio; };
   for (RadioId radio = 1; radio < mesh.get_radio_count(); ++radio) {
     mesh.get_radio(radio).filter_sample = [&, radio](GnssSample sample) {
-      return get_time_s(sample) <= get_last_time_s(radio) ? std::optional(sample) : std::nullopt;
+      return get_time_s(sample) <= get_last_time_s(radio) ? make_sparse_receiver(2, 1)(sample)
+                                                          : std::nullopt;
     };
   }
   mesh.run_until(145);

@@ -18,6 +18,8 @@ constexpr std::int64_t min_pause_us = 5 * microseconds_per_second;
 constexpr std::int64_t overdue_sync_us = 2 * microseconds_per_second;
 /// After this, it counts as failed for tracks too.
 constexpr std::int64_t hung_sync_us = 30 * microseconds_per_second;
+/// A receiver that misses two reports within this many rounds is late or sparse.
+constexpr int max_lag_interval_rounds = 8;
 
 }  // namespace
 
@@ -123,7 +125,19 @@ Observation RadioNode::find_observation(IncidentTimeS report_time_s) {
           ? 0
           : std::min<IncidentTimeS>(max_sample_lag_s, radio_.context.schedule.get_round_s() - 1);
   const Observation observation = history_.find_observation(report_time_s, max_lag_s);
-  if (observation.lag_s > 0 && radio_.clock.has_shared_time()) {
+  if (observation.lag_s == 0) {
+    return observation;
+  }
+  // Sweeps and floods spread a subject's final report poorly, so they skip a first missing sample,
+  // which may be the start of an outage. See journal/sample-lag.md.
+  const IncidentTimeS previous_s = std::exchange(last_lag_time_s_, report_time_s);
+  if (!radio_.context.layout &&
+      (previous_s == no_time ||
+       report_time_s - previous_s >
+           max_lag_interval_rounds * radio_.context.schedule.get_round_s())) {
+    return {};
+  }
+  if (radio_.clock.has_shared_time()) {
     radio_.clock.record_use(report_time_s * microseconds_per_second);
   }
   return observation;

@@ -83,6 +83,8 @@ class RadioNode : public Node {
   AlertExchange alerts_{radio_.context, radio_.clock, radio_.link, radio_.view};
   TimeExchange mesh_time_{radio_.context, radio_.clock, radio_.link};
   SampleHistory history_;
+  /// The last report time that had only an earlier sample.
+  IncidentTimeS last_lag_time_s_ = no_time;
   /// The clock has refused the last sample.
   bool is_time_refused_ = false;
   ProfileExchange profiles_{radio_};
