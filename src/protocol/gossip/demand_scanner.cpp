@@ -58,6 +58,7 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
   window_.set_scan_begin(first_active);
   anchors_.add_backlog(time_cs, backlog);
   startup_.add_backlog(time_cs, backlog);
+  conflicts_.add_backlog(backlog);
   notices_.add_backlog(time_cs, backlog);
   return get_urgency(backlog);
 }

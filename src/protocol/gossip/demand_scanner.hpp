@@ -17,7 +17,8 @@ class DemandScanner {
         load_(state.load),
         anchors_(state.anchors),
         startup_(state.startup),
-        notices_(state.notices) {}
+        notices_(state.notices),
+        conflicts_(state.conflicts) {}
 
   /// Returns the urgency that the present demand will have at `time_cs`: the sum of waiting time
   /// times population, in units of what justifies an extra frame.
@@ -38,6 +39,7 @@ class DemandScanner {
   AnchorExchange& anchors_;
   const StartupExchange& startup_;
   const NoticeForwarder& notices_;
+  const ConflictForwarder& conflicts_;
   BoundedList<ReportIndex> items_{max_item_count};
 };
 

@@ -67,6 +67,7 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits) {
   digest_.has_baseless = has_baseless_report();
   digest_.responder = digest_.has_baseless ? state_.anchors.get_responder() : std::nullopt;
   state_.startup.fill_digest(digest_);
+  state_.conflicts.list_conflicts(digest_);
   state_.notices.list_notices(digest_);
   state_.anchors.list_anchors(digest_);
 
@@ -135,6 +136,7 @@ void DigestBuilder::record_sent(const Digest& digest) {
     state_.anchors.restrict_demand(anchor.subject, 0);
   }
   state_.startup.record_sent(digest);
+  state_.conflicts.record_sent(digest);
   state_.notices.record_sent(digest);
 }
 

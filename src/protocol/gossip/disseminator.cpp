@@ -51,9 +51,10 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.anchors.clear();
   state_.startup.clear();
   state_.notices.clear();
+  state_.conflicts.clear();
   state_.lagging_columns = 0;
   state_.context.substitute_end_cs = long_ago_cs;
-  state_.echoed_index = state_.own_conflict_end_index = sent_index_ = audible_index_ = -1;
+  state_.echoed_index = sent_index_ = audible_index_ = -1;
   receiver_.clear();
   advance_time(time_us);
 }
@@ -138,7 +139,7 @@ ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {
   const ReportIndex previous_index = index - state_.context.radio_count;
   return {state_.load.get_slack_level(false), state_.load.get_slack_level(true),
           std::max(state_.echoed_index, audible_index_) < previous_index ||
-              previous_index < state_.own_conflict_end_index};
+              state_.window.has_own_conflict(index)};
 }
 
 void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, Codeword codeword) {

@@ -45,10 +45,7 @@ void FrameReceiver::store_codeword(ReportIndex index, Codeword codeword, ReportE
 
 void FrameReceiver::run_slice() {
   if (const std::optional<ReportIndex> index = decoder_.run_slice(*this).conflict_index) {
-    state_.window.exclude_report(*index);
-    if (*index % state_.context.radio_count == state_.context.own_id) {
-      state_.own_conflict_end_index = state_.window.get_end();
-    }
+    state_.conflicts.record_conflict(*index);
   }
 }
 
@@ -82,6 +79,7 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
     sender.unreached = 0;
   }
   sender.is_near = sites.find_distance_m(sender_id).value_or(near_distance_m) < near_distance_m;
+  state_.conflicts.record_received(*digest);
   state_.notices.record_received(*digest, sender.unreached);
   read_anchors(*digest, sender);
   if (sender.is_near) {
@@ -222,7 +220,9 @@ void FrameReceiver::read_payload(Period period, const Digest& digest, RadioId se
     const ReportIndex index = digest.get_index(entry);
     if (entry.is_carried) {
       const Codeword codeword = digest.codewords[--codeword_count];
-      if (find_codeword(index) == nullptr) {
+      if (const Codeword* held = find_codeword(index); held != nullptr && *held != codeword) {
+        state_.conflicts.record_conflict(index);
+      } else if (held == nullptr) {
         store_codeword(index, codeword, ReportEvent::received);
         decoder_.notify_stored_codeword(index);
       }

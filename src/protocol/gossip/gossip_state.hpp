@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/gossip/conflict_forwarder.hpp"
 #include "protocol/gossip/notice_forwarder.hpp"
 #include "protocol/gossip/startup_exchange.hpp"
 #include "protocol/wire/gossip_codec.hpp"
@@ -28,12 +29,11 @@ struct GossipState {
   AnchorExchange anchors;
   StartupExchange startup;
   NoticeForwarder notices;
+  ConflictForwarder conflicts{window};
   /// The request columns of nearby radios that lack more old reports than parity could serve.
   ColumnMask lagging_columns = 0;
   /// The last own report that a neighbor has named as held.
   ReportIndex echoed_index = -1;
-  /// The window's end when a neighbor last held another variant of an own report.
-  ReportIndex own_conflict_end_index = -1;
 };
 
 }  // namespace ridgeline::core::gossip

@@ -28,6 +28,7 @@ ReportWindow::ReportWindow(const GossipContext& context, SubjectTable& table)
 void ReportWindow::clear() {
   lap_begin_ = begin_index_ = end_index_ = scan_begin_ = 0;
   quarantine_.clear();
+  own_conflict_end_index_ = -1;
   for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
     next_indexes_[subject] = find_next_index(subject);
   }
@@ -128,13 +129,19 @@ void ReportWindow::store_own_report(ReportIndex index, Codeword codeword, Column
   }
 }
 
-void ReportWindow::exclude_report(ReportIndex index) {
+bool ReportWindow::exclude_report(ReportIndex index) {
+  if (!contains(index) || (*this)[index].has_conflict || quarantine_.is_excluded(index)) {
+    return false;
+  }
   quarantine_.record_conflict(index);
+  const RadioId subject = (*this)[index].subject;
+  own_conflict_end_index_ = subject == context_.own_id ? end_index_ : own_conflict_end_index_;
   for (ReportIndex later = index; later < end_index_; later += context_.radio_count) {
-    if (contains(later) && quarantine_.is_excluded(later)) {
-      (*this)[later] = {.subject = (*this)[later].subject};
+    if (quarantine_.is_excluded(later)) {
+      (*this)[later] = {.subject = subject, .has_conflict = true};
     }
   }
+  return true;
 }
 
 bool ReportWindow::store_report(ReportIndex index, Codeword codeword) {

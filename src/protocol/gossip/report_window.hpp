@@ -23,6 +23,8 @@ struct Report {
   bool is_offered : 1 = false;
   /// This radio lacks it or its base, and asks for that.
   bool is_requested : 1 = false;
+  /// It was excluded. Unlike the quarantine, this cannot overflow, so a flood of conflicts ends.
+  bool has_conflict : 1 = false;
   /// Of its codeword.
   std::uint8_t width = 0;
 };
@@ -82,8 +84,15 @@ class ReportWindow {
   bool store_report(ReportIndex index, Codeword codeword);
   /// Replaces whatever another radio with this number has reported.
   void store_own_report(ReportIndex index, Codeword codeword, ColumnMask demand);
-  /// Forgets a report of which neighbors hold another variant; see `ConflictQuarantine`.
-  void exclude_report(ReportIndex index);
+  /// Forgets a report of which neighbors hold another variant; see `ConflictQuarantine`. Returns
+  /// false if it is outside the window, or was excluded before.
+  bool exclude_report(ReportIndex index);
+  /// True if radios may have applied another variant of an own report that precedes `index`, and no
+  /// keyframe has followed that they accept.
+  [[nodiscard]] bool has_own_conflict(ReportIndex index) const {
+    const ReportIndex previous_index = index - context_.radio_count;
+    return previous_index < own_conflict_end_index_ || quarantine_.is_excluded(previous_index);
+  }
   /// Merges an anchor that came in plain. Returns true if it is newer than the held track.
   bool merge_anchor(RadioId subject, const Track& track);
   void request_report(ReportIndex index);
@@ -111,6 +120,8 @@ class ReportWindow {
   std::vector<Report> reports_;
   std::vector<ReportIndex> next_indexes_;
   ConflictQuarantine quarantine_;
+  /// The window's end when this radio last learned of a conflict in an own report.
+  ReportIndex own_conflict_end_index_ = -1;
   ReportIndex lap_begin_ = 0;
   ReportIndex begin_index_ = 0;
   ReportIndex end_index_ = 0;

@@ -70,6 +70,10 @@ class DigestCoder {
         digest_.responder = responder;
       }
     }
+    for (std::size_t index = 0;
+         code_continuation(index == 0 ? 64 : 2, digest_.conflict_depths, index); ++index) {
+      code_index(coder_, UINT16_MAX, digest_.conflict_depths[index]);
+    }
     if (code_presence(coder_, 16, digest_.seen_count)) {
       code_index(coder_, radio_count_ + 1, *digest_.seen_count);
     }

@@ -53,6 +53,7 @@ using ReachLevels = std::array<std::uint8_t, quadrant_count>;
 inline constexpr int bitmap_unit = 8;
 inline constexpr std::size_t max_codeword_count = 384;
 inline constexpr std::size_t max_anchor_count = 80;
+inline constexpr std::size_t max_conflict_count = 6;
 inline constexpr std::size_t max_notice_count = 48;
 
 /// What a frame says about other radios. It names reports by a bitmap of the recent ones and a list
@@ -74,6 +75,7 @@ struct Digest {
     codewords.clear();
     anchors.clear();
     notices.clear();
+    conflict_depths.clear();
   }
   [[nodiscard]] ReportIndex get_index(const DigestEntry& entry) const {
     return end_index - 1 - entry.depth;
@@ -127,6 +129,8 @@ struct Digest {
 
   BoundedList<AnchorEntry> anchors{max_anchor_count};
   BoundedList<NoticeEntry> notices{max_notice_count};
+  /// Reports that exist in two variants; see `DigestEntry::depth`.
+  BoundedList<std::uint16_t> conflict_depths{max_conflict_count};
 };
 
 /// The entropy code of the entries of one bitmap.

@@ -135,6 +135,29 @@ TEST_P(CodewordConflictTest, DuplicateRadioNumbersDamageNoOtherEntry) {
   EXPECT_GT(count_conflicting_reports([](const AirFrame&) { return 0; }), 100);
 }
 
+TEST_P(CodewordConflictTest, EntryIsRightAgainAfterADuplicateIsSwitchedOff) {
+  constexpr RadioId original = 5;
+  constexpr RadioId duplicate = 50;
+  // People who stand still confirm alike, so only the keyframes of the two radios conflict.
+  for (const RadioId radio : {original, duplicate}) {
+    Track track;
+    track.append_row({0, {radio * 100.0, 0}, false});
+    mesh.get_radio(radio).track = track;
+  }
+  mesh.get_radio(duplicate).provisioning.radio_id = original;
+  mesh.run_until(100 + 15 * GetParam());
+  mesh.crash_radio(duplicate);
+  // The exclusion of 20 rounds has ended by then.
+  mesh.run_until(560);
+  for (RadioId observer = 0; observer < radio_count; ++observer) {
+    if (observer != duplicate) {
+      const MapEntry entry = mesh.get_entry(observer, original);
+      EXPECT_EQ(entry.status, EntryStatus::live) << "observer=" << observer;
+      EXPECT_FALSE(is_wrong(entry, original)) << "observer=" << observer;
+    }
+  }
+}
+
 // The conflicts of one subject are too far apart for the quarantine to exclude it.
 TEST_P(CodewordConflictTest, FlippedBitsDamageNoOtherEntry) {
   for (RadioId radio = 0; radio < radio_count; radio += 3) {
@@ -146,8 +169,7 @@ TEST_P(CodewordConflictTest, FlippedBitsDamageNoOtherEntry) {
   EXPECT_GT(flipped_count, 500);
 }
 
-// A subject sends a keyframe if it finds that a neighbor holds another variant of its report. That
-// takes a parity block which names the report, so not every subject finds out.
+// A subject sends a keyframe once any radio has found two variants of its report.
 TEST_P(CodewordConflictTest, SubjectsRepairTheirEntriesAfterFlippedBit) {
   for (RadioId radio = 0; radio < radio_count; radio += 3) {
     mesh.get_radio(radio).track = make_patrol_track({radio * 100.0, 0}, duration_s);
@@ -169,7 +191,8 @@ TEST_P(CodewordConflictTest, SubjectsRepairTheirEntriesAfterFlippedBit) {
                          std::inserter(damaged_subjects, damaged_subjects.end()), has_wrong_entry);
   }
   const auto repaired_count = std::ranges::count_if(damaged_subjects, std::not_fn(has_wrong_entry));
-  EXPECT_GT(repaired_count, std::ssize(damaged_subjects) / 3);
+  EXPECT_FALSE(damaged_subjects.empty());
+  EXPECT_EQ(repaired_count, std::ssize(damaged_subjects));
 }
 
 // Some radios lose their storage and boot with a shared past time, so they report used times again.
