@@ -47,13 +47,16 @@ void check_transmission(GossipFrameCodec& codec, const Transmission& transmissio
   if (!frame) {
     return;
   }
+  // See `MediumAccess::extend_slot`.
+  const core::SlotLayout& layout = context.layout.value();
+  const std::int64_t extension_us =
+      !frame->is_owned() && layout.get_group_size() == 1 ? 2 * layout.get_period_us() : 0;
   require(transmission.start_us +
                   get_airtime_us(context.provisioning.radio, air_frame.payload.size()) <=
-              frame->slot.start_us + frame->slot.length_us,
+              frame->slot.start_us + frame->slot.length_us + extension_us,
           "a sent frame ends within its slot");
   if (!frame->is_owned() || frame->body.size() > core::gossip::max_bare_report_bytes) {
     const int radio_count = context.schedule.get_radio_count();
-    const core::SlotLayout& layout = context.layout.value();
     core::gossip::Digest digest(radio_count, core::gossip::get_max_entry_count(radio_count));
     digest.reset(layout.get_end_index(layout.get_period(frame->slot)));
     auto codeword = frame->is_owned() ? std::optional<core::Codeword>(0) : std::nullopt;
