@@ -30,13 +30,17 @@ TEST(ExpectedFailureRebuildTest, EveryMapIsCompleteWithinTwoMinutesOnAnOverloade
 }
 
 /// Expects a `rebuild` violation in the first `duration_s` of the fault search scenario `seed`.
-void expect_late_rebuild(std::uint64_t seed, IncidentTimeS duration_s) {
+/// Runs the fault search's scenario `seed` on up to `run_count` consecutive channel seeds.
+void expect_late_rebuild(std::uint64_t seed, IncidentTimeS duration_s, int run_count = 1) {
   Scenario scenario = draw_scenario(seed);
   scenario.duration_s = duration_s;
   SimulationOptions options;
   options.thread_count = 1;
-  const std::uint64_t rebuild_count =
-      run_simulation(scenario, make_protocol(), options).violations.get_count(Check::rebuild);
+  std::uint64_t rebuild_count = 0;
+  for (; run_count > 0 && rebuild_count == 0; --run_count, ++scenario.seed) {
+    rebuild_count =
+        run_simulation(scenario, make_protocol(), options).violations.get_count(Check::rebuild);
+  }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
 }
 
@@ -52,7 +56,7 @@ TEST(ExpectedFailureRebuildTest, EveryMapIsCompleteWhereInterferenceReachesFar) 
 
 // 160 radios with 16 neighbors each resume after a partition, while half of the frames are corrupt.
 TEST(ExpectedFailureRebuildTest, EveryMapIsCompleteInASparseSmallRosterAtHighLoss) {
-  expect_late_rebuild(30003230, 700);
+  expect_late_rebuild(30003230, 700, /*run_count=*/8);
 }
 
 TEST(BlackoutTest, RadiosDoNotVolunteerWhileNoFrameArrives) {

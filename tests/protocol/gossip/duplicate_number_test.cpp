@@ -1,5 +1,5 @@
 // A spare device runs for a while with the number of a radio that is in use. The maps near it take
-// its keyframe, and then apply the steps of the original device to that base.
+// its keyframe, until the radios between the two devices have found the conflict.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -28,8 +28,9 @@ int count_wrong_maps(const TestMesh& mesh) {
   return wrong_map_count;
 }
 
-/// Runs until `spare_stop_s`. From `spare_boot_s` on, `spare_device` has the number 0.
-void run_with_spare_device(TestMesh& mesh) {
+/// Runs until `spare_stop_s`. From `spare_boot_s` on, `spare_device` has the number 0. Returns the
+/// largest `count_wrong_maps` of that time.
+int run_with_spare_device(TestMesh& mesh) {
   mesh.settings.assign(coded_settings.begin(), coded_settings.end());
   for (RadioId radio = 0; radio < radio_count; ++radio) {
     mesh.get_radio(radio).track = make_patrol_track({radio * spacing_m, 0}, duration_s);
@@ -40,29 +41,28 @@ void run_with_spare_device(TestMesh& mesh) {
   mesh.run_until(0);
   mesh.crash_radio(spare_device);
   mesh.run_until(spare_boot_s);
-  ASSERT_EQ(count_wrong_maps(mesh), 0);
+  EXPECT_EQ(count_wrong_maps(mesh), 0);
 
   mesh.boot_radio(spare_device);
-  mesh.run_until(spare_stop_s);
-  ASSERT_GT(count_wrong_maps(mesh), 0);
+  int wrong_map_count = 0;
+  mesh.run_until(spare_stop_s,
+                 [&] { wrong_map_count = std::max(wrong_map_count, count_wrong_maps(mesh)); });
   mesh.crash_radio(spare_device);
+  return wrong_map_count;
 }
 
-TEST(DuplicateNumberTest, RestartOfTheRemainingDeviceRepairsTheMaps) {
+TEST(DuplicateNumberTest, MapsRecoverAfterTheSpareDeviceStops) {
   TestMesh mesh(make_provisioning(radio_count), spacing_m);
-  ASSERT_NO_FATAL_FAILURE(run_with_spare_device(mesh));
-  mesh.crash_radio(0);
-  mesh.boot_radio(0);
-  mesh.run_until(spare_stop_s + 60);
-  EXPECT_EQ(count_wrong_maps(mesh), 0);
-  EXPECT_EQ(mesh.get_entry(spare_device - 1, 0).status, EntryStatus::live);
+  ASSERT_GT(run_with_spare_device(mesh), 0);
+  mesh.run_until(duration_s, [&] { ASSERT_EQ(count_wrong_maps(mesh), 0); });
+  for (RadioId observer = 1; observer < spare_device; ++observer) {
+    EXPECT_EQ(mesh.get_entry(observer, 0).status, EntryStatus::live) << "observer=" << observer;
+  }
 }
 
-TEST(ExpectedFailureDuplicateNumberTest, MapsRecoverAfterTheSpareDeviceStops) {
+TEST(ExpectedFailureDuplicateNumberTest, NoMapShowsTheSpareDeviceAsLive) {
   TestMesh mesh(make_provisioning(radio_count), spacing_m);
-  ASSERT_NO_FATAL_FAILURE(run_with_spare_device(mesh));
-  mesh.run_until(duration_s);
-  const int wrong_map_count = count_wrong_maps(mesh);
+  const int wrong_map_count = run_with_spare_device(mesh);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_map_count, 0), "wrong_map_count");
 }
 
