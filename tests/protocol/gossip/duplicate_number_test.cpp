@@ -66,5 +66,19 @@ TEST(ExpectedFailureDuplicateNumberTest, NoMapShowsTheSpareDeviceAsLive) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_map_count, 0), "wrong_map_count");
 }
 
+// The devices move alike, so their recent steps are equal and the merge reveals no conflict.
+TEST(ExpectedFailureDuplicateNumberTest, MapsRecoverIfTheGroupsMergeAfterTheSpareDeviceStops) {
+  constexpr int merge_s = spare_stop_s + 20;
+  TestMesh mesh(make_provisioning(radio_count), spacing_m);
+  mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
+    return mesh.get_time_s() > merge_s ||
+           (frame.sender < radio_count / 2) == (receiver < radio_count / 2);
+  };
+  ASSERT_GT(run_with_spare_device(mesh), 0);
+  mesh.run_until(duration_s);
+  const int wrong_map_count = count_wrong_maps(mesh);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_map_count, 0), "wrong_map_count");
+}
+
 }  // namespace
 }  // namespace ridgeline::harness
