@@ -108,6 +108,7 @@ Not tried: elimination by rows needs only a triangle, which would halve the matr
 - Among 400 radios with one subject's bit flipped in each round, the search and the quarantine cut the conflicts from 54,793 to 556, and the bytes from 150 to 144, which is the
   figure without a fault. With one duplicate number they cut the conflicts from 31,643 to 989, but the bytes rise from 139 to 146.
 
-A step is relative, so a track that took the wrong variant stayed offset, and live, for ever. Now a subject that locates a conflict in its own report sends a keyframe.
-That repairs 123 of 160 damaged subjects, against none before. The others never hear a parity block from a radio with the wrong variant.
-A periodic keyframe would bound the rest, for about 50 bits per period on every hop; it was not measured.
+A step is relative, so a track that took the wrong variant stayed offset, and live, for ever. A keyframe from a subject that locates a conflict in its own report
+repaired 123 of 160 damaged subjects, against none before. The others never heard a parity block from a radio with the wrong variant.
+So the index of each conflict is now flooded, and `SubjectsRepairTheirEntriesAfterFlippedBit` requires that every subject is repaired.
+A periodic keyframe would cost about 50 bits per period on every hop; it was not measured.

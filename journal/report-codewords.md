@@ -15,12 +15,12 @@ sample filter and reporter for the scenario's duration, without a channel. It om
 Its entropy is that of the observed codewords, without any context. For vehicles it is too low, because most of their
 codewords occur once or twice in an hour.
 
-The costs were set by hand from the histograms of seed 1, and the prefix widths by simulated annealing on the same reports.
+A model chose the costs from the histograms of seed 1, and the prefix widths by simulated annealing on the same reports.
 All tables below are from seed 2. *Recorded* movement is built from GPS traces, and *generated* movement is the built-in generator's.
 
 ## First version: the prototype's widths
 
-Commit 1cfa142 has a 4-bit prefix that grows with the error bound, four step widths (9, 12, 20 and 26 bits), and a hand-ordered
+Commit 1cfa142 has a 4-bit prefix that grows with the error bound, four step widths (9, 12, 20 and 26 bits), and a fixed
 list of value ranges for each of three kinds of base. It showed three losses:
 
 - A vehicle's delta took 20 or 26 bits. With uniform directions, it has an entropy of about 14: 10.4 for the residual, 1.9 for the

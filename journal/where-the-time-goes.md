@@ -89,9 +89,6 @@ A report's mean delay in seconds by cause, and how its last hop carried it:
 | the last | 8.38 | 0.48 | 7.10 | 0.15 | 0.00 | 0.00 | 0.64 | 5.6 | 0% | 100% | 0% | 0% |
 | the last, slowest 1% of reports | 35.80 | 0.49 | 34.65 | 0.16 | 0.00 | 0.00 | 0.51 | 5.6 | 0% | 100% | 0% | 0% |
 
-real	14m39.865s
-user	17m22.691s
-sys	0m1.612s
 ### One hour at six hops
 
 `make time-table SCENARIO=scenarios/suite/range-1500.toml` took 4.5 CPU minutes, and 3 minutes of wall time.
@@ -148,7 +145,3 @@ A report's mean delay in seconds by cause, and how its last hop carried it:
 | all | 15.40 | 0.48 | 9.38 | 0.31 | 0.00 | 4.71 | 0.53 | 5.7 | 13% | 62% | 0% | 25% |
 | the last | 37.14 | 0.47 | 17.07 | 0.57 | 0.00 | 18.44 | 0.58 | 9.9 | 0% | 33% | 0% | 67% |
 | the last, slowest 1% of reports | 114.19 | 0.48 | 11.61 | 0.47 | 0.00 | 101.33 | 0.29 | 7.9 | 0% | 0% | 0% | 100% |
-
-real	2m50.663s
-user	4m27.294s
-sys	0m0.869s

@@ -11,7 +11,7 @@ namespace {
 /// A longer blackout fails the verdict.
 constexpr IncidentTimeS max_blackout_s = 300;
 /// The time after which a silent person is stale, and so a blackout is evident.
-constexpr IncidentTimeS stale_age_s = 60;
+constexpr IncidentTimeS stale_age_s = stale_age_ms / 1000;
 constexpr std::size_t max_listed_interval_count = 5;
 
 struct BlackoutText {

@@ -64,8 +64,8 @@ function describeRoute(from, to) {
     : [["From here", `${route}, from your last position (${formatAge(from)} old)`]];
 }
 
-/** Shows a cue while the card has content below its visible part. */
-export function showScrollCue() {
+/** Shows an indicator while the card has content below its visible part. */
+export function showScrollIndicator() {
   const bottom = getElement("details").getBoundingClientRect().bottom;
   getElement("details-more").hidden =
     getElement("details-facts").getBoundingClientRect().bottom <= bottom + 1;
@@ -95,5 +95,5 @@ export function showDetails(entry, observer) {
   }
   if (entry !== observer) rows.push(...describeRoute(observer, entry));
   updateDescriptions(getElement("details-facts"), rows);
-  showScrollCue();
+  showScrollIndicator();
 }

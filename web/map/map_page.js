@@ -1,7 +1,7 @@
 import { getElement, setText } from "../common/dom.js";
 import { createEntryMarkers } from "../common/entry_marker.js";
 import { PlaneMap } from "../common/plane_map.js";
-import { showDetails, showScrollCue } from "./details_card.js";
+import { showDetails, showScrollIndicator } from "./details_card.js";
 import { DirectoryPanel } from "./directory_panel.js";
 import { EmergencyPanel } from "./emergency_panel.js";
 import { connectExportLinks } from "./export.js";
@@ -42,7 +42,7 @@ export class MapPage {
     });
     this.#emergencies = new EmergencyPanel(incident, handleSelection);
     getElement("details-close").addEventListener("click", () => this.#closeCard());
-    getElement("details").addEventListener("scroll", showScrollCue);
+    getElement("details").addEventListener("scroll", showScrollIndicator);
     document.addEventListener("keydown", ({ key, target }) => {
       // Escape first closes a dialog, or empties the search field.
       const hasOtherEffect =

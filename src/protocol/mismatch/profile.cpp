@@ -32,7 +32,7 @@ std::array<SettingValue, identity_count> list_identity_parameters(const Context&
            {start_parameter_name, static_cast<double>(provisioning.incident_start_unix_s)}}};
 }
 
-/// Returns the provisioned values that place the slots.
+/// Returns the provisioned values that determine the slot times.
 std::array<SettingValue, timing_count> list_timing_parameters(const Provisioning& provisioning) {
   const RadioParameters& radio = provisioning.radio;
   return {{{"gnss.time_error_us", provisioning.gnss.time_error_us},
