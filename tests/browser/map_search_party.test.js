@@ -65,6 +65,16 @@ test("a silent person's whole circle is shown, with the facts of the last contac
   );
 });
 
+test("the card says why it has no bearing", async (context) => {
+  const map = await openMap(
+    context,
+    undefined,
+    ENTRIES.with(0, { status: "unknown", emergency: false }),
+  );
+  await map.page.click('#people [data-radio="3"]');
+  await waitForText(map.page, "#details", "Unknown: this radio has no position");
+});
+
 test("a restarted radio explains why last known positions are missing", async (context) => {
   const withheld = { status: "unknown", emergency: false, is_position_withheld: true };
   const map = await openMap(context, undefined, ENTRIES.with(2, withheld).with(3, withheld));
@@ -124,7 +134,7 @@ test("after a raise and a rotation, no marker is under a control or off the map"
   await assertMarkersInView();
 });
 
-test("at 568 x 232 the card is in view, shows the crew, and has a cue to scroll", async (context) => {
+test("at 568 x 232 the card is in view, shows the crew, and has a scroll indicator", async (context) => {
   const map = await openMap(context, { ...PHONE, viewport: { width: 568, height: 232 } });
   const { page } = map;
   map.ownStatus = { emergency_delivery: "sent", visibility_fault: "no_neighbors" };
