@@ -283,3 +283,63 @@ Running senders that cannot hear each other in one window would shorten it, and 
 
 `Subject` has 72 bytes, so each step touches two cache lines. At 2,000 radios, views and their checks take
 29% of the samples once the start is over.
+
+## 6,000 radios: the scorer, the views and storage
+
+The aim is 50 CPU s per simulated minute and 8 GiB for 6,000 radios on a 40 km x 12 km perimeter, a quarter of them in camp. **It is not met.**
+The first 130 s on one thread, with the protocol of e62bc52, in three alternating runs on an idle AMD EPYC:
+
+| commit | CPU s | per simulated minute | peak memory |
+|---|---|---|---|
+| e62bc52 | 317 (291 to 326) | 146 | 15.1 GiB |
+| a29a524 | 166 (164 to 173) | 77 | 10.8 GiB |
+
+Other changes to the protocol lie between these commits, and move the live share from 0.18236 to 0.18235.
+
+### The search for scored paths
+
+I expected the checks of entries to be the scorer's share. But 47% of all samples were in `LinkSearch`: on a perimeter of 13 hops, every radio needs
+its own search to a depth of 10, and each reads most of a 4.5 MB link matrix. One second's pairs, on a loaded Xeon:
+
+| method | CPU s | rows read |
+|---|---|---|
+| One search per radio | 2.46 | About 27 million (estimated) |
+| All searches level by level, in radio order; a binary tree of intersections shares their rows | 8.9 | |
+| The same, ordered once by depth / by links / by true position | 4.0 / 1.1 / 0.79 | 3.8 million for the last |
+| The sets sorted again at each level | 0.73 | 3.1 million |
+| Also only the frontiers, not the whole sets (not kept) | 0.69 | 2.6 million |
+| Sorted, in one buffer, with AVX2 | 0.56 | 3.1 million |
+| **The same in stripes of 128 bytes, which fit the second-level cache** (4d23818) | **0.19** | 3.1 million |
+
+Wrong guesses: I expected the searches of crewmates to coincide after two or three links. With shadowing, 5,682 of 6,000 still differ after five, and 1,515
+after ten. Removing radios whose neighbors are a subset of another's gains nothing, because there is none. And radio numbers are shuffled, so their order shares nothing.
+
+### Entries, views and storage
+
+CPU seconds of the functions that each change affects, from `perf record` on a loaded Xeon: one run each of `coded` with 2,400 radios on the same
+perimeter for 180 s, which is 1.04 billion entries. The whole run took 247 s before and 242 s after, so the load hid most of the sum of 17 s.
+
+| change | before | after |
+|---|---|---|
+| Each distinct entry is checked once per second and thread, in any status, instead of runs of equal live ones | 25.1 | 23.8 |
+| Those are accepted 64 at a time, and the caches outlive the minute | 23.8 | 17.0 |
+| Each observer keeps its intersection of the window's paths | 3.8 | 0.8 |
+| Missing entries are counted in bit planes | 3.6 | under 1.2 |
+| A slot of the view cache in 64 bytes again, prefetched; `flag_version` had made it 128 | 10.5 | 8.3 |
+| Storage in pages of 4 KiB: peak memory, of which the bit planes save 0.02 GiB | 3.15 GiB | 2.50 GiB |
+
+The first row gained almost nothing alone: its loop took 110 instructions per entry, and the compiler turned its arithmetic on the status into a branch.
+The paged storage costs about 1 s more in reads. The vector before it also held the unused gap between a record's two copies, and its spare capacity.
+
+The report of this run is byte-identical before and after. Before the second row, so were those of four baselines and five fault scenarios, several with
+violations, on one thread against two. `SteadyEntriesTest` compares the fast path with the full checks on falsified views.
+
+### What stands in the way
+
+- **The protocol.** It is three quarters of that run of `coded`: `scan_demand` 14%, `eliminate_columns` 13%, decoding each digest at each receiver 8%, and
+  `clear_omitted_demand` 5% (commit 85bdf0f). `coded` has not been timed with 6,000 radios.
+- **Entries.** Filling and checking still take 24 ns per entry on the loaded Xeon, which would be 52 s per minute at 6,000 radios. The profile of
+  the loop is flat, with a third in the lookup of the slot. Only a view that lists its changes would avoid copying and comparing 48 bytes per pair and second.
+- **Geometry.** The scored links and their paths take 0.2 s each per simulated second there, or 24 s per minute. The paths are searched on one thread, and again for the
+  whole window whenever a radio becomes or stops being settled.
+- **Memory.** 10.8 GiB are 320 bytes per pair. Counted from the structures: storage 96, the link history 15, the scorer's pairs 13, and most of the rest in the nodes.

@@ -145,3 +145,147 @@ A report's mean delay in seconds by cause, and how its last hop carried it:
 | all | 15.40 | 0.48 | 9.38 | 0.31 | 0.00 | 4.71 | 0.53 | 5.7 | 13% | 62% | 0% | 25% |
 | the last | 37.14 | 0.47 | 17.07 | 0.57 | 0.00 | 18.44 | 0.58 | 9.9 | 0% | 33% | 0% | 67% |
 | the last, slowest 1% of reports | 114.19 | 0.48 | 11.61 | 0.47 | 0.00 | 101.33 | 0.29 | 7.9 | 0% | 0% | 0% | 100% |
+
+## Coded gossip: commit b691035
+
+One hour each, so the flat bytes are not those of the shift. A cell is flat / 1,500 m, and times are medians until all radios had finished.
+
+| | e62bc52 | first `coded`, baa84a6 | b691035 | limit |
+|---|---|---|---|---|
+| Bytes over the oracle's | 1.54 / 5.09 | 1.62 / 2.15 | 1.46 / 2.03 | 1 |
+| Cold start, s | 28 / 35 | 24 / 29 | 30 / 33 | 2.3 |
+| One report, s | 3 / 37 | 6 / 9 | 7 / 12 | 0.05 |
+| One emergency, s | 4.4 / 25 | 1.8 / 2.2 | 1.7 / 2.6 | 0.05 |
+| Restart, own map, s | 20 / 30 | 24 / 23 | 23 / 23 | 0.6 |
+| Restart, other maps, s | 20 / 37 | 19 / 24 | 31 / 34 | 0.08 |
+| Merge, s | 42 / 40 | 129 / over 150 | 57 / 48 | 0.3 |
+
+The middle column is from runs of 1,900 s and two seeds with faults. It showed a regression that no check counted: after a merge, the last entry
+was on a neighbor's map after 8 s and then waited 121 s, on an idle channel. Commit eb335d6 pushes anchors after a merge, and requests them sooner.
+
+The largest gaps that remain:
+
+1. **Bytes.** Parity (`delta`) is 48 / 93 B and the bitmap (`control`) 22 / 65 B. All of the oracle's forwarding, with its framing, is 36 / 66 B.
+   Repair and anchors, 266 B at six hops before, are now 1 B.
+2. **The tail of a merge.** 90% of the maps are complete after 27 / 28 s, and the last after 57 / 48 s, which is slower than e62bc52. The last radio has
+   few links (35 against 83 on flat ground), and waits 50 / 44 s for what a neighbor shows.
+3. **Restarts and the cold start** take 20 to 30 s, and half of the radios finish only a few seconds before the last. So they wait for a timer and for the
+   round, and not for the channel: radios receive for 12 to 20% of that time. The other maps show a restarted radio 11 s later than before on flat ground.
+4. **A report** waits for a forwarder: 1.4 of 2.6 s, and 3.8 of 5.4 s. Decoding matters only in the tail, where it is 10 of 23 s and 25 of 55 s in the slowest 1%.
+   On flat ground the last map is later than before in the median (7 s against 3), and earlier in the slowest 1% (19 s against 35).
+
+The table for 2,000 radios over 40 km has not been made.
+
+### One hour on flat ground
+
+`make time-table PROTOCOL=coded SCENARIO=scenarios/suite/reference.toml` took 4 CPU minutes, and 2.3 minutes of wall time.
+
+400 radios, a range of 2500 m, 3600 s, seed 1.
+
+Bytes on air per radio per minute:
+
+| sender | total | by purpose |
+|---|---|---|
+| `coded` | 119.4 (1.46 times the oracle) | overhead 28.9, tag 16.5, header 3.1, confirmation 0.1, delta 48.4, anchor 0.5, repair 0.0, control 21.8 |
+| oracle | 81.8 | uplink 45.6, gather 10.1, spread 26.1, anchor 0.0 |
+
+Live share 1.0000, median foot radius 60 m, channel use 0.32, 0 violations.
+The 3 runs with faults had 0 violations.
+
+Seconds until a share of the radios had finished, as median / 99th percentile:
+
+| phase | samples | half | 90% | all | limit for all |
+|---|---|---|---|---|---|
+| cold start | 3 | 28 / 29 | 29 / 30 | 30 / 31 | 2.31 |
+| one report | 10996 | 3 / 5 | 4 / 7 | 7 / 19 | 0.03 |
+| one emergency | 30 | 0.95 / 1.55 | 1.45 / 2.25 | 1.65 / 2.25 | 0.03 |
+| restart: own map | 3 | 18 / 18 | 22 / 23 | 23 / 23 | 0.58 |
+| restart: other maps | 3 | 17 / 17 | 18 / 18 | 31 / 35 | 0.06 |
+| merge | 3 | 23 / 25 | 27 / 27 | 57 / 66 | 0.31 |
+
+Percent of all radios' time, until 90% had finished:
+
+| phase | sending | receiving | syncing | waiting |
+|---|---|---|---|---|
+| cold start | 0.91 | 19.9 | 0.51 | 78.7 |
+| one report | 0.07 | 6.2 | 0.50 | 93.2 |
+| one emergency | 0.17 | 10.5 | 0.50 | 88.8 |
+| restart: own map | 0.33 | 15.9 | 0.50 | 83.3 |
+| restart: other maps | 0.38 | 17.8 | 0.50 | 81.3 |
+| merge | 0.43 | 18.0 | 0.50 | 81.0 |
+
+The entry that was shown last, as means:
+
+| phase | s to the first map | s from there to a neighbor | s for the last hop | hops | links: last / all radios | cut off | timeouts |
+|---|---|---|---|---|---|---|---|
+| cold start | 17.0 | 5.0 | 8.3 | 3.3 | 71 / 83 | 0% | 0 |
+| one report | 1.0 | 1.1 | 5.0 | 3.2 | 84 / 83 | 0% | 0 |
+| one emergency | 0.5 | 0.3 | 0.8 | 3.1 | 73 / 84 | 0% | 0 |
+| restart: own map | 0.0 | 0.0 | 22.7 | 2.3 | 90 / 82 | 0% | 0 |
+| restart: other maps | 10.7 | 3.0 | 17.7 | 3.7 | 93 / 84 | 0% | 0 |
+| merge | 0.0 | 8.3 | 50.0 | 3.7 | 35 / 83 | 0% | 0 |
+
+A report's mean delay in seconds by cause, and how its last hop carried it:
+
+| maps | total | own slot | forwarding slot | airtime | enough to decode | repair | sync | frames in path | direct | plain | parity | repair |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| all | 2.61 | 0.51 | 1.39 | 0.05 | 0.15 | 0.00 | 0.51 | 2.9 | 22% | 0% | 78% | 0% |
+| the last | 7.14 | 0.51 | 3.59 | 0.08 | 2.29 | 0.05 | 0.61 | 4.8 | 0% | 1% | 99% | 0% |
+| the last, slowest 1% of reports | 23.27 | 0.47 | 11.17 | 0.09 | 10.01 | 0.99 | 0.54 | 4.9 | 0% | 8% | 92% | 0% |
+
+### One hour at six hops
+
+`make time-table PROTOCOL=coded SCENARIO=scenarios/suite/range-1500.toml` took 4.6 CPU minutes, and 2.5 minutes of wall time.
+
+400 radios, a range of 1500 m, 3600 s, seed 1.
+
+Bytes on air per radio per minute:
+
+| sender | total | by purpose |
+|---|---|---|
+| `coded` | 226.4 (2.03 times the oracle) | overhead 37.9, tag 21.6, header 7.1, confirmation 0.2, delta 93.1, anchor 1.0, repair 0.1, control 65.4 |
+| oracle | 111.3 | uplink 45.6, gather 21.9, spread 43.7, anchor 0.1 |
+
+Live share 1.0000, median foot radius 75 m, channel use 0.60, 0 violations.
+The 3 runs with faults had 0 violations.
+
+Seconds until a share of the radios had finished, as median / 99th percentile:
+
+| phase | samples | half | 90% | all | limit for all |
+|---|---|---|---|---|---|
+| cold start | 3 | 30 / 31 | 32 / 33 | 33 / 35 | 2.33 |
+| one report | 10995 | 5 / 12 | 8 / 22 | 12 / 44 | 0.05 |
+| one emergency | 30 | 1.45 / 2.05 | 2.25 / 2.95 | 2.55 / 3.25 | 0.05 |
+| restart: own map | 3 | 20 / 22 | 22 / 23 | 23 / 24 | 0.60 |
+| restart: other maps | 3 | 20 / 21 | 22 / 23 | 34 / 35 | 0.08 |
+| merge | 3 | 24 / 28 | 28 / 36 | 48 / 86 | 0.32 |
+
+Percent of all radios' time, until 90% had finished:
+
+| phase | sending | receiving | syncing | waiting |
+|---|---|---|---|---|
+| cold start | 1.02 | 18.7 | 0.50 | 79.7 |
+| one report | 0.15 | 6.4 | 0.49 | 93.0 |
+| one emergency | 0.25 | 8.9 | 0.50 | 90.3 |
+| restart: own map | 0.37 | 11.9 | 0.49 | 87.2 |
+| restart: other maps | 0.36 | 11.8 | 0.49 | 87.3 |
+| merge | 0.41 | 12.1 | 0.49 | 87.0 |
+
+The entry that was shown last, as means:
+
+| phase | s to the first map | s from there to a neighbor | s for the last hop | hops | links: last / all radios | cut off | timeouts |
+|---|---|---|---|---|---|---|---|
+| cold start | 9.3 | 19.7 | 4.3 | 5.7 | 44 / 47 | 0% | 0 |
+| one report | 1.0 | 6.6 | 6.4 | 6.2 | 40 / 51 | 1% | 0 |
+| one emergency | 0.5 | 1.1 | 0.9 | 5.9 | 41 / 47 | 0% | 0 |
+| restart: own map | 8.3 | 3.0 | 11.3 | 5.0 | 46 / 48 | 0% | 0 |
+| restart: other maps | 14.0 | 6.0 | 12.7 | 6.3 | 33 / 48 | 0% | 0 |
+| merge | 0.0 | 16.0 | 44.0 | 5.3 | 32 / 47 | 0% | 0 |
+
+A report's mean delay in seconds by cause, and how its last hop carried it:
+
+| maps | total | own slot | forwarding slot | airtime | enough to decode | repair | sync | frames in path | direct | plain | parity | repair |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| all | 5.39 | 0.51 | 3.80 | 0.12 | 0.45 | 0.00 | 0.51 | 5.0 | 12% | 2% | 86% | 0% |
+| the last | 13.97 | 0.52 | 8.43 | 0.21 | 3.86 | 0.35 | 0.59 | 8.6 | 0% | 10% | 89% | 1% |
+| the last, slowest 1% of reports | 54.60 | 0.52 | 18.49 | 0.19 | 25.48 | 9.54 | 0.37 | 7.8 | 0% | 1% | 53% | 46% |
