@@ -29,9 +29,7 @@ constexpr float congested_busy_share = 0.25;
 constexpr float reference_distance_m = 5500;
 /// On an idle channel.
 constexpr float path_latency_s_per_m = 0.001;
-constexpr float aboard_share_gain = 6;
-constexpr float aboard_slack_gain = 6;
-constexpr float foot_slack_gain = 3;
+constexpr float slack_gain = 3;
 constexpr float max_slack_m = 1500;
 
 }  // namespace
@@ -47,7 +45,7 @@ void LoadControl::update_means() {
   price_ = std::pow(1 - busy_share_ * busy_share_, -price_exponent);
 
   const float decay = 1 - 1 / (latency_filter_round_count * static_cast<float>(context_.round_s));
-  for (float* sum : {&latency_sum_s_, &distance_sum_m_, &aboard_count_, &sample_count_}) {
+  for (float* sum : {&latency_sum_s_, &distance_sum_m_, &sample_count_}) {
     *sum *= decay;
   }
 }
@@ -56,7 +54,7 @@ void LoadControl::record_digest(std::size_t body_bytes) {
   digest_airtime_us_ += get_airtime_us(context_.node.provisioning.radio, body_bytes + tag_bytes);
 }
 
-void LoadControl::record_report(ReportIndex index, float distance_m, bool is_aboard) {
+void LoadControl::record_report(ReportIndex index, float distance_m) {
   const TimeCs report_cs = 100 * context_.layout.get_report_time_s(index);
   if (to_seconds(report_cs - context_.start_cs) < latency_sample_delay_s) {
     return;
@@ -64,7 +62,6 @@ void LoadControl::record_report(ReportIndex index, float distance_m, bool is_abo
   // A slot is half a second after its sample on average.
   latency_sum_s_ += std::min(max_latency_sample_s, context_.get_elapsed_s(report_cs) - 0.5F);
   distance_sum_m_ += distance_m;
-  aboard_count_ += is_aboard ? 1 : 0;
   sample_count_ += 1;
 }
 
@@ -75,17 +72,16 @@ float LoadControl::get_path_factor() const {
 }
 
 /// The slack is proportional to the class's speed limit, and to the mean latency above a target.
-/// Radios aboard react earlier the more of them there are, because their reports are the largest.
 std::uint8_t LoadControl::get_slack_level(bool is_aboard) const {
   const Provisioning& provisioning = context_.node.provisioning;
   const float path_s = path_latency_s_per_m * reference_distance_m * (get_path_factor() - 1);
-  const float latency_s = (get_mean(latency_sum_s_) - path_s) *
-                          (is_aboard ? 1 + aboard_share_gain * get_mean(aboard_count_) : 1);
-  const double speed_mps = is_aboard ? aboard_slack_gain * provisioning.motion.vehicle_speed_mps
-                                     : foot_slack_gain * provisioning.motion.foot_speed_mps;
+  const float latency_s = get_mean(latency_sum_s_) - path_s;
+  const double speed_mps =
+      is_aboard ? provisioning.motion.vehicle_speed_mps : provisioning.motion.foot_speed_mps;
   const float target_s =
       target_latency_s + idle_latency_s * std::max(0.0F, 1 - busy_share_ / congested_busy_share);
-  const double slack_m = std::clamp<double>((latency_s - target_s) * speed_mps, 0, max_slack_m);
+  const double slack_m =
+      std::clamp<double>(slack_gain * (latency_s - target_s) * speed_mps, 0, max_slack_m);
   const double base_m = context_.node.settings.error_bound_m + provisioning.gnss.accuracy_m;
   // Two levels double the slack.
   return static_cast<std::uint8_t>(

@@ -15,7 +15,7 @@ class LoadControl {
   /// A frame with a digest and this body was sent or received.
   void record_digest(std::size_t body_bytes);
   /// A subject's newest report has arrived from `distance_m` away.
-  void record_report(ReportIndex index, float distance_m, bool is_aboard);
+  void record_report(ReportIndex index, float distance_m);
 
   /// Returns the share of the long slots' time in which this radio receives a digest. It stays
   /// below about 0.4, because a saturated channel loses most frames to collisions.
@@ -37,7 +37,6 @@ class LoadControl {
   float price_ = 1;
   float latency_sum_s_ = 0;
   float distance_sum_m_ = 0;
-  float aboard_count_ = 0;
   float sample_count_ = 0;
 };
 

@@ -17,7 +17,7 @@ class LoadControlTest : public testing::Test {
         load.record_digest(60);
       }
       for (int count = 0; count < 20; ++count) {
-        load.record_report(index, 3000, false);
+        load.record_report(index, 3000);
       }
       load.update_means();
     }
