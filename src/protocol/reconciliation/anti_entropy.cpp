@@ -21,7 +21,7 @@ struct Pacing {
   float max_price;
 };
 constexpr Pacing urgent_pacing{3'000'000, 20'000'000, 12, 3'000'000, 5};
-constexpr Pacing track_pacing{15'000'000, 70'000'000, 60, 20'000'000, 12};
+constexpr Pacing track_pacing{25'000'000, 300'000'000, 150, 30'000'000, 12};
 /// For the tracks of a radio that has restarted.
 constexpr Pacing recovery_pacing{8'000'000, 25'000'000, 24, 8'000'000, 4};
 
@@ -36,6 +36,10 @@ constexpr int max_recovery_failure_count = 2;
 /// Each frame postpones its sender's next one by this many airtimes.
 constexpr int reply_spacing = 4;
 constexpr unsigned max_busy_level = 6;
+
+/// The decay of `resumption_level_` in a second, and the level that stops all exchanges of tracks.
+constexpr float resumption_decay = 0.85F;
+constexpr float max_resumption_level = 8;
 
 /// Up to this many versions are no longer than the frames that buckets would add.
 constexpr RadioId max_unbucketed_size = 24;
@@ -64,7 +68,10 @@ bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_reco
   is_recovering_ = is_recovering;
   const bool is_new = std::exchange(last_hash_, table_.get_hash(kind_)) != table_.get_hash(kind_);
   // Neighbors agree at once on a subject that falls silent.
-  const bool is_spreading = kind_ == EntryKind::track ? table_.take_resumption() : is_new;
+  const std::size_t resumption_count =
+      kind_ == EntryKind::track ? table_.take_resumption_count() : 0;
+  resumption_level_ = resumption_decay * resumption_level_ + static_cast<float>(resumption_count);
+  const bool is_spreading = kind_ == EntryKind::track ? resumption_count > 0 : is_new;
   if (is_spreading && has_slots) {
     if (comparison_ && comparison_->attempt_count == 0 && !comparison_->is_own_need) {
       end_comparison();
@@ -79,6 +86,8 @@ bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_reco
   }
   return std::exchange(has_merged_change_, false) || is_new;
 }
+
+bool AntiEntropy::is_mass_resumption() const { return resumption_level_ > max_resumption_level; }
 
 void AntiEntropy::set_price(float price) {
   price_ = std::min(price, get_pacing(kind_, is_recovering_).max_price);
@@ -247,7 +256,7 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
   }
   postpone_comparisons(now_us, airtime_us);
   // An offer is valid for one peer. Another one repeats its frame.
-  if (!is_named || (offer_index_ && peer_ != message.sender)) {
+  if (!is_named || is_mass_resumption() || (offer_index_ && peer_ != message.sender)) {
     return;
   }
   if (message.step == ExchangeStep::buckets) {
@@ -312,8 +321,8 @@ bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) 
   }
   // A restarted radio has a deadline, and its peer has the entries ready.
   const bool is_continuing = is_recovering_ && has_lacks() && busy_level_ < max_busy_level;
-  if ((now_us < quiet_until_us_ && !is_continuing) || reply_us_ != no_timeout ||
-      (comparison.attempt_count == 0 && !is_settled(now_us))) {
+  if (is_mass_resumption() || (now_us < quiet_until_us_ && !is_continuing) ||
+      reply_us_ != no_timeout || (comparison.attempt_count == 0 && !is_settled(now_us))) {
     comparison_us_ = std::max(now_us, is_continuing ? 0 : quiet_until_us_) +
                      stretch_delay_us(draw_contention_delay_us(context_));
     return false;
@@ -366,6 +375,9 @@ void AntiEntropy::record_sent(LocalTimeUs now_us, const ExchangeMessage& message
   if (reply_us_ == no_timeout || message.step == ExchangeStep::buckets) {
     if (comparison_) {
       ++comparison_->attempt_count;
+      // While the table keeps changing, each comparison waits for the longest time again.
+      latest_settled_us_ =
+          is_recovering_ ? latest_settled_us_ : now_us + get_pacing(kind_, false).max_settling_us;
       busy_level_ -= busy_level_ > 0 ? 1 : 0;
       comparison_us_ = now_us + stretch_delay_us(context_.draw_delay_us(attempt_interval_us));
     }

@@ -75,6 +75,9 @@ class AntiEntropy {
   void answer_buckets(const ExchangeMessage& message);
   void answer_versions(LocalTimeUs now_us, const ExchangeMessage& message,
                        const Statement& statement);
+  /// True after a merge or a blackout, when the channel is full and most silent tracks are about to
+  /// be replaced.
+  [[nodiscard]] bool is_mass_resumption() const;
   void end_comparison();
   void fail_comparison(LocalTimeUs now_us);
   [[nodiscard]] bool has_lacks() const {
@@ -92,6 +95,8 @@ class AntiEntropy {
 
   std::uint64_t last_hash_ = 0;
   float price_ = 1;
+  /// A decaying count of the subjects that have resumed.
+  float resumption_level_ = 0;
   bool is_recovering_ = false;
   bool has_merged_change_ = false;
   /// The table counts as settled from the first time on, and despite changes from the second.

@@ -286,7 +286,9 @@ std::size_t Reconciler::get_capacity(LocalTimeUs now_us, const ExchangeMessage& 
   const std::size_t min_bytes =
       has_scarce_airtime(provisioning) ? flag_frame_bytes : std::min(min_budget_bytes, max_bytes);
   std::size_t allowed_bytes = radio_.budget.get_allowed_bytes(now_us, false, true);
-  if (allowed_bytes < min_bytes && message.kind == EntryKind::notice &&
+  // Scarce airtime never exceeds what the budget keeps for own reports by a whole frame.
+  if (allowed_bytes < min_bytes &&
+      (message.kind == EntryKind::notice || has_scarce_airtime(provisioning)) &&
       energy_repaid_us_ - now_us < get_repayment_us(context_, max_borrowed_airtime_us, 0)) {
     allowed_bytes = radio_.link.request_unslotted_capacity(now_us, flag_frame_bytes);
   }

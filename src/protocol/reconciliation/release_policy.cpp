@@ -41,6 +41,7 @@ void ReleasePolicy::restart_timers(LocalTimeUs now_us) {
   agreement_start_us_ = now_us;
   if (!is_complete_) {
     release_us_ = std::max(boot_release_us, now_us + comparison_time_us);
+    late_release_us_ = now_us + boot_release_us;
     std::ranges::fill(evidence_, Evidence::none);
     std::ranges::fill(offered_times_s_, no_time);
     radio_.view.check_storage_age();
@@ -158,7 +159,10 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
   if (is_complete_) {
     // The first holder to come into range may not have the newest track.
     agreement_start_us_ = now_us;
-    release_us_ = now_us + (now_us > rebuild_deadline_us ? comparison_time_us : 0);
+    release_us_ = now_us + comparison_time_us;
+    if (now_us < late_release_us_ + (rebuild_deadline_us - boot_release_us)) {
+      release_us_ = now_us < rebuild_deadline_us ? now_us : std::min(release_us_, late_release_us_);
+    }
   }
   // The holder of a newer track has left, and storage gives no reason to think that it was shown.
   if (now_us - last_offer_us_ > response_time_us && !view.may_have_lost_positions()) {

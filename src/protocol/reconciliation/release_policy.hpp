@@ -67,6 +67,8 @@ class ReleasePolicy {
   std::vector<Evidence> evidence_;
   std::vector<IncidentTimeS> offered_times_s_;
   LocalTimeUs release_us_ = no_timeout;
+  /// The deadline, counted from the first fix or the end of a pause, for tracks that arrive later.
+  LocalTimeUs late_release_us_ = 0;
   /// The times of the last frames over strong links, newest first.
   std::array<LocalTimeUs, 3> frame_times_us_{-no_timeout, -no_timeout, -no_timeout};
   /// A moving average over the summaries.

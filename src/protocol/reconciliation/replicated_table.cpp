@@ -35,9 +35,9 @@ void ReplicatedTable::update_cutoff(LocalTimeUs now_us) {
 }
 
 void ReplicatedTable::update_track_hash() {
-  has_resumption_ |= std::erase_if(silent_subjects_, [this](RadioId subject) {
-                       return hash_entry(EntryKind::track, subject) == 0;
-                     }) > 0;
+  resumption_count_ += std::erase_if(silent_subjects_, [this](RadioId subject) {
+    return hash_entry(EntryKind::track, subject) == 0;
+  });
   if (std::exchange(is_list_outdated_, false)) {
     silent_subjects_.clear();
     for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {

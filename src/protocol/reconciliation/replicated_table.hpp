@@ -24,8 +24,8 @@ class ReplicatedTable {
   void update_cutoff(LocalTimeUs now_us);
   /// Notices the silent subjects that have reported again. Call once a second.
   void update_track_hash();
-  /// Returns true if a silent subject has reported again since the last call.
-  bool take_resumption() { return std::exchange(has_resumption_, false); }
+  /// Returns the number of silent subjects that have reported again since the last call.
+  std::size_t take_resumption_count() { return std::exchange(resumption_count_, 0); }
   /// False for tracks, unless other radios have verified the clock.
   [[nodiscard]] bool is_comparable(EntryKind kind) const {
     return kind != EntryKind::track || cutoff_s_.has_value();
@@ -63,7 +63,7 @@ class ReplicatedTable {
   /// The silent subjects that have a track. It never exceeds its initial capacity.
   std::vector<RadioId> silent_subjects_;
   bool is_list_outdated_ = false;
-  bool has_resumption_ = false;
+  std::size_t resumption_count_ = 0;
   std::uint64_t track_hash_ = 0;
 };
 
