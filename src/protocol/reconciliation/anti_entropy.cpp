@@ -20,7 +20,7 @@ struct Pacing {
   LocalTimeUs max_quiet_us;
   float max_price;
 };
-constexpr Pacing urgent_pacing{3'000'000, 20'000'000, 12, 3'000'000, 5};
+constexpr Pacing urgent_pacing{3'000'000, 20'000'000, 40, 4'000'000, 12};
 constexpr Pacing track_pacing{25'000'000, 300'000'000, 150, 30'000'000, 12};
 /// For the tracks of a radio that has restarted.
 constexpr Pacing recovery_pacing{8'000'000, 25'000'000, 24, 8'000'000, 4};

@@ -24,6 +24,9 @@ class AntiEntropy {
   /// `price` is at least 1, and rises with the load of the channel. It stretches the delays of
   /// comparisons, whose frames would otherwise add to the congestion that causes the differences.
   void set_price(float price);
+  /// True after a merge or a blackout, when the channel is full and most silent tracks are about to
+  /// be replaced.
+  [[nodiscard]] bool is_mass_resumption() const;
   [[nodiscard]] Summary make_summary(std::uint32_t hash_count, std::uint64_t salt) const;
   /// False while neighbors are likely to differ only because dissemination is under way.
   [[nodiscard]] bool is_settled(LocalTimeUs now_us) const;
@@ -75,9 +78,6 @@ class AntiEntropy {
   void answer_buckets(const ExchangeMessage& message);
   void answer_versions(LocalTimeUs now_us, const ExchangeMessage& message,
                        const Statement& statement);
-  /// True after a merge or a blackout, when the channel is full and most silent tracks are about to
-  /// be replaced.
-  [[nodiscard]] bool is_mass_resumption() const;
   void end_comparison();
   void fail_comparison(LocalTimeUs now_us);
   [[nodiscard]] bool has_lacks() const {

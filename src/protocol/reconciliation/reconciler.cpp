@@ -27,6 +27,8 @@ constexpr LocalTimeUs change_summary_interval_us = 5 * microseconds_per_second;
 /// The own slot has a summary at this interval, and in each of this many rounds after a change.
 constexpr LocalTimeUs slot_summary_interval_us = 85 * microseconds_per_second;
 constexpr int frequent_summary_round_count = 4;
+/// After a merge, all radios hear different notices, and digests spread those that one has fetched.
+constexpr float merge_price = 12;
 
 std::uint64_t make_slot_salt(RadioId sender, const Slot& slot) {
   return static_cast<std::uint64_t>(slot.start_us) * max_radio_count + sender;
@@ -78,6 +80,12 @@ void Reconciler::update_timeout() {
     due_us = std::min(due_us, exchange.get_due_us());
   }
   timeout_us_ = std::max(due_us, retry_us_);
+}
+
+void Reconciler::set_price(float price) {
+  for (AntiEntropy& exchange : exchanges_) {
+    exchange.set_price(is_mass_resumption() ? std::max(price, merge_price) : price);
+  }
 }
 
 void Reconciler::announce_request(LocalTimeUs now_us) {
@@ -234,6 +242,9 @@ bool Reconciler::is_in_mesh(LocalTimeUs now_us) const {
 }
 
 bool Reconciler::should_send_summary(LocalTimeUs now_us) const {
+  if (is_mass_resumption()) {
+    return false;
+  }
   if (!is_in_mesh(now_us)) {
     return radio_.table.has_notices() || !radio_.link.has_slots(now_us);
   }

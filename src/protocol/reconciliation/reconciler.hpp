@@ -30,11 +30,7 @@ class Reconciler final : public UnslottedExchange {
   /// The clock has been set or has stepped, or a pause has ended.
   void handle_discontinuity(LocalTimeUs now_us) { release_.restart_timers(now_us); }
   /// See `AntiEntropy::set_price`.
-  void set_price(float price) {
-    for (AntiEntropy& exchange : exchanges_) {
-      exchange.set_price(price);
-    }
-  }
+  void set_price(float price);
   /// Returns the summary for the frame in the own `slot`, or 0 if none is due.
   std::uint32_t make_slot_summary(LocalTimeUs now_us, const Slot& slot);
   /// Call for each slotted frame, with its summary or 0.
@@ -61,6 +57,9 @@ class Reconciler final : public UnslottedExchange {
   bool select_message(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s);
   /// True if this radio exchanges slotted frames with others.
   [[nodiscard]] bool is_in_mesh(LocalTimeUs now_us) const;
+  [[nodiscard]] bool is_mass_resumption() const {
+    return exchanges_.at(static_cast<std::size_t>(EntryKind::track)).is_mass_resumption();
+  }
   [[nodiscard]] bool should_send_summary(LocalTimeUs now_us) const;
   /// Returns the largest payload that the budgets allow for `message`, or 0 to wait for more.
   std::size_t get_capacity(LocalTimeUs now_us, const ExchangeMessage& message);
