@@ -21,7 +21,7 @@ struct Pacing {
   float max_price;
 };
 constexpr Pacing urgent_pacing{3'000'000, 20'000'000, 40, 4'000'000, 12};
-constexpr Pacing track_pacing{25'000'000, 300'000'000, 150, 30'000'000, 12};
+constexpr Pacing track_pacing{15'000'000, 300'000'000, 150, 30'000'000, 12};
 /// For the tracks of a radio that has restarted.
 constexpr Pacing recovery_pacing{8'000'000, 25'000'000, 24, 8'000'000, 4};
 
@@ -41,6 +41,7 @@ constexpr unsigned max_busy_level = 6;
 constexpr float resumption_decay = 0.85F;
 constexpr float max_resumption_level = 8;
 
+constexpr int max_live_request_count = 4;
 /// Up to this many versions are no longer than the frames that buckets would add.
 constexpr RadioId max_unbucketed_size = 24;
 /// A lower power than the full one must leave the peer this margin.
@@ -168,11 +169,22 @@ void AntiEntropy::answer_buckets(const ExchangeMessage& message) {
 
 void AntiEntropy::answer_versions(LocalTimeUs now_us, const ExchangeMessage& message,
                                   const Statement& statement) {
+  // Digests deliver live tracks. Without airtime or charge they may not, so a restarted radio asks
+  // for the last few.
+  const bool needs_live_tracks =
+      is_recovering_ && is_settled(now_us) &&
+      std::ranges::count_if(message.versions, [&](const IndexedVersion& entry) {
+        return entry.version == live_version &&
+               table_.get_version(kind_, entry.index, 0) != live_version;
+      }) <= max_live_request_count;
   bool has_lack = false;
   const bool is_ordered = has_ordered_versions(kind_);
   for (const auto [index, version] : message.versions) {
     const Version own_version = table_.get_version(kind_, index, message.nonce);
-    if (own_version == version || std::max(own_version, version) == live_version) {
+    const bool is_live = std::max(own_version, version) == live_version;
+    if (own_version == version ||
+        (is_live &&
+         !(version == live_version ? needs_live_tracks : message.step == ExchangeStep::request))) {
       continue;
     }
     // Without an order, the peer answers an entry with its own one if that is newer.

@@ -29,6 +29,7 @@ constexpr LocalTimeUs slot_summary_interval_us = 85 * microseconds_per_second;
 constexpr int frequent_summary_round_count = 4;
 /// After a merge, all radios hear different notices, and digests spread those that one has fetched.
 constexpr float merge_price = 12;
+constexpr LocalTimeUs cold_start_us = 120 * microseconds_per_second;
 
 std::uint64_t make_slot_salt(RadioId sender, const Slot& slot) {
   return static_cast<std::uint64_t>(slot.start_us) * max_radio_count + sender;
@@ -162,7 +163,10 @@ void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
       release_.record_summary(now_us, is_equal, slot_hash_count);
     }
     const bool is_forced = kind == EntryKind::track && release_.needs_comparison();
-    if ((!is_equal || is_forced) && get_exchange(kind).is_settled(now_us)) {
+    // In a cold start, a subject is silent only because the first reports are still on their way.
+    const bool is_cold_start =
+        kind == EntryKind::track && radio_.view.is_first_run() && now_us < cold_start_us;
+    if ((!is_equal || is_forced) && !is_cold_start && get_exchange(kind).is_settled(now_us)) {
       get_exchange(kind).schedule_comparison(now_us, statement, is_forced);
       update_timeout();
     }
