@@ -29,6 +29,8 @@ constexpr LocalTimeUs slot_summary_interval_us = 85 * microseconds_per_second;
 constexpr int frequent_summary_round_count = 4;
 /// After a merge, all radios hear different notices, and digests spread those that one has fetched.
 constexpr float merge_price = 12;
+/// With scarce airtime, an answer takes seconds, and each repeated question delays it.
+constexpr float scarce_airtime_price = 12;
 constexpr LocalTimeUs cold_start_us = 120 * microseconds_per_second;
 
 std::uint64_t make_slot_salt(RadioId sender, const Slot& slot) {
@@ -84,6 +86,7 @@ void Reconciler::update_timeout() {
 }
 
 void Reconciler::set_price(float price) {
+  price = has_scarce_airtime(context_.provisioning) ? std::max(price, scarce_airtime_price) : price;
   for (AntiEntropy& exchange : exchanges_) {
     exchange.set_price(is_mass_resumption() ? std::max(price, merge_price) : price);
   }
