@@ -346,6 +346,14 @@ bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) 
                             ? find_power_index(comparison.statement.rssi_dbm)
                             : 0;
   fill_versions(is_lacked_, message);
+  // The versions of a small table get their entries one round trip sooner. Only buckets get an
+  // answer if nothing is newer, so the two alternate.
+  if (is_recovering_ && kind_ == EntryKind::track && size_ <= max_unbucketed_size && !has_lacks() &&
+      comparison.attempt_count % 2 == 0) {
+    for (RadioId index = 0; index < size_; ++index) {
+      message.versions.append({index, table_.get_version(kind_, index, message.nonce)});
+    }
+  }
   message.step = message.versions.size() > 0 ? ExchangeStep::request : ExchangeStep::buckets;
   if (message.step == ExchangeStep::buckets) {
     fill_buckets(size_ <= max_unbucketed_size ? 1 : decltype(message.bucket_hashes)::capacity,
