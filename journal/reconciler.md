@@ -87,6 +87,8 @@ Coded gossip itself was retuned between the two groups. Small changes move these
   After a merge all radios hear a different summary at once, while the channel is nearly full. Keeping old notices out of the digests changed nothing.
 - **The price of a frame is a weak signal:** a threshold of 4 changed almost nothing, and one of 2 no more than the noise.
 - The wait for resuming subjects took `ridges-c` from 14 to 7 B of exchange frames, and 5 kbit/s from 20 to 4 B and from 0.958 to 0.988 live (0.989 without the exchange).
+- **Without any live tracks,** restarted radios with a nearly empty battery or `budget.airtime = 0.002` lost entries. They now ask for up to four, and for a small table with its versions at once.
+  With that, a wait of 15 s and no comparison of tracks in a cold start, the last row became 0.9966, 206, 12 and 1,184.
 
 ### Release
 
@@ -115,6 +117,6 @@ The code has about 2,200 lines. It replaces 1,154 lines for flags and correction
 
 - In `overlapping.toml`, the radios that fail lose 60% of their frames, and need 100 to 300 tracks of 8 bytes. A frame between two reports holds six.
   They spend the time on their strongest neighbor, which is often behind too. Parity over the entries, and a second peer, were not tried.
-- With `budget.airtime = 0.0012`, `HolderWithTheSmallestAirtimeBudgetAnswersDespiteFlags` has 14 `ordering` violations in 200 seeds. They were not traced.
+- With `budget.airtime = 0.0012`, `HolderWithTheSmallestAirtimeBudgetAnswersDespiteFlags` has 10 `ordering` violations in 200 seeds, after 819 at first. A radio there can send one frame in 30 s.
 - In fault search seed 30269, a statement of 70 s before the release was outdated by then, because the subject had become live at the only neighbor. Evidence does not expire.
 - Rosters above 400 were not tuned.

@@ -141,7 +141,9 @@ std::optional<ReleasePolicy::Evidence> ReleasePolicy::find_required_evidence(
     return Evidence::disputed;
   }
   if (now_us < release_us_) {
-    const bool has_agreement = is_undisputed(now_us) && equal_bit_count_ >= min_equal_bit_count;
+    // A track that is shown without a sync makes a later boot discard the stored one.
+    const bool has_agreement =
+        view.has_synced() && is_undisputed(now_us) && equal_bit_count_ >= min_equal_bit_count;
     const Evidence evidence =
         view.may_have_lost_positions() ? Evidence::confirmed : Evidence::shared;
     return has_agreement ? std::optional(evidence) : std::nullopt;
