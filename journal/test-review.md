@@ -34,7 +34,7 @@ A model that had written neither read the changes to existing tests and scenario
 ## Coded gossip, the verdict and the faster scorer
 
 A model read each changed or removed line since commit e62bc52 in `tests`, `scenarios`, `src/scoring`, `src/fuzz`, `src/medium`, `.ci`, `cmake` and the `Makefile`.
-No existing scenario, fault seed or accuracy limit changed, and `.ci` is unchanged.
+No existing scenario, accuracy limit or seed of a passing test changed, and `.ci` is unchanged.
 
 ### Checks that were run
 
@@ -66,6 +66,8 @@ No existing scenario, fault seed or accuracy limit changed, and `.ci` is unchang
 
 - `AgeCoversASampleThatIsCountedForTheNextSecond` is gone with its cause: no sample counts for a later second, which `ReportThatIsLateForItsSecondNeverGetsALaterTime` checks.
   Two gpsd tests accept a report up to 7 s late, where they refused one beyond `gnss.latency_ms`. Both are required changes of behavior.
+- The expected failure `EveryMapIsCompleteInASparseSmallRosterAtHighLoss` now tries up to eight channel seeds for its violation, instead of one. It still shows that the bug is open,
+  but no test requires the seeds that now pass to keep passing.
 - `make firmware` allows 192 KiB instead of 128, for the default protocol too.
 - The frame fuzzers divide the same `FUZZ_RUNS` among three protocols instead of two.
 - With `coded`, no test requires a mesh to recover from forged messages, and most fault tests with 400 or more radios do not run in CI.
