@@ -20,9 +20,9 @@ constexpr float weight_per_bit = 0.4;
 constexpr float request_weight = 14;
 constexpr float anchor_request_weight = 30;
 constexpr float fresh_anchor_weight = 20;
-constexpr float startup_factor = 20;
 /// A small roster has few slots for a digest to ride on, and an idle channel.
 constexpr float small_roster_exponent = 1.6;
+constexpr float large_roster_exponent = 0.5;
 /// A radio with few neighbors has few other senders whose slots it could wait for.
 constexpr float sparse_neighbor_count = 60;
 
@@ -116,10 +116,8 @@ bool DemandScanner::add_request(ReportIndex index, ReportStatus status, TimeCs t
 
 float DemandScanner::get_urgency(const Backlog& backlog) const {
   const float scale = context_.active_scale;
-  // The product of both factors would send a frame for each single report.
   const float rate_factor =
-      std::max((startup_.is_starting() ? startup_factor : 1) / std::sqrt(std::max(1.0F, scale)),
-               std::pow(scale, -small_roster_exponent));
+      std::pow(scale, scale < 1 ? -small_roster_exponent : -large_roster_exponent);
   // On a longer path, more hops share the same latency budget.
   const float weighted_share = backlog.weighted_wait / extra_frame_wait * rate_factor *
                                load_.get_path_factor() / context_.wait_scale / load_.get_price();
