@@ -68,9 +68,9 @@ void Disseminator::update_active_count() {
         subject == context.own_id || state_.table[subject].track.confirmed_time_s >= min_time_s;
     count += is_active ? 1 : 0;
   }
-  // A starting radio has not yet heard of all radios that report.
+  // Before the first keyframes have spread, the count omits most radios that report.
   const float share =
-      state_.startup.is_starting() ? 1 : count / static_cast<float>(context.radio_count);
+      state_.startup.is_in_first_round() ? 1 : count / static_cast<float>(context.radio_count);
   context.active_scale = share * context.roster_scale;
   context.wait_scale = std::min(context.time_scale, 1 + share * (context.time_scale - 1));
   // After a round, the subject's next report reveals the loss.

@@ -41,10 +41,12 @@ bool StartupExchange::is_starting() const {
          (context_.roster_scale > 1 ? large_roster_startup_s : small_roster_startup_s);
 }
 
-bool StartupExchange::is_comparing() const {
-  return is_starting() && context_.get_elapsed_s(context_.start_cs) >=
-                              comparison_delay_round_count * static_cast<float>(context_.round_s);
+bool StartupExchange::is_in_first_round() const {
+  return context_.get_elapsed_s(context_.start_cs) <
+         comparison_delay_round_count * static_cast<float>(context_.round_s);
 }
+
+bool StartupExchange::is_comparing() const { return is_starting() && !is_in_first_round(); }
 
 bool StartupExchange::is_live(RadioId subject) const {
   return window_.get_next_index(subject) >= 0 &&

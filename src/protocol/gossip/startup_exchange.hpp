@@ -30,6 +30,8 @@ class StartupExchange {
 
   /// True from the first fix to about the `rebuild` deadline.
   [[nodiscard]] bool is_starting() const;
+  /// Returns whether the first keyframes of a common boot can still be in flight.
+  [[nodiscard]] bool is_in_first_round() const;
   void add_backlog(TimeCs time_cs, Backlog& backlog) const;
   /// Sets the count, and the whole missing set if at least half of its interval has passed.
   void fill_digest(Digest& digest) const;
