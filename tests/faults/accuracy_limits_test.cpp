@@ -44,6 +44,11 @@ TEST(ExpectedFailureAccuracyTest, TrafficKeepsItsLimitOnFlatGround) {
   expect_missed_limit(simulate_suite_case("reference.toml", {}), "bytes_per_radio_minute");
 }
 
+TEST(ExpectedFailureAccuracyTest, CodedTrafficKeepsItsLimitOverRidges) {
+  expect_missed_limit(simulate_suite_case("ridges-c.toml", {"duration_s=420"}, "coded"),
+                      "bytes_per_radio_minute");
+}
+
 TEST(ExpectedFailureSlottedTest, EveryMapIsCompleteWithinTwoMinutesBehindSingleRelays) {
   const Report report = simulate_suite_case("lookout-chain.toml", {"duration_s=130"}, "slotted");
   const std::uint64_t rebuild_count = report.violations.get_count(Check::rebuild);

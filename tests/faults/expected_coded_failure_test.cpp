@@ -1,0 +1,38 @@
+// The promises and limits that coded gossip is known to miss.
+#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
+
+#include "faults/suite_case.hpp"
+#include "fuzz/random_scenario.hpp"
+
+namespace ridgeline {
+namespace {
+
+void expect_known_violation(const Scenario& scenario, Check check) {
+  SimulationOptions options;
+  options.thread_count = 1;
+  const std::uint64_t violation_count =
+      run_simulation(scenario, Protocol("coded"), options).violations.get_count(check);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
+}
+
+// 100 radios at 30% loss need a margin of 14 dB to capture a frame, and most receptions collide.
+TEST(ExpectedFailureCodedTest, SmallRosterStartsWithoutACollisionCollapse) {
+  Scenario scenario = draw_scenario(31'000'186);
+  scenario.duration_s = 130;
+  expect_known_violation(scenario, Check::rebuild);
+}
+
+TEST(ExpectedFailureCodedTest, PositionsAreShownInTimeAfterARestart) {
+  expect_known_violation(draw_scenario(31'000'275), Check::vanished);
+}
+
+TEST(ExpectedFailureCodedTest, NoPositionMovesBackInASparsePartition) {
+  expect_known_violation(
+      load_scenario(std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY) / "overlapping.toml",
+                    {"seed=5008", "duration_s=601"}),
+      Check::ordering);
+}
+
+}  // namespace
+}  // namespace ridgeline
