@@ -42,8 +42,20 @@ as the prototype did.
 | A gap of two rounds requests the anchor | Neighbors that skipped a report by an anchor cannot supply it, so the entry went stale first | `lookout-chain` worst subject 0.874 | 0.930 |
 | Requests repeat after 0.2 of the report's age, not 0.35 | The same | `ridges-b` worst observer 0.955 | 0.998 (at 0.15) |
 | Urgency grows with the 1.6th power of 400 / radios below 400 | Few slots carry few digests | `roster-100` median radius 72 m at 157 B | 60 to 64 m at 204 B |
+| A radio that sees two variants of one report floods both, and their subject sends a keyframe | On real processes, maps stayed live at a wrong position after a spare device with the same number was switched off | 3 of 6 maps wrong | 90 of 90 harness cases recover |
 
 One second of latency trades for about 30% of the bytes on `reference`, whose median radius of 60 m allows 2.55 s.
+
+## Two mechanisms of the prototype that were removed
+
+The first showed in hour-long runs of the built-in suite on seed 101, the second in a test of the cold start. They were compared in runs of 180 to 720 s on seeds 1 to 8.
+
+| mechanism | with | without |
+|---|---|---|
+| The slack aboard widened with the share of radios aboard | `evacuation`: 229 B, aboard error p95 396 m (limit 200). Among 1,000 radios: 120 B, 932 m | 273 B, 155 m. Among 1,000: 184 B, 268 m |
+| A cold start sent extra frames 20 times as eagerly | `reference` whole after 30 s. Seven starts over ridges: 524 B, 0.976 live in the third minute | 34 s. 440 B, 0.9985 |
+
+The first buys bytes with accuracy that the limits do not allow. An evacuation of 2,000 radios may need something like it again.
 
 ## Wrong guesses
 
@@ -68,3 +80,15 @@ One second of latency trades for about 30% of the bytes on `reference`, whose me
 Of the parity rows on `reference`, 70% give nine or more receivers at least half of their worth, and 8% give that to nobody. On `ridges-c` these are
 27% and 24%. Each site sends the stream of reports about 2.3 times. Crews drop out for minutes, and their return trickles over a weak link: each old
 report then crosses the whole mesh alone, at 8 to 10 bits for its name. Lists are 55% of the naming on `ridges-a`.
+
+## What stands between the figures and the goals
+
+[docs/results.md](../docs/results.md#coded-gossip) has the figures on seeds that were not tuned on. The shift costs 1.35 times the oracle, the flat conditions
+1.1 to 2.1 times, and the ridges 2.1 to 2.5 times.
+
+- **Collisions are invisible to the load control.** The busy share counts received frames. With a capture margin of 14 dB, fault search seed 31000186 spends 2,000 B
+  and its maps stay incomplete, while the price stays low. The urgency of a small roster drives it: with an exponent of 1 instead of 1.6, it keeps every promise.
+- **2,000 radios collapse in a departure,** at 492 B and 75% live. Nothing has been tuned above 1,000 radios.
+- **Over ridges, naming is the largest cost,** and the reconciler's comparisons after each short separation add to it.
+- **Last known positions** are released late or too early in sparse partitions; see [reconciler.md](reconciler.md).
+- **The simulator needs about twice the CPU time** of the default protocol: 33 CPU minutes for the shift.
