@@ -39,13 +39,14 @@ describe("key changes, notices and labels in a mesh of radio processes", { concu
   });
 
   test("a restarted radio with a fix but no report does not blame GNSS", async (context) => {
-    // An outage in each report second prolongs the state between the first fix and the first report.
+    // A report may use a sample that is 7 s old. An outage covers those 8 s of each round, so the
+    // radio never reports, and has a fix in the other 7 s.
     const outages = Array.from(
-      { length: 60 },
-      (_, cycle) =>
-        `[[fault]]\nkind = "gnss_outage"\nat_s = ${5 * cycle}\nduration_s = 1\nradios = [0]\n`,
+      { length: 20 },
+      (_, round) =>
+        `[[fault]]\nkind = "gnss_outage"\nat_s = ${15 * round + 8}\nduration_s = 8\nradios = [0]\n`,
     );
-    const tables = `protocol.cycle_s = 5\n${outages.join("")}`;
+    const tables = `protocol.cycle_s = 5\nprotocol.shard_count = 3\n${outages.join("")}`;
     const { mesh, page } = await openMeshPage(context, browser, { radioCount: 2, tables });
     await mesh.killRadio(0);
     await mesh.startRadio(0);
