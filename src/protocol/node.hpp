@@ -272,6 +272,8 @@ class Node {
       LocalTimeUs /*now_us*/, std::span<SettingMismatch> /*mismatches*/) const {
     return 0;
   }
+  /// True while the reports of `subject` show that several radios use that number.
+  [[nodiscard]] virtual bool is_number_duplicated(RadioId /*subject*/) const { return false; }
   /// True while the node forwards other radios' state as an elected relay.
   [[nodiscard]] virtual bool is_relay() const = 0;
   /// A simulator's hint that calls follow, among them frames of `senders`. It changes no result.

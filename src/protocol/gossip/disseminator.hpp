@@ -48,6 +48,7 @@ class Disseminator {
   std::optional<Slot> build_extra_frame(IncidentTimeUs time_us, const Slot& slot,
                                         std::size_t capacity_bytes, Body& body);
   void handle_sent_frame(const Slot& slot, const Body& body);
+  [[nodiscard]] const ReportWindow& get_window() const { return state_.window; }
   [[nodiscard]] float get_price() const { return state_.load.get_price(); }
   [[nodiscard]] bool is_relay() const { return access_.is_active(); }
 

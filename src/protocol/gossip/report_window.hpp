@@ -87,6 +87,10 @@ class ReportWindow {
   /// Forgets a report of which neighbors hold another variant; see `ConflictQuarantine`. Returns
   /// false if it is outside the window, or was excluded before.
   bool exclude_report(ReportIndex index);
+  [[nodiscard]] bool has_lasting_conflict(RadioId subject) const {
+    return quarantine_.has_lasting_conflict(end_index_ - end_index_ % context_.radio_count +
+                                            subject);
+  }
   /// True if radios may have applied another variant of an own report that precedes `index`, and no
   /// keyframe has followed that they accept.
   [[nodiscard]] bool has_own_conflict(ReportIndex index) const {

@@ -14,6 +14,9 @@ class CodedNode final : public RadioNode {
  public:
   CodedNode(const Provisioning& provisioning, const Settings& settings, Platform& platform);
 
+  [[nodiscard]] bool is_number_duplicated(RadioId subject) const override {
+    return disseminator_.get_window().has_lasting_conflict(subject);
+  }
   [[nodiscard]] bool is_relay() const override { return disseminator_.is_relay(); }
 
  private:

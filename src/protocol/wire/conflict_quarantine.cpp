@@ -27,6 +27,14 @@ bool ConflictQuarantine::record_conflict(ReportIndex index) {
   return is_repeated;
 }
 
+bool ConflictQuarantine::has_lasting_conflict(ReportIndex index) const {
+  return std::ranges::any_of(exclusions_, [&](const Exclusion& exclusion) {
+    return exclusion.last_index > exclusion.first_index &&
+           index <= exclusion.last_index + ReportIndex{repeat_round_count} * radio_count_ &&
+           (index - exclusion.first_index) % radio_count_ == 0;
+  });
+}
+
 bool ConflictQuarantine::contains_index(ReportIndex index) const {
   return std::ranges::any_of(exclusions_, [&](const Exclusion& exclusion) {
     return index >= exclusion.first_index && index <= exclusion.last_index &&

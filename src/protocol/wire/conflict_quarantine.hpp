@@ -27,6 +27,9 @@ class ConflictQuarantine {
   [[nodiscard]] bool is_excluded(ReportIndex index) const {
     return index <= max_excluded_index_ && contains_index(index);
   }
+  /// True while all reports of the subject of `index` are excluded, and until a lasting cause would
+  /// have renewed that.
+  [[nodiscard]] bool has_lasting_conflict(ReportIndex index) const;
   /// Required after a clock step, which changes the meaning of the indexes.
   void clear() { *this = ConflictQuarantine(radio_count_); }
 
