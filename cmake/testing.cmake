@@ -16,22 +16,6 @@ function(ridgeline_add_tests name)
     PROPERTIES LABELS ${name} ENVIRONMENT RC_PARAMS=seed=1)
 endfunction()
 
-# Repeats the tests of `<name>_tests` with coded gossip, except those in tests/coded_exclusions.txt.
-function(ridgeline_add_coded_tests name)
-  set(path ${PROJECT_SOURCE_DIR}/tests/coded_exclusions.txt)
-  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
-  file(STRINGS ${path} filters REGEX "^[^#]")
-  list(JOIN filters ":" filter)
-  gtest_discover_tests(
-    ${name}_tests
-    DISCOVERY_MODE PRE_TEST
-    DISCOVERY_TIMEOUT 60
-    TEST_PREFIX coded.
-    TEST_FILTER -${filter}
-    PROPERTIES LABELS ${name} ENVIRONMENT RC_PARAMS=seed=1
-               ENVIRONMENT_MODIFICATION RIDGELINE_TEST_PROTOCOL=set:coded)
-endfunction()
-
 # Runs each function of each `test_<name>.py` in the calling directory with pytest, as the test
 # `<label>.<name>.<function>`. These tests start `ridgeline` processes that run in real time, so
 # CTest starts them first and runs them in parallel.

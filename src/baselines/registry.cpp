@@ -17,8 +17,6 @@ namespace ridgeline {
 namespace {
 
 constexpr std::array full_fix_settings = {SettingValue{"full_fix", 1}};
-constexpr std::array coded_settings = {SettingValue{"coded_gossip", 1}};
-constexpr std::array flood_settings = {SettingValue{"slotted_flood", 1}};
 
 ProtocolSpec make_core_spec(std::string_view name, std::span<const SettingValue> preset_settings) {
   return {.name = name,
@@ -109,8 +107,6 @@ std::span<const ProtocolSpec> get_protocol_specs() {
   using baselines::Kind;
   static const std::array specs = {
       make_core_spec(default_protocol_name, {}),
-      make_core_spec("coded", coded_settings),
-      make_core_spec("slotted", flood_settings),
       make_core_spec("full-fix", full_fix_settings),
       make_baseline_spec<Kind::meshtastic>("meshtastic", "meshtastic (model)"),
       make_baseline_spec<Kind::dead_reckoning>("dead-reckoning", "dead-reckoning"),

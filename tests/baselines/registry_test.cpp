@@ -24,7 +24,7 @@ std::string get_error(std::string_view name, const std::vector<ProtocolSetting>&
 
 TEST(Registry, ListsTheDefaultProtocolFirstAndLabelsMeshtasticAsModel) {
   EXPECT_THAT(get_protocol_names(),
-              ElementsAre(default_protocol_name, "coded", "slotted", "full-fix", "meshtastic",
+              ElementsAre(default_protocol_name, "full-fix", "meshtastic",
                           "dead-reckoning", "flood"));
   EXPECT_THAT(get_protocol_spec("meshtastic").label, HasSubstr("model"));
 }

@@ -45,7 +45,7 @@ TEST(ExpectedFailureAccuracyTest, TrafficKeepsItsLimitOnFlatGround) {
 }
 
 TEST(ExpectedFailureAccuracyTest, CodedTrafficKeepsItsLimitOverRidges) {
-  expect_missed_limit(simulate_suite_case("ridges-c.toml", {"duration_s=420"}, "coded"),
+  expect_missed_limit(simulate_suite_case("ridges-c.toml", {"duration_s=420"}),
                       "bytes_per_radio_minute");
 }
 

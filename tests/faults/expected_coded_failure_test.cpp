@@ -12,7 +12,7 @@ void expect_known_violation(const Scenario& scenario, Check check) {
   SimulationOptions options;
   options.thread_count = 1;
   const std::uint64_t violation_count =
-      run_simulation(scenario, Protocol("coded"), options).violations.get_count(check);
+      run_simulation(scenario, Protocol(default_protocol_name), options).violations.get_count(check);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
 }
 

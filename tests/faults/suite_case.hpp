@@ -5,15 +5,12 @@
 #include <string_view>
 #include <vector>
 
-#include "protocol/harness/tested_protocol.hpp"
 #include "simulator/simulation.hpp"
 
 namespace ridgeline {
 
-/// Returns the protocol `name`, with the tested protocol in place of the default one.
 inline Protocol make_protocol(std::string_view name = default_protocol_name) {
-  return Protocol(name == default_protocol_name && harness::is_coded_gossip_tested() ? "coded"
-                                                                                     : name);
+  return Protocol(name);
 }
 
 /// Simulates `file_name` of scenarios/suite on one thread.

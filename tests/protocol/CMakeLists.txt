@@ -8,7 +8,6 @@ target_link_libraries(ridgeline_harness PUBLIC ridgeline_protocol ridgeline_scen
                                                ridgeline_scoring fmt::fmt)
 
 ridgeline_add_tests(protocol ridgeline_harness rapidcheck)
-ridgeline_add_coded_tests(protocol)
 # clock_fault_test.cpp records the nonce of each encryption.
 target_link_options(protocol_tests PRIVATE LINKER:--wrap=mbedtls_ccm_encrypt_and_tag)
 

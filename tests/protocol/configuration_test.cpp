@@ -98,7 +98,7 @@ RC_GTEST_PROP(ConfigurationTest, AnyAcceptedSettingsGiveNoWrongEntry, ()) {
       RC_LOG() << spec.name << "=" << mesh.settings.back().value << "\n";
     }
   }
-  RC_PRE(find_configuration_error(provisioning, add_protocol_setting(mesh.settings)).empty());
+  RC_PRE(find_configuration_error(provisioning, mesh.settings).empty());
   for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
     mesh.get_radio(radio).track = make_patrol_track({radio * 500.0, 0}, 400);
   }

@@ -15,12 +15,6 @@ constexpr std::size_t drift_count = 2;
 
 /// Returns an index into `protocol_names`.
 double find_protocol_index(const Settings& settings) {
-  if (settings.coded_gossip != 0) {
-    return 3;
-  }
-  if (settings.slotted_flood != 0) {
-    return 1;
-  }
   return settings.full_fix != 0 ? 2 : 0;
 }
 

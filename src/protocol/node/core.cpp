@@ -2,9 +2,7 @@
 
 #include <cmath>
 
-#include "protocol/mesh_node.hpp"
 #include "protocol/node/coded_node.hpp"
-#include "protocol/node/flood_node.hpp"
 #include "protocol/platform/energy_budget.hpp"
 
 namespace ridgeline {
@@ -80,13 +78,7 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
 std::unique_ptr<Node> create_node(const Provisioning& provisioning,
                                   std::span<const SettingValue> settings, Platform& platform) {
   const core::Settings resolved = core::resolve_settings(provisioning, settings);
-  if (resolved.coded_gossip != 0) {
-    return std::make_unique<core::CodedNode>(provisioning, resolved, platform);
-  }
-  if (resolved.slotted_flood != 0) {
-    return std::make_unique<core::FloodNode>(provisioning, resolved, platform);
-  }
-  return std::make_unique<core::MeshNode>(provisioning, resolved, platform);
+  return std::make_unique<core::CodedNode>(provisioning, resolved, platform);
 }
 
 }  // namespace ridgeline

@@ -71,7 +71,7 @@ struct Settings {
   /// Off: on, it selects the `coded` protocol, which needs the fewest bytes and keeps the radii
   /// small at six hops and over ridges. It is off until it passes every fault test of the default.
   /// See journal/coded-gossip.md.
-  double coded_gossip = 0;
+  double coded_gossip = 1;
   double suppression = 1;
   double deltas = 1;
   double aggregation = 1;

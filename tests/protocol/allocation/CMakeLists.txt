@@ -1,3 +1,2 @@
 # A separate executable, because it replaces the allocator.
 ridgeline_add_tests(protocol_allocation ridgeline_harness)
-ridgeline_add_coded_tests(protocol_allocation)

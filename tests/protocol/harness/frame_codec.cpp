@@ -14,11 +14,7 @@ namespace ridgeline::harness {
 FrameCodec::FrameCodec(const Provisioning& provisioning, std::span<const SettingValue> settings)
     : settings_(core::resolve_settings(provisioning, settings)),
       schedule_(provisioning, settings_),
-      cipher_(provisioning.key, core::hash_configuration(provisioning, settings_)) {
-  if (is_coded_gossip_tested()) {
-    throw std::logic_error("FrameCodec cannot read coded gossip; use FrameInspector");
-  }
-}
+      cipher_(provisioning.key, core::hash_configuration(provisioning, settings_)) {}
 
 std::optional<RelayFrame> FrameCodec::open_relay_frame(const AirFrame& frame) {
   return frame.is_relayed ? std::optional(open_digest(frame)) : std::nullopt;

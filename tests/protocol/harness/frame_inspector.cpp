@@ -73,7 +73,7 @@ struct FrameInspector::State {
 
 FrameInspector::FrameInspector(const Provisioning& provisioning,
                                std::span<const SettingValue> settings)
-    : state_(std::make_unique<State>(provisioning, add_protocol_setting(settings))) {}
+    : state_(std::make_unique<State>(provisioning, settings)) {}
 
 FrameInspector::~FrameInspector() = default;
 

@@ -2,15 +2,13 @@
 
 #include <algorithm>
 
-#include "protocol/harness/tested_protocol.hpp"
-
 namespace ridgeline::harness {
 
 NodeDriver::NodeDriver(const Provisioning& provisioning, MemoryPlatform& platform,
                        std::int64_t boot_s, std::span<const SettingValue> settings)
     : provisioning_(provisioning),
       platform_(platform),
-      node_(create_node(provisioning, add_protocol_setting(settings), platform)),
+      node_(create_node(provisioning, settings, platform)),
       view_(provisioning.radio_count),
       boot_us_(boot_s * microseconds_per_second) {
   node_->handle_boot(0);

@@ -129,8 +129,7 @@ void TestMesh::crash_radio(RadioId radio, bool is_torn) {
 
 void TestMesh::boot_radio(RadioId radio, std::optional<Bytes> storage) {
   TestRadio& state = get_radio(radio);
-  const std::vector<SettingValue> all_settings = add_protocol_setting(settings);
-  const std::string_view error = find_configuration_error(state.provisioning, all_settings);
+  const std::string_view error = find_configuration_error(state.provisioning, settings);
   if (!error.empty()) {
     throw std::invalid_argument(std::string(error));
   }
@@ -142,7 +141,7 @@ void TestMesh::boot_radio(RadioId radio, std::optional<Bytes> storage) {
   state.boot_us = now_us_;
   state.scheduled_timeout_us = -1;
   state.transmit_end_us = 0;
-  state.node = create_node(state.provisioning, all_settings, state.platform);
+  state.node = create_node(state.provisioning, settings, state.platform);
   call_node(radio, [](Node& node, LocalTimeUs now) { node.handle_boot(now); });
 }
 

@@ -12,7 +12,6 @@
 
 #include "protocol/core.hpp"
 #include "protocol/harness/memory_platform.hpp"
-#include "protocol/harness/tested_protocol.hpp"
 #include "scenario/tracks.hpp"
 #include "scoring/scorer.hpp"
 
