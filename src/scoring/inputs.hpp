@@ -115,6 +115,12 @@ struct ObserverView {
   /// Positions at `time_us`. May be empty if `time_us` equals `GroundTruth::time_s`.
   std::span<const TruePosition> true_positions;
   bool is_relay = false;
+  /// Not empty for a summary of a view, which has one bit per subject here. An entry without its
+  /// bit has passed `find_unverified_subjects`, and has only `status` and `fix_time_s`. A summary
+  /// adds nothing to the histograms of error, radius and age.
+  std::span<const std::uint64_t> complete_subjects{};
+
+  [[nodiscard]] bool is_summary() const { return !complete_subjects.empty(); }
 };
 
 /// A change of one radio's effective state: overlapping faults give one begin and one end event.

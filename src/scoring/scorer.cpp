@@ -133,7 +133,7 @@ struct Scorer::State {
   }
 
   /// Moves the threads' results into `total` and into the minute of `world.time_s`.
-  void collect_thread_tallies() {
+  Tally collect_thread_tallies() {
     MinuteTally& minute = get_minute(world.get_time_us());
     Tally collected;
     for (ThreadTally& thread : thread_tallies) {
@@ -144,6 +144,7 @@ struct Scorer::State {
     }
     add_to_minute(minute, collected);
     merge_tally(total, collected);
+    return collected;
   }
 
   World world;
@@ -282,6 +283,16 @@ void Scorer::end_second() {
   if (state.recorder) {
     state.recorder->write_views();
   }
+}
+
+Tally Scorer::collect_view_results() { return state_->collect_thread_tallies(); }
+
+void Scorer::add_view_results(const Tally& tally) {
+  merge_tally(state_->thread_tallies.local().tally, tally);
+}
+
+RadioSet Scorer::get_scored_subjects(RadioId observer) const {
+  return state_->world.connectivity.get_scored_subjects(observer);
 }
 
 const BitMatrix& Scorer::get_links() const { return state_->world.connectivity.get_links(); }

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "protocol/types.hpp"
+#include "scoring/connectivity.hpp"
 #include "scoring/inputs.hpp"
 #include "scoring/tally.hpp"
 
@@ -43,6 +44,14 @@ class Scorer {
   /// Hides cache misses of the next `check_view` for `observer`. Thread-safe.
   void prefetch_history(RadioId observer) const;
   void end_second();
+
+  /// Returns the results of `check_view` since the last call or the start of the current minute.
+  /// They stay part of this scorer's results. Not during steps 2 to 4.
+  Tally collect_view_results();
+  /// Adds another scorer's results to the current minute. Not during steps 2 to 4.
+  void add_view_results(const Tally& tally);
+  /// Valid in step 3, under the same rule for threads as `check_view`.
+  [[nodiscard]] RadioSet get_scored_subjects(RadioId observer) const;
 
   /// Returns `GroundTruth::links` of the last `begin_second`, valid until the next one.
   [[nodiscard]] const BitMatrix& get_links() const;

@@ -28,7 +28,7 @@ class ViewChecker {
         caches_(caches),
         tally_(tally),
         view_second_(static_cast<IncidentTimeS>(view.time_us / microseconds_per_second)),
-        is_on_whole_second_(view.time_us == world.get_time_us()),
+        is_on_whole_second_(view.time_us == world.get_time_us() && !view.is_summary()),
         is_rebuild_due_(world.is_rebuild_due(view.observer)),
         is_vanished_check_due_(history.is_vanished_check_pending && is_rebuild_due_ &&
                                world.is_settled(view.observer)) {}
@@ -52,7 +52,22 @@ class ViewChecker {
     history_.is_vanished_check_pending &= !is_vanished_check_due_;
   }
 
+  /// Returns true if the checks that need no history find nothing in the entry.
+  bool verify_entry(RadioId subject) {
+    has_finding_ = false;
+    check_values(subject, view_.entries[subject]);
+    return !has_finding_;
+  }
+
  private:
+  EntryFacts check_values(RadioId subject, const MapEntry& entry) {
+    const EntryFacts facts = find_facts(subject, entry);
+    check_radius(subject, entry, facts);
+    check_authenticity(subject, entry, facts.evidence);
+    check_staleness(subject, entry, facts.evidence);
+    return facts;
+  }
+
   void check_entry(RadioId subject, const MapEntry& entry, bool is_scored) {
     PairHistory& pair = history_.pairs[subject];
     if (entry.status == EntryStatus::live && !pair.is_live) {
@@ -63,10 +78,9 @@ class ViewChecker {
     if (entry.status == EntryStatus::unknown) {
       check_unknown(subject, pair);
     } else {
-      facts = find_facts(subject, entry);
-      check_radius(subject, entry, facts);
-      check_authenticity(subject, entry, facts.evidence);
-      check_staleness(subject, entry, facts.evidence);
+      if (!view_.is_summary() || test_bit(view_.complete_subjects, subject)) {
+        facts = check_values(subject, entry);
+      }
       check_ordering(subject, entry, pair);
     }
     if (entry.has_emergency && !world_.statuses[subject].has_raised_emergency) {
@@ -261,6 +275,12 @@ class ViewChecker {
     const bool is_live = entry.status == EntryStatus::live;
     tally_.radios[subject].as_subject.add_entries(1, is_live ? 1 : 0);
     tally_.radios[view_.observer].as_observer.add_entries(1, is_live ? 1 : 0);
+    if (!is_live && world_.time_s - pair.status_change_s >= settling_s) {
+      tally_.unrecovered.add_entries({1, {view_.observer, subject}});
+    }
+    if (view_.is_summary()) {
+      return;
+    }
     if (is_live) {
       subject_class.error_cm.add_value(error_cm);
       subject_class.radius_cm.add_value(entry.radius_cm);
@@ -269,9 +289,6 @@ class ViewChecker {
       subject_class.error_cm.add_infinite();
       subject_class.radius_cm.add_infinite();
       tally_.age_ds.add_infinite();
-      if (world_.time_s - pair.status_change_s >= settling_s) {
-        tally_.unrecovered.add_entries({1, {view_.observer, subject}});
-      }
     }
   }
 
@@ -303,6 +320,21 @@ void check_entries(const World& world, const ObserverView& view,
                    std::span<const std::uint64_t> scored_subjects, ObserverHistory& history,
                    EntryCaches& caches, Tally& tally) {
   ViewChecker(world, view, history, caches, tally).check_all_entries(scored_subjects);
+}
+
+RadioSet find_unverified_subjects(const World& world, const ObserverView& view,
+                                  EntryCaches& caches) {
+  ObserverHistory unused_history;
+  Tally unused_tally;
+  ViewChecker checker(world, view, unused_history, caches, unused_tally);
+  RadioSet subjects(get_word_count(view.entries.size()));
+  for (RadioId subject = 0; subject < world.get_radio_count(); ++subject) {
+    if (subject != view.observer && view.entries[subject].status != EntryStatus::unknown &&
+        !checker.verify_entry(subject)) {
+      set_bit(subjects, subject);
+    }
+  }
+  return subjects;
 }
 
 }  // namespace ridgeline

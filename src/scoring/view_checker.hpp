@@ -26,4 +26,9 @@ void check_entries(const World& world, const ObserverView& view,
                    std::span<const std::uint64_t> scored_subjects, ObserverHistory& history,
                    EntryCaches& caches, Tally& tally);
 
+/// Returns the subjects whose entries fail `radius`, `authenticity` or the age limits of
+/// `staleness` in `world`. No further report in a subject's log can make another entry fail them.
+RadioSet find_unverified_subjects(const World& world, const ObserverView& view,
+                                  EntryCaches& caches);
+
 }  // namespace ridgeline
