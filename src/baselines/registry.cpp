@@ -7,6 +7,7 @@
 #include <cmath>
 
 #include "baselines/flooding_node.hpp"
+#include "baselines/removed_options.hpp"
 #include "baselines/reporter.hpp"
 #include "baselines/settings.hpp"
 #include "protocol/platform/position_parameters.hpp"
@@ -51,6 +52,11 @@ ProtocolSpec make_baseline_spec(std::string_view name, std::string_view label) {
 
 /// `error_prefix` starts the message of the `InputError` for an unknown `name`.
 const ProtocolSpec& get_spec_or_throw(std::string_view name, std::string_view error_prefix) {
+  if (is_removed_protocol(name)) {
+    throw InputError(fmt::format("{}protocol '{}' was removed, and '{}' replaces it; {}",
+                                 error_prefix, name, default_protocol_name,
+                                 upgrade_step_reference));
+  }
   const auto specs = get_protocol_specs();
   const auto spec = std::ranges::find(specs, name, &ProtocolSpec::name);
   if (spec == specs.end()) {
@@ -63,6 +69,10 @@ const ProtocolSpec& get_spec_or_throw(std::string_view name, std::string_view er
 /// Returns `setting` as the value of `protocol`'s setting `key`. Throws `InputError`.
 SettingValue validate_setting(const ProtocolSpec& protocol, std::string_view key,
                               const ProtocolSetting& setting) {
+  if (is_removed_setting(key)) {
+    throw InputError(fmt::format("{}: protocol.{} was removed; {}", setting.location, setting.name,
+                                 upgrade_step_reference));
+  }
   const auto spec = std::ranges::find(protocol.setting_specs, key, &SettingSpec::name);
   if (spec == protocol.setting_specs.end()) {
     std::vector<std::string_view> names;
@@ -124,6 +134,10 @@ std::vector<std::string> get_protocol_names() {
 }
 
 const ProtocolSpec& get_protocol_spec(std::string_view name) { return get_spec_or_throw(name, ""); }
+
+Predictor get_recorded_predictor(std::string_view name) {
+  return get_protocol_spec(is_removed_protocol(name) ? default_protocol_name : name).predictor;
+}
 
 Protocol::Protocol(std::string_view name, std::span<const ProtocolSetting> settings)
     : spec_(&get_protocol_spec(name)),

@@ -38,6 +38,8 @@ std::span<const ProtocolSpec> get_protocol_specs();
 std::vector<std::string> get_protocol_names();
 /// Throws `InputError` if no protocol has this `name`.
 const ProtocolSpec& get_protocol_spec(std::string_view name);
+/// Returns the predictor of a run that any release recorded under `name`. Throws `InputError`.
+Predictor get_recorded_predictor(std::string_view name);
 
 /// A protocol with validated settings. Copyable, and safe to use from several threads.
 class Protocol {

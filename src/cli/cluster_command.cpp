@@ -6,6 +6,7 @@
 #include "baselines/registry.hpp"
 #include "cli/commands.hpp"
 #include "cli/host_options.hpp"
+#include "cli/option_values.hpp"
 #include "cli/report_options.hpp"
 #include "cli/work_directory.hpp"
 #include "cluster/cluster_report.hpp"
@@ -111,9 +112,9 @@ int score_run(const ClusterOptions& options, const Scenario& scenario,
                                          ? options.host.protocol_name
                                          : history.protocol_name;
   history.check_protocol(protocol_name);
-  const Protocol protocol(protocol_name, scenario.protocol_settings);
   spdlog::info("scoring the views of {} s", history.last_time_s);
-  ScoringSetup setup = make_scoring_setup(scenario, protocol_name, protocol.get_predictor());
+  ScoringSetup setup =
+      make_scoring_setup(scenario, protocol_name, get_recorded_predictor(protocol_name));
   setup.record_directory = options.report.record_directory;
   setup.recorded_observers = options.report.observers;
   ReplayResult result = replay_run(scenario, deployment, history, setup);
@@ -159,8 +160,9 @@ void add_cluster_command(CLI::App& app, int& exit_status) {
       "cluster", "Run a scenario with one process per radio, and score the maps that they serve");
   add_host_options(command, options->host);
   command.get_option("--hosts")->needs("--key-file");
+  // `run_cluster_command` checks the name, because `--score-only` also accepts a removed one.
   command.add_option("--protocol", options->host.protocol_name, "Protocol that the radios run")
-      ->check(CLI::IsMember(get_protocol_names()))
+      ->check(make_protocol_validator().operation([](std::string&) { return std::string(); }))
       ->capture_default_str();
   add_report_options(command, options->report);
   command

@@ -10,6 +10,7 @@
 
 #include "baselines/registry.hpp"
 #include "cli/commands.hpp"
+#include "cli/option_values.hpp"
 #include "fuzz/fault_search.hpp"
 #include "scenario/output_file.hpp"
 #include "simulator/simulation.hpp"
@@ -126,7 +127,7 @@ void add_fuzz_command(CLI::App& app, int& exit_status) {
       "--wide", [options] { options->search.distribution = ScenarioDistribution::wide; },
       "Draw up to 2,000 radios, terrain, low batteries and slow storage");
   command.add_option("--protocol", options->protocol_name, "Protocol that the radios run")
-      ->check(CLI::IsMember(get_protocol_names()));
+      ->check(make_protocol_validator());
   command.add_option("--threads", search.thread_count, "Seeds to run at once; 0 is one per core")
       ->check(CLI::Range(0, 256));
   command.add_option("--output", search.output_directory,

@@ -2,6 +2,7 @@
 
 #include "baselines/registry.hpp"
 #include "cli/commands.hpp"
+#include "cli/option_values.hpp"
 #include "cli/output_options.hpp"
 #include "cli/scenario_options.hpp"
 
@@ -16,7 +17,7 @@ void add_generate_command(CLI::App& app) {
   add_output_options(command, *output_options);
   auto protocol_name = std::make_shared<std::string>(default_protocol_name);
   command.add_option("--protocol", *protocol_name, "Protocol for which the settings are checked")
-      ->check(CLI::IsMember(get_protocol_names()))
+      ->check(make_protocol_validator())
       ->capture_default_str();
   command.callback([=] {
     const Scenario scenario = load_scenario(*scenario_options);

@@ -1,9 +1,13 @@
 #include "cli/option_values.hpp"
 
+#include <fmt/format.h>
+
 #include <charconv>
 #include <cstdint>
 #include <string>
 
+#include "baselines/registry.hpp"
+#include "scenario/input_error.hpp"
 #include "scenario/text_file.hpp"
 
 namespace ridgeline {
@@ -45,6 +49,18 @@ void add_value_checks(CLI::App& app) {
           ""));
     }
   }
+}
+
+CLI::Validator make_protocol_validator() {
+  return {[](const std::string& name) -> std::string {
+            try {
+              get_protocol_spec(name);
+              return {};
+            } catch (const InputError& error) {
+              return error.what();
+            }
+          },
+          fmt::format("{{{}}}", fmt::join(get_protocol_names(), ","))};
 }
 
 }  // namespace ridgeline

@@ -9,4 +9,7 @@ namespace ridgeline {
 /// A numeric option is one whose type name starts with `INT`, `UINT` or `FLOAT`.
 void add_value_checks(CLI::App& app);
 
+/// Accepts the names of the protocol registry, and lists them in the help.
+CLI::Validator make_protocol_validator();
+
 }  // namespace ridgeline

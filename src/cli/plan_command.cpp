@@ -6,6 +6,7 @@
 
 #include "baselines/registry.hpp"
 #include "cli/commands.hpp"
+#include "cli/option_values.hpp"
 #include "cli/output_options.hpp"
 #include "cli/scenario_options.hpp"
 #include "cli/status_line.hpp"
@@ -159,7 +160,7 @@ void add_confirmation_options(CLI::App& command, ConfirmationSettings& settings)
                   "Limit on each simulation's duration (default: none)")
       ->check(CLI::Range(min_simulated_duration_s, max_duration_s));
   command.add_option("--protocol", settings.protocol_name, "Protocol that the radios run")
-      ->check(CLI::IsMember(get_protocol_names()))
+      ->check(make_protocol_validator())
       ->capture_default_str();
 }
 

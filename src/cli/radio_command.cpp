@@ -10,6 +10,7 @@
 
 #include "baselines/registry.hpp"
 #include "cli/commands.hpp"
+#include "cli/option_values.hpp"
 #include "cli/scenario_options.hpp"
 #include "daemon/key_file.hpp"
 #include "daemon/radio.hpp"
@@ -92,9 +93,7 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
                             .command_post = scenario.command_post};
   configuration.state_directory = options.state_directory;
   if (options.previous_key_path) {
-    const std::span<const SettingValue> settings = configuration.protocol.get_settings();
-    configuration.key_change = {read_key_file(*options.previous_key_path),
-                                {settings.begin(), settings.end()}};
+    configuration.key_change = {read_key_file(*options.previous_key_path)};
     if (configuration.key_change->previous_key == configuration.provisioning.key) {
       throw InputError("--previous-key-file and --key-file hold the same key");
     }
@@ -140,7 +139,7 @@ void add_identity_options(CLI::App& command, RadioOptions& options) {
       ->type_name("DIRECTORY")
       ->required();
   command.add_option("--protocol", options.protocol_name, "Protocol that the radio runs")
-      ->check(CLI::IsMember(get_protocol_names()))
+      ->check(make_protocol_validator())
       ->capture_default_str();
 }
 

@@ -7,6 +7,7 @@
 
 #include "baselines/registry.hpp"
 #include "cli/commands.hpp"
+#include "cli/option_values.hpp"
 #include "cli/progress_bar.hpp"
 #include "cli/report_options.hpp"
 #include "cli/scenario_options.hpp"
@@ -66,7 +67,7 @@ void add_simulate_command(CLI::App& app, int& exit_status) {
       *app.add_subcommand("simulate", "Simulate a scenario and score every radio's map");
   add_scenario_options(command, options->scenario);
   command.add_option("--protocol", options->protocol_name, "Protocol that the radios run")
-      ->check(CLI::IsMember(get_protocol_names()))
+      ->check(make_protocol_validator())
       ->capture_default_str();
   command
       .add_option("--threads", options->thread_count,

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cli/commands.hpp"
+#include "cli/option_values.hpp"
 #include "cli/status_line.hpp"
 
 namespace ridgeline {
@@ -12,7 +13,7 @@ namespace ridgeline {
 void add_sweep_options(CLI::App& command, SweepOptions& options) {
   add_scenario_options(command, options.scenario);
   command.add_option("--protocols,--protocol", options.protocol_names, "Protocols to run")
-      ->check(CLI::IsMember(get_protocol_names()))
+      ->check(make_protocol_validator())
       ->delimiter(',')
       ->allow_extra_args(false)
       ->capture_default_str();

@@ -95,7 +95,8 @@ LoadedState load_state(const RadioConfiguration& configuration, const Provisioni
   auto store = start_detached_task([configuration, provisioning] {
     return std::make_unique<StateStore>(
         configuration.state_directory, provisioning, configuration.protocol.get_name(),
-        configuration.protocol.list_stored_parameters(provisioning), configuration.key_change);
+        configuration.protocol.list_stored_parameters(provisioning), configuration.key_change,
+        configuration.protocol.get_settings());
   });
   if (wait_for_result(store, max_read_wait)) {
     return {store.get()};

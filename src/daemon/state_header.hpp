@@ -5,6 +5,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "protocol/core.hpp"
 
@@ -18,6 +19,14 @@ class StateHeader {
   StateHeader(const Provisioning& provisioning, std::string_view protocol_name,
               std::span<const SettingValue> parameters);
 
+  /// Returns this header with the protocol name and the `protocol.` parameters of `page`, if that
+  /// is from a protocol with the same storage format. Such state is converted, not refused.
+  [[nodiscard]] StateHeader adopt_protocol_fields(std::span<const std::uint8_t> page) const;
+  [[nodiscard]] std::span<const SettingValue> get_parameters() const { return parameters_; }
+  [[nodiscard]] bool has_same_parameters(const StateHeader& other) const {
+    return format_parameter_fields() == other.format_parameter_fields();
+  }
+
   [[nodiscard]] std::string format_text() const;
   /// True if `page` has the fingerprint of this header's key.
   [[nodiscard]] bool has_same_key(std::span<const std::uint8_t> page) const;
@@ -27,8 +36,12 @@ class StateHeader {
                                    std::span<const std::uint8_t> page) const;
 
  private:
-  std::string identity_fields_;
-  std::string parameter_fields_;
+  [[nodiscard]] std::string format_identity_fields() const;
+  [[nodiscard]] std::string format_parameter_fields() const;
+
+  std::string radio_fields_;
+  std::string protocol_name_;
+  std::vector<SettingValue> parameters_;
 };
 
 }  // namespace ridgeline

@@ -12,8 +12,8 @@
 #include <stdexcept>
 #include <tuple>
 
-#include "daemon/key_change.hpp"
 #include "daemon/state_header.hpp"
+#include "daemon/storage_conversion.hpp"
 #include "protocol/platform/hash.hpp"
 #include "scenario/input_error.hpp"
 
@@ -123,7 +123,8 @@ std::error_code write_bytes(const FileDescriptor& file, std::span<const std::uin
 
 StateStore::StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
                        std::string_view protocol_name, std::span<const SettingValue> parameters,
-                       const std::optional<KeyChange>& key_change)
+                       const std::optional<KeyChange>& key_change,
+                       std::span<const SettingValue> settings)
     : path_(directory / file_name),
       outdated_marker_file_(directory),
       shown_fix_file_(directory, provisioning) {
@@ -146,26 +147,8 @@ StateStore::StateStore(const std::filesystem::path& directory, const Provisionin
     spdlog::error("{}; the file is kept, and the radio has no storage until it restarts", message);
     image_.clear();
   }
-  const StateHeader header(provisioning, protocol_name, parameters);
   if (!image_.empty()) {
-    const auto page = std::span(image_).first(page_bytes);
-    Provisioning file_provisioning = provisioning;
-    const bool has_other_key = key_change && !header.has_same_key(page);
-    file_provisioning.key = has_other_key ? key_change->previous_key : provisioning.key;
-    const StateHeader file_header(file_provisioning, protocol_name, parameters);
-    // For a third key, the error states the fingerprint of the current one.
-    const StateHeader::Version version =
-        (file_header.has_same_key(page) ? file_header : header).check_page(path_, page);
-    is_file_corrupt_ = version == StateHeader::Version::corrupt;
-    has_current_file_ = version == StateHeader::Version::current && !has_other_key;
-    can_upgrade_header_ = version == (has_other_key ? StateHeader::Version::current
-                                                    : StateHeader::Version::outdated) &&
-                          header.format_text().size() < sector_bytes;
-    has_loaded_original_file_ =
-        version == StateHeader::Version::current && has_matching_marker(path_);
-    if (has_other_key && !is_file_corrupt_) {
-      convert_storage(provisioning, *key_change);
-    }
+    check_and_convert_image(provisioning, protocol_name, parameters, key_change, settings);
   }
   if (is_file_corrupt_) {
     spdlog::warn("{}: corrupt header; starting with empty storage", path_.string());
@@ -175,7 +158,8 @@ StateStore::StateStore(const std::filesystem::path& directory, const Provisionin
   }
   if (!has_current_file_) {
     std::vector<std::uint8_t> page(page_bytes);
-    std::ranges::copy(header.format_text(), page.begin());
+    std::ranges::copy(StateHeader(provisioning, protocol_name, parameters).format_text(),
+                      page.begin());
     write_image(0, page);
   }
   synced_image_ = image_;
@@ -255,19 +239,51 @@ std::error_code StateStore::rename_corrupt_file() {
   return error;
 }
 
-void StateStore::convert_storage(const Provisioning& provisioning, const KeyChange& key_change) {
-  spdlog::info("{}: converting the state of the previous key", path_.string());
+void StateStore::check_and_convert_image(const Provisioning& provisioning,
+                                         std::string_view protocol_name,
+                                         std::span<const SettingValue> parameters,
+                                         const std::optional<KeyChange>& key_change,
+                                         std::span<const SettingValue> settings) {
+  const StateHeader header(provisioning, protocol_name, parameters);
+  const auto page = std::span(image_).first(page_bytes);
+  Provisioning file_provisioning = provisioning;
+  const bool has_other_key = key_change && !header.has_same_key(page);
+  file_provisioning.key = has_other_key ? key_change->previous_key : provisioning.key;
+  const StateHeader file_header =
+      StateHeader(file_provisioning, protocol_name, parameters).adopt_protocol_fields(page);
+  // For a third key, the error states the fingerprint of the current one.
+  const StateHeader::Version version =
+      (file_header.has_same_key(page) ? file_header : header).check_page(path_, page);
+  is_file_corrupt_ = version == StateHeader::Version::corrupt;
+  const bool needs_conversion = has_other_key || !file_header.has_same_parameters(header);
+  has_current_file_ =
+      version == StateHeader::Version::current && file_header.format_text() == header.format_text();
+  can_upgrade_header_ =
+      !has_current_file_ &&
+      (needs_conversion ? version == StateHeader::Version::current : !is_file_corrupt_) &&
+      header.format_text().size() < sector_bytes;
+  has_loaded_original_file_ =
+      version == StateHeader::Version::current && has_matching_marker(path_);
+  if (needs_conversion && !is_file_corrupt_) {
+    spdlog::info("{}: converting the state of the previous {}", path_.string(),
+                 has_other_key ? "key" : "protocol settings");
+    convert_storage(provisioning, settings, file_provisioning, file_header.get_parameters());
+  }
+}
+
+void StateStore::convert_storage(const Provisioning& provisioning,
+                                 std::span<const SettingValue> settings,
+                                 const Provisioning& file_provisioning,
+                                 std::span<const SettingValue> file_parameters) {
   if (image_.size() > page_bytes) {
-    Provisioning previous_provisioning = provisioning;
-    previous_provisioning.key = key_change.previous_key;
-    const ShownFixFile shown_fixes(path_.parent_path(), previous_provisioning);
+    const ShownFixFile shown_fixes(path_.parent_path(), file_provisioning);
     const std::vector<std::uint8_t> storage =
-        reencode_storage(provisioning, key_change.settings, key_change.previous_key,
+        reencode_storage(provisioning, settings, file_provisioning.key,
                          std::span(image_).subspan(page_bytes), outdated_marker_file_.get_marker(),
                          access((path_.parent_path() / clear_marker_name).c_str(), F_OK) == 0,
-                         shown_fixes.get_times_s());
-    combined_storage_ = combine_storages(provisioning, key_change.settings,
-                                         std::span(image_).subspan(page_bytes), storage);
+                         shown_fixes.get_times_s(), file_parameters);
+    combined_storage_ =
+        combine_storages(provisioning, settings, std::span(image_).subspan(page_bytes), storage);
     combined_storage_.resize(get_page_count(combined_storage_.size()) * page_bytes);
     write_image(page_bytes, std::vector<std::uint8_t>(combined_storage_.size()));
     write_image(page_bytes, storage);
@@ -377,7 +393,7 @@ std::error_code StateStore::write_combined_storage() {
   image.insert(image.end(), combined_storage_.begin(), combined_storage_.end());
   for (std::size_t page = 1; page < get_page_count(image.size()); ++page) {
     std::size_t offset = page * page_bytes;
-    // A page of zeros is the same under both keys, and may have no block.
+    // A page of zeros is the same in both encodings, and may have no block.
     if (std::ranges::max(std::span(image).subspan(offset, page_bytes)) == 0) {
       dirty_pages_.reset(page);
     } else if (const std::error_code error =

@@ -24,8 +24,6 @@ namespace ridgeline {
 /// Lets a `StateStore` adopt the state that its radio wrote under `previous_key`.
 struct KeyChange {
   IncidentKey previous_key{};
-  /// The protocol's settings.
-  std::vector<SettingValue> settings{};
 };
 
 /// A radio's storage in its state directory. Reads and writes use a copy in memory; only `sync`
@@ -44,12 +42,14 @@ class StateStore {
   /// Creates and locks `directory`, and reads the file. One with a corrupt header is renamed, and
   /// the storage starts empty. Throws `InputError` if the path or its permissions are wrong, if
   /// another process holds the lock, or if the state belongs to a later format version, to another
-  /// incident or radio, or has other `parameters`. A failing disk only fails `sync`. A file that
-  /// could not be read is never overwritten. The state of `key_change`'s key is converted, and the
-  /// first successful sync replaces its file atomically.
+  /// incident or radio, or has other `parameters` of the scenario. A failing disk only fails
+  /// `sync`. A file that could not be read is never overwritten. The state of `key_change`'s key,
+  /// or of other `protocol.` parameters, is converted for the protocol's `settings`, and the first
+  /// successful sync replaces its file atomically.
   StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
              std::string_view protocol_name, std::span<const SettingValue> parameters = {},
-             const std::optional<KeyChange>& key_change = std::nullopt);
+             const std::optional<KeyChange>& key_change = std::nullopt,
+             std::span<const SettingValue> settings = {});
   /// Stands in for a store whose constructor has yet to return. It reads as empty, fails each sync,
   /// and never touches the disk.
   explicit StateStore(const Provisioning& provisioning);
@@ -96,7 +96,14 @@ class StateStore {
   [[nodiscard]] std::error_code lock_directory();
   [[nodiscard]] std::error_code read_file();
   [[nodiscard]] std::error_code rename_corrupt_file();
-  void convert_storage(const Provisioning& provisioning, const KeyChange& key_change);
+  /// Requires that `image_` holds the file. The arguments are the constructor's.
+  void check_and_convert_image(const Provisioning& provisioning, std::string_view protocol_name,
+                               std::span<const SettingValue> parameters,
+                               const std::optional<KeyChange>& key_change,
+                               std::span<const SettingValue> settings);
+  void convert_storage(const Provisioning& provisioning, std::span<const SettingValue> settings,
+                       const Provisioning& file_provisioning,
+                       std::span<const SettingValue> file_parameters);
   void write_image(std::size_t file_offset, std::span<const std::uint8_t> bytes);
   [[nodiscard]] std::error_code set_unsynced_marker(bool is_set) const;
   /// Creates or removes the file of `record_request`. Errors are ignored.
@@ -105,10 +112,10 @@ class StateStore {
   [[nodiscard]] bool is_file_unchanged() const;
   /// Atomically replaces the file with `image_`.
   [[nodiscard]] std::error_code replace_file();
-  /// Durably writes `combined_storage_`, so that the header alone selects the key.
+  /// Durably writes `combined_storage_`, so that the header alone selects the encoding.
   [[nodiscard]] std::error_code write_combined_storage();
-  /// Overwrites the header of an earlier version or key, which needs no free block. Returns true,
-  /// with the file open, once that is durable.
+  /// Overwrites the header of an earlier version, key or protocol, which needs no free block.
+  /// Returns true, with the file open, once that is durable.
   [[nodiscard]] bool upgrade_header();
   /// Syncs the dirty pages, and appends the ranges that it has changed to `written_ranges`.
   [[nodiscard]] std::error_code update_file(std::vector<ByteRange>& written_ranges);
@@ -143,7 +150,7 @@ class StateStore {
   /// The file may read differently than at the last successful sync.
   bool has_unsynced_writes_ = false;
   bool has_last_sync_written_ = false;
-  /// After a key change, the result of `combine_storages` as a whole number of pages.
+  /// After a conversion, the result of `combine_storages` as a whole number of pages.
   std::vector<std::uint8_t> combined_storage_;
   std::vector<std::uint8_t> synced_image_;
   /// Content of the file, as a whole number of pages. It grows with the highest offset written.

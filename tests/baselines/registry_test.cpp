@@ -23,9 +23,8 @@ std::string get_error(std::string_view name, const std::vector<ProtocolSetting>&
 }
 
 TEST(Registry, ListsTheDefaultProtocolFirstAndLabelsMeshtasticAsModel) {
-  EXPECT_THAT(get_protocol_names(),
-              ElementsAre(default_protocol_name, "full-fix", "meshtastic",
-                          "dead-reckoning", "flood"));
+  EXPECT_THAT(get_protocol_names(), ElementsAre(default_protocol_name, "full-fix", "meshtastic",
+                                                "dead-reckoning", "flood"));
   EXPECT_THAT(get_protocol_spec("meshtastic").label, HasSubstr("model"));
 }
 
@@ -33,6 +32,17 @@ TEST(Registry, RefusesUnknownProtocolAndListsTheKnownOnes) {
   EXPECT_THAT(get_error("flod", {}), AllOf(HasSubstr("'flod'"), HasSubstr("dead-reckoning")));
   EXPECT_THAT(get_error("flood", {{"flod.period_s", 5, "a.toml:7"}}),
               AllOf(HasSubstr("a.toml:7"), HasSubstr("'flod'")));
+}
+
+TEST(Registry, NamesTheUpgradeStepForARemovedProtocolOrSetting) {
+  const auto has_upgrade_step = HasSubstr("in CHANGELOG.md");
+  EXPECT_THAT(get_error("slotted", {}),
+              AllOf(HasSubstr("'slotted' was removed"), has_upgrade_step));
+  EXPECT_THAT(get_error("ridgeline", {{"coded.cycle_s", 5, "a.toml:7"}}),
+              AllOf(HasSubstr("a.toml:7"), HasSubstr("'coded' was removed"), has_upgrade_step));
+  EXPECT_THAT(
+      get_error("flood", {{"full-fix.deputies", 3, "a.toml:8"}}),
+      AllOf(HasSubstr("a.toml:8: protocol.full-fix.deputies was removed"), has_upgrade_step));
 }
 
 TEST(Registry, NamesLocationKeyAndValueOfInvalidSetting) {

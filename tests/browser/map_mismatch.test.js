@@ -23,10 +23,10 @@ async function showMismatches(map, mismatches) {
 test("a mismatch names the setting and the people until it ends", async (context) => {
   const map = await MapFixture.open(context, browser, radio.url);
   await map.respond(ENTRIES);
-  const protocol = { setting: "protocol", value: "slotted", own_value: "ridgeline" };
+  const version = { setting: "wire_version", value: "7", own_value: "8" };
   assert.deepEqual(
-    await showMismatches(map, [{ ...protocol, radio_count: 1, radios: [1], emergency_radios: [] }]),
-    [`${HEADING} protocol is ridgeline here, but slotted for <b>Scout</b> (1).`],
+    await showMismatches(map, [{ ...version, radio_count: 1, radios: [1], emergency_radios: [] }]),
+    [`${HEADING} wire_version is 8 here, but 7 for <b>Scout</b> (1).`],
   );
   assert.deepEqual(await showMismatches(map, undefined), []);
 });

@@ -1,1 +1,1 @@
-ridgeline_add_process_tests(cli outputs)
+ridgeline_add_process_tests(cli outputs removed_options)

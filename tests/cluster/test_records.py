@@ -23,12 +23,12 @@ def test_interrupted_run_never_passes(incident):
 
 def test_score_only_uses_the_recorded_protocol_and_refuses_corruption(incident):
     incident.write_scenario(duration_s=5)
-    assert incident.run_command("--work-directory=run", "--protocol=slotted")[0] == 0
+    assert incident.run_command("--work-directory=run", "--protocol=full-fix")[0] == 0
     arguments = "--work-directory=run", "--score-only", "--report=report.json"
     assert incident.run_command(*arguments)[0] == 0
-    assert incident.read_report()["protocol"] == "slotted"
+    assert incident.read_report()["protocol"] == "full-fix"
     exit_status, output = incident.run_command(*arguments, "--protocol=ridgeline")
-    assert exit_status == 2 and "--protocol slotted" in output
+    assert exit_status == 2 and "--protocol full-fix" in output
     (path,) = incident.directory.glob("run/records/*.records")
     content = bytearray(path.read_bytes())
     content[len(content) // 2] ^= 1

@@ -1,5 +1,5 @@
-// A change of the incident's key on all running radios, with both protocols.
-#include "daemon/key_change.hpp"
+// A change of the incident's key on all running radios.
+#include "daemon/storage_conversion.hpp"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
@@ -14,17 +14,12 @@
 namespace ridgeline::harness {
 namespace {
 
-/// The parameter selects the slotted flood. Radio 5 is the one that stops for good.
-class KeyChangeTest : public testing::TestWithParam<bool> {
+/// Radio 5 is the one that stops for good.
+class KeyChangeTest : public testing::Test {
  protected:
   static constexpr RadioId dead_radio = 5;
 
-  void SetUp() override {
-    if (GetParam()) {
-      mesh.settings.assign(flood_settings.begin(), flood_settings.end());
-    }
-    mesh.get_radio(dead_radio).track = make_patrol_track({250, 0}, 1000);
-  }
+  void SetUp() override { mesh.get_radio(dead_radio).track = make_patrol_track({250, 0}, 1000); }
 
   void stop_radios() {
     for (RadioId radio = 0; radio < dead_radio; ++radio) {
@@ -126,9 +121,7 @@ class KeyChangeTest : public testing::TestWithParam<bool> {
   TestMesh mesh{make_provisioning(6)};
 };
 
-INSTANTIATE_TEST_SUITE_P(Protocols, KeyChangeTest, testing::Bool());
-
-TEST_P(KeyChangeTest, FlagsAndLastKnownPositionsSurviveTwoChanges) {
+TEST_F(KeyChangeTest, FlagsAndLastKnownPositionsSurviveTwoChanges) {
   mesh.run_until(60);
   mesh.set_emergency(1, true);
   mesh.set_emergency(dead_radio, true);
@@ -150,7 +143,7 @@ TEST_P(KeyChangeTest, FlagsAndLastKnownPositionsSurviveTwoChanges) {
   EXPECT_EQ(mesh.format_violations(), "");
 }
 
-TEST_P(KeyChangeTest, RadioThatMissedAClearDoesNotRaiseTheFlagAgain) {
+TEST_F(KeyChangeTest, RadioThatMissedAClearDoesNotRaiseTheFlagAgain) {
   mesh.run_until(60);
   mesh.set_emergency(dead_radio, true);
   mesh.run_until(80);
@@ -163,7 +156,7 @@ TEST_P(KeyChangeTest, RadioThatMissedAClearDoesNotRaiseTheFlagAgain) {
   expect_flag(dead_radio, false);
 }
 
-TEST_P(KeyChangeTest, ForgedNoticesOutrankNoRequest) {
+TEST_F(KeyChangeTest, ForgedNoticesOutrankNoRequest) {
   mesh.run_until(60);
   mesh.set_emergency(3, true);
   mesh.run_until(100);
@@ -185,9 +178,9 @@ TEST_P(KeyChangeTest, ForgedNoticesOutrankNoRequest) {
   expect_flag(2, true);
 }
 
-TEST_P(KeyChangeTest, ChangeEndsALockout) { expect_end_of_lockout(share_wrong_time()); }
+TEST_F(KeyChangeTest, ChangeEndsALockout) { expect_end_of_lockout(share_wrong_time()); }
 
-TEST_P(KeyChangeTest, ChangeEndsALockoutOfUnknownSize) {
+TEST_F(KeyChangeTest, ChangeEndsALockoutOfUnknownSize) {
   const Position position = share_wrong_time();
   stop_radios();
   mesh.run_until(110);
@@ -197,7 +190,7 @@ TEST_P(KeyChangeTest, ChangeEndsALockoutOfUnknownSize) {
   expect_end_of_lockout(position);
 }
 
-TEST_P(KeyChangeTest, MarkerKeepsItsSubjectsWhileTheConvertedStateIsUnsynced) {
+TEST_F(KeyChangeTest, MarkerKeepsItsSubjectsWhileTheConvertedStateIsUnsynced) {
   mesh.get_radio(1).track = make_patrol_track({50, 0}, 1000);
   mesh.run_until(120);
   MemoryPlatform& disk = mesh.get_radio(0).platform;
@@ -212,7 +205,7 @@ TEST_P(KeyChangeTest, MarkerKeepsItsSubjectsWhileTheConvertedStateIsUnsynced) {
   EXPECT_TRUE(disk.get_outdated_marker().selects_track(dead_radio, 1000, 50));
 }
 
-TEST_P(KeyChangeTest, TrackThatTheOutdatedMarkerSelectsIsNotShownAgain) {
+TEST_F(KeyChangeTest, TrackThatTheOutdatedMarkerSelectsIsNotShownAgain) {
   mesh.run_until(100);
   mesh.crash_radio(dead_radio);
   mesh.get_radio(0).platform.store_outdated_marker({.max_commit_number = 1000});
@@ -223,7 +216,7 @@ TEST_P(KeyChangeTest, TrackThatTheOutdatedMarkerSelectsIsNotShownAgain) {
   EXPECT_EQ(mesh.get_entry(1, dead_radio).status, EntryStatus::recovered);
 }
 
-TEST_P(KeyChangeTest, RaiseThatWasStoredWithoutGnssUndoesNoClear) {
+TEST_F(KeyChangeTest, RaiseThatWasStoredWithoutGnssUndoesNoClear) {
   restart_without_gnss(0);
   mesh.run_until(100);
   mesh.set_emergency(1, true);
@@ -240,7 +233,7 @@ TEST_P(KeyChangeTest, RaiseThatWasStoredWithoutGnssUndoesNoClear) {
 }
 
 /// Radio 0 holds the first raise, radio 1 the second, and the others the clear between them.
-TEST_P(KeyChangeTest, RaiseThatWasStoredWithoutGnssReplacesAnEarlierClear) {
+TEST_F(KeyChangeTest, RaiseThatWasStoredWithoutGnssReplacesAnEarlierClear) {
   restart_without_gnss(0);
   restart_without_gnss(1);
   mesh.run_until(100);
@@ -263,7 +256,7 @@ TEST_P(KeyChangeTest, RaiseThatWasStoredWithoutGnssReplacesAnEarlierClear) {
   expect_flag(dead_radio, true);
 }
 
-TEST_P(KeyChangeTest, ClearThatOnlyNeighborsStoredLasts) {
+TEST_F(KeyChangeTest, ClearThatOnlyNeighborsStoredLasts) {
   clear_flag_while_syncs_fail(1);
   change_key(1);
   mesh.get_radio(1).platform.is_sync_failing = false;
@@ -296,10 +289,8 @@ TEST_F(KeyChangeStoreTest, ConversionReadsTheClearMarker) {
 
 using ExpectedFailureKeyChangeTest = KeyChangeTest;
 
-INSTANTIATE_TEST_SUITE_P(Protocols, ExpectedFailureKeyChangeTest, testing::Bool());
-
 /// A read-only disk does not record that the clear is unsynced.
-TEST_P(ExpectedFailureKeyChangeTest, ClearOnAReadOnlyDiskLasts) {
+TEST_F(ExpectedFailureKeyChangeTest, ClearOnAReadOnlyDiskLasts) {
   clear_flag_while_syncs_fail(1);
   change_key();
   mesh.get_radio(1).platform.is_sync_failing = false;
@@ -307,7 +298,7 @@ TEST_P(ExpectedFailureKeyChangeTest, ClearOnAReadOnlyDiskLasts) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(mesh.get_entry(0, 1).has_emergency), "has_emergency");
 }
 
-TEST_P(ExpectedFailureKeyChangeTest, ClearThatOnlyARadioWithoutGnssStoredLasts) {
+TEST_F(ExpectedFailureKeyChangeTest, ClearThatOnlyARadioWithoutGnssStoredLasts) {
   restart_without_gnss(0);
   mesh.set_emergency(dead_radio, true);
   mesh.run_until(100);
@@ -323,7 +314,7 @@ TEST_P(ExpectedFailureKeyChangeTest, ClearThatOnlyARadioWithoutGnssStoredLasts) 
                           "has_emergency");
 }
 
-TEST_P(ExpectedFailureKeyChangeTest, ChangeEndsALockoutThatNoRadioHasSeen) {
+TEST_F(ExpectedFailureKeyChangeTest, ChangeEndsALockoutThatNoRadioHasSeen) {
   share_wrong_time();
   stop_radios();
   mesh.run_until(150);

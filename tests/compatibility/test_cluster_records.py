@@ -31,6 +31,11 @@ def select_known_keys(value, expected):
     ("version-6", 6, []),
     ("6805f4c", 6, []),
     ("fe364f0-long-shift", 3, ["--set=budget.shift_s=86400", "--set=duration_s=60"]),
+    ("f511c51-ridgeline", 6, ["--set=protocol.deputies=1", "--set=protocol.relay_selection=0"]),
+    ("f511c51-coded", 6, ["--protocol=coded"]),
+    ("f511c51-slotted", 6, [
+        f"--set=protocol.slotted.{setting}"
+        for setting in ("cycle_s=4", "shard_count=5", "error_bound_m=25", "uplink_retry=0")]),
 ])
 def test_records_of_a_released_commit_score_as_they_did(tmp_path, name, record_version, options):
     with tarfile.open(FIXTURE_DIRECTORY / f"cluster-{name}.tar.xz") as archive:

@@ -11,6 +11,7 @@
 #include "daemon/state_store_fixture.hpp"
 #include "link/datagram.hpp"
 #include "protocol/harness/test_mesh.hpp"
+#include "protocol/platform/position_parameters.hpp"
 #include "protocol/state/track_store.hpp"
 
 namespace ridgeline {
@@ -268,22 +269,36 @@ TEST_F(StateStoreFaultTest, KeyChangeOnAFullDiskKeepsTheFileOfThePreviousKey) {
   EXPECT_EQ(read_after_restart(0, 1), Bytes{9});
 }
 
-TEST_F(StateStoreFaultTest, KeyChangeNeedsNoFreeSpaceAndSurvivesEachInterruption) {
+/// What differs from the start that wrote the state.
+enum class StateChange : std::uint8_t { key, protocol_name, settings };
+
+class StateChangeFaultTest : public StateStoreFaultTest,
+                             public testing::WithParamInterface<StateChange> {};
+
+TEST_P(StateChangeFaultTest, NeedsNoFreeSpaceAndSurvivesEachInterruption) {
   harness::TestMesh mesh(harness::make_provisioning(6));
+  if (GetParam() == StateChange::settings) {
+    mesh.settings = {{"cycle_s", 4}, {"shard_count", 5}};
+  }
   mesh.run_until(60);
   mesh.set_emergency(1, true);
   mesh.run_until(100);
   provisioning = mesh.get_radio(0).provisioning;
   const Bytes storage = mesh.get_radio(0).platform.get_durable_storage();
-  Provisioning changed = provisioning;
-  ++changed.key[0];
-  const auto open_changed_store = [&] {
-    return StateStore(directory, changed, "ridgeline", {}, KeyChange{provisioning.key});
+  const auto list_parameters = [&](std::span<const SettingValue> settings) {
+    return core::list_track_parameters(core::resolve_settings(provisioning, settings));
   };
-  const auto load_records = [&](const Provisioning& owner, const Bytes& bytes) {
+  Provisioning changed = provisioning;
+  changed.key[0] += GetParam() == StateChange::key ? 1 : 0;
+  const auto open_changed_store = [&] {
+    return StateStore(directory, changed, "ridgeline", list_parameters({}),
+                      KeyChange{provisioning.key});
+  };
+  const auto load_records = [&](const Provisioning& owner, std::span<const SettingValue> settings,
+                                const Bytes& bytes) {
     harness::MemoryPlatform platform(1);
     platform.replace_storage(bytes);
-    const core::Context context(owner, core::resolve_settings(owner, {}), platform);
+    const core::Context context(owner, core::resolve_settings(owner, settings), platform);
     core::TrackStore store(context);
     store.scan_records();
     std::vector<std::pair<core::Track, core::Notice>> records;
@@ -292,27 +307,40 @@ TEST_F(StateStoreFaultTest, KeyChangeNeedsNoFreeSpaceAndSurvivesEachInterruption
     }
     return records;
   };
-  const auto expected_records = load_records(provisioning, storage);
+  const auto expected_records = load_records(provisioning, mesh.settings, storage);
   ASSERT_TRUE(expected_records[0].second.is_raised);
   ASSERT_NE(expected_records.back().first, core::Track{});
   // The syncs are those of the second file, the combined records, the header and the new records.
-  for (int sync_count = 0; sync_count <= 4; ++sync_count) {
+  const int total_sync_count = GetParam() == StateChange::protocol_name ? 3 : 4;
+  for (int sync_count = 0; sync_count <= total_sync_count; ++sync_count) {
     SCOPED_TRACE(testing::Message() << "sync_count=" << sync_count);
     faults = {};
     std::filesystem::remove_all(directory);
-    store_durably(0, storage);
+    {
+      StateStore store(directory, provisioning,
+                       GetParam() == StateChange::key ? "ridgeline" : "slotted",
+                       list_parameters(mesh.settings));
+      store.write(0, storage);
+      ASSERT_FALSE(store.sync());
+    }
     faults = {.rename = ENOSPC, .stops_in_sync = true, .sync_count_before_stop = sync_count};
-    if (sync_count < 4) {
+    if (sync_count < total_sync_count) {
       EXPECT_THROW(std::ignore = open_changed_store().sync(), ProcessStop);
     } else {
       EXPECT_FALSE(open_changed_store().sync());
-      EXPECT_NO_THROW(StateStore(directory, changed, "ridgeline"));
+      std::string header;
+      std::getline(std::ifstream(path), header, '\0');
+      EXPECT_EQ(header, StateHeader(changed, "ridgeline", list_parameters({})).format_text());
     }
     Bytes converted(storage.size());
     open_changed_store().read(0, converted);
-    EXPECT_EQ(load_records(changed, converted), expected_records);
+    EXPECT_EQ(load_records(changed, {}, converted), expected_records);
   }
 }
+
+INSTANTIATE_TEST_SUITE_P(Changes, StateChangeFaultTest,
+                         testing::Values(StateChange::key, StateChange::protocol_name,
+                                         StateChange::settings));
 
 using ExpectedFailureStateStoreTest = StateStoreFaultTest;
 

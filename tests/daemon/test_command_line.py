@@ -46,7 +46,7 @@ def test_state_directory_serves_one_process_and_one_radio(incident):
 
 
 @pytest.mark.parametrize(
-    "assignment", ["origin.latitude_deg=39.51", "motion.boarding_s=5", "protocol.error_bound_m=6"])
+    "assignment", ["origin.latitude_deg=39.51", "motion.boarding_s=5", "gnss.accuracy_m=6"])
 def test_state_directory_of_another_origin_or_limit_is_refused(incident, assignment):
     incident.start_radio(0).kill_process()
     error = run_to_failure(incident.get_arguments(0, set=assignment))

@@ -321,12 +321,9 @@ def send_located_alert(
     return alert
 
 
-@pytest.mark.parametrize("protocol", ["ridgeline", "slotted"])
-def test_restart_adds_no_second_alert(
-    incident: Incident, listener: socket.socket, protocol: str
-) -> None:
-    expected = send_located_alert(incident, listener, protocol=protocol)
-    start_sender(incident, listener, protocol=protocol)
+def test_restart_adds_no_second_alert(incident: Incident, listener: socket.socket) -> None:
+    expected = send_located_alert(incident, listener)
+    start_sender(incident, listener)
     with listener.accept()[0] as connection:
         for _ in range(3):
             alert = read_event(connection, ALERT)
@@ -334,15 +331,14 @@ def test_restart_adds_no_second_alert(
             assert alert.find("point").get("lon") == expected.find("point").get("lon")
 
 
-@pytest.mark.parametrize("protocol", ["ridgeline", "slotted"])
 def test_old_state_file_revives_no_cancelled_alert(
-    incident: Incident, listener: socket.socket, protocol: str
+    incident: Incident, listener: socket.socket
 ) -> None:
-    send_located_alert(incident, listener, protocol=protocol)
+    send_located_alert(incident, listener)
     state_path = incident.get_state_path(0)
     old_state = state_path.read_bytes()
-    sender = start_sender(incident, listener, protocol=protocol)
-    subject = incident.start_radio(2, protocol=protocol)
+    sender = start_sender(incident, listener)
+    subject = incident.start_radio(2)
     subject.send_request("/api/emergency", "DELETE")
     wait_until(lambda: "cancelled" in state_path.with_name("cot-alerts.json").read_text())
     subject.kill_process()
@@ -351,12 +347,12 @@ def test_old_state_file_revives_no_cancelled_alert(
 
     with open_udp_receiver() as receiver:
         url = "udp://{}:{}".format(*receiver.getsockname())
-        sender = incident.start_radio(0, cot=url, cot_period_s=1, protocol=protocol)
+        sender = incident.start_radio(0, cot=url, cot_period_s=1)
         assert sender.get_entry(2)["is_emergency_restored"]
         for _ in range(10):
             assert ElementTree.fromstring(receiver.recv(65_536)).get("type") != ALERT
         # A neighbor that lacks the clear confirms the raise, which may be a new one.
-        incident.start_radio(1, protocol=protocol)
+        incident.start_radio(1)
         wait_until(lambda: ElementTree.fromstring(receiver.recv(65_536)).get("type") == ALERT, 240)
 
 

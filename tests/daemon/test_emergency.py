@@ -72,12 +72,11 @@ def test_clear_is_refused_after_its_deadline_or_a_restart(incident):
     wait_until(lambda: get_emergency_state(radio) == (False, False, "sent"))
 
 
-@pytest.mark.parametrize("protocol", ["ridgeline", "slotted"])
 def test_shutdown_repeats_a_raise_until_its_echo(
-    incident: Incident, silent_gpsd_address: str, protocol: str
+    incident: Incident, silent_gpsd_address: str
 ) -> None:
-    observer = incident.start_radio(0, protocol=protocol)
-    subject = incident.start_radio(1, protocol=protocol, gpsd=silent_gpsd_address)
+    observer = incident.start_radio(0)
+    subject = incident.start_radio(1, gpsd=silent_gpsd_address)
     incident.medium.unheard_senders.add(1)
     subject.send_request("/api/emergency", "PUT")
     wait_until(lambda: get_emergency_state(subject) == (True, True, "sent"))

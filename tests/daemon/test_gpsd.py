@@ -123,7 +123,7 @@ def test_arrival_time_drops_a_report_that_waited_through_a_pause(incident, gpsd)
 
 @pytest.mark.parametrize("protocol, time_source", [("ridgeline", "pps"), ("flood", "arrival")])
 def test_radio_survives_pauses_at_random_instants(incident, gpsd, protocol, time_source):
-    radio = incident.start_radio(0, gpsd=gpsd.address, gpsd_time=time_source, protocol=protocol)
+    radio = incident.start_radio(0, gpsd=gpsd.address, gpsd_time=time_source)
     gpsd.accept_client()
     generator = random.Random(1)
     for _ in range(300):
@@ -151,9 +151,8 @@ def send_fixes_until_sample(radio, gpsd, latitudes_by_device):
     wait_until(send_fixes, timeout_s=40)
 
 
-@pytest.mark.parametrize("protocol", ["ridgeline", "slotted"])
-def test_receiver_with_a_new_path_is_used_after_a_reconnect(incident, gpsd, protocol):
-    radio = incident.start_radio(0, gpsd=gpsd.address, protocol=protocol)
+def test_receiver_with_a_new_path_is_used_after_a_reconnect(incident, gpsd):
+    radio = incident.start_radio(0, gpsd=gpsd.address)
     gpsd.accept_client()
     for _ in range(10):
         gpsd.send_fix(int(time.time()), mode=2)

@@ -196,14 +196,11 @@ def test_blocked_output_stops_neither_the_flag_nor_the_exit(incident: Incident) 
             os.close(write_descriptor)
 
 
-@pytest.mark.parametrize("protocol", ["ridgeline", "slotted"])
-def test_request_is_pending_until_the_medium_confirms_a_frame(
-    incident: Incident, protocol: str
-) -> None:
+def test_request_is_pending_until_the_medium_confirms_a_frame(incident: Incident) -> None:
     with socket.socket(type=socket.SOCK_DGRAM) as stopped_medium:
         stopped_medium.bind(("127.0.0.1", 0))
         address = "{}:{}".format(*stopped_medium.getsockname())
-        radio = incident.start_radio(0, medium=address, protocol=protocol)
+        radio = incident.start_radio(0, medium=address)
         radio.send_request("/api/emergency", "PUT")
         wait_until(lambda: radio.get_metric("transmitted_frames_total") > 0)
         assert get_own_status(radio, "emergency_delivery") == "pending"

@@ -97,8 +97,7 @@ def test_compare_prints_one_column_per_protocol_and_writes_reports(run_command, 
             *(f"{report['bytes_per_radio_minute']:.1f}" for report in reports.values())] in rows
 
 
-@pytest.mark.parametrize(
-    "protocol, expected_status", [("flood", 0), ("ridgeline", 1), ("slotted", 1)])
+@pytest.mark.parametrize("protocol, expected_status", [("flood", 0), ("ridgeline", 1)])
 def test_violations_set_the_exit_status_unless_the_protocol_is_a_baseline(
         run_command, protocol, expected_status):
     # The base load alone empties this battery, whatever the protocol does.

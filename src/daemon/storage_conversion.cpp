@@ -1,10 +1,13 @@
-#include "daemon/key_change.hpp"
+#include "daemon/storage_conversion.hpp"
 
 #include <algorithm>
+#include <numeric>
+#include <optional>
 
 #include "link/datagram.hpp"
 #include "protocol/platform/byte_order.hpp"
 #include "protocol/platform/hash.hpp"
+#include "protocol/platform/position_parameters.hpp"
 #include "protocol/state/track_store.hpp"
 #include "protocol/tracking/predictor.hpp"
 
@@ -151,6 +154,57 @@ void end_lockout(const core::Context& context, std::span<StoredRecord> records) 
   clock.reached_s = clock.reserved_s = clock.step_time_s = 0;
 }
 
+/// Returns `settings` with those values of `core::list_track_parameters` that `parameters` names.
+core::Settings replace_track_parameters(core::Settings settings,
+                                        std::span<const SettingValue> parameters) {
+  const auto current = core::list_track_parameters(settings);
+  const std::array members = {&settings.drift_cycle_s, &settings.drift_shard_count,
+                              &settings.error_bound_m, &settings.velocity_delay};
+  for (std::size_t index = 0; index < current.size(); ++index) {
+    const auto parameter =
+        std::ranges::find(parameters, current.at(index).name, &SettingValue::name);
+    *members.at(index) = parameter == parameters.end() ? current.at(index).value : parameter->value;
+  }
+  return settings;
+}
+
+IncidentTimeS get_drift_period_s(const core::Settings& settings) {
+  return static_cast<IncidentTimeS>(settings.drift_cycle_s) *
+         static_cast<IncidentTimeS>(settings.drift_shard_count);
+}
+
+/// Returns `track`, which `previous_context` gives its meaning, with the same fix and with a slack
+/// that covers the same area at its last report. The result depends on no state of this radio.
+core::Track convert_track(const core::Context& previous_context, const core::Context& context,
+                          const core::Track& track) {
+  const IncidentTimeS previous_period_s = get_drift_period_s(previous_context.settings);
+  const IncidentTimeS sample_time_s = track.confirmed_time_s - track.sample_lag_s;
+  Fix previous_fix = previous_context.model.get_fix(track);
+  // The previous round is not stored. It divides the time between the reports, and at a report
+  // the delayed prediction is the same for each such divisor.
+  if (previous_fix.period_s != 0) {
+    previous_fix.period_s = static_cast<std::uint16_t>(
+        std::gcd(track.confirmed_time_s - track.fix_time_s, previous_period_s));
+  }
+  const Position previous_center = core::extrapolate_fix(previous_fix, sample_time_s);
+
+  core::Track result = track;
+  result.drift =
+      core::scale_cell(track.drift, get_drift_period_s(context.settings), previous_period_s);
+  for (std::uint8_t level = 0; level < core::slack_level_count; ++level) {
+    result.attributes.slack_level = level;
+    const Position center = core::extrapolate_fix(context.model.get_fix(result), sample_time_s);
+    if (context.model.get_slack_cm(result) >=
+        previous_context.model.get_slack_cm(track) + get_distance_cm(center, previous_center)) {
+      return result;
+    }
+  }
+  // No level covers the confirmations. The slack of the fix itself depends on no track parameter.
+  result.attributes.slack_level = track.attributes.slack_level;
+  result.confirmed_time_s = track.fix_time_s;
+  return result;
+}
+
 }  // namespace
 
 std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
@@ -158,19 +212,17 @@ std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
                                            const IncidentKey& previous_key,
                                            std::span<const std::uint8_t> storage,
                                            const OutdatedMarker& marker, bool has_unsynced_clear,
-                                           std::span<const IncidentTimeS> shown_fix_times_s) {
+                                           std::span<const IncidentTimeS> shown_fix_times_s,
+                                           std::span<const SettingValue> previous_parameters) {
   const core::Settings resolved = core::resolve_settings(provisioning, settings);
   Provisioning previous_provisioning = provisioning;
   previous_provisioning.key = previous_key;
   StorageImage previous_image(storage, marker, shown_fix_times_s);
-  const core::Context previous_context(previous_provisioning, resolved, previous_image);
+  const core::Context previous_context(previous_provisioning,
+                                       replace_track_parameters(resolved, previous_parameters),
+                                       previous_image);
   core::TrackStore previous_store(previous_context);
   std::vector<StoredRecord> records = load_records(previous_context, previous_store);
-  remove_future_notice_times(provisioning, records);
-  // The radio reissues a provisional raise when it meets a clear, which may be forged.
-  StoredRecord& own = records[provisioning.radio_id];
-  own.is_provisional = own.is_provisional || (own.notice.is_raised && !has_unsynced_clear);
-  end_lockout(previous_context, records);
 
   // The commit numbers continue, so a marker of the next boot also covers `storage`, which remains
   // on the disk if no sync succeeds.
@@ -179,6 +231,24 @@ std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
                std::ranges::max(records, {}, &StoredRecord::commit_number).commit_number);
   StorageImage image({}, {.max_commit_number = max_commit_number});
   const core::Context context(provisioning, resolved, image);
+  if (!std::ranges::equal(core::list_track_parameters(previous_context.settings),
+                          core::list_track_parameters(resolved), {}, &SettingValue::value,
+                          &SettingValue::value)) {
+    for (StoredRecord& record : records) {
+      if (record.track.confirmed_time_s != core::no_time) {
+        record.track = convert_track(previous_context, context, record.track);
+      }
+    }
+  }
+  const bool has_other_key = previous_key != provisioning.key;
+  if (has_other_key) {
+    remove_future_notice_times(provisioning, records);
+    // The radio reissues a provisional raise when it meets a clear, which may be forged.
+    StoredRecord& own = records[provisioning.radio_id];
+    own.is_provisional = own.is_provisional || (own.notice.is_raised && !has_unsynced_clear);
+    end_lockout(context, records);
+  }
+
   core::TrackStore store(context);
   store.scan_records();
   store.copy_write_targets(previous_store);
@@ -186,6 +256,10 @@ std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
     if (records[subject].commit_number > 0 || records[subject].is_incomplete) {
       store.write_record(subject, records[subject]);
     }
+  }
+  // A key change may move the stored times back, before that of the sample.
+  if (const auto sample = previous_store.load_sample_record(); sample && !has_other_key) {
+    store.write_sample_record(*sample);
   }
   return image.get_bytes();
 }
