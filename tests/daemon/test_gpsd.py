@@ -123,7 +123,7 @@ def test_arrival_time_drops_a_report_that_waited_through_a_pause(incident, gpsd)
 
 @pytest.mark.parametrize("protocol, time_source", [("ridgeline", "pps"), ("flood", "arrival")])
 def test_radio_survives_pauses_at_random_instants(incident, gpsd, protocol, time_source):
-    radio = incident.start_radio(0, gpsd=gpsd.address, gpsd_time=time_source)
+    radio = incident.start_radio(0, gpsd=gpsd.address, gpsd_time=time_source, protocol=protocol)
     gpsd.accept_client()
     generator = random.Random(1)
     for _ in range(300):
