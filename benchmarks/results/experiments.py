@@ -20,24 +20,9 @@ DEAD_RECKONING_SETTINGS = {
     2000: {"period_s": 110, "threshold_m": 60},
 }
 # Pairs of cycle_s and shard_count, whose product is the round.
-RIDGELINE_ROUND_SHAPES = ((5, 2), (4, 3), (5, 3), (4, 4), (6, 3), (5, 4), (5, 6))
-FULL_FIX_SETTING_NAMES = ("cycle_s", "shard_count", "gather_bits", "spread_bits", "deputies",
-                          "contention_share", "relay_gain")
-# The tuned settings for each round in seconds; see journal/baselines.md.
-FULL_FIX_SETTINGS = {
-    values[0] * values[1]: dict(zip(FULL_FIX_SETTING_NAMES, values)) for values in (
-        (5, 3, 12, 16, 1, 0.05, 12),
-        (4, 5, 12, 32, 4, 0.05, 2),
-        (4, 6, 8, 40, 3, 0.05, 2),
-        (4, 7, 16, 32, 6, 0.08, 8),
-    )}
-# 50 radios use the defaults. 1,000 and 2,000 only scale the round, to at most 56 s.
-FULL_FIX_SETTINGS_BY_RADIO_COUNT: dict[int, dict[str, float]] = {
-    100: {"gather_bits": 16, "spread_bits": 32},
-    200: {"gather_bits": 16, "spread_bits": 32},
-    400: FULL_FIX_SETTINGS[24],
-    1000: FULL_FIX_SETTINGS[24] | {"shard_count": 12},
-    2000: FULL_FIX_SETTINGS[24] | {"shard_count": 14},
+ROUND_SHAPES = {
+    "ridgeline": ((5, 2), (4, 3), (5, 3), (6, 3), (5, 4), (5, 6)),
+    "full-fix": ((5, 3), (5, 4), (4, 6), (5, 6)),
 }
 
 
@@ -64,9 +49,7 @@ def create_run(workload: Workload, protocol: str, *overrides: str, **settings: f
 def create_tuned_run(workload: Workload, protocol: str, *overrides: str, **changes: float) -> Run:
     """Return a run with a baseline's best settings for the roster size, then `changes`."""
     settings: dict[str, float] = {}
-    if protocol == "full-fix":
-        settings.update(FULL_FIX_SETTINGS_BY_RADIO_COUNT.get(workload.radio_count, {}))
-    elif protocol == "meshtastic":
+    if protocol == "meshtastic":
         period_s, hop_limit = MESHTASTIC_PERIOD_AND_HOP_LIMIT[workload.radio_count]
         settings = {"period_s": period_s, "hop_limit": hop_limit, "threshold_m": 1_000_000,
                     "max_channel_use": 1}
@@ -88,11 +71,10 @@ TUNED_RUNS = dict(zip(PROTOCOLS, create_tuned_runs(REFERENCE_HOUR)))
 
 # For each protocol, runs by reporting interval in seconds.
 INTERVAL_RUNS = {
-    "ridgeline": {cycle_s * shard_count: create_run(
-        REFERENCE_HOUR, "ridgeline", cycle_s=cycle_s, shard_count=shard_count)
-        for cycle_s, shard_count in RIDGELINE_ROUND_SHAPES},
-    "full-fix": {round_s: create_run(REFERENCE_HOUR, "full-fix", **settings)
-                 for round_s, settings in FULL_FIX_SETTINGS.items()},
+    protocol: {cycle_s * shard_count: create_run(
+        REFERENCE_HOUR, protocol, cycle_s=cycle_s, shard_count=shard_count)
+        for cycle_s, shard_count in shapes}
+    for protocol, shapes in ROUND_SHAPES.items()
 } | {
     protocol: {period_s: create_tuned_run(REFERENCE_HOUR, protocol, period_s=period_s)
                for period_s in (20, 30, 45, 58)}
@@ -113,8 +95,7 @@ SERIES = (
 )
 
 ABLATION_RUNS = {"nothing": Run(TEN_MINUTES, "ridgeline")} | {
-    name.replace("_", " "): create_run(TEN_MINUTES, "ridgeline", **{name: 0})
-    for name in ("suppression", "deltas", "aggregation", "relay_selection")}
+    name: create_run(TEN_MINUTES, "ridgeline", **{name: 0}) for name in ("suppression", "deltas")}
 
 SMALL_MESH = create_workload(50, 1800, "quick.toml")
 FAILURE_RUNS = {

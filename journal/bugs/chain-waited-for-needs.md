@@ -8,7 +8,7 @@
 Only a need could correct that, and the camp's interference hid the needs: in one trace, no need of the next lookout arrived for 30 s. The first lookout
 also hears 375 radios, so it drew only 1% of the slots until it was elected.
 
-**Fix.** A radio without a near neighbor forwards eagerly during its catch-up; see [gossip mode](../../docs/architecture.md#gossip-mode).
+**Fix.** A radio without a near neighbor forwards eagerly during its catch-up; see "Gossip mode" in `docs/architecture.md` at commit f511c51.
 
 **Test.** `GossipStateTest.RadioWithoutANearNeighborForwardsAnchorsWithoutANeedDuringTheRebuild`.
 
