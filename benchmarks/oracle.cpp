@@ -10,8 +10,8 @@
 #include "medium/link_model.hpp"
 #include "protocol/harness/memory_platform.hpp"
 #include "protocol/wire/frame_cipher.hpp"
-#include "protocol/wire/report_model.hpp"
 #include "report_source.hpp"
+#include "step_model.hpp"
 
 namespace ridgeline {
 namespace {
@@ -121,12 +121,12 @@ class Oracle {
         held_times_s_(radios_.size(), std::vector(radios_.size(), core::no_time)),
         last_frame_s_(radios_.size()) {}
 
-  void run_cycle(core::Cycle cycle) {
-    const IncidentTimeS start_s = context_.schedule.get_report_time_s(cycle);
+  void run_cycle(int cycle) {
+    const IncidentTimeS start_s = cycle * context_.schedule.get_cycle_s();
     now_s_ = start_s;
     end_s_ = start_s + context_.schedule.get_cycle_s() - cycle_guard_s;
     topology_.advance_to(start_s);
-    const Reports reports = source_.make_reports(cycle, 0);
+    const Reports reports = source_.make_reports(cycle);
     has_report_.assign(radios_.size(), std::vector<bool>(radios_.size()));
     for (const SubjectReport& report : reports) {
       merge_report(report.subject, report);
@@ -159,8 +159,8 @@ class Oracle {
 
   [[nodiscard]] double get_body_bytes(const Reports& reports, Phase phase) const {
     const double error_bound_m = context_.settings.error_bound_m;
-    auto model = phase == uplink ? core::ReportModel::for_uplink(error_bound_m)
-                                 : core::ReportModel::for_digest(error_bound_m);
+    auto model = phase == uplink ? core::StepModel::make_uplink_model(error_bound_m)
+                                 : core::StepModel::make_digest_model(error_bound_m);
     std::vector<std::uint8_t> buffer(reports.size() * sizeof(SubjectReport));
     core::RangeEncoder encoder(buffer);
     std::map<std::pair<IncidentTimeS, bool>, int> section_sizes;
@@ -173,7 +173,8 @@ class Oracle {
       }
     }
     // The slot implies an uplink's subject. A digest lists its subjects in an enumerative code.
-    const int shard_size = context_.schedule.get_shard_size(0);
+    const int shard_count = source_.get_shard_count();
+    const int shard_size = (context_.schedule.get_radio_count() + shard_count - 1) / shard_count;
     double index_bits = digest_header_bits;
     for (const auto& [section, size] : section_sizes) {
       index_bits += section_header_bits + (std::lgamma(shard_size + 1) - std::lgamma(size + 1) -
@@ -288,7 +289,7 @@ class Oracle {
   [[nodiscard]] std::vector<std::vector<Offer>> list_offers() const {
     std::vector<RadioId> subjects = radios_;
     std::stable_sort(subjects.begin(), subjects.end(), [&](RadioId left, RadioId right) {
-      return context_.schedule.get_shard(left) < context_.schedule.get_shard(right);
+      return left % source_.get_shard_count() < right % source_.get_shard_count();
     });
     std::vector<std::vector<Offer>> offers(radios_.size());
     std::vector<bool> is_lacking(radios_.size());
@@ -357,8 +358,7 @@ std::vector<OracleCost> measure_oracle_costs(const Scenario& scenario) {
   harness::MemoryPlatform platform(scenario.seed);
   const core::Context context = make_context(scenario, platform);
   Oracle oracle(scenario, context);
-  for (core::Cycle cycle = 0; context.schedule.get_report_time_s(cycle) < scenario.duration_s;
-       ++cycle) {
+  for (int cycle = 0; cycle * context.schedule.get_cycle_s() < scenario.duration_s; ++cycle) {
     oracle.run_cycle(cycle);
   }
   const double radio_minutes = scenario.get_radio_count() * (scenario.duration_s / 60.0);

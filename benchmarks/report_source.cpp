@@ -1,6 +1,5 @@
 #include "report_source.hpp"
 
-#include <algorithm>
 #include <stdexcept>
 #include <string>
 
@@ -44,32 +43,34 @@ void ReportSource::advance_to(IncidentTimeS time_s) {
   }
 }
 
-std::vector<SubjectReport> ReportSource::make_reports(core::Cycle cycle, std::uint8_t load_level) {
-  const IncidentTimeS time_s = context_.schedule.get_report_time_s(cycle);
+std::vector<SubjectReport> ReportSource::make_reports(int cycle) {
+  const IncidentTimeS time_s = cycle * context_.schedule.get_cycle_s();
   advance_to(time_s);
-  core::ReportInput input;
-  input.load_level = load_level;
-  const auto shard_count = static_cast<std::size_t>(context_.schedule.get_shard_count());
+  const auto shard_count = static_cast<std::size_t>(get_shard_count());
   std::vector<SubjectReport> reports;
   for (std::size_t radio = cycle % shard_count; radio < radios_.size(); radio += shard_count) {
-    core::Track& track = radios_[radio].track;
-    input.observation = radios_[radio].filter.get_observation();
-    const auto uplink = input.observation.time_s == time_s
-                            ? core::make_report(context_, track, input)
-                            : std::nullopt;
-    if (uplink) {
-      track = uplink->anchor ? *uplink->anchor : context_.model.apply_step(track, uplink->step);
-      reports.push_back({static_cast<RadioId>(radio), track,
-                         uplink->anchor ? std::nullopt : std::optional(uplink->step)});
+    const core::Observation sample = get_observation(radio);
+    const auto gnss_level = context_.model.find_gnss_level(sample.accuracy_cm);
+    if (sample.time_s != time_s || !gnss_level) {
+      continue;
     }
+    const core::Attributes attributes{.gnss_level = *gnss_level};
+    core::Track& track = radios_[radio].track;
+    std::optional<core::Step> step;
+    if (core::can_step(context_, track, time_s)) {
+      step = core::make_step(context_, track, sample, attributes);
+      track = context_.model.apply_step(track, *step);
+    } else {
+      track = {.fix_time_s = time_s,
+               .confirmed_time_s = time_s,
+               .cell = core::find_nearest_cell(sample.position),
+               .motion = sample.motion,
+               .is_chain_start = true,
+               .attributes = attributes};
+    }
+    reports.push_back({static_cast<RadioId>(radio), track, step});
   }
   return reports;
-}
-
-int ReportSource::count_aboard() const {
-  return static_cast<int>(std::count_if(radios_.begin(), radios_.end(), [](const Radio& radio) {
-    return radio.track.motion != core::foot_motion;
-  }));
 }
 
 }  // namespace ridgeline

@@ -25,8 +25,9 @@ class ReportSource {
  public:
   ReportSource(const Scenario& scenario, const core::Context& context);
 
-  /// Returns the reports of the shard of `cycle`, which must increase from call to call.
-  std::vector<SubjectReport> make_reports(core::Cycle cycle, std::uint8_t load_level);
+  /// Returns the reports of the radios that are congruent to `cycle` modulo the shard count.
+  /// `cycle` must increase from call to call.
+  std::vector<SubjectReport> make_reports(int cycle);
   /// Passes the samples up to `time_s` to each radio's filter. `make_reports` does this itself.
   void advance_to(IncidentTimeS time_s);
   [[nodiscard]] core::Observation get_observation(std::size_t radio) const {
@@ -35,7 +36,9 @@ class ReportSource {
   [[nodiscard]] const core::Track& get_track(std::size_t radio) const {
     return radios_[radio].track;
   }
-  [[nodiscard]] int count_aboard() const;
+  [[nodiscard]] int get_shard_count() const {
+    return static_cast<int>(context_.settings.shard_count);
+  }
 
  private:
   struct Radio {

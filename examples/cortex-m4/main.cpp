@@ -2,7 +2,6 @@
 // longest calls of its parity decoder.
 #include <unistd.h>
 
-#include <array>
 #include <cstdint>
 #include <cstdio>
 #include <memory>
@@ -23,12 +22,11 @@ unsigned get_address(const void* pointer) {
 }
 
 /// Returns the growth of the heap for one node, with the allocator's overhead. Requires a heap
-/// without free blocks, and so leaves the node in `node`.
-unsigned measure_node_heap_bytes(std::span<const ridgeline::SettingValue> settings,
-                                 ridgeline::Platform& platform,
-                                 std::unique_ptr<ridgeline::Node>& node) {
+/// without free blocks.
+unsigned measure_node_heap_bytes() {
+  const auto platform = std::make_unique<example::MemoryPlatform>();
   const unsigned heap_end = get_address(sbrk(0));
-  node = ridgeline::create_node(example::make_provisioning(0), settings, platform);
+  const auto node = ridgeline::create_node(example::make_provisioning(0), {}, *platform);
   node->handle_boot(0);
   return get_address(sbrk(0)) - heap_end;
 }
@@ -52,30 +50,15 @@ unsigned count_used_stack_bytes(const volatile std::uint8_t* lowest) {
   return painted_stack_bytes - unused_bytes;
 }
 
-struct Protocol {
-  const char* name;
-  std::span<const ridgeline::SettingValue> settings;
-  unsigned heap_bytes = 0;
-};
-
-void measure_heaps(std::array<Protocol, 2>& protocols) {
-  const auto platform = std::make_unique<example::MemoryPlatform>();
-  std::array<std::unique_ptr<ridgeline::Node>, 2> nodes;
-  for (std::size_t index = 0; index < protocols.size(); ++index) {
-    protocols[index].heap_bytes =
-        measure_node_heap_bytes(protocols[index].settings, *platform, nodes[index]);
-  }
-}
-
 /// Runs the example. Returns true if its entry is live and one radio fits `ram_limit_bytes`.
-bool check_protocol(const Protocol& protocol) {
+bool check_node(unsigned heap_bytes) {
   const volatile std::uint8_t* const painted_stack = paint_stack();
-  const bool is_live = example::run_two_radios(protocol.settings);
+  const bool is_live = example::run_two_radios();
   const unsigned stack_bytes = count_used_stack_bytes(painted_stack);
   const unsigned static_bytes = get_address(static_ram_end) - get_address(data_begin);
-  const unsigned ram_bytes = protocol.heap_bytes + stack_bytes + static_bytes;
-  std::printf("%s: ram_bytes=%u (heap %u, stack %u, static %u; limit %u)\n", protocol.name,
-              ram_bytes, protocol.heap_bytes, stack_bytes, static_bytes, ram_limit_bytes);
+  const unsigned ram_bytes = heap_bytes + stack_bytes + static_bytes;
+  std::printf("ram_bytes=%u (heap %u, stack %u, static %u; limit %u)\n", ram_bytes, heap_bytes,
+              stack_bytes, static_bytes, ram_limit_bytes);
   return is_live && ram_bytes <= ram_limit_bytes;
 }
 
@@ -92,14 +75,9 @@ bool check_decoder() {
 }  // namespace
 
 int main() {
-  static constexpr std::array coded_settings = {ridgeline::SettingValue{"coded_gossip", 1}};
-  std::array<Protocol, 2> protocols = {{{"coded", coded_settings}, {"ridgeline", {}}}};
-  measure_heaps(protocols);
+  const unsigned heap_bytes = measure_node_heap_bytes();
   std::printf("flash_bytes=%u\n", get_address(data_image_end));
-  bool is_valid = true;
-  for (const Protocol& protocol : protocols) {
-    is_valid &= check_protocol(protocol);
-  }
+  bool is_valid = check_node(heap_bytes);
   is_valid &= check_decoder();
   return is_valid ? 0 : 1;
 }

@@ -19,11 +19,10 @@ constexpr LocalTimeUs reunion_us = 150 * microseconds_per_second;
 constexpr LocalTimeUs time_step_us = 500;
 
 struct Radio {
-  Radio(ridgeline::RadioId radio_id, std::int16_t speed_cmps,
-        std::span<const ridgeline::SettingValue> settings)
+  Radio(ridgeline::RadioId radio_id, std::int16_t speed_cmps)
       : provisioning(make_provisioning(radio_id)), east_speed_cmps(speed_cmps) {
     platform->random.seed(radio_id);
-    node = ridgeline::create_node(provisioning, settings, *platform);
+    node = ridgeline::create_node(provisioning, {}, *platform);
     node->handle_boot(0);
   }
 
@@ -78,9 +77,9 @@ ridgeline::Provisioning make_provisioning(ridgeline::RadioId radio_id) {
   return provisioning;
 }
 
-bool run_two_radios(std::span<const ridgeline::SettingValue> settings) {
-  Radio observer(0, /*speed_cmps=*/0, settings);
-  Radio subject(1, /*speed_cmps=*/150, settings);
+bool run_two_radios() {
+  Radio observer(0, /*speed_cmps=*/0);
+  Radio subject(1, /*speed_cmps=*/150);
   for (LocalTimeUs now_us = 0; now_us <= duration_us; now_us += time_step_us) {
     observer.handle_events(now_us, subject);
     subject.handle_events(now_us, observer);

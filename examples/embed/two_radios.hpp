@@ -39,7 +39,7 @@ struct MemoryPlatform final : ridgeline::Platform {
   std::vector<std::uint8_t> storage = std::vector<std::uint8_t>(ridgeline::storage_capacity_bytes);
   std::mt19937_64 random;  // A port needs a hardware source that never repeats across boots.
   bool is_sync_pending = false;
-  /// A port needs carrier sense: a deputy that cannot sense its relay transmits over it.
+  /// A port needs carrier sense: without it, extra frames collide.
   bool is_peer_transmitting = false;
 };
 
@@ -48,6 +48,6 @@ ridgeline::Provisioning make_provisioning(ridgeline::RadioId radio_id);
 
 /// Runs radios 0 and 1 for four minutes, and prints radio 1's entry on the map of radio 0.
 /// Returns true if that entry is live.
-bool run_two_radios(std::span<const ridgeline::SettingValue> settings = {});
+bool run_two_radios();
 
 }  // namespace example

@@ -14,10 +14,6 @@ namespace {
 
 /// Another radio may state any finite `value`.
 std::string format_value(std::string_view setting, double value) {
-  if (setting == core::protocol_parameter_name && value >= 0 &&
-      value < core::protocol_names.size()) {
-    return std::string(core::protocol_names.at(static_cast<std::size_t>(value)));
-  }
   if (setting == core::start_parameter_name && value >= 0 && value <= UINT32_MAX) {
     return format_utc_time(static_cast<std::int64_t>(value) * 1000);
   }

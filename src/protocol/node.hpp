@@ -15,7 +15,6 @@
 namespace ridgeline {
 
 namespace core {
-class DigestCache;
 class ViewCache;
 }  // namespace core
 
@@ -165,9 +164,7 @@ class Platform {
   virtual void record_emergency_transmission() {}
 
   /// A simulator returns a cache that its nodes share, valid until the node's handler returns.
-  /// It changes no result. A host of one node gains nothing from it.
-  virtual core::DigestCache* get_digest_cache() { return nullptr; }
-  /// The same for `Node::get_view`.
+  /// It changes no result of `Node::get_view`. A host of one node gains nothing from it.
   virtual core::ViewCache* get_view_cache() { return nullptr; }
 };
 
@@ -274,7 +271,7 @@ class Node {
   }
   /// True while the reports of `subject` show that several radios use that number.
   [[nodiscard]] virtual bool is_number_duplicated(RadioId /*subject*/) const { return false; }
-  /// True while the node forwards other radios' state as an elected relay.
+  /// True while the node carries a large share of the forwarding.
   [[nodiscard]] virtual bool is_relay() const = 0;
   /// A simulator's hint that calls follow, among them frames of `senders`. It changes no result.
   virtual void prefetch_state(std::span<const RadioId> /*senders*/) const {}

@@ -16,7 +16,6 @@
 #include "medium/local_clock.hpp"
 #include "medium/storage.hpp"
 #include "medium/transceiver.hpp"
-#include "protocol/digest_cache.hpp"
 #include "protocol/node.hpp"
 #include "protocol/platform/prefetch.hpp"
 #include "protocol/state/view_cache.hpp"
@@ -43,7 +42,6 @@ struct QueuedReport {
 struct NodeCaches {
   explicit NodeCaches(std::size_t radio_count) : views(radio_count) {}
 
-  core::DigestCache digests;
   core::ViewCache views;
 };
 using ThreadCaches = tbb::enumerable_thread_specific<NodeCaches>;
@@ -116,7 +114,6 @@ class SimulatedRadio final : public Platform {
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
   void record_report_event(RadioId subject, IncidentTimeS time_s, ReportEvent event) override;
-  core::DigestCache* get_digest_cache() override { return &environment_->caches.local().digests; }
   core::ViewCache* get_view_cache() override { return &environment_->caches.local().views; }
 
  private:

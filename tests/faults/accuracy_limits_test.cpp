@@ -44,23 +44,22 @@ TEST(ExpectedFailureAccuracyTest, TrafficKeepsItsLimitOnFlatGround) {
   expect_missed_limit(simulate_suite_case("reference.toml", {}), "bytes_per_radio_minute");
 }
 
-TEST(ExpectedFailureAccuracyTest, CodedTrafficKeepsItsLimitOverRidges) {
+TEST(ExpectedFailureAccuracyTest, TrafficKeepsItsLimitOverRidges) {
   expect_missed_limit(simulate_suite_case("ridges-c.toml", {"duration_s=420"}),
                       "bytes_per_radio_minute");
 }
 
-TEST(ExpectedFailureSlottedTest, EveryMapIsCompleteWithinTwoMinutesBehindSingleRelays) {
-  const Report report = simulate_suite_case("lookout-chain.toml", {"duration_s=130"}, "slotted");
+TEST(ExpectedFailureSuiteTest, EveryMapIsCompleteWithinTwoMinutesBehindSingleRelays) {
+  const Report report = simulate_suite_case("lookout-chain.toml", {"duration_s=130"});
   const std::uint64_t rebuild_count = report.violations.get_count(Check::rebuild);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
 }
 
-TEST(ExpectedFailureSlottedTest, NoEntryTurnsStaleIfAllBatteriesAreLow) {
+TEST(ExpectedFailureSuiteTest, NoEntryTurnsStaleIfAllBatteriesAreLow) {
   const auto count_stale_entries = [](const std::string& charge) {
     const std::vector<std::string> overrides = {"duration_s=900", "generator.departure_s=800",
                                                 "budget.initial_charge=" + charge};
-    return simulate_suite_case("reference.toml", overrides, "slotted")
-        .recovery.connected_stale.count;
+    return simulate_suite_case("reference.toml", overrides).recovery.connected_stale.count;
   };
   // Frame loss makes a few entries stale with full batteries too.
   const auto control_count = count_stale_entries("1");

@@ -11,10 +11,9 @@ namespace {
 
 /// Returns the bytes per radio and minute from the fourth minute on, over ridges that keep a third
 /// of the roster out of reach.
-double measure_ridge_bytes(std::string_view protocol_name) {
+double measure_ridge_bytes() {
   constexpr std::size_t first_minute = 3;
-  const Report report =
-      simulate_suite_case("ridges-c.toml", {"duration_s=600", "seed=502"}, protocol_name);
+  const Report report = simulate_suite_case("ridges-c.toml", {"duration_s=600", "seed=502"});
   double total_bytes = 0;
   for (std::size_t minute = first_minute; minute < report.minutes.size(); ++minute) {
     total_bytes += report.minutes[minute].bytes_per_radio_minute;
@@ -22,16 +21,10 @@ double measure_ridge_bytes(std::string_view protocol_name) {
   return total_bytes / static_cast<double>(report.minutes.size() - first_minute);
 }
 
-TEST(ComparisonTrafficTest, DefaultProtocolOverRidges) {
-  EXPECT_LT(measure_ridge_bytes("ridgeline"), 850);
-}
+TEST(ComparisonTrafficTest, StaysLowOverRidges) { EXPECT_LT(measure_ridge_bytes(), 450); }
 
-TEST(ComparisonTrafficTest, SlottedFloodOverRidges) {
-  EXPECT_LT(measure_ridge_bytes("slotted"), 450);
-}
-
-TEST(ComparisonTrafficTest, SlottedFloodAfterRestartsWithOldStorage) {
-  const Report report = simulate_suite_case("../faults/restart-old.toml", {"seed=9001"}, "slotted");
+TEST(ComparisonTrafficTest, StaysLowAfterRestartsWithOldStorage) {
+  const Report report = simulate_suite_case("../faults/restart-old.toml", {"seed=9001"});
   EXPECT_LT(report.bytes_per_radio_minute, 230);
 }
 

@@ -14,8 +14,7 @@ namespace {
 
 /// All 400 radios raise their flags at 5 s, before the first fix, and clear them after
 /// `flag_duration_s`.
-Report simulate_early_flags(const std::string& protocol_name, int duration_s,
-                            double flag_duration_s) {
+Report simulate_early_flags(int duration_s, double flag_duration_s) {
   const std::vector<std::string> overrides = {"duration_s=" + std::to_string(duration_s)};
   Scenario scenario = load_scenario(
       std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY).parent_path() / "lumen-ridge.toml",
@@ -28,18 +27,18 @@ Report simulate_early_flags(const std::string& protocol_name, int duration_s,
   scenario.faults = {flags};
   SimulationOptions options;
   options.thread_count = 1;
-  return run_simulation(scenario, make_protocol(protocol_name), options);
+  return run_simulation(scenario, make_protocol(), options);
 }
 
-TEST(ExpectedFailureMassFlagTest, SlottedFloodBuildsAllMapsAfter400FlagsBeforeTheFirstFix) {
+TEST(ExpectedFailureMassFlagTest, AllMapsAreBuiltAfter400FlagsBeforeTheFirstFix) {
   const std::uint64_t rebuild_count =
-      simulate_early_flags("slotted", 125, 200).violations.get_count(Check::rebuild);
+      simulate_early_flags(125, 200).violations.get_count(Check::rebuild);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
 }
 
 TEST(ExpectedFailureMassFlagTest, ClearsOf400ProvisionalRaisesReachAllMapsWithin120Seconds) {
   const std::uint64_t late_count =
-      simulate_early_flags("ridgeline", 275, 145).violations.get_count(Check::emergency);
+      simulate_early_flags(275, 145).violations.get_count(Check::emergency);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
 }
 

@@ -11,11 +11,11 @@
 namespace ridgeline {
 namespace {
 
-/// The parameters are the protocol, the fault that interrupts the contact, and the seed.
-using DeathOutOfContactTest = testing::TestWithParam<std::tuple<std::string, std::string, int>>;
+/// The parameters are the fault that interrupts the contact, and the seed.
+using DeathOutOfContactTest = testing::TestWithParam<std::tuple<std::string, int>>;
 
 TEST_P(DeathOutOfContactTest, FinalPositionsReachEveryConnectedMap) {
-  const auto& [protocol_name, fault_kind, seed] = GetParam();
+  const auto& [fault_kind, seed] = GetParam();
   const Scenario scenario = load_scenario(
       RIDGELINE_FAULT_SCENARIO_DIRECTORY "/../quick.toml",
       std::vector<std::string>{"seed=" + std::to_string(seed),
@@ -25,14 +25,13 @@ TEST_P(DeathOutOfContactTest, FinalPositionsReachEveryConnectedMap) {
   SimulationOptions options;
   options.thread_count = 1;
   for (const SearchFailure& failure :
-       find_failures(run_simulation(scenario, make_protocol(protocol_name), options))) {
+       find_failures(run_simulation(scenario, make_protocol(), options))) {
     ADD_FAILURE() << failure.description;
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(ProtocolsFaultsAndSeeds, DeathOutOfContactTest,
-                         testing::Combine(testing::Values("ridgeline", "slotted"),
-                                          testing::Values("partition", "pause", "gnss_outage"),
+INSTANTIATE_TEST_SUITE_P(FaultsAndSeeds, DeathOutOfContactTest,
+                         testing::Combine(testing::Values("partition", "pause", "gnss_outage"),
                                           testing::Range(1, 4)));
 
 }  // namespace

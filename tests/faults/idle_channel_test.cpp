@@ -10,11 +10,10 @@
 namespace ridgeline {
 namespace {
 
-Report simulate_scenario(const Scenario& scenario,
-                         std::string_view protocol_name = default_protocol_name) {
+Report simulate_scenario(const Scenario& scenario) {
   SimulationOptions options;
   options.thread_count = 1;
-  return run_simulation(scenario, make_protocol(protocol_name), options);
+  return run_simulation(scenario, make_protocol(), options);
 }
 
 /// Returns a roster of 700 at 15% loss, of which only the radios at `positions_m` ever run.
@@ -55,9 +54,7 @@ TEST(MostlyAbsentRosterTest, StoredPositionsAreShownInTimeAfterARestart) {
 TEST(LowBitRateTest, ThreeRadiosStayLiveAt1200BitsPerSecond) {
   Scenario scenario = make_static_scenario(make_star_positions(2, 50), 900);
   scenario.radio.bitrate_bps = 1200;
-  for (const std::string_view name : {default_protocol_name, std::string_view("slotted")}) {
-    EXPECT_GE(simulate_scenario(scenario, name).accuracy.live_share, 0.995) << name;
-  }
+  EXPECT_GE(simulate_scenario(scenario).accuracy.live_share, 0.995);
 }
 
 }  // namespace

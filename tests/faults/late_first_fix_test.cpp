@@ -15,13 +15,13 @@ std::uint64_t count_rebuild_violations(double first_fix_s) {
   options.thread_count = 1;
   std::uint64_t violation_count = 0;
   for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) {
-    violation_count +=
-        run_simulation(scenario, Protocol("slotted"), options).violations.get_count(Check::rebuild);
+    violation_count += run_simulation(scenario, Protocol(default_protocol_name), options)
+                           .violations.get_count(Check::rebuild);
   }
   return violation_count;
 }
 
-TEST(ExpectedFailureFirstFixTest, SlottedFloodRebuildsAfterTheLatestAcceptedFirstFix) {
+TEST(ExpectedFailureFirstFixTest, MapsAreBuiltAfterTheLatestAcceptedFirstFix) {
   ASSERT_EQ(count_rebuild_violations(30), 0U);
   const std::uint64_t violation_count = count_rebuild_violations(104.5);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");

@@ -15,10 +15,8 @@ namespace {
 TEST(MassEmergencyTest, SoleHolderReturnsAllFlagsToEveryMap) {
   SimulationOptions options;
   options.thread_count = 1;
-  for (const std::string_view name : {default_protocol_name, std::string_view("slotted")}) {
-    const Report report = run_simulation(draw_scenario(131'679), make_protocol(name), options);
-    EXPECT_EQ(report.violations.get_count(Check::emergency), 0) << name;
-  }
+  const Report report = run_simulation(draw_scenario(131'679), make_protocol(), options);
+  EXPECT_EQ(report.violations.get_count(Check::emergency), 0);
 }
 
 /// Six crews of ten stand 900 m apart, and every second crew has no GNSS time.

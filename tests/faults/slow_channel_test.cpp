@@ -12,13 +12,13 @@ namespace {
 constexpr int seed_count = 12;
 
 /// Returns one report for each seed, at 15% loss.
-std::vector<Report> simulate_seeds(Scenario scenario, std::string_view protocol_name) {
+std::vector<Report> simulate_seeds(Scenario scenario) {
   SimulationOptions options;
   options.thread_count = 1;
   scenario.channel.loss = 0.15;
   std::vector<Report> reports;
   for (scenario.seed = 1; scenario.seed <= seed_count; ++scenario.seed) {
-    reports.push_back(run_simulation(scenario, make_protocol(protocol_name), options));
+    reports.push_back(run_simulation(scenario, make_protocol(), options));
   }
   return reports;
 }
@@ -44,41 +44,35 @@ Scenario make_chain_scenario() {
 TEST(SlowChannelTest, TwoRadiosStayLiveWithALargeTimeError) {
   Scenario scenario = make_pair_scenario();
   scenario.gnss.time_error_us = 20'000;
-  for (const char* name : {"ridgeline", "slotted"}) {
-    const std::vector<Report> reports = simulate_seeds(scenario, name);
-    EXPECT_GE(get_mean_live_share(reports), 0.985) << name;
-    for (const Report& report : reports) {
-      EXPECT_EQ(
-          report.refusals.contains("authentication") ? report.refusals.at("authentication") : 0, 0)
-          << name;
-    }
+  const std::vector<Report> reports = simulate_seeds(scenario);
+  EXPECT_GE(get_mean_live_share(reports), 0.985);
+  for (const Report& report : reports) {
+    EXPECT_EQ(report.refusals.contains("authentication") ? report.refusals.at("authentication") : 0,
+              0);
   }
 }
 
 TEST(SlowChannelTest, TwoRadiosStayLiveAtALowBitRate) {
   Scenario scenario = make_pair_scenario();
   scenario.radio.bitrate_bps = 1200;
-  for (const char* name : {"ridgeline", "slotted"}) {
-    EXPECT_GE(get_mean_live_share(simulate_seeds(scenario, name)), 0.985) << name;
-  }
+  EXPECT_GE(get_mean_live_share(simulate_seeds(scenario)), 0.985);
 }
 
-TEST(SlowChannelTest, TheSlottedFloodRebuildsWithALongTransmitLead) {
+TEST(SlowChannelTest, MapsAreBuiltWithALongTransmitLead) {
   const Scenario scenario = load_scenario(RIDGELINE_FAULT_SCENARIO_DIRECTORY "/../quick.toml",
                                           {"generator.radio_count=120", "duration_s=130"});
   SimulationOptions options;
   options.thread_count = 1;
   options.transmit_lead_us = 1'000'000;
-  EXPECT_EQ(
-      run_simulation(scenario, Protocol("slotted"), options).violations.get_count(Check::rebuild),
-      0);
+  EXPECT_EQ(run_simulation(scenario, make_protocol(), options).violations.get_count(Check::rebuild),
+            0);
 }
 
-TEST(ExpectedFailureSlowChannelTest, TheSlottedFloodRebuildsOverFourHopsAtALowBitRate) {
+TEST(ExpectedFailureSlowChannelTest, MapsAreBuiltOverFourHopsAtALowBitRate) {
   Scenario scenario = make_chain_scenario();
   scenario.radio.bitrate_bps = 1200;
   std::uint64_t rebuild_count = 0;
-  for (const Report& report : simulate_seeds(scenario, "slotted")) {
+  for (const Report& report : simulate_seeds(scenario)) {
     rebuild_count += report.violations.get_count(Check::rebuild);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");

@@ -54,15 +54,14 @@ Scenario make_scenario(std::size_t radio_count, IncidentTimeS duration_s, std::v
   return scenario;
 }
 
-/// The parameter is the protocol's name.
-class StorageLossOrderingTest : public testing::TestWithParam<std::string> {
+class StorageLossOrderingTest : public testing::Test {
  protected:
   /// Sets the counts to their totals over seeds 1 to `seed_count`.
   void simulate_seeds(Scenario scenario, std::uint64_t seed_count = 20) {
     SimulationOptions options;
     options.thread_count = 1;
     for (scenario.seed = 1; scenario.seed <= seed_count; ++scenario.seed) {
-      const Report report = run_simulation(scenario, make_protocol(GetParam()), options);
+      const Report report = run_simulation(scenario, make_protocol(), options);
       ordering_count += report.violations.get_count(Check::ordering);
       vanished_count += report.violations.get_count(Check::vanished);
     }
@@ -77,7 +76,7 @@ class StorageLossOrderingTest : public testing::TestWithParam<std::string> {
   std::uint64_t vanished_count = 0;
 };
 
-TEST_P(StorageLossOrderingTest, HolderWithANearlyEmptyBatteryAnswers) {
+TEST_F(StorageLossOrderingTest, HolderWithANearlyEmptyBatteryAnswers) {
   Scenario scenario = make_scenario(
       3, 670,
       {make_crash({observer}, 185, 194), make_crash({observer}, 380, 160, CrashStorage::old)});
@@ -85,7 +84,7 @@ TEST_P(StorageLossOrderingTest, HolderWithANearlyEmptyBatteryAnswers) {
   expect_newest_position_in_time(scenario);
 }
 
-TEST_P(StorageLossOrderingTest, HolderWithANearlyEmptyBatteryCorrectsAnIntermediateTrack) {
+TEST_F(StorageLossOrderingTest, HolderWithANearlyEmptyBatteryCorrectsAnIntermediateTrack) {
   Scenario scenario = make_scenario(
       4, 670,
       {make_crash({observer}, 185, 194), make_crash({observer}, 380, 160, CrashStorage::old),
@@ -94,13 +93,13 @@ TEST_P(StorageLossOrderingTest, HolderWithANearlyEmptyBatteryCorrectsAnIntermedi
   expect_newest_position_in_time(scenario);
 }
 
-TEST_P(StorageLossOrderingTest, ObserverWithANearlyEmptyBatteryQueriesBeforeItsTimeout) {
+TEST_F(StorageLossOrderingTest, ObserverWithANearlyEmptyBatteryQueriesBeforeItsTimeout) {
   Scenario scenario = make_scenario(3, 1020, {make_crash({observer}, 380, 1, CrashStorage::old)});
   scenario.budget.initial_charge = early_low_charge;
   expect_newest_position_in_time(scenario);
 }
 
-TEST_P(StorageLossOrderingTest, HolderThatLeavesAfter65SecondsHasBeenQueried) {
+TEST_F(StorageLossOrderingTest, HolderThatLeavesAfter65SecondsHasBeenQueried) {
   Scenario scenario = make_scenario(3, 510,
                                     {make_crash({observer}, 380, 1, CrashStorage::old),
                                      make_partition(holder, 451, until_end_s)});
@@ -109,28 +108,27 @@ TEST_P(StorageLossOrderingTest, HolderThatLeavesAfter65SecondsHasBeenQueried) {
   expect_newest_position_in_time(scenario);
 }
 
-TEST_P(StorageLossOrderingTest, HolderWithASmallAirtimeBudgetAnswers) {
+TEST_F(StorageLossOrderingTest, HolderWithASmallAirtimeBudgetAnswers) {
   Scenario scenario = make_scenario(4, 620, {make_crash({observer}, 380, 1, CrashStorage::old)});
   scenario.budget.airtime = 0.002;
   expect_newest_position_in_time(scenario);
 }
 
 // The observer is cut off while the subject dies, and compares last known positions meanwhile.
-TEST(SlottedFinalPositionTest, ArrivesInTimeWithScarceAirtime) {
+TEST(ScarceAirtimeFinalPositionTest, ArrivesInTimeWithScarceAirtime) {
   Scenario scenario = make_scenario(4, 500, {make_partition(observer, 110, 90)});
   scenario.budget.airtime = 0.005;
   SimulationOptions options;
   options.thread_count = 1;
   for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) {
     for (const SearchFailure& failure :
-         find_failures(run_simulation(scenario, Protocol("slotted"), options))) {
+         find_failures(run_simulation(scenario, make_protocol(), options))) {
       ADD_FAILURE() << failure.description;
     }
   }
 }
 
-// Each of these lengthens the turns of a slot, or shortens the slot.
-TEST_P(StorageLossOrderingTest, QueriesFitTheirSlotsWithOtherRadioTimings) {
+TEST_F(StorageLossOrderingTest, QueriesFitTheirSlotsWithOtherRadioTimings) {
   const Scenario scenario =
       make_scenario(3, 510, {make_crash({observer}, 380, 1, CrashStorage::old)});
   std::vector<Scenario> variants(3, scenario);
@@ -143,7 +141,7 @@ TEST_P(StorageLossOrderingTest, QueriesFitTheirSlotsWithOtherRadioTimings) {
 }
 
 // The link has 3.5 dB of margin.
-TEST_P(StorageLossOrderingTest, HolderOnAWeakLinkIsQueried) {
+TEST_F(StorageLossOrderingTest, HolderOnAWeakLinkIsQueried) {
   Scenario scenario =
       make_scenario(3, 510, {make_crash({observer}, 380, 1, CrashStorage::old)}, 990);
   scenario.channel.shadowing_db = 0;
@@ -152,14 +150,14 @@ TEST_P(StorageLossOrderingTest, HolderOnAWeakLinkIsQueried) {
 }
 
 // The observer catches up in isolation, meets the holder for 65 s, and later the fourth radio.
-TEST_P(StorageLossOrderingTest, HolderThatArrivesAfterTheCatchUpIsQueried) {
+TEST_F(StorageLossOrderingTest, HolderThatArrivesAfterTheCatchUpIsQueried) {
   expect_newest_position_in_time(make_scenario(
       4, 780,
       {make_partition(fourth_radio, 90, 470), make_crash({observer}, 200, 1, CrashStorage::empty),
        make_partition(holder, 195, 185), make_partition(holder, 445, until_end_s)}));
 }
 
-TEST_P(StorageLossOrderingTest, HolderThatArrivesDuringAGnssOutageIsQueried) {
+TEST_F(StorageLossOrderingTest, HolderThatArrivesDuringAGnssOutageIsQueried) {
   simulate_seeds(
       make_scenario(4, 780,
                     {make_partition(fourth_radio, 90, 470),
@@ -170,7 +168,7 @@ TEST_P(StorageLossOrderingTest, HolderThatArrivesDuringAGnssOutageIsQueried) {
   EXPECT_EQ(ordering_count, 0);
 }
 
-TEST_P(StorageLossOrderingTest, HolderThatLeavesAndReturnsIsQueried) {
+TEST_F(StorageLossOrderingTest, HolderThatLeavesAndReturnsIsQueried) {
   simulate_seeds(
       make_scenario(4, 780,
                     {make_partition(fourth_radio, 90, 470),
@@ -181,7 +179,7 @@ TEST_P(StorageLossOrderingTest, HolderThatLeavesAndReturnsIsQueried) {
 }
 
 // The holder's track arrives while the fourth radio's is being synced.
-TEST_P(StorageLossOrderingTest, TrackThatIsSupersededDuringItsSyncIsNotShown) {
+TEST_F(StorageLossOrderingTest, TrackThatIsSupersededDuringItsSyncIsNotShown) {
   Scenario scenario = make_scenario(
       4, 620,
       {make_partition(fourth_radio, 130, 270), make_crash({observer}, 400, 6, CrashStorage::empty),
@@ -191,18 +189,14 @@ TEST_P(StorageLossOrderingTest, TrackThatIsSupersededDuringItsSyncIsNotShown) {
   EXPECT_EQ(ordering_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Protocols, StorageLossOrderingTest,
-                         testing::Values("ridgeline", "slotted"));
-
 /// Expects at least one violation of `check` over seeds 1 to `seed_count`.
-void expect_known_violation(Scenario scenario, std::string_view protocol_name, Check check,
-                            std::uint64_t seed_count = 20) {
+void expect_known_violation(Scenario scenario, Check check, std::uint64_t seed_count = 20) {
   SimulationOptions options;
   options.thread_count = 1;
   std::uint64_t violation_count = 0;
   for (scenario.seed = 1; scenario.seed <= seed_count && violation_count == 0; ++scenario.seed) {
     violation_count +=
-        run_simulation(scenario, make_protocol(protocol_name), options).violations.get_count(check);
+        run_simulation(scenario, make_protocol(), options).violations.get_count(check);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
 }
@@ -211,8 +205,7 @@ TEST(ExpectedFailureOrderingTest, HolderIsQueriedDespiteLossBurstsOfAMinute) {
   Scenario scenario = make_scenario(3, 510, {make_crash({observer}, 380, 1, CrashStorage::old)});
   scenario.channel.loss = 0.3;
   scenario.channel.loss_burst_s = 60;
-  expect_known_violation(scenario, "ridgeline", Check::ordering, 200);
-  expect_known_violation(scenario, "slotted", Check::ordering, 200);
+  expect_known_violation(scenario, Check::ordering, 200);
 }
 
 TEST(ExpectedFailureOrderingTest, HolderReceivesThePositionAfterItsLastLink) {
@@ -220,8 +213,7 @@ TEST(ExpectedFailureOrderingTest, HolderReceivesThePositionAfterItsLastLink) {
       4, 510,
       {make_crash({observer, holder}, 380, 1, CrashStorage::old),
        make_partition(fourth_radio, 370, 106), make_partition(observer, 475, until_end_s)});
-  expect_known_violation(scenario, "ridgeline", Check::ordering);
-  expect_known_violation(scenario, "slotted", Check::ordering);
+  expect_known_violation(scenario, Check::ordering);
 }
 
 /// Returns a scenario in which only the fourth radio keeps the subject's last position. It reaches
@@ -239,28 +231,26 @@ Scenario make_late_contact_scenario(CrashStorage storage, double contact_s) {
 TEST(ExpectedFailureOrderingTest, HolderReceivesThePositionJustBeforeTheRelease) {
   Scenario scenario = make_late_contact_scenario(CrashStorage::old, 495);
   scenario.channel.loss = 0.3;
-  expect_known_violation(scenario, "ridgeline", Check::ordering, 200);
+  expect_known_violation(scenario, Check::ordering, 200);
 }
 
 TEST(ExpectedFailureVanishedTest, HolderReceivesThePositionJustBeforeTheDeadline) {
-  expect_known_violation(make_late_contact_scenario(CrashStorage::empty, 495), "ridgeline",
-                         Check::vanished, 200);
+  expect_known_violation(make_late_contact_scenario(CrashStorage::empty, 495), Check::vanished,
+                         200);
 }
 
 using EarlyContactTest = StorageLossOrderingTest;
 
-TEST_P(EarlyContactTest, PositionCrossesTwoHopsInTime) {
+TEST_F(EarlyContactTest, PositionCrossesTwoHopsInTime) {
   expect_newest_position_in_time(make_late_contact_scenario(CrashStorage::old, 430));
   expect_newest_position_in_time(make_late_contact_scenario(CrashStorage::empty, 430));
 }
-
-INSTANTIATE_TEST_SUITE_P(Protocols, EarlyContactTest, testing::Values("ridgeline"));
 
 // 321 radios restart with old storage and disperse, while 57% of the frames are lost or corrupted.
 TEST(ExpectedFailureOrderingTest, NoPositionMovesBackAfterAMassRestartOnAnOverloadedChannel) {
   Scenario scenario = draw_scenario(310781);
   scenario.duration_s = 1020;
-  expect_known_violation(scenario, "ridgeline", Check::ordering, 3);
+  expect_known_violation(scenario, Check::ordering, 3);
 }
 
 /// The holder has cleared its flag, and two radios restart with storage from before that.
@@ -276,32 +266,28 @@ Scenario make_scarce_airtime_scenario(std::size_t radio_count, double airtime) {
 
 using ScarceAirtimeOrderingTest = StorageLossOrderingTest;
 
-TEST_P(ScarceAirtimeOrderingTest, RelayThatRepeatsItsOwnNoticeAnswers) {
+TEST_F(ScarceAirtimeOrderingTest, RelayThatRepeatsItsOwnNoticeAnswers) {
   simulate_seeds(make_scarce_airtime_scenario(4, 0.002), 40);
   EXPECT_EQ(ordering_count, 0);
 }
 
-TEST_P(ScarceAirtimeOrderingTest, HolderWithTheSmallestAirtimeBudgetAnswersDespiteFlags) {
+TEST_F(ScarceAirtimeOrderingTest, HolderWithTheSmallestAirtimeBudgetAnswersDespiteFlags) {
   simulate_seeds(make_scarce_airtime_scenario(6, 0.0012), 200);
   EXPECT_EQ(ordering_count, 0);
 }
 
-INSTANTIATE_TEST_SUITE_P(Protocols, ScarceAirtimeOrderingTest, testing::Values("ridgeline"));
-
 using LateFirstTrackTest = StorageLossOrderingTest;
 
 // A partition heals 105 s after the observers' first fix, which a pause has delayed.
-TEST_P(LateFirstTrackTest, TrackThatArrivesWithinTwoMinutesOfALateFixIsShownInTime) {
+TEST_F(LateFirstTrackTest, TrackThatArrivesWithinTwoMinutesOfALateFixIsShownInTime) {
   expect_newest_position_in_time(draw_scenario(770115));
 }
-
-INSTANTIATE_TEST_SUITE_P(Protocols, LateFirstTrackTest, testing::Values("ridgeline"));
 
 // 118 radios restart with their storage, while half of the frames are lost or corrupted.
 TEST(ExpectedFailureVanishedTest, StoredPositionsAreShownInTimeUnderCongestion) {
   Scenario scenario = draw_scenario(20001304);
   scenario.duration_s = 215;
-  expect_known_violation(scenario, "ridgeline", Check::vanished);
+  expect_known_violation(scenario, Check::vanished);
 }
 
 // The observer hears the repeater, but does not reach it, and cannot tell its storage from a
@@ -315,17 +301,17 @@ TEST(ExpectedFailureVanishedTest, StoredPositionsAreShownInTimeNearAStrongerRepe
                           .tx_power_dbm = 40,
                           .battery_wh = 100};
   append_repeaters(scenario, std::span(&repeater, 1));
-  expect_known_violation(scenario, "ridgeline", Check::vanished);
+  expect_known_violation(scenario, Check::vanished);
 }
 
-TEST(ExpectedFailureVanishedTest, SlottedFloodShowsStoredPositionsInTimeOnALossyChannel) {
-  expect_known_violation(draw_scenario(20002199), "slotted", Check::vanished);
+TEST(ExpectedFailureVanishedTest, StoredPositionsAreShownInTimeOnALossyChannel) {
+  expect_known_violation(draw_scenario(20002199), Check::vanished);
 }
 
-TEST(ExpectedFailureVanishedTest, SlottedFloodShowsPositionsInTimeWithASmallAirtimeBudget) {
+TEST(ExpectedFailureVanishedTest, PositionsAreShownInTimeWithASmallAirtimeBudget) {
   Scenario scenario = make_scenario(4, 510, {make_crash({observer}, 380, 1, CrashStorage::old)});
   scenario.budget.airtime = 0.0012;
-  expect_known_violation(scenario, "slotted", Check::vanished);
+  expect_known_violation(scenario, Check::vanished);
 }
 
 }  // namespace

@@ -65,12 +65,9 @@ TEST(BlackoutTest, RadiosDoNotVolunteerWhileNoFrameArrives) {
   EXPECT_LT(report.minutes.at(7).relay_count, 2 * report.minutes.at(5).relay_count);
 }
 
-using TrafficRecoveryTest = testing::TestWithParam<std::string>;
-
-TEST_P(TrafficRecoveryTest, TrafficIsWithin20PercentFromFiveMinutesAfterABlackout) {
+TEST(TrafficRecoveryTest, TrafficIsWithin20PercentFromFiveMinutesAfterABlackout) {
   const auto get_late_bytes = [](const std::string& fault_override) {
-    const Report report =
-        simulate_suite_case("blackout.toml", {"duration_s=1320", fault_override}, GetParam());
+    const Report report = simulate_suite_case("blackout.toml", {"duration_s=1320", fault_override});
     // The blackout ends with minute 6.
     double bytes = 0;
     for (const MinuteReport& minute : std::span(report.minutes).subspan(12)) {
@@ -81,8 +78,6 @@ TEST_P(TrafficRecoveryTest, TrafficIsWithin20PercentFromFiveMinutesAfterABlackou
   const double traffic_ratio = get_late_bytes("fault.0.loss=1") / get_late_bytes("fault=[]");
   EXPECT_LE(traffic_ratio, 1.2);
 }
-
-INSTANTIATE_TEST_SUITE_P(Protocols, TrafficRecoveryTest, testing::Values("ridgeline", "slotted"));
 
 }  // namespace
 }  // namespace ridgeline

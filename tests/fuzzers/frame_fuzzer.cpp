@@ -1,6 +1,5 @@
 // Replays recorded traffic to one node, with modified frames in between. The input is a list of
-// modifications, so no seed corpus is needed to reach a valid slot or a deep decoder state. Its
-// first value selects the protocol.
+// modifications, so no seed corpus is needed to reach a valid slot or a deep decoder state.
 //
 // `frame_fuzzer` links the real cipher and requires that each modified frame is refused.
 // `plaintext_fuzzer` links null_cipher.cpp, so that modified frames pass the tag check.
@@ -34,16 +33,11 @@ Bytes modify_payload(Bytes payload, FuzzedDataProvider& input) {
 }
 
 void run_input(FuzzedDataProvider input) {
-  const std::array<std::pair<const Recording&, std::span<const SettingValue>>, 3> protocols = {
-      {{get_recording(), {}},
-       {get_flood_recording(), flood_settings},
-       {get_coded_recording(), coded_settings}}};
-  const auto& [recording, settings] = protocols.at(input.ConsumeIntegralInRange(0, 2));
   MemoryPlatform platform(1);
-  NodeDriver driver(make_provisioning(fuzz_radio_count), platform, 0, settings);
+  NodeDriver driver(make_provisioning(fuzz_radio_count), platform, 0);
   ViewChecker checker;
   int frames_to_pass = input.ConsumeIntegral<std::uint8_t>();
-  for (const AirFrame& frame : recording.frames) {
+  for (const AirFrame& frame : get_recording().frames) {
     if (frames_to_pass-- > 0) {
       driver.deliver_frame(frame.start_us, frame.payload, -95);
       continue;

@@ -8,9 +8,8 @@
 namespace ridgeline::harness {
 namespace {
 
-Recording record_mesh(std::span<const SettingValue> settings) {
+Recording record_mesh() {
   TestMesh mesh(make_provisioning(fuzz_radio_count));
-  mesh.settings.assign(settings.begin(), settings.end());
   for (RadioId radio = 1; radio < fuzz_radio_count; ++radio) {
     mesh.get_radio(radio).track = make_patrol_track({radio * 350.0, 0}, recording_duration_s);
   }
@@ -29,17 +28,7 @@ Recording record_mesh(std::span<const SettingValue> settings) {
 }  // namespace
 
 const Recording& get_recording() {
-  static const Recording recording = record_mesh({});
-  return recording;
-}
-
-const Recording& get_flood_recording() {
-  static const Recording recording = record_mesh(flood_settings);
-  return recording;
-}
-
-const Recording& get_coded_recording() {
-  static const Recording recording = record_mesh(coded_settings);
+  static const Recording recording = record_mesh();
   return recording;
 }
 

@@ -23,10 +23,6 @@ struct Recording {
 };
 
 const Recording& get_recording();
-/// The same run with `flood_settings`.
-const Recording& get_flood_recording();
-/// The same run with `coded_settings`.
-const Recording& get_coded_recording();
 
 /// Aborts with `description` if `condition` is false.
 void require(bool condition, std::string_view description);

@@ -30,7 +30,7 @@ void check_ranges(const Digest& digest, const core::Context& context) {
   require(carried_count == digest.codewords.size(), "each carried entry has a codeword");
   for (const auto& [subject, track] : digest.anchors) {
     require(subject < radio_count, "an anchor's subject is below radio_count");
-    const auto index = context.layout.value().find_report(subject, track.confirmed_time_s);
+    const auto index = context.layout.find_report(subject, track.confirmed_time_s);
     require(index && index < digest.end_index, "an anchor is confirmed by a report of the past");
     require(track.fix_time_s >= 0 && track.fix_time_s <= track.confirmed_time_s,
             "an anchor's fix precedes its confirmation");
@@ -77,7 +77,7 @@ void run_input(FuzzedDataProvider input) {
   const auto make_digest = [&] {
     const int radio_count = context.schedule.get_radio_count();
     Digest digest(radio_count, core::gossip::get_max_entry_count(radio_count));
-    digest.reset(context.layout.value().get_end_index(period));
+    digest.reset(context.layout.get_end_index(period));
     return digest;
   };
   Digest digest = make_digest();

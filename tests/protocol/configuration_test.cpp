@@ -54,20 +54,6 @@ TEST(ConfigurationTest, InvalidProvisioningIsNamed) {
   EXPECT_THAT(find_error([](Provisioning& p) { p.budget.airtime = 0; }), HasSubstr("airtime"));
 }
 
-TEST(ConfigurationTest, OverhangThatExceedsItsSlotIsRefused) {
-  const auto find_overhang_error = [](std::uint32_t radio_count, SettingValue setting) {
-    Provisioning provisioning = make_provisioning(radio_count);
-    provisioning.radio.overhead_bytes = 0;
-    return std::string(find_configuration_error(provisioning, {&setting, 1}));
-  };
-  EXPECT_EQ(find_overhang_error(9, {"uplink_overhang_bytes", 5}), "");
-  EXPECT_THAT(find_overhang_error(9, {"uplink_overhang_bytes", 6}), HasSubstr("overhang"));
-  for (std::uint32_t radio_count = 1; radio_count <= max_radio_count; radio_count += 7) {
-    ASSERT_EQ(find_overhang_error(radio_count, {"slotted_flood", 0}), "") << radio_count;
-    ASSERT_EQ(find_overhang_error(radio_count, {"slotted_flood", 1}), "") << radio_count;
-  }
-}
-
 TEST(ConfigurationTest, UnknownOrOutOfRangeSettingIsRefused) {
   const auto is_refused = [](SettingValue setting) {
     return !find_configuration_error(make_provisioning(400), {&setting, 1}).empty();

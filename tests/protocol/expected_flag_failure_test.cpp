@@ -2,7 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "protocol/emergency_fixture.hpp"
+#include "protocol/harness/frame_inspector.hpp"
 #include "protocol/harness/time_error.hpp"
+#include "protocol/reconciliation/exchange_codec.hpp"
 #include "protocol/sole_holder.hpp"
 #include "protocol/wire/flag_frame.hpp"
 
@@ -122,9 +124,10 @@ TEST_F(ExpectedFailureFlagTest, RestoredProvisionalRaiseYieldsToAClearAfterAllCo
 
 TEST_F(ExpectedFailureFlagTest, RaiseKnownOnlyFromATrackReplacesAnOlderClear) {
   core::FlagFrameCodec codec(subject_radio.provisioning);
+  FrameInspector inspector(subject_radio.provisioning);
   mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
-    return receiver != observer ||
-           (!codec.open_message(frame.payload) && !codec.open_table_message(frame.payload));
+    return receiver != observer || (!codec.open_message(frame.payload) &&
+                                    inspector.inspect_frame(frame).notice_subjects.empty());
   };
   mesh.run_until(0);
   mesh.get_radio(observer).is_isolated = true;
@@ -184,13 +187,13 @@ TEST_F(ExpectedFailureFlagTest, RestartedObserverGetsAMissedClearSoonAfterLostSu
   raise_flag_after_warm_up();
   mesh.crash_radio(observer);
   request_flags_until_echoed({false});
-  core::FlagFrameCodec codec(subject_radio.provisioning);
+  ExchangeFrameCodec codec(subject_radio.provisioning);
   const double boot_time_s = mesh.get_time_s();
   mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
+    const std::optional<core::ExchangeMessage> message = codec.open_message(frame.payload);
     return frame.sender == observer
                ? mesh.get_time_s() > boot_time_s + 9
-               : receiver != observer || !codec.open_table_message(frame.payload) ||
-                     codec.open_table_message(frame.payload)->notices.size() > 0;
+               : receiver != observer || !message || message->step != core::ExchangeStep::summary;
   };
   disable_gnss(observer);
   mesh.boot_radio(observer);
@@ -252,7 +255,6 @@ TEST_F(ExpectedFailureFlagTest, IsolatedRadioWithOldStorageShowsNoClearedFlag) {
 TEST(ExpectedFailureTableCrowdTest, SlottedRadioWithEmptyStorageGets100ClearsWithin120Seconds) {
   constexpr RadioId radio_count = 101;
   TestMesh mesh(make_provisioning(radio_count), 5);
-  mesh.settings.assign(flood_settings.begin(), flood_settings.end());
   mesh.run_until(60);
   for (const bool is_raised : {true, false}) {
     for (RadioId radio = 1; radio < radio_count; ++radio) {

@@ -1,7 +1,6 @@
 // A person dies while the observer is out of contact. Its map must get their final position later.
 #include <gtest/gtest.h>
 
-#include <tuple>
 #include <utility>
 
 #include "protocol/harness/test_mesh.hpp"
@@ -16,13 +15,11 @@ constexpr double death_s = 300;
 constexpr double return_s = 400;
 constexpr double max_delay_s = 90;
 
-/// The parameters select the slotted flood, and the seed.
-class FinalPositionTest : public testing::TestWithParam<std::tuple<bool, int>> {
+/// The parameter is the seed.
+class FinalPositionTest : public testing::TestWithParam<int> {
  protected:
   explicit FinalPositionTest(std::uint32_t radio_count = subject + 1)
-      : mesh(make_provisioning(radio_count), 60,
-             static_cast<std::uint64_t>(std::get<1>(GetParam()))) {
-    mesh.settings = {{"slotted_flood", std::get<0>(GetParam()) ? 1.0 : 0.0}};
+      : mesh(make_provisioning(radio_count), 60, static_cast<std::uint64_t>(GetParam())) {
     mesh.loss = 0.15;
     mesh.get_radio(subject).track = make_patrol_track({subject * 60.0, 0}, 4000);
   }
@@ -113,7 +110,11 @@ TEST_P(FinalPositionTest, ReachesADistantCrewAfterABriefPartition) {
   start_partition(crew_size);
   // The holder must receive the subject's only report of the partition.
   const double loss = std::exchange(mesh.loss, 0);
-  mesh.run_until(return_s - 27);
+  const IncidentTimeS shown_s = mesh.get_entry(subject, subject).fix_time_s;
+  while (mesh.get_entry(holder, subject).fix_time_s <= shown_s) {
+    ASSERT_LT(mesh.get_time_s(), return_s);
+    mesh.run_until(mesh.get_time_s() + 1);
+  }
   mesh.crash_radio(subject);
   mesh.loss = loss;
   mesh.run_until(return_s);
@@ -123,8 +124,7 @@ TEST_P(FinalPositionTest, ReachesADistantCrewAfterABriefPartition) {
   EXPECT_GE(mesh.get_entry(observer, subject).fix_time_s, final_s);
 }
 
-INSTANTIATE_TEST_SUITE_P(ProtocolsAndSeeds, FinalPositionTest,
-                         testing::Combine(testing::Bool(), testing::Range(1, 11)));
+INSTANTIATE_TEST_SUITE_P(Seeds, FinalPositionTest, testing::Range(1, 11));
 
 /// Most of the roster is switched off, which makes each comparison long.
 class AbsentRosterFinalPositionTest : public FinalPositionTest {
@@ -145,8 +145,7 @@ TEST_P(AbsentRosterFinalPositionTest, ReachesACrewThatHasComparedDuringThePartit
   expect_final_position();
 }
 
-INSTANTIATE_TEST_SUITE_P(ProtocolsAndSeeds, AbsentRosterFinalPositionTest,
-                         testing::Combine(testing::Bool(), testing::Range(1, 4)));
+INSTANTIATE_TEST_SUITE_P(Seeds, AbsentRosterFinalPositionTest, testing::Range(1, 4));
 
 class LargeAbsentRosterFinalPositionTest : public AbsentRosterFinalPositionTest {
  protected:
@@ -164,8 +163,7 @@ TEST_P(LargeAbsentRosterFinalPositionTest, ReachesACrewAfterItsSecondPartition) 
   expect_final_position();
 }
 
-INSTANTIATE_TEST_SUITE_P(ProtocolsAndSeeds, LargeAbsentRosterFinalPositionTest,
-                         testing::Combine(testing::Bool(), testing::Range(1, 4)));
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeAbsentRosterFinalPositionTest, testing::Range(1, 4));
 
 }  // namespace
 }  // namespace ridgeline::harness

@@ -14,11 +14,8 @@ namespace {
 /// requests and keep their storage. The others can lose it.
 class MeshHistory {
  public:
-  MeshHistory(std::uint64_t seed, bool is_slotted)
+  explicit MeshHistory(std::uint64_t seed)
       : random_(seed), mesh_(make_provisioning(radio_count), 900, seed) {
-    if (is_slotted) {
-      mesh_.settings.assign(flood_settings.begin(), flood_settings.end());
-    }
     mesh_.loss = 0.15;
     mesh_.run_until(1);
   }
@@ -149,27 +146,21 @@ std::pair<bool, bool> run_forking_history(TestMesh& mesh, std::mt19937_64& rando
   return {has_boot_request, is_raised};
 }
 
-/// The parameter selects the slotted flood.
-class FlagConvergenceTest : public testing::TestWithParam<bool> {};
-
-TEST_P(FlagConvergenceTest, AllMapsReachTheAcknowledgedFlagsAndNeverGoBack) {
+TEST(FlagConvergenceTest, AllMapsReachTheAcknowledgedFlagsAndNeverGoBack) {
   for (std::uint64_t seed = 1; seed <= 60 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    MeshHistory history(seed, GetParam());
+    MeshHistory history(seed);
     history.run_steps(20 + static_cast<int>(seed % 80));
     history.expect_convergence();
   }
 }
 
-TEST_P(FlagConvergenceTest, ConcurrentRequestsOfOneSubjectEndInOneLastingVersion) {
+TEST(FlagConvergenceTest, ConcurrentRequestsOfOneSubjectEndInOneLastingVersion) {
   constexpr RadioId radio_count = 6;
   for (std::uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     std::mt19937_64 random(seed);
     TestMesh mesh(make_provisioning(radio_count), 400, seed);
-    if (GetParam()) {
-      mesh.settings.assign(flood_settings.begin(), flood_settings.end());
-    }
     for (RadioId radio = 0; radio < radio_count; ++radio) {
       if (seed % 2 == 0 || random() % 2 == 0) {
         mesh.get_radio(radio).filter_sample = [](const GnssSample&) { return std::nullopt; };
@@ -187,8 +178,6 @@ TEST_P(FlagConvergenceTest, ConcurrentRequestsOfOneSubjectEndInOneLastingVersion
     EXPECT_EQ(mesh.get_entry(0, 0).has_emergency, expected.has_emergency);
   }
 }
-
-INSTANTIATE_TEST_SUITE_P(Protocols, FlagConvergenceTest, testing::Bool());
 
 }  // namespace
 }  // namespace ridgeline::harness

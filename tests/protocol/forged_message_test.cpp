@@ -2,92 +2,108 @@
 // positions in them cannot be checked, but no node may crash, hang or break the rules of
 // `Platform`.
 #include <gtest/gtest.h>
-#include <rapidcheck/gtest.h>
 
-#include <algorithm>
-#include <array>
+#include <random>
 
-#include "protocol/generators.hpp"
-#include "protocol/harness/frame_codec.hpp"
-#include "protocol/message_generators.hpp"
-#include "protocol/uplink_codec.hpp"
-#include "protocol/wire/digest_codec.hpp"
+#include "protocol/gossip/payload_planner.hpp"
+#include "protocol/harness/gossip_frame_codec.hpp"
+#include "protocol/reconciliation/random_notice.hpp"
 
 namespace ridgeline::harness {
 namespace {
 
-using core::Cycle;
-using core::SlotKind;
-
 constexpr RadioId running_count = 8;
-constexpr Cycle first_forged_cycle = 30;
-constexpr Cycle forged_cycle_count = 12;
 
 class Forger {
  public:
-  Forger(const Provisioning& provisioning, TestMesh& mesh)
-      : radio_(provisioning.radio), mesh_(mesh), codec_(provisioning) {}
+  Forger(const Provisioning& provisioning, TestMesh& mesh, std::uint64_t seed)
+      : mesh_(mesh), codec_(provisioning), random_(seed) {}
 
-  void send_uplink(Cycle cycle) {
-    const core::Slot slot = draw_slot(cycle, SlotKind::uplink);
-    const std::size_t size =
-        encode_uplink(schedule_, cycle, draw_uplink(schedule_, cycle), body_, purposes_);
-    if (const std::optional<RadioId> sender = schedule_.find_uplink_sender(slot)) {
-      deliver_frame(*sender, slot, size);
-    }
+  /// Sends an arbitrary codeword in the next slot of a random radio.
+  void send_report() {
+    const int radio_count = context_.schedule.get_radio_count();
+    GossipFrame frame{.sender = draw_radio(), .slot = {}, .body = {}};
+    const core::ReportIndex first_index =
+        layout_.get_end_index(layout_.find_period(mesh_.get_time_us()));
+    frame.slot = layout_.get_report_slot(
+        first_index + (frame.sender + radio_count - first_index % radio_count) % radio_count);
+    frame.body = draw_bytes(core::gossip::max_bare_report_bytes);
+    deliver_frame(frame);
   }
 
-  void send_digest(Cycle cycle) {
-    core::Digest digest = draw_digest(schedule_, cycle);
-    const bool is_contention = digest.header.kind == core::DigestKind::contention;
-    digest.header.power_index %= radio_.power_level_count;
-    std::size_t size = 0;
-    while ((size = encode_digest(schedule_, cycle, digest, body_, purposes_)) > body_.size()) {
-      digest.steps.truncate(digest.steps.size() / 2);
-      digest.anchors.truncate(digest.anchors.size() / 2);
-      digest.needs.truncate(digest.needs.size() / 2);
-      digest.claims.truncate(digest.claims.size() * 3 / 4);
-    }
-    const int last_sender = draw_flag() ? running_count - 1 : schedule_.get_radio_count() - 1;
-    deliver_frame(draw_integer(0, last_sender),
-                  draw_slot(cycle, is_contention ? SlotKind::long_contention : SlotKind::relay),
-                  size);
+  /// Sends the digest to which random bytes decode, with arbitrary anchors and notices.
+  void send_digest() {
+    const core::Period period = layout_.find_period(mesh_.get_time_us()) + 1;
+    const int radio_count = context_.schedule.get_radio_count();
+    core::gossip::Digest digest(radio_count, core::gossip::get_max_entry_count(radio_count));
+    std::optional<core::Codeword> no_codeword;
+    core::Body body;
+    do {
+      digest.reset(layout_.get_end_index(period));
+      body.size = SIZE_MAX;
+      if (codec_.get_message_codec().decode_digest(draw_bytes(100), no_codeword, digest)) {
+        add_entries(digest);
+        codec_.get_message_codec().encode_digest(no_codeword, digest, body);
+      }
+    } while (body.size > max_frame_payload_bytes - 6);
+    const auto bytes = body.get_bytes();
+    deliver_frame({draw_radio(), layout_.get_extra_slot(period), {bytes.begin(), bytes.end()}});
   }
 
  private:
-  /// Draws from the first slots of the kind, where the sweeps of a small mesh are.
-  [[nodiscard]] core::Slot draw_slot(Cycle cycle, SlotKind kind) const {
-    const int index = draw_integer(0, std::min(schedule_.get_slot_count(kind), 40) - 1);
-    const int turn = kind == SlotKind::uplink ? 0 : draw_integer(0, core::max_deputy_count + 1);
-    return schedule_.delay_slot(schedule_.get_slot(cycle, kind, index), turn);
+  int draw_integer(int minimum, int maximum) {
+    return minimum + static_cast<int>(random_() % (maximum - minimum + 1));
+  }
+  RadioId draw_radio() {
+    return draw_integer(
+        0, (draw_integer(0, 1) == 0 ? running_count : context_.schedule.get_radio_count()) - 1);
+  }
+  Bytes draw_bytes(int max_size) {
+    Bytes bytes(draw_integer(0, max_size));
+    std::ranges::generate(bytes, [this] { return static_cast<std::uint8_t>(random_()); });
+    return bytes;
+  }
+
+  void add_entries(core::gossip::Digest& digest) {
+    const core::ReportIndex index = digest.end_index - 1 - draw_integer(0, 2 * running_count);
+    const IncidentTimeS time_s = layout_.get_report_time_s(index);
+    const auto subject = static_cast<RadioId>(index % context_.schedule.get_radio_count());
+    const core::Cell cell = core::make_cell(draw_integer(-9999, 9999), draw_integer(-9999, 9999));
+    if (digest.anchors.empty()) {
+      digest.anchors.append({subject, {time_s, time_s, cell}});
+    }
+    if (digest.notices.empty()) {
+      digest.notices.append({draw_radio(), core::draw_notice(random_)});
+    }
   }
 
   /// Delivers to a random subset of the radios, so that their states diverge.
-  void deliver_frame(RadioId sender, const core::Slot& slot, std::size_t size) {
-    const Bytes payload = codec_.seal_frame(sender, slot, std::span(body_).first(size));
-    const std::int64_t start_us = slot.start_us + schedule_.get_guard_us();
-    mesh_.run_until(static_cast<double>(start_us + get_airtime_us(radio_, payload.size())) / 1e6);
+  void deliver_frame(const GossipFrame& frame) {
+    const Bytes payload = codec_.seal_frame(frame);
+    const std::int64_t start_us =
+        frame.slot.start_us + frame.slot.delay_us + context_.schedule.get_guard_us();
+    const std::int64_t end_us =
+        start_us + get_airtime_us(context_.provisioning.radio, payload.size());
+    mesh_.run_until(static_cast<double>(end_us) / 1e6);
     for (RadioId receiver = 0; receiver < running_count; ++receiver) {
       const MemoryPlatform& platform = mesh_.get_radio(receiver).platform;
-      if (receiver != sender && draw_flag()) {
+      if (receiver != frame.sender && draw_integer(0, 1) == 0) {
         const std::uint64_t refused_count = platform.get_refused_frame_count();
         mesh_.deliver_frame(receiver, start_us, payload, draw_integer(-105, -60));
-        RC_ASSERT(platform.get_refused_frame_count() == refused_count);
+        ASSERT_EQ(platform.get_refused_frame_count(), refused_count);
       }
     }
   }
 
-  RadioParameters radio_;
   TestMesh& mesh_;
-  FrameCodec codec_;
-  const core::Schedule& schedule_ = codec_.get_schedule();
-  std::array<std::uint8_t, max_frame_payload_bytes - 6> body_{};
-  PurposeBytes purposes_{};
+  GossipFrameCodec codec_;
+  const core::Context& context_ = codec_.get_context();
+  const core::SlotLayout& layout_ = context_.layout;
+  std::mt19937_64 random_;
 };
 
-RC_GTEST_PROP(ForgedMessageTest, MeshSurvivesAndRecovers, (std::uint64_t seed)) {
-  // A roster of 150 lets the claims exceed the backbone's capacity.
-  const Provisioning provisioning = make_provisioning(*rc::gen::element(8U, 16U, 150U));
+void expect_recovery(std::uint64_t seed) {
+  const Provisioning provisioning = make_provisioning(std::array{8U, 16U, 150U}.at(seed % 3));
   TestMesh mesh(provisioning, 0, seed);
   // Only a newer fix replaces a forged one, so the radios walk.
   for (RadioId radio = 0; radio < running_count; ++radio) {
@@ -100,13 +116,21 @@ RC_GTEST_PROP(ForgedMessageTest, MeshSurvivesAndRecovers, (std::uint64_t seed)) 
       mesh.crash_radio(radio);
     }
   }
-  Forger forger(provisioning, mesh);
-  for (Cycle cycle = first_forged_cycle; cycle < first_forged_cycle + forged_cycle_count; ++cycle) {
-    forger.send_uplink(cycle);
-    forger.send_digest(cycle);
+  mesh.run_until(150);
+  Forger forger(provisioning, mesh, seed);
+  for (int count = 0; count < 12; ++count) {
+    forger.send_report();
+    forger.send_digest();
   }
   mesh.run_until(mesh.get_time_s() + 400);
-  RC_ASSERT(mesh.count_entries_not_live() == 0);
+  EXPECT_EQ(mesh.count_entries_not_live(), 0);
+}
+
+TEST(ForgedMessageTest, MeshSurvivesAndRecovers) {
+  for (std::uint64_t seed = 1; seed <= 100 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    expect_recovery(seed);
+  }
 }
 
 }  // namespace

@@ -6,7 +6,6 @@
 
 #include "protocol/harness/node_driver.hpp"
 #include "protocol/mesh_test.hpp"
-#include "protocol/wire/flag_frame.hpp"
 
 namespace ridgeline::harness {
 namespace {
@@ -141,13 +140,8 @@ TEST_P(ForeignRadioTest, FramesAreRefusedInBothDirections) {
   subject_radio.is_view_checked = false;
   mesh.record_event(subject, RadioEvent::gnss_outage_begin);
   std::array<std::uint64_t, 2> foreign_frame_counts{};
-  core::FlagFrameCodec foreign_codec(subject_radio.provisioning);
-  std::uint64_t slotted_count = 0;
   mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
-    if (frame.sender == subject && receiver == neighbor) {
-      ++foreign_frame_counts[0];
-      slotted_count += foreign_codec.open_table_message(frame.payload) ? 0 : 1;
-    }
+    foreign_frame_counts[0] += frame.sender == subject && receiver == neighbor ? 1 : 0;
     foreign_frame_counts[1] += receiver == subject ? 1 : 0;
     return true;
   };
@@ -156,7 +150,7 @@ TEST_P(ForeignRadioTest, FramesAreRefusedInBothDirections) {
   EXPECT_GT(foreign_frame_counts[0], 10U);
   const MemoryPlatform& platform = mesh.get_radio(neighbor).platform;
   EXPECT_EQ(platform.get_refused_frame_count(), foreign_frame_counts[0]);
-  EXPECT_GE(platform.get_refusal_count(Refusal::authentication), slotted_count);
+  EXPECT_EQ(platform.get_refusal_count(Refusal::authentication), foreign_frame_counts[0]);
   EXPECT_EQ(subject_radio.platform.get_refused_frame_count(), foreign_frame_counts[1]);
   EXPECT_EQ(mesh.get_entry(neighbor, subject).status, EntryStatus::unknown);
   EXPECT_EQ(mesh.get_entry(subject, neighbor).status, EntryStatus::unknown);

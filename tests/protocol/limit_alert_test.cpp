@@ -58,25 +58,23 @@ class LimitAlertTest : public ProtocolTest {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Protocols, LimitAlertTest, testing::ValuesIn(protocol_names));
-
-TEST_P(LimitAlertTest, RadiusCoversADriveWithoutASignal) {
+TEST_F(LimitAlertTest, RadiusCoversADriveWithoutASignal) {
   EXPECT_LE(measure_outside_s(25, false), max_outside_s);
 }
 
-TEST_P(LimitAlertTest, RadiusCoversALiftWithoutASignal) {
+TEST_F(LimitAlertTest, RadiusCoversALiftWithoutASignal) {
   EXPECT_LE(measure_outside_s(50, false), max_outside_s);
 }
 
-TEST_P(LimitAlertTest, RadiusCoversAStartThatIsTooFastForAVehicle) {
+TEST_F(LimitAlertTest, RadiusCoversAStartThatIsTooFastForAVehicle) {
   EXPECT_LE(measure_outside_s(30, true), max_outside_s);
 }
 
-TEST_P(LimitAlertTest, RadiusCoversAFlightAboveTheAircraftLimit) {
+TEST_F(LimitAlertTest, RadiusCoversAFlightAboveTheAircraftLimit) {
   EXPECT_LE(measure_outside_s(200, false), max_outside_s);
 }
 
-TEST_P(LimitAlertTest, AircraftIsNeverOutsideItsRadiusAndNeedsNoAlert) {
+TEST_F(LimitAlertTest, AircraftIsNeverOutsideItsRadiusAndNeedsNoAlert) {
   mesh.get_radio(subject).filter_sample = [](GnssSample sample) {
     sample.is_in_aircraft = true;
     return sample;
@@ -85,7 +83,7 @@ TEST_P(LimitAlertTest, AircraftIsNeverOutsideItsRadiusAndNeedsNoAlert) {
   EXPECT_TRUE(list_alert_frames().empty());
 }
 
-TEST_P(LimitAlertTest, FastestPermittedStartAndAnOutlierRaiseNoAlert) {
+TEST_F(LimitAlertTest, FastestPermittedStartAndAnOutlierRaiseNoAlert) {
   Track track = make_track({{0, start_m}, {130, start_m, true}, {150, start_m, true}});
   double north_m = 0;
   for (int second = 1; second <= 40; ++second) {
@@ -101,7 +99,7 @@ TEST_P(LimitAlertTest, FastestPermittedStartAndAnOutlierRaiseNoAlert) {
   EXPECT_TRUE(list_alert_frames().empty());
 }
 
-TEST_P(LimitAlertTest, RadiusCoversTheCorrectionOfAWrongFixBeforeTheNextReport) {
+TEST_F(LimitAlertTest, RadiusCoversTheCorrectionOfAWrongFixBeforeTheNextReport) {
   IncidentTimeS correction_s = 1000;
   mesh.get_radio(subject).filter_sample = [&](GnssSample sample) {
     sample.position.north_cm += mesh.get_time_s() < correction_s ? 50'000 : 0;
@@ -119,7 +117,7 @@ TEST_P(LimitAlertTest, RadiusCoversTheCorrectionOfAWrongFixBeforeTheNextReport) 
   EXPECT_FALSE(is_outside());
 }
 
-TEST_P(LimitAlertTest, ReplayedAlertChangesNoEntryAndIsNotForwarded) {
+TEST_F(LimitAlertTest, ReplayedAlertChangesNoEntryAndIsNotForwarded) {
   measure_outside_s(50, false);
   const std::vector<AirFrame> frames = list_alert_frames();
   ASSERT_FALSE(frames.empty());

@@ -1,4 +1,4 @@
-// Conditional frames: the schedule, and what a node does with their results.
+// Conditional frames: what a node does with their results.
 #include <gtest/gtest.h>
 
 #include "protocol/harness/verified_clock.hpp"
@@ -8,34 +8,6 @@
 
 namespace ridgeline::harness {
 namespace {
-
-using core::SlotKind;
-
-TEST(ListenBeforeTalk, TurnsAndContentionSlotsDoNotDependOnTheLead) {
-  const auto describe_schedule = [](const Provisioning& provisioning) {
-    const core::Settings settings = core::resolve_settings(provisioning, {});
-    return std::tuple(
-        settings.turn_ms, settings.deputies,
-        core::Schedule(provisioning, settings).get_slot_count(SlotKind::long_contention));
-  };
-  Provisioning provisioning = make_listen_before_talk_provisioning(400);
-  EXPECT_EQ(describe_schedule(provisioning), describe_schedule(make_provisioning(400)));
-  provisioning.has_listen_before_talk = false;
-  EXPECT_NE(describe_schedule(provisioning), describe_schedule(make_provisioning(400)));
-}
-
-TEST(ListenBeforeTalk, FramesAroundTheRootsSlotEndBeforeTheNextIsBuilt) {
-  const Provisioning provisioning = make_listen_before_talk_provisioning(400);
-  const core::Schedule schedule(provisioning, core::resolve_settings(provisioning, {}));
-  const auto get_gap_us = [&](bool is_spread, std::size_t rank, std::size_t next_rank) {
-    const core::Slot slot = schedule.get_sweep_slot(0, is_spread, rank, {12}, 0);
-    return schedule.get_sweep_slot(0, true, next_rank, {12}, 0).start_us - slot.start_us -
-           slot.length_us;
-  };
-  EXPECT_GE(get_gap_us(false, 1, 0), 2 * provisioning.transmit_lead_us);
-  EXPECT_GE(get_gap_us(true, 0, 1), 2 * provisioning.transmit_lead_us);
-  EXPECT_EQ(get_gap_us(true, 1, 2), 0);
-}
 
 /// A link that has submitted one conditional frame, with nearly all of its airtime.
 class ConditionalFrameTest : public testing::Test {
@@ -55,7 +27,7 @@ class ConditionalFrameTest : public testing::Test {
       budget.charge(1, 0);
     }
     allowed_bytes = budget.get_allowed_bytes(now_us, false);
-    body.size = link.get_capacity(now_us, slot, false).value_or(0);
+    body.size = link.get_capacity(now_us, slot).value_or(0);
     ASSERT_GT(body.size, 0U);
     ASSERT_FALSE(link.send_if_idle(now_us, slot, body, 0));
   }
@@ -66,8 +38,7 @@ class ConditionalFrameTest : public testing::Test {
   core::GnssClock clock{provisioning};
   core::BudgetGuard budget{context};
   core::FrameLink link{context, clock, budget};
-  const core::Slot slot =
-      context.schedule.delay_slot(context.schedule.get_slot(0, SlotKind::long_contention, 10), 3);
+  const core::Slot slot = context.layout.get_extra_slot(context.layout.find_period(4'500'000));
   core::Body body{};
   Transmission transmission;
   LocalTimeUs now_us = 0;
@@ -75,7 +46,8 @@ class ConditionalFrameTest : public testing::Test {
 };
 
 TEST_F(ConditionalFrameTest, DroppedFrameReleasesItsAirtimeOnce) {
-  EXPECT_EQ(transmission.idle_from_us, now_us);
+  EXPECT_EQ(transmission.idle_from_us,
+            transmission.start_us - context.schedule.get_turnaround_us());
   EXPECT_TRUE(link.take_result(transmission.start_us, false));
   EXPECT_FALSE(link.take_result(transmission.start_us, false));
   EXPECT_EQ(budget.get_allowed_bytes(now_us, false), allowed_bytes);

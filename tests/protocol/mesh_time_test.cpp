@@ -49,9 +49,7 @@ class MeshTimeTest : public ProtocolTest {
   bool has_fix = false;
 };
 
-INSTANTIATE_TEST_SUITE_P(Protocols, MeshTimeTest, testing::ValuesIn(protocol_names));
-
-TEST_P(MeshTimeTest, PostWithoutAFixKeepsALiveMapAndIsOnNone) {
+TEST_F(MeshTimeTest, PostWithoutAFixKeepsALiveMapAndIsOnNone) {
   mesh.loss = 0.15;
   mesh.run_until(120);
   int live_count = 0;
@@ -63,7 +61,7 @@ TEST_P(MeshTimeTest, PostWithoutAFixKeepsALiveMapAndIsOnNone) {
   EXPECT_EQ(mesh.get_entry(1, post).status, EntryStatus::unknown);
 }
 
-TEST_P(MeshTimeTest, PostRebuildsItsMapWithLastKnownPositionsAfterARestart) {
+TEST_F(MeshTimeTest, PostRebuildsItsMapWithLastKnownPositionsAfterARestart) {
   mesh.run_until(200);
   mesh.crash_radio(5);
   mesh.run_until(280);
@@ -74,7 +72,7 @@ TEST_P(MeshTimeTest, PostRebuildsItsMapWithLastKnownPositionsAfterARestart) {
   EXPECT_EQ(mesh.get_entry(post, 5).status, EntryStatus::recovered);
 }
 
-TEST_P(MeshTimeTest, FirstFixContinuesTheMap) {
+TEST_F(MeshTimeTest, FirstFixContinuesTheMap) {
   mesh.run_until(200);
   has_fix = true;
   mesh.run_until(260, [&] { EXPECT_GE(count_live_entries(), 5); });
@@ -83,7 +81,7 @@ TEST_P(MeshTimeTest, FirstFixContinuesTheMap) {
   EXPECT_LT(find_last_frame(FrameMarker::time_request).value().start_us, 201'000'000);
 }
 
-TEST_P(MeshTimeTest, IsolatedPostAgesItsMapAndAsksRarely) {
+TEST_F(MeshTimeTest, IsolatedPostAgesItsMapAndAsksRarely) {
   mesh.run_until(200);
   mesh.get_radio(post).is_isolated = true;
   mesh.run_until(400);
@@ -101,7 +99,7 @@ TEST_P(MeshTimeTest, IsolatedPostAgesItsMapAndAsksRarely) {
   EXPECT_EQ(count_live_entries(), 5);
 }
 
-TEST_P(MeshTimeTest, RecordedReplySetsNoClock) {
+TEST_F(MeshTimeTest, RecordedReplySetsNoClock) {
   mesh.run_until(100);
   const AirFrame reply = find_last_frame(FrameMarker::time_reply).value();
   const std::int64_t delay_us =
@@ -120,7 +118,7 @@ TEST_P(MeshTimeTest, RecordedReplySetsNoClock) {
   EXPECT_EQ(get_source(), TimeSource::none);
 }
 
-TEST_P(MeshTimeTest, DelayedReplySetsNoClock) {
+TEST_F(MeshTimeTest, DelayedReplySetsNoClock) {
   mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
     return receiver != post || !is_time_frame(frame, FrameMarker::time_reply);
   };
@@ -135,7 +133,7 @@ TEST_P(MeshTimeTest, DelayedReplySetsNoClock) {
   EXPECT_EQ(get_source(), TimeSource::none);
 }
 
-TEST_P(MeshTimeTest, NeighborWhoseTimeNoRadioSharesDoesNotReply) {
+TEST_F(MeshTimeTest, NeighborWhoseTimeNoRadioSharesDoesNotReply) {
   for (RadioId radio = 2; radio < mesh.get_radio_count(); ++radio) {
     mesh.crash_radio(radio);
   }

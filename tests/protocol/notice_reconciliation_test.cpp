@@ -8,17 +8,8 @@
 namespace ridgeline::harness {
 namespace {
 
-void select_protocol(TestMesh& mesh, bool is_slotted) {
-  if (is_slotted) {
-    mesh.settings.assign(flood_settings.begin(), flood_settings.end());
-  }
-}
-
-/// The parameter selects the slotted flood.
-class NoticeReconciliationTest : public EmergencyTest, public testing::WithParamInterface<bool> {
+class NoticeReconciliationTest : public EmergencyTest {
  protected:
-  NoticeReconciliationTest() { select_protocol(mesh, GetParam()); }
-
   /// Makes `neighbor` the only link of `subject`.
   void connect_through_neighbor() {
     mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
@@ -39,7 +30,7 @@ class NoticeReconciliationTest : public EmergencyTest, public testing::WithParam
   }
 };
 
-TEST_P(NoticeReconciliationTest, ObserverThatWasAwayGetsEachRequestOfADeadRadio) {
+TEST_F(NoticeReconciliationTest, ObserverThatWasAwayGetsEachRequestOfADeadRadio) {
   warm_up_mesh();
   for (const bool is_raised : {true, false, true}) {
     mesh.get_radio(observer).is_isolated = true;
@@ -55,7 +46,7 @@ TEST_P(NoticeReconciliationTest, ObserverThatWasAwayGetsEachRequestOfADeadRadio)
   }
 }
 
-TEST_P(NoticeReconciliationTest, RestartedObserverGetsAMissedClearWithin10Seconds) {
+TEST_F(NoticeReconciliationTest, RestartedObserverGetsAMissedClearWithin10Seconds) {
   warm_up_mesh();
   for (int index = 0; index < 10; ++index) {
     set_flag_and_expect_delivery(true, 60);
@@ -69,7 +60,7 @@ TEST_P(NoticeReconciliationTest, RestartedObserverGetsAMissedClearWithin10Second
   }
 }
 
-TEST_P(NoticeReconciliationTest, RadioWithoutGnssGetsTheFlagOfADeadRadio) {
+TEST_F(NoticeReconciliationTest, RadioWithoutGnssGetsTheFlagOfADeadRadio) {
   raise_flag_after_warm_up();
   mesh.crash_radio(subject);
   run_for(1000);
@@ -78,7 +69,7 @@ TEST_P(NoticeReconciliationTest, RadioWithoutGnssGetsTheFlagOfADeadRadio) {
   EXPECT_TRUE(get_subject_entry().has_emergency);
 }
 
-TEST_P(NoticeReconciliationTest, NeighborForwardsAFlagAfterItsHoldoverAndARestart) {
+TEST_F(NoticeReconciliationTest, NeighborForwardsAFlagAfterItsHoldoverAndARestart) {
   warm_up_mesh();
   disable_gnss(subject);
   disable_gnss(neighbor);
@@ -95,7 +86,7 @@ TEST_P(NoticeReconciliationTest, NeighborForwardsAFlagAfterItsHoldoverAndARestar
   }
 }
 
-TEST_P(NoticeReconciliationTest, ClearWithoutGnssOutlivesTheRadioThatEchoedIt) {
+TEST_F(NoticeReconciliationTest, ClearWithoutGnssOutlivesTheRadioThatEchoedIt) {
   warm_up_mesh();
   restart_empty_without_gnss(subject);
   set_flag_and_expect_delivery(true, 30);
@@ -107,7 +98,7 @@ TEST_P(NoticeReconciliationTest, ClearWithoutGnssOutlivesTheRadioThatEchoedIt) {
   expect_flag_on_no_map_for(100);
 }
 
-TEST_P(NoticeReconciliationTest, ProvisionalRaiseOfADeadRadioReplacesAClearThatItDidNotKnow) {
+TEST_F(NoticeReconciliationTest, ProvisionalRaiseOfADeadRadioReplacesAClearThatItDidNotKnow) {
   raise_flag_after_warm_up();
   set_flag_and_expect_delivery(false, 45);
   start_partition();
@@ -120,7 +111,7 @@ TEST_P(NoticeReconciliationTest, ProvisionalRaiseOfADeadRadioReplacesAClearThatI
   expect_flag_on_all_maps_for(100);
 }
 
-TEST_P(NoticeReconciliationTest, StoredClearReplacesItsRaiseThatHasOvertakenAnOlderClear) {
+TEST_F(NoticeReconciliationTest, StoredClearReplacesItsRaiseThatHasOvertakenAnOlderClear) {
   raise_flag_after_warm_up();
   set_flag_and_expect_delivery(false, 45);
   start_partition();
@@ -138,7 +129,7 @@ TEST_P(NoticeReconciliationTest, StoredClearReplacesItsRaiseThatHasOvertakenAnOl
   expect_flag_on_no_map_for(100);
 }
 
-TEST_P(NoticeReconciliationTest, RaiseThatWasSentButNeverSyncedDoesNotUndoALaterClear) {
+TEST_F(NoticeReconciliationTest, RaiseThatWasSentButNeverSyncedDoesNotUndoALaterClear) {
   warm_up_mesh();
   disable_gnss(subject);
   restart_radio(subject, 1);
@@ -161,7 +152,7 @@ TEST_P(NoticeReconciliationTest, RaiseThatWasSentButNeverSyncedDoesNotUndoALater
   expect_flag_on_no_map_for(100);
 }
 
-TEST_P(NoticeReconciliationTest, ClearedProvisionalRaiseFromBeforeAStorageLossDoesNotReturn) {
+TEST_F(NoticeReconciliationTest, ClearedProvisionalRaiseFromBeforeAStorageLossDoesNotReturn) {
   mesh.run_until(1);
   disable_gnss(subject);
   restart_radio(subject, 0);
@@ -182,7 +173,7 @@ TEST_P(NoticeReconciliationTest, ClearedProvisionalRaiseFromBeforeAStorageLossDo
   expect_flag_on_no_map_for(100);
 }
 
-TEST_P(NoticeReconciliationTest, ProvisionalRaiseSurvivesAnOlderRaiseAndThenItsClear) {
+TEST_F(NoticeReconciliationTest, ProvisionalRaiseSurvivesAnOlderRaiseAndThenItsClear) {
   raise_flag_after_warm_up();
   mesh.get_radio(neighbor).is_isolated = true;
   request_flag_until_echoed(false);
@@ -203,7 +194,7 @@ TEST_P(NoticeReconciliationTest, ProvisionalRaiseSurvivesAnOlderRaiseAndThenItsC
   expect_flag_on_all_maps_for(100);
 }
 
-TEST_P(NoticeReconciliationTest, RestoredProvisionalRaiseYieldsToAClearMadeAfterAStorageLoss) {
+TEST_F(NoticeReconciliationTest, RestoredProvisionalRaiseYieldsToAClearMadeAfterAStorageLoss) {
   warm_up_mesh();
   subject_radio.is_isolated = true;
   restart_empty_without_gnss(subject);
@@ -219,7 +210,7 @@ TEST_P(NoticeReconciliationTest, RestoredProvisionalRaiseYieldsToAClearMadeAfter
   expect_flag_on_no_map_for(100);
 }
 
-TEST_P(NoticeReconciliationTest, ProvisionalRaiseYieldsToAClearMadeAfterARadioHeldIt) {
+TEST_F(NoticeReconciliationTest, ProvisionalRaiseYieldsToAClearMadeAfterARadioHeldIt) {
   warm_up_mesh();
   clear_flag_unaware_of_provisional_raise();
   // The bound must come from storage, and reach the others on air.
@@ -230,7 +221,7 @@ TEST_P(NoticeReconciliationTest, ProvisionalRaiseYieldsToAClearMadeAfterARadioHe
   expect_flag_on_no_map_for(100);
 }
 
-TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesTheClearOfSeveralUnsyncedRaises) {
+TEST_F(NoticeReconciliationTest, ProvisionalRaiseReplacesTheClearOfSeveralUnsyncedRaises) {
   start_mesh_without_gnss();
   request_flags_until_echoed({true, false});
   restart_radio(subject, 1);
@@ -240,7 +231,7 @@ TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesTheClearOfSeveralUnsync
   expect_flag_on_all_maps_for(100);
 }
 
-TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesAnOlderClearWhileSyncsFailOrHang) {
+TEST_F(NoticeReconciliationTest, ProvisionalRaiseReplacesAnOlderClearWhileSyncsFailOrHang) {
   start_mesh_without_gnss();
   for (const bool is_failing : {true, false}) {
     request_flags_until_echoed({true, false});
@@ -253,7 +244,7 @@ TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesAnOlderClearWhileSyncsF
   }
 }
 
-TEST_P(NoticeReconciliationTest, FirstAnnouncementOfAProvisionalRaiseReplacesAnOlderClear) {
+TEST_F(NoticeReconciliationTest, FirstAnnouncementOfAProvisionalRaiseReplacesAnOlderClear) {
   raise_flag_after_warm_up();
   set_flag_and_expect_delivery(false, 45);
   restart_empty_without_gnss(subject);
@@ -265,7 +256,7 @@ TEST_P(NoticeReconciliationTest, FirstAnnouncementOfAProvisionalRaiseReplacesAnO
   expect_flag_on_all_maps_for(100);
 }
 
-TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesAClearFromBetweenTwoStorageLosses) {
+TEST_F(NoticeReconciliationTest, ProvisionalRaiseReplacesAClearFromBetweenTwoStorageLosses) {
   start_mesh_without_gnss();
   for (int boot_index = 0; boot_index < 2; ++boot_index) {
     restart_radio(subject, 1, Bytes{});
@@ -275,7 +266,7 @@ TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesAClearFromBetweenTwoSto
   expect_flag_on_all_maps_for(100);
 }
 
-TEST_P(NoticeReconciliationTest, ProvisionalRaiseSurvivesAnOlderProvisionalRaiseAndThenItsClear) {
+TEST_F(NoticeReconciliationTest, ProvisionalRaiseSurvivesAnOlderProvisionalRaiseAndThenItsClear) {
   constexpr RadioId stale_holder = 3;
   start_mesh_without_gnss();
   request_flags_until_echoed({true, false, true});
@@ -299,7 +290,7 @@ TEST_P(NoticeReconciliationTest, ProvisionalRaiseSurvivesAnOlderProvisionalRaise
   expect_flag_on_no_map_for(100);
 }
 
-TEST_P(NoticeReconciliationTest, ProvisionalRaiseYieldsToTheClearOfALaterBootWithoutAnyTime) {
+TEST_F(NoticeReconciliationTest, ProvisionalRaiseYieldsToTheClearOfALaterBootWithoutAnyTime) {
   start_mesh_without_gnss();
   request_flags_until_echoed({true, false, true});
   mesh.get_radio(observer).is_isolated = true;
@@ -313,7 +304,7 @@ TEST_P(NoticeReconciliationTest, ProvisionalRaiseYieldsToTheClearOfALaterBootWit
   expect_flag_on_no_map_for(100);
 }
 
-TEST_P(NoticeReconciliationTest, StoredReportDoesNotUndoAClearMadeBeforeTheFirstFix) {
+TEST_F(NoticeReconciliationTest, StoredReportDoesNotUndoAClearMadeBeforeTheFirstFix) {
   raise_flag_after_warm_up();
   subject_radio.is_view_checked = false;
   // The subject's reports become newer than all that it holds.
@@ -330,7 +321,7 @@ TEST_P(NoticeReconciliationTest, StoredReportDoesNotUndoAClearMadeBeforeTheFirst
   EXPECT_FALSE(mesh.get_status(subject).is_emergency_requested);
 }
 
-TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesAClearOfTwoBootsThatStorageMissed) {
+TEST_F(NoticeReconciliationTest, ProvisionalRaiseReplacesAClearOfTwoBootsThatStorageMissed) {
   start_mesh_without_gnss();
   request_flags_until_echoed({true, false});
   subject_radio.platform.is_sync_failing = true;
@@ -343,7 +334,7 @@ TEST_P(NoticeReconciliationTest, ProvisionalRaiseReplacesAClearOfTwoBootsThatSto
   EXPECT_EQ(count_maps_with_flag(), 5);
 }
 
-TEST_P(NoticeReconciliationTest, FirstAnnouncementReplacesAnOlderClearDespiteASlowSync) {
+TEST_F(NoticeReconciliationTest, FirstAnnouncementReplacesAnOlderClearDespiteASlowSync) {
   raise_flag_after_warm_up();
   set_flag_and_expect_delivery(false, 45);
   restart_empty_without_gnss(subject);
@@ -357,7 +348,7 @@ TEST_P(NoticeReconciliationTest, FirstAnnouncementReplacesAnOlderClearDespiteASl
   EXPECT_EQ(count_maps_with_flag(), 5);
 }
 
-TEST_P(NoticeReconciliationTest, ClearOfAMergedRaiseEndsTheRaiseOfItsOwnBoot) {
+TEST_F(NoticeReconciliationTest, ClearOfAMergedRaiseEndsTheRaiseOfItsOwnBoot) {
   start_mesh_without_gnss();
   request_flags_until_echoed({true, false, true});
   start_partition();
@@ -375,7 +366,7 @@ TEST_P(NoticeReconciliationTest, ClearOfAMergedRaiseEndsTheRaiseOfItsOwnBoot) {
   EXPECT_EQ(count_maps_with_flag(), 0);
 }
 
-TEST_P(NoticeReconciliationTest,
+TEST_F(NoticeReconciliationTest,
        EchoDuringASlowSyncAcknowledgesOnlyARaiseThatReplacesAnOlderClear) {
   start_mesh_without_gnss();
   request_flags_until_echoed({true, false});
@@ -392,14 +383,14 @@ TEST_P(NoticeReconciliationTest,
   expect_flag_on_all_maps_for(100);
 }
 
-TEST_P(NoticeReconciliationTest, ClearOnAFullDiskEndsTheFirstProvisionalRaiseOfAnEarlierBoot) {
+TEST_F(NoticeReconciliationTest, ClearOnAFullDiskEndsTheFirstProvisionalRaiseOfAnEarlierBoot) {
   start_mesh_without_gnss();
   subject_radio.platform.is_sync_failing = true;
   clear_flag_in_the_boot_after_a_holder_left();
   EXPECT_EQ(count_maps_with_flag(), 0);
 }
 
-TEST_P(NoticeReconciliationTest, ReissuedClearIsSyncedWithoutWaitingForTheNextTick) {
+TEST_F(NoticeReconciliationTest, ReissuedClearIsSyncedWithoutWaitingForTheNextTick) {
   raise_flag_after_warm_up();
   subject_radio.is_isolated = true;
   restart_empty_without_gnss(subject);
@@ -417,7 +408,7 @@ TEST_P(NoticeReconciliationTest, ReissuedClearIsSyncedWithoutWaitingForTheNextTi
 }
 
 /// The merge takes the clock value of the later raise, and then stands for it.
-TEST_P(NoticeReconciliationTest, StoredClearDoesNotEndAMergeThatReplacedALaterRaise) {
+TEST_F(NoticeReconciliationTest, StoredClearDoesNotEndAMergeThatReplacedALaterRaise) {
   clear_flag_after_a_holder_of_a_merge_left();
   for (const RadioId radio : {0, 1, 2, 3, 5}) {
     enable_gnss(radio);
@@ -433,7 +424,7 @@ TEST_P(NoticeReconciliationTest, StoredClearDoesNotEndAMergeThatReplacedALaterRa
 }
 
 /// The merge absorbs the later raise without a change, so the stored clear must not end it.
-TEST_P(NoticeReconciliationTest, RaiseOfABootWithoutStorageSurvivesAMergeThatTheSubjectHadCleared) {
+TEST_F(NoticeReconciliationTest, RaiseOfABootWithoutStorageSurvivesAMergeThatTheSubjectHadCleared) {
   constexpr RadioId holder = 3;
   clear_flag_after_a_holder_of_a_merge_left();
   const Bytes old_storage = subject_radio.platform.get_durable_storage();
@@ -450,8 +441,6 @@ TEST_P(NoticeReconciliationTest, RaiseOfABootWithoutStorageSurvivesAMergeThatThe
   run_for(120);
   EXPECT_TRUE(mesh.get_entry(holder, subject).has_emergency);
 }
-
-INSTANTIATE_TEST_SUITE_P(Protocols, NoticeReconciliationTest, testing::Bool());
 
 TEST(LineageTest, MergedRaiseReplacesTheClearOfAnEarlierMergedRaise) {
   core::Notice clear =
@@ -540,15 +529,14 @@ TEST(SmallAirtimeTest, RadiosWithOldStorageGetTheFlagOfADeadRadioWithin120Second
   }
 }
 
-/// The parameters select the slotted flood, the number of flags and the seed.
-class CrewWithoutGnssTest : public testing::TestWithParam<std::tuple<bool, int, int>> {};
+/// The parameters are the number of flags and the seed.
+class CrewWithoutGnssTest : public testing::TestWithParam<std::tuple<int, int>> {};
 
 TEST_P(CrewWithoutGnssTest, FlagsCrossItsOnlyLinkWithin120Seconds) {
-  const auto [is_slotted, flag_count, seed] = GetParam();
+  const auto [flag_count, seed] = GetParam();
   constexpr RadioId bridge = 16;
   constexpr RadioId observer = 18;
   TestMesh mesh(make_provisioning(observer + 1), 50, seed);
-  select_protocol(mesh, is_slotted);
   mesh.loss = 0.15;
   mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
     return std::max(frame.sender, receiver) <= bridge || std::min(frame.sender, receiver) >= bridge;
@@ -567,8 +555,7 @@ TEST_P(CrewWithoutGnssTest, FlagsCrossItsOnlyLinkWithin120Seconds) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Cases, CrewWithoutGnssTest,
-                         testing::Combine(testing::Bool(), testing::Values(1, 16),
-                                          testing::Range(1, 11)));
+                         testing::Combine(testing::Values(1, 16), testing::Range(1, 11)));
 
 }  // namespace
 }  // namespace ridgeline::harness

@@ -7,8 +7,7 @@
 namespace ridgeline::harness {
 namespace {
 
-/// The parameter selects the slotted flood.
-class OwnReportTest : public testing::TestWithParam<bool> {
+class OwnReportTest : public testing::Test {
  protected:
   static VisibilityFault get_visibility_fault(TestMesh& mesh, RadioId radio) {
     return mesh.get_status(radio).visibility_fault;
@@ -16,7 +15,6 @@ class OwnReportTest : public testing::TestWithParam<bool> {
 
   /// Requires that all entries are live from 120 s on.
   static void expect_live_entries(TestMesh& mesh) {
-    mesh.settings.push_back({"slotted_flood", GetParam() ? 1.0 : 0.0});
     mesh.run_until(120);
     int entry_count = 0;
     int fault_count = 0;
@@ -45,15 +43,13 @@ class OwnReportTest : public testing::TestWithParam<bool> {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Protocols, OwnReportTest, testing::Bool());
-
-TEST_P(OwnReportTest, AnchorsThatExceedTheUplinkCrossSeveralHops) {
+TEST_F(OwnReportTest, AnchorsThatExceedTheUplinkCrossSeveralHops) {
   TestMesh mesh(make_provisioning(8));
   make_long_anchors(mesh, 700);
   expect_live_entries(mesh);
 }
 
-TEST_P(OwnReportTest, AnchorsThatExceedTheUplinkAreSentWithAnyCharge) {
+TEST_F(OwnReportTest, AnchorsThatExceedTheUplinkAreSentWithAnyCharge) {
   TestMesh mesh(make_provisioning(3));
   make_long_anchors(mesh, 50);
   for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
@@ -62,9 +58,8 @@ TEST_P(OwnReportTest, AnchorsThatExceedTheUplinkAreSentWithAnyCharge) {
   expect_live_entries(mesh);
 }
 
-TEST_P(OwnReportTest, ARadioWithoutAirtimeForItsReportSaysSo) {
+TEST_F(OwnReportTest, ARadioWithoutAirtimeForItsReportSaysSo) {
   TestMesh mesh(make_provisioning(3));
-  mesh.settings.push_back({"slotted_flood", GetParam() ? 1.0 : 0.0});
   make_long_anchors(mesh, 50);
   mesh.get_radio(0).provisioning.budget.airtime = 0.0001;
   mesh.run_until(200);
@@ -72,7 +67,7 @@ TEST_P(OwnReportTest, ARadioWithoutAirtimeForItsReportSaysSo) {
   EXPECT_EQ(get_visibility_fault(mesh, 0), VisibilityFault::no_report);
 }
 
-TEST_P(OwnReportTest, SampleOfTheNextCycleDoesNotReplaceAnUnsentOne) {
+TEST_F(OwnReportTest, SampleOfTheNextCycleDoesNotReplaceAnUnsentOne) {
   Provisioning provisioning = make_provisioning(3);
   provisioning.gnss.latency_ms = 1000;
   TestMesh mesh(provisioning);
@@ -80,13 +75,13 @@ TEST_P(OwnReportTest, SampleOfTheNextCycleDoesNotReplaceAnUnsentOne) {
   expect_live_entries(mesh);
 }
 
-TEST_P(OwnReportTest, LatencyOfAWholeCycleSkipsNoReport) {
+TEST_F(OwnReportTest, LatencyOfAWholeCycleSkipsNoReport) {
   Provisioning provisioning = make_provisioning(100);
   provisioning.gnss.latency_ms = 1000;
   provisioning.transmit_lead_us = 20'000;
   provisioning.has_listen_before_talk = true;
   TestMesh mesh(provisioning);
-  mesh.settings = {{"cycle_s", 1}, {"shard_count", 15}, {"slotted_flood", GetParam() ? 1.0 : 0.0}};
+  mesh.settings = {{"cycle_s", 1}, {"shard_count", 15}};
   mesh.run_until(0);
   for (RadioId radio = 3; radio < mesh.get_radio_count(); ++radio) {
     mesh.crash_radio(radio);
@@ -101,9 +96,8 @@ TEST_P(OwnReportTest, LatencyOfAWholeCycleSkipsNoReport) {
 
 /// Returns the seconds in which radio 0 is outside its radius, if its receiver is 500 m off from
 /// `begin_s` to `end_s`.
-int count_radius_violations(bool is_slotted, int begin_s, int end_s) {
+int count_radius_violations(int begin_s, int end_s) {
   TestMesh mesh(make_provisioning(3));
-  mesh.settings = {{"slotted_flood", is_slotted ? 1.0 : 0.0}};
   mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
     sample.position.north_cm +=
         mesh.get_time_s() >= begin_s && mesh.get_time_s() < end_s ? 50'000 : 0;
@@ -120,15 +114,14 @@ int count_radius_violations(bool is_slotted, int begin_s, int end_s) {
   return violation_count;
 }
 
-TEST_P(OwnReportTest, RadiusCoversBothSidesOfALastingJump) {
-  EXPECT_EQ(count_radius_violations(GetParam(), 130, 250), 0);
+TEST_F(OwnReportTest, RadiusCoversBothSidesOfALastingJump) {
+  EXPECT_EQ(count_radius_violations(130, 250), 0);
 }
 
 /// Radio 0's receiver is 500 m off from 130 s.
-class ReceiverJumpTest : public testing::TestWithParam<bool> {
+class ReceiverJumpTest : public testing::Test {
  protected:
   void SetUp() override {
-    mesh.settings = {{"slotted_flood", GetParam() ? 1.0 : 0.0}};
     for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
       mesh.get_radio(radio).filter_sample = [this, radio](GnssSample sample) {
         sample.position.north_cm += radio == 0 && mesh.get_time_s() >= 130 ? 50'000 : 0;
@@ -152,9 +145,7 @@ class ReceiverJumpTest : public testing::TestWithParam<bool> {
   int correction_s = 0;
 };
 
-INSTANTIATE_TEST_SUITE_P(Protocols, ReceiverJumpTest, testing::Bool());
-
-TEST_P(ReceiverJumpTest, RadiusCoversAJumpAfterTwoRestarts) {
+TEST_F(ReceiverJumpTest, RadiusCoversAJumpAfterTwoRestarts) {
   for (const double restart_s : {160.0, 160.5}) {
     mesh.run_until(restart_s);
     mesh.crash_radio(0);
@@ -163,7 +154,7 @@ TEST_P(ReceiverJumpTest, RadiusCoversAJumpAfterTwoRestarts) {
   expect_covered_jump();
 }
 
-TEST_P(ReceiverJumpTest, RadiusCoversAJumpWhileTheRadioIsOff) {
+TEST_F(ReceiverJumpTest, RadiusCoversAJumpWhileTheRadioIsOff) {
   mesh.run_until(120);
   mesh.crash_radio(0);
   mesh.run_until(145);
@@ -171,17 +162,16 @@ TEST_P(ReceiverJumpTest, RadiusCoversAJumpWhileTheRadioIsOff) {
   expect_covered_jump();
 }
 
-TEST_P(ReceiverJumpTest, RadiusCoversAJumpJustBeforeARestart) {
+TEST_F(ReceiverJumpTest, RadiusCoversAJumpJustBeforeARestart) {
   mesh.run_until(131.5);
   mesh.crash_radio(0);
   mesh.boot_radio(0);
   expect_covered_jump();
 }
 
-TEST_P(OwnReportTest, BoundOfAColdStartOutlastsARestartOfTheRadio) {
+TEST_F(OwnReportTest, BoundOfAColdStartOutlastsARestartOfTheRadio) {
   for (const int restart_s : {22, 45}) {
     TestMesh mesh(make_provisioning(3));
-    mesh.settings = {{"slotted_flood", GetParam() ? 1.0 : 0.0}};
     // The first fix is at 20 s, and is 517 m off for a minute. Only the first boot sees the search.
     mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
       sample.position.north_cm += mesh.get_time_s() < 80 ? 51'700 : 0;
@@ -207,7 +197,7 @@ TEST_P(OwnReportTest, BoundOfAColdStartOutlastsARestartOfTheRadio) {
   }
 }
 
-TEST_P(ReceiverJumpTest, DriveWhileTheRadioIsOffIsNoJump) {
+TEST_F(ReceiverJumpTest, DriveWhileTheRadioIsOffIsNoJump) {
   mesh.get_radio(1).track = make_track({{0, {-1900, 0}, true}, {200, {2100, 0}, true}});
   mesh.run_until(60);
   mesh.crash_radio(1);
@@ -218,18 +208,18 @@ TEST_P(ReceiverJumpTest, DriveWhileTheRadioIsOffIsNoJump) {
   EXPECT_LT(mesh.get_entry(2, 1).radius_cm, 20'000U);
 }
 
-TEST_P(ReceiverJumpTest, RadiusCoversAJumpBeforeAClockStep) {
+TEST_F(ReceiverJumpTest, RadiusCoversAJumpBeforeAClockStep) {
   correction_s = 160;
   expect_covered_jump();
 }
 
-TEST_P(ReceiverJumpTest, RadiusCoversAJumpAtAClockStep) {
+TEST_F(ReceiverJumpTest, RadiusCoversAJumpAtAClockStep) {
   correction_s = 130;
   expect_covered_jump();
 }
 
 TEST(ExpectedFailureReceiverTest, RadiusCoversAJumpThatLastsOverTwoMinutes) {
-  const int violation_count = count_radius_violations(false, 130, 330);
+  const int violation_count = count_radius_violations(130, 330);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
 }
 
@@ -246,7 +236,7 @@ TEST(ExpectedFailureReceiverTest, RadiusCoversASlowDrift) {
 }
 
 TEST(ExpectedFailureReceiverTest, RadiusCoversAnErrorThatPrecedesTheFirstSample) {
-  const int violation_count = count_radius_violations(false, 0, 80);
+  const int violation_count = count_radius_violations(0, 80);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
 }
 

@@ -1,14 +1,12 @@
-// The predictor, the reporter's decisions and the entropy code of reports, without a channel.
+// The predictor, the reporter's decisions and the lattice, without a channel.
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
 #include <array>
-#include <vector>
 
 #include "protocol/generators.hpp"
 #include "protocol/harness/test_mesh.hpp"
 #include "protocol/tracking/reporter.hpp"
-#include "protocol/wire/report_model.hpp"
 
 namespace ridgeline::core {
 namespace {
@@ -28,10 +26,16 @@ class Sender {
   /// Reports a sample one round after the last one.
   Step report(Position position, MotionClass motion = foot_motion, Velocity velocity = {}) {
     time_s_ += round_s;
-    input.observation = {time_s_, position, accuracy_cm, motion, velocity};
-    const Uplink uplink = make_report(context, track, input).value();
-    track = uplink.anchor ? *uplink.anchor : context.model.apply_step(track, uplink.step);
-    return uplink.step;
+    const Observation sample{time_s_, position, accuracy_cm, motion, velocity};
+    const Attributes attributes{.slack_level = slack_level,
+                                .gnss_level = context.model.find_gnss_level(accuracy_cm).value()};
+    if (!can_step(context, track, time_s_)) {
+      track = {time_s_, time_s_, find_nearest_cell(position), {}, motion, true, 0, attributes};
+      return {};
+    }
+    const Step step = make_step(context, track, sample, attributes);
+    track = context.model.apply_step(track, step);
+    return step;
   }
 
   [[nodiscard]] Position predict(int age_s) const {
@@ -51,7 +55,7 @@ class Sender {
  public:
   Context context;
   Track track;
-  ReportInput input;
+  std::uint8_t slack_level = 0;
   std::uint32_t accuracy_cm = 500;
 };
 
@@ -88,7 +92,7 @@ RC_GTEST_PROP(ReporterTest, SlackCoversTheSampleAndOnlyADeltaChangesTheFix, ()) 
     position.east_cm += draw_integer(-limit_cm, limit_cm);
     position.north_cm += draw_integer(-limit_cm, limit_cm);
     sender.accuracy_cm = draw_flag(5) ? draw_integer(1, 5000) : 500;
-    sender.input.load_level = draw_flag(5) ? draw_integer(0, 255) : 0;
+    sender.slack_level = draw_flag(5) ? draw_integer(0, slack_level_count - 1) : 0;
     const MotionClass motion = draw_flag() ? foot_motion : draw_integer(0, airborne_motion);
     const TrackModel& model = sender.context.model;
     const Fix previous_fix = model.get_fix(sender.track);
@@ -97,8 +101,7 @@ RC_GTEST_PROP(ReporterTest, SlackCoversTheSampleAndOnlyADeltaChangesTheFix, ()) 
 
     RC_ASSERT(get_distance_cm(sender.predict(0), position) + sender.accuracy_cm <=
               model.get_slack_cm(sender.track));
-    RC_ASSERT(sender.track.motion >= motion);
-    RC_ASSERT(sender.track.motion == motion || sender.input.load_level > 0);
+    RC_ASSERT(sender.track.motion == motion);
     RC_ASSERT(round == 0 || step.is_delta == (model.get_fix(sender.track) != previous_fix));
   }
 }
@@ -151,68 +154,16 @@ TEST(ReporterTest, EstimateFollowsTheHeadingAfterATurn) {
   EXPECT_NEAR(sender.predict(5).north_cm, -0.8 * 1200 * 5, 200);
 }
 
-TEST(LoadLevelTest, RisesWithTheNumberOfRadiosAboard) {
-  const Sender sender;
-  EXPECT_EQ(get_load_level(sender.context, 0, 0), 0);
-  EXPECT_EQ(get_load_level(sender.context, 220, 400), 0);
-  EXPECT_EQ(get_load_level(sender.context, 280, 400), 1);
-  EXPECT_EQ(get_load_level(sender.context, 400, 400), 2);
-  EXPECT_EQ(get_load_level(Sender(100).context, 100, 100), 0);
-}
-
-TEST(LoadLevelTest, WidensOnlyTheBoundOfARadioAboard) {
-  Sender sender;
-  sender.input.load_level = 2;
-  sender.report({0, 0});
-  EXPECT_TRUE(sender.report({1100, 0}).is_delta);
-  sender.report({1100, 0}, foot_motion + 1);
-  EXPECT_EQ(sender.report({15'000, 0}, foot_motion + 4), Step{});
-}
-
-/// Returns the size of a message with `steps`, which must decode to the same steps.
-std::size_t check_round_trip(const std::vector<Step>& steps, double bound_m = error_bound_m) {
-  std::array<std::uint8_t, 4096> buffer{};
-  RangeEncoder encoder(buffer);
-  ReportModel model = ReportModel::for_digest(bound_m);
-  for (Step step : steps) {
-    model.code_step(encoder, step);
+TEST(LatticeTest, NoPointOfACellIsRoundedByMoreThan4Meters) {
+  for (const std::int32_t origin_cm : {-max_coordinate_cm, -350, max_coordinate_cm - 1200}) {
+    for (std::int32_t north_cm = origin_cm; north_cm <= origin_cm + 1200; ++north_cm) {
+      for (std::int32_t east_cm = origin_cm; east_cm <= origin_cm + 700; ++east_cm) {
+        const Position position{east_cm, north_cm};
+        ASSERT_LE(get_distance_cm(position, get_cell_center(find_nearest_cell(position))), 400U)
+            << "east_cm=" << east_cm << " north_cm=" << north_cm;
+      }
+    }
   }
-  const std::size_t size = encoder.finish();
-  RangeDecoder decoder({buffer.data(), size});
-  model = ReportModel::for_digest(bound_m);
-  std::vector<Step> decoded(steps.size());
-  for (Step& step : decoded) {
-    model.code_step(decoder, step);
-  }
-  EXPECT_TRUE(decoder.is_valid());
-  EXPECT_EQ(decoded, steps);
-  return size;
-}
-
-Step make_delta(Cell residual, MotionClass motion, int turn) {
-  Step step;
-  step.is_delta = true;
-  step.residual = residual;
-  step.motion = motion;
-  step.turn = has_known_speed(motion) ? turn : 0;
-  return step;
-}
-
-RC_GTEST_PROP(ReportModelTest, NearbyDeltasRoundTripAtAnyErrorBound, ()) {
-  // The widest spread makes more clusters than the model holds.
-  const int spread = *rc::gen::element(2, 10, 100);
-  std::vector<Step> steps(draw_integer(0, 200));
-  for (Step& step : steps) {
-    step = make_delta(make_cell(draw_integer(-spread, spread), draw_integer(-spread, spread)),
-                      draw_flag() ? 4 : draw_integer(0, airborne_motion),
-                      draw_flag() ? 0 : draw_integer(0, turn_count - 1));
-  }
-  check_round_trip(steps, draw_integer(4, 200));
-}
-
-TEST(ReportModelTest, CrewInOneVehicleCostsLittleMoreThanOneRadio) {
-  const Step step = make_delta({30, -12}, 5, 2);
-  EXPECT_LT(check_round_trip(std::vector(20, step)), 4 * check_round_trip({step}));
 }
 
 }  // namespace

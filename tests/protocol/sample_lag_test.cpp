@@ -43,9 +43,7 @@ class SampleLagTest : public ProtocolTest {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Protocols, SampleLagTest, testing::ValuesIn(protocol_names));
-
-TEST_P(SampleLagTest, ReceiverThatSkipsEveryFifthSecondIsLiveInEachPhase) {
+TEST_F(SampleLagTest, ReceiverThatSkipsEveryFifthSecondIsLiveInEachPhase) {
   for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
     mesh.get_radio(radio).filter_sample = [radio](GnssSample sample) {
       return get_time_s(sample) % 5 == radio % 5 ? std::nullopt : std::optional(sample);
@@ -54,7 +52,7 @@ TEST_P(SampleLagTest, ReceiverThatSkipsEveryFifthSecondIsLiveInEachPhase) {
   expect_live_entries();
 }
 
-TEST_P(SampleLagTest, ReceiverWithALongOutputIntervalIsLiveInEachPhase) {
+TEST_F(SampleLagTest, ReceiverWithALongOutputIntervalIsLiveInEachPhase) {
   RadioId radio = 0;
   for (const auto& [interval_s, phase_s] :
        {std::pair{2, 0}, {2, 1}, {3, 0}, {3, 1}, {3, 2}, {8, 3}, {8, 4}}) {
@@ -63,7 +61,7 @@ TEST_P(SampleLagTest, ReceiverWithALongOutputIntervalIsLiveInEachPhase) {
   expect_live_entries();
 }
 
-TEST_P(SampleLagTest, ReceiverThatIsAlwaysLateIsLive) {
+TEST_F(SampleLagTest, ReceiverThatIsAlwaysLateIsLive) {
   for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
     mesh.get_radio(radio).filter_sample =
         [previous = std::optional<GnssSample>()](GnssSample sample) mutable {
@@ -73,7 +71,7 @@ TEST_P(SampleLagTest, ReceiverThatIsAlwaysLateIsLive) {
   expect_live_entries();
 }
 
-TEST_P(SampleLagTest, AgeAndStoredFixFollowTheLastSampleOfADeadReceiver) {
+TEST_F(SampleLagTest, AgeAndStoredFixFollowTheLastSampleOfADeadReceiver) {
   // The radios' last samples cover all phases of the round.
   const auto get_last_time_s = [](RadioId radio) { return 131 + 2 * radio; };
   for (RadioId radio = 1; radio < mesh.get_radio_count(); ++radio) {
@@ -104,7 +102,7 @@ TEST_P(SampleLagTest, AgeAndStoredFixFollowTheLastSampleOfADeadReceiver) {
   EXPECT_GE(last_sample_count, 1);
 }
 
-TEST_P(SampleLagTest, OutlierOfASparseReceiverIsNotReported) {
+TEST_F(SampleLagTest, OutlierOfASparseReceiverIsNotReported) {
   for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
     mesh.get_radio(radio).filter_sample = [radio](GnssSample sample) {
       sample.position.north_cm += get_time_s(sample) == 150 + 3 * radio ? 500'000 : 0;

@@ -20,8 +20,6 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using Settings = std::vector<SettingValue>;
 
-const Settings coded_settings = {{"coded_gossip", 1}};
-
 struct Difference {
   std::string_view name{};
   std::string_view setting{};
@@ -35,17 +33,17 @@ Difference shift_start(std::string_view name, std::int64_t offset_s) {
   return {name, "incident_start", [=](Provisioning& p) { p.incident_start_unix_s += offset_s; }};
 }
 
-const Difference other_protocol{.name = "Protocol", .setting = "protocol"};
+const Difference other_protocol{
+    .name = "Protocol", .setting = "full_fix", .settings = {{"full_fix", 1}}};
 const Difference earlier_start = shift_start("EarlierStart", -3600);
 
-/// Runs `coded`. The last radios are a crew that can be restarted with a `Difference`.
+/// The last radios are a crew that can be restarted with a `Difference`.
 class MixedMesh : public TestMesh {
  public:
   explicit MixedMesh(const Provisioning& provisioning, RadioId crew_size = 3, double spacing_m = 50)
       : TestMesh(provisioning, spacing_m),
         crew(static_cast<RadioId>(provisioning.radio_count - crew_size)),
         provisioning_(provisioning) {
-    settings = coded_settings;
     for (RadioId radio = 0; radio < get_radio_count(); ++radio) {
       get_radio(radio).is_view_checked = false;
     }
@@ -59,9 +57,6 @@ class MixedMesh : public TestMesh {
     provisioning.radio_id = radio;
     difference.change(provisioning);
     settings = difference.settings;
-    if (difference.setting != "protocol") {
-      settings.insert(settings.end(), coded_settings.begin(), coded_settings.end());
-    }
     boot_radio(radio, Bytes{});
   }
   void restart_crew(const Difference& difference) {

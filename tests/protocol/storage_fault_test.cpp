@@ -7,15 +7,9 @@
 namespace ridgeline::harness {
 namespace {
 
-/// The parameter selects the slotted flood.
-class StorageFaultTest : public ParameterizedMeshTest<bool> {
+class StorageFaultTest : public MeshTest {
  protected:
-  void SetUp() override {
-    if (GetParam()) {
-      mesh.settings.assign(flood_settings.begin(), flood_settings.end());
-    }
-    subject_radio.track = make_patrol_track(subject_start_m, 4000);
-  }
+  void SetUp() override { subject_radio.track = make_patrol_track(subject_start_m, 4000); }
 
   /// Restarts the observer's process, whose unsynced writes stay readable.
   void restart_process() {
@@ -49,9 +43,7 @@ class StorageFaultTest : public ParameterizedMeshTest<bool> {
   MemoryPlatform& disk = observer_radio.platform;
 };
 
-INSTANTIATE_TEST_SUITE_P(Protocols, StorageFaultTest, testing::Bool());
-
-TEST_P(StorageFaultTest, RestartAcknowledgesNoUnsyncedRequest) {
+TEST_F(StorageFaultTest, RestartAcknowledgesNoUnsyncedRequest) {
   observer_radio.is_isolated = true;
   mesh.run_until(10);
   disk.is_sync_failing = true;
@@ -68,7 +60,7 @@ TEST_P(StorageFaultTest, RestartAcknowledgesNoUnsyncedRequest) {
   EXPECT_TRUE(mesh.get_entry(observer, observer).has_emergency);
 }
 
-TEST_P(StorageFaultTest, RestartShowsNoUnsyncedTrack) {
+TEST_F(StorageFaultTest, RestartShowsNoUnsyncedTrack) {
   warm_up_mesh();
   disk.is_sync_failing = true;
   const IncidentTimeS durable_fix_s = get_subject_entry().fix_time_s;
@@ -83,7 +75,7 @@ TEST_P(StorageFaultTest, RestartShowsNoUnsyncedTrack) {
   EXPECT_GT(get_subject_entry().fix_time_s, durable_fix_s);
 }
 
-TEST_P(StorageFaultTest, InterruptedSyncHidesNoTrackOfARadioWithNeighbors) {
+TEST_F(StorageFaultTest, InterruptedSyncHidesNoTrackOfARadioWithNeighbors) {
   warm_up_mesh();
   disk.is_sync_failing = true;
   mesh.run_until(150);
@@ -96,7 +88,7 @@ TEST_P(StorageFaultTest, InterruptedSyncHidesNoTrackOfARadioWithNeighbors) {
   expect_no_older_position(283, EntryStatus::recovered);
 }
 
-TEST_P(StorageFaultTest, NoEntryVanishesInARestartOnAFullDisk) {
+TEST_F(StorageFaultTest, NoEntryVanishesInARestartOnAFullDisk) {
   warm_up_mesh();
   disk.is_sync_failing = true;
   mesh.run_until(135);
@@ -105,7 +97,7 @@ TEST_P(StorageFaultTest, NoEntryVanishesInARestartOnAFullDisk) {
   expect_no_older_position(255, EntryStatus::live);
 }
 
-TEST_P(StorageFaultTest, NoEntryVanishesInARestartOnADiskThatHangs) {
+TEST_F(StorageFaultTest, NoEntryVanishesInARestartOnADiskThatHangs) {
   warm_up_mesh();
   observer_radio.sync_duration_us = 1000 * microseconds_per_second;
   last_fix_s = get_subject_entry().fix_time_s;
@@ -113,7 +105,7 @@ TEST_P(StorageFaultTest, NoEntryVanishesInARestartOnADiskThatHangs) {
   expect_no_older_position(240, EntryStatus::live);
 }
 
-TEST_P(StorageFaultTest, RadioThatHasStoredNothingShowsItsNeighborsLastKnownPosition) {
+TEST_F(StorageFaultTest, RadioThatHasStoredNothingShowsItsNeighborsLastKnownPosition) {
   disk.is_sync_failing = true;
   warm_up_mesh();
   const IncidentTimeS fix_time_s = get_subject_entry().fix_time_s;
@@ -124,7 +116,7 @@ TEST_P(StorageFaultTest, RadioThatHasStoredNothingShowsItsNeighborsLastKnownPosi
   EXPECT_GE(get_subject_entry().fix_time_s, fix_time_s);
 }
 
-TEST_P(StorageFaultTest, SyncsThatFailSlowlyDelayNoLastKnownPosition) {
+TEST_F(StorageFaultTest, SyncsThatFailSlowlyDelayNoLastKnownPosition) {
   disk.is_sync_failing = true;
   warm_up_mesh();
   mesh.crash_radio(subject);
@@ -134,7 +126,7 @@ TEST_P(StorageFaultTest, SyncsThatFailSlowlyDelayNoLastKnownPosition) {
   EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
 }
 
-TEST_P(StorageFaultTest, ShownFlagSurvivesAnImmediatePowerLoss) {
+TEST_F(StorageFaultTest, ShownFlagSurvivesAnImmediatePowerLoss) {
   warm_up_mesh();
   for (const bool is_raised : {true, false}) {
     mesh.run_until(mesh.get_time_s() + 60.3);
@@ -149,7 +141,7 @@ TEST_P(StorageFaultTest, ShownFlagSurvivesAnImmediatePowerLoss) {
   }
 }
 
-TEST_P(StorageFaultTest, FlagIsShownWhileSyncsFailOrHang) {
+TEST_F(StorageFaultTest, FlagIsShownWhileSyncsFailOrHang) {
   warm_up_mesh();
   disk.is_sync_failing = true;
   mesh.get_radio(2).sync_duration_us = 1000 * microseconds_per_second;
@@ -159,7 +151,7 @@ TEST_P(StorageFaultTest, FlagIsShownWhileSyncsFailOrHang) {
   EXPECT_TRUE(mesh.get_entry(2, 1).has_emergency);
 }
 
-TEST_P(StorageFaultTest, RaiseSurvivesABootWithAShorterIncident) {
+TEST_F(StorageFaultTest, RaiseSurvivesABootWithAShorterIncident) {
   warm_up_mesh();
   restart_radio(observer, 200);
   for (const bool is_raised : {true, false}) {
@@ -180,7 +172,7 @@ TEST_P(StorageFaultTest, RaiseSurvivesABootWithAShorterIncident) {
   EXPECT_TRUE(mesh.get_status(observer).is_emergency_requested);
 }
 
-TEST_P(StorageFaultTest, RestartAfterTheIncidentsEndShowsTheStoredPositions) {
+TEST_F(StorageFaultTest, RestartAfterTheIncidentsEndShowsTheStoredPositions) {
   warm_up_mesh();
   mesh.crash_radio(subject);
   mesh.run_until(200);
@@ -201,7 +193,7 @@ TEST_P(StorageFaultTest, RestartAfterTheIncidentsEndShowsTheStoredPositions) {
   }
 }
 
-TEST_P(StorageFaultTest, BackupShowsNoOlderPositionAfterTheIncidentsEnd) {
+TEST_F(StorageFaultTest, BackupShowsNoOlderPositionAfterTheIncidentsEnd) {
   warm_up_mesh();
   const Bytes backup = disk.get_durable_storage();
   mesh.run_until(200);
@@ -212,7 +204,7 @@ TEST_P(StorageFaultTest, BackupShowsNoOlderPositionAfterTheIncidentsEnd) {
   expect_no_older_position(340, EntryStatus::unknown);
 }
 
-TEST_P(StorageFaultTest, BootWithAReadErrorDiscardsNoTrackThatItHasNotShown) {
+TEST_F(StorageFaultTest, BootWithAReadErrorDiscardsNoTrackThatItHasNotShown) {
   warm_up_mesh();
   mesh.crash_radio(observer);
   mesh.run_until(200);
@@ -229,7 +221,7 @@ TEST_P(StorageFaultTest, BootWithAReadErrorDiscardsNoTrackThatItHasNotShown) {
   expect_no_older_position(425, EntryStatus::recovered);
 }
 
-TEST_P(StorageFaultTest, WrongTimeAfterTheIncidentsEndShowsNoTrackOfABackup) {
+TEST_F(StorageFaultTest, WrongTimeAfterTheIncidentsEndShowsNoTrackOfABackup) {
   warm_up_mesh();
   const Bytes backup = disk.get_durable_storage();
   mesh.run_until(200);
@@ -244,7 +236,7 @@ TEST_P(StorageFaultTest, WrongTimeAfterTheIncidentsEndShowsNoTrackOfABackup) {
   expect_no_older_position(400, EntryStatus::live);
 }
 
-TEST_P(StorageFaultTest, LossOfOnePageLeavesACopyOfEachRecord) {
+TEST_F(StorageFaultTest, LossOfOnePageLeavesACopyOfEachRecord) {
   constexpr std::size_t page_bytes = 4096;
   warm_up_mesh();
   observer_radio.is_isolated = true;
@@ -258,7 +250,7 @@ TEST_P(StorageFaultTest, LossOfOnePageLeavesACopyOfEachRecord) {
   }
 }
 
-TEST_P(StorageFaultTest, SecondRestartAfterAFullDiskShowsNoOlderPosition) {
+TEST_F(StorageFaultTest, SecondRestartAfterAFullDiskShowsNoOlderPosition) {
   warm_up_mesh();
   lose_shown_tracks();
   mesh.crash_radio(subject);
@@ -277,7 +269,7 @@ TEST_P(StorageFaultTest, SecondRestartAfterAFullDiskShowsNoOlderPosition) {
   expect_no_older_position(mesh.get_time_s() + 120, EntryStatus::recovered);
 }
 
-TEST_P(StorageFaultTest, SecondRestartAfterAFullDiskKeepsASubjectThatWasAlreadySilent) {
+TEST_F(StorageFaultTest, SecondRestartAfterAFullDiskKeepsASubjectThatWasAlreadySilent) {
   warm_up_mesh();
   mesh.crash_radio(neighbor);
   mesh.run_until(180);
@@ -288,7 +280,7 @@ TEST_P(StorageFaultTest, SecondRestartAfterAFullDiskKeepsASubjectThatWasAlreadyS
   EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered);
 }
 
-TEST_P(StorageFaultTest, ReturnOfALongerSilentSubjectDiscardsNoOtherStoredTrack) {
+TEST_F(StorageFaultTest, ReturnOfALongerSilentSubjectDiscardsNoOtherStoredTrack) {
   warm_up_mesh();
   mesh.crash_radio(subject);
   mesh.run_until(160);
@@ -303,7 +295,7 @@ TEST_P(StorageFaultTest, ReturnOfALongerSilentSubjectDiscardsNoOtherStoredTrack)
   EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered);
 }
 
-TEST_P(StorageFaultTest, RepairedDiskKeepsATrackThatNothingSuperseded) {
+TEST_F(StorageFaultTest, RepairedDiskKeepsATrackThatNothingSuperseded) {
   warm_up_mesh();
   // The neighbor's last report is the newest stored one, so the marker selects it.
   mesh.run_until(141);
@@ -320,7 +312,7 @@ TEST_P(StorageFaultTest, RepairedDiskKeepsATrackThatNothingSuperseded) {
   EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered);
 }
 
-TEST_P(StorageFaultTest, RestartAfterABootWithAReadErrorShowsNoOlderPosition) {
+TEST_F(StorageFaultTest, RestartAfterABootWithAReadErrorShowsNoOlderPosition) {
   warm_up_mesh();
   mesh.crash_radio(neighbor);
   mesh.run_until(160);
@@ -337,7 +329,7 @@ TEST_P(StorageFaultTest, RestartAfterABootWithAReadErrorShowsNoOlderPosition) {
   EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered);
 }
 
-TEST_P(StorageFaultTest, RecentBackupOnAFullDiskShowsNoOlderPosition) {
+TEST_F(StorageFaultTest, RecentBackupOnAFullDiskShowsNoOlderPosition) {
   warm_up_mesh();
   const Bytes backup = disk.get_durable_storage();
   mesh.run_until(200);
@@ -352,7 +344,7 @@ TEST_P(StorageFaultTest, RecentBackupOnAFullDiskShowsNoOlderPosition) {
   expect_no_older_position(340, EntryStatus::live);
 }
 
-TEST_P(StorageFaultTest, LaterMarkerKeepsTheOutdatedTracksOfAnEarlierOne) {
+TEST_F(StorageFaultTest, LaterMarkerKeepsTheOutdatedTracksOfAnEarlierOne) {
   warm_up_mesh();
   lose_shown_tracks();
   // A working disk stores radio 1 again, while the subject is out of reach.
@@ -371,7 +363,7 @@ TEST_P(StorageFaultTest, LaterMarkerKeepsTheOutdatedTracksOfAnEarlierOne) {
   }
 }
 
-TEST_P(StorageFaultTest, MarkerSelectsNoRecordOfNewStorage) {
+TEST_F(StorageFaultTest, MarkerSelectsNoRecordOfNewStorage) {
   warm_up_mesh();
   lose_shown_tracks();
   disk.is_sync_failing = false;
@@ -382,7 +374,7 @@ TEST_P(StorageFaultTest, MarkerSelectsNoRecordOfNewStorage) {
   expect_no_older_position(mesh.get_time_s() + 120, EntryStatus::recovered);
 }
 
-TEST_P(StorageFaultTest, PowerLossAfterAnInterruptedSyncShowsNoOlderPosition) {
+TEST_F(StorageFaultTest, PowerLossAfterAnInterruptedSyncShowsNoOlderPosition) {
   warm_up_mesh();
   disk.is_sync_failing = true;
   mesh.run_until(170);
@@ -398,7 +390,7 @@ TEST_P(StorageFaultTest, PowerLossAfterAnInterruptedSyncShowsNoOlderPosition) {
   expect_no_older_position(425, EntryStatus::unknown);
 }
 
-TEST_P(StorageFaultTest, SecondRestartAfterAReadOnlyDiskShowsNoOlderPosition) {
+TEST_F(StorageFaultTest, SecondRestartAfterAReadOnlyDiskShowsNoOlderPosition) {
   warm_up_mesh();
   for (const bool is_still_read_only : {true, false}) {
     observer_radio.is_isolated = false;
@@ -413,7 +405,7 @@ TEST_P(StorageFaultTest, SecondRestartAfterAReadOnlyDiskShowsNoOlderPosition) {
   }
 }
 
-TEST_P(StorageFaultTest, RecentBackupStandsInForNoTrackAfterASecondRestart) {
+TEST_F(StorageFaultTest, RecentBackupStandsInForNoTrackAfterASecondRestart) {
   warm_up_mesh();
   const Bytes backup = disk.get_durable_storage();
   mesh.run_until(200);
@@ -431,7 +423,7 @@ TEST_P(StorageFaultTest, RecentBackupStandsInForNoTrackAfterASecondRestart) {
   expect_no_older_position(340, EntryStatus::live);
 }
 
-TEST_P(StorageFaultTest, SlowSyncsShowNoTrackThatARestartLoses) {
+TEST_F(StorageFaultTest, SlowSyncsShowNoTrackThatARestartLoses) {
   // The restarts cover the phases of a sync.
   for (int restart_s = 200; restart_s < 245; restart_s += 9) {
     TestMesh pair(make_provisioning(2));
@@ -451,7 +443,7 @@ TEST_P(StorageFaultTest, SlowSyncsShowNoTrackThatARestartLoses) {
   }
 }
 
-TEST_P(StorageFaultTest, OverdueSyncThatFailsFreezesNoTrack) {
+TEST_F(StorageFaultTest, OverdueSyncThatFailsFreezesNoTrack) {
   TestMesh pair(make_provisioning(2));
   pair.settings = mesh.settings;
   TestRadio& radio = pair.get_radio(0);
@@ -469,9 +461,8 @@ TEST_P(StorageFaultTest, OverdueSyncThatFailsFreezesNoTrack) {
 enum class StorageState : std::uint8_t { original, backup, unsynced };
 
 /// Returns the status of a moving neighbor, 120 s after a restart on a full or read-only disk.
-EntryStatus get_status_on_failing_disk(StorageState state, bool is_slotted, bool is_read_only) {
+EntryStatus get_status_on_failing_disk(StorageState state, bool is_read_only) {
   TestMesh mesh(make_provisioning(2));
-  mesh.settings = {{"slotted_flood", is_slotted ? 1.0 : 0.0}};
   mesh.get_radio(1).track = make_patrol_track({50, 0}, 1000);
   MemoryPlatform& disk = mesh.get_radio(0).platform;
   mesh.run_until(warm_up_s);
@@ -487,10 +478,10 @@ EntryStatus get_status_on_failing_disk(StorageState state, bool is_slotted, bool
   return mesh.get_entry(0, 1).status;
 }
 
-TEST_P(StorageFaultTest, MapIsLiveAfterARestartOnAFullDisk) {
+TEST_F(StorageFaultTest, MapIsLiveAfterARestartOnAFullDisk) {
   for (const StorageState state :
        {StorageState::original, StorageState::backup, StorageState::unsynced}) {
-    EXPECT_EQ(get_status_on_failing_disk(state, GetParam(), false), EntryStatus::live)
+    EXPECT_EQ(get_status_on_failing_disk(state, false), EntryStatus::live)
         << "state=" << static_cast<int>(state);
   }
 }
@@ -529,9 +520,7 @@ class FailedSyncTest : public StorageFaultTest {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Protocols, FailedSyncTest, testing::Bool());
-
-TEST_P(FailedSyncTest, SurvivingWritesRestoreNoOutdatedTrack) {
+TEST_F(FailedSyncTest, SurvivingWritesRestoreNoOutdatedTrack) {
   warm_up_mesh();
   mesh.run_until(141);
   mesh.crash_radio(neighbor);
@@ -544,7 +533,7 @@ TEST_P(FailedSyncTest, SurvivingWritesRestoreNoOutdatedTrack) {
   EXPECT_FALSE(does_restart_show_older_fix(neighbor));
 }
 
-TEST_P(FailedSyncTest, SurvivingWritesOfASubjectWithoutAStoredTrackAreOutdated) {
+TEST_F(FailedSyncTest, SurvivingWritesOfASubjectWithoutAStoredTrackAreOutdated) {
   observer_radio.is_isolated = true;
   mesh.run_until(20);
   observer_radio.is_isolated = false;
@@ -554,7 +543,7 @@ TEST_P(FailedSyncTest, SurvivingWritesOfASubjectWithoutAStoredTrackAreOutdated) 
   EXPECT_FALSE(does_restart_show_older_fix(subject));
 }
 
-TEST_P(FailedSyncTest, SubjectWithoutAStoredTrackIsLiveWithoutAMarker) {
+TEST_F(FailedSyncTest, SubjectWithoutAStoredTrackIsLiveWithoutAMarker) {
   observer_radio.is_isolated = true;
   mesh.run_until(20);
   observer_radio.is_isolated = false;
@@ -563,7 +552,7 @@ TEST_P(FailedSyncTest, SubjectWithoutAStoredTrackIsLiveWithoutAMarker) {
   expect_no_older_position(300, EntryStatus::live);
 }
 
-TEST_P(FailedSyncTest, RepairedDiskKeepsTheTracksOfAMarkedCommit) {
+TEST_F(FailedSyncTest, RepairedDiskKeepsTheTracksOfAMarkedCommit) {
   warm_up_mesh();
   restart_in_isolation();
   keep_failed_writes_until(220);
@@ -580,9 +569,7 @@ TEST_P(FailedSyncTest, RepairedDiskKeepsTheTracksOfAMarkedCommit) {
 
 using ExpectedFailureFailedSyncTest = FailedSyncTest;
 
-INSTANTIATE_TEST_SUITE_P(Protocols, ExpectedFailureFailedSyncTest, testing::Bool());
-
-TEST_P(ExpectedFailureFailedSyncTest, SurvivingWritesWithoutAMarkerRestoreNoOlderTrack) {
+TEST_F(ExpectedFailureFailedSyncTest, SurvivingWritesWithoutAMarkerRestoreNoOlderTrack) {
   observer_radio.is_isolated = true;
   mesh.run_until(20);
   observer_radio.is_isolated = false;
@@ -593,7 +580,7 @@ TEST_P(ExpectedFailureFailedSyncTest, SurvivingWritesWithoutAMarkerRestoreNoOlde
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_older_fix), "has_older_fix");
 }
 
-TEST_P(ExpectedFailureFailedSyncTest, RollbackOnAFullDiskRestoresNoOlderTrack) {
+TEST_F(ExpectedFailureFailedSyncTest, RollbackOnAFullDiskRestoresNoOlderTrack) {
   warm_up_mesh();
   mesh.crash_radio(neighbor);
   mesh.run_until(125);
@@ -610,7 +597,7 @@ TEST_P(ExpectedFailureFailedSyncTest, RollbackOnAFullDiskRestoresNoOlderTrack) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_older_fix), "has_older_fix");
 }
 
-TEST_P(ExpectedFailureFailedSyncTest, MarkerWithoutExclusionsDiscardsNoSilentSubject) {
+TEST_F(ExpectedFailureFailedSyncTest, MarkerWithoutExclusionsDiscardsNoSilentSubject) {
   warm_up_mesh();
   mesh.crash_radio(subject);
   mesh.run_until(160);
@@ -629,7 +616,7 @@ TEST_P(ExpectedFailureFailedSyncTest, MarkerWithoutExclusionsDiscardsNoSilentSub
       EXPECT_EQ(mesh.get_entry(observer, neighbor).status, EntryStatus::recovered), "status");
 }
 
-TEST_P(ExpectedFailureFailedSyncTest, CrashAtAReleaseAfterAReadErrorRestoresNoOlderTrack) {
+TEST_F(ExpectedFailureFailedSyncTest, CrashAtAReleaseAfterAReadErrorRestoresNoOlderTrack) {
   warm_up_mesh();
   mesh.crash_radio(observer);
   mesh.run_until(200);
@@ -653,7 +640,7 @@ TEST_P(ExpectedFailureFailedSyncTest, CrashAtAReleaseAfterAReadErrorRestoresNoOl
       "fix_time_s");
 }
 
-TEST_P(ExpectedFailureFailedSyncTest, CopiedStateShowsItsPositionsAfterTheIncidentsEnd) {
+TEST_F(ExpectedFailureFailedSyncTest, CopiedStateShowsItsPositionsAfterTheIncidentsEnd) {
   warm_up_mesh();
   observer_radio.provisioning.incident_duration_s = 120;
   restart_radio(observer, 10, disk.get_durable_storage());
@@ -728,13 +715,13 @@ TEST(ExpectedFailureStorageTest, ReturnToAReadOnlyDirectoryShowsNoOlderPosition)
 }
 
 TEST(ExpectedFailureStorageTest, MapIsLiveAfterARestartOnAReadOnlyDisk) {
-  const EntryStatus status = get_status_on_failing_disk(StorageState::original, false, true);
+  const EntryStatus status = get_status_on_failing_disk(StorageState::original, true);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, EntryStatus::live), "status");
 }
 
 TEST(ExpectedFailureStorageTest, BackupOrInterruptedSyncOnAReadOnlyDiskHidesNoPosition) {
   for (const StorageState state : {StorageState::backup, StorageState::unsynced}) {
-    const EntryStatus status = get_status_on_failing_disk(state, false, true);
+    const EntryStatus status = get_status_on_failing_disk(state, true);
     EXPECT_NONFATAL_FAILURE(EXPECT_NE(status, EntryStatus::unknown), "status");
   }
 }

@@ -1,12 +1,12 @@
-// Restarts and forwarded reports around a time correction, with both protocols.
+// Restarts and forwarded reports around a time correction.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "protocol/dissemination/correction_exchange.hpp"
 #include "protocol/harness/test_mesh.hpp"
 #include "protocol/harness/time_error.hpp"
+#include "protocol/reconciliation/exchange_codec.hpp"
 #include "protocol/wire/frame_cipher.hpp"
 
 namespace ridgeline::harness {
@@ -42,15 +42,15 @@ void lose_storage_in_lockout(TestMesh& mesh) {
   mesh.run_until(300);
 }
 
-/// The parameter selects the slotted flood.
-class TimeReuseTest : public testing::TestWithParam<bool> {
+class TimeReuseTest : public testing::Test {
  protected:
   static constexpr int leap_error_s = 18;
 
-  void SetUp() override {
-    if (GetParam()) {
-      mesh.settings.assign(flood_settings.begin(), flood_settings.end());
-    }
+  /// True for an exchange frame with entries that state a time correction.
+  bool has_time_errors(const AirFrame& frame) {
+    const auto message =
+        ExchangeFrameCodec(mesh.get_radio(0).provisioning).open_message(frame.payload);
+    return message && message->kind == core::EntryKind::time_error && message->entries.size() > 0;
   }
 
   IncidentTimeS get_last_report_s(RadioId radio) {
@@ -107,15 +107,13 @@ class TimeReuseTest : public testing::TestWithParam<bool> {
   TestMesh mesh{make_provisioning(6)};
 };
 
-INSTANTIATE_TEST_SUITE_P(Protocols, TimeReuseTest, testing::Bool());
-
-TEST_P(TimeReuseTest, RestartAcrossALeapCorrectionRepeatsNoTime) {
+TEST_F(TimeReuseTest, RestartAcrossALeapCorrectionRepeatsNoTime) {
   restart_across_correction(std::nullopt);
 }
 
-TEST_P(TimeReuseTest, RestartWithEmptyStorageRepeatsNoTime) { restart_across_correction(Bytes{}); }
+TEST_F(TimeReuseTest, RestartWithEmptyStorageRepeatsNoTime) { restart_across_correction(Bytes{}); }
 
-TEST_P(TimeReuseTest, RestartOnAFailingDiskRepeatsNoTime) {
+TEST_F(TimeReuseTest, RestartOnAFailingDiskRepeatsNoTime) {
   MemoryPlatform& platform = mesh.get_radio(0).platform;
   platform.on_report = [&](const MemoryPlatform::Report& report) {
     platform.is_sync_failing = report.confirmed_time_s >= 60;
@@ -123,16 +121,15 @@ TEST_P(TimeReuseTest, RestartOnAFailingDiskRepeatsNoTime) {
   restart_across_correction(std::nullopt);
 }
 
-TEST_P(TimeReuseTest, RestartWithARecentBackupRepeatsNoTime) {
+TEST_F(TimeReuseTest, RestartWithARecentBackupRepeatsNoTime) {
   TestMesh earlier(make_provisioning(6));
-  earlier.settings = mesh.settings;
   add_time_error(earlier, 0, leap_error_s, 75);
   add_time_error(earlier, 1, leap_error_s, 75);
   earlier.run_until(50);
   restart_across_correction(earlier.get_radio(0).platform.get_durable_storage());
 }
 
-TEST_P(TimeReuseTest, GnssOutageDoesNotExtendTheWaitAfterABoot) {
+TEST_F(TimeReuseTest, GnssOutageDoesNotExtendTheWaitAfterABoot) {
   mesh.run_until(100);
   mesh.crash_radio(0);
   mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
@@ -143,11 +140,10 @@ TEST_P(TimeReuseTest, GnssOutageDoesNotExtendTheWaitAfterABoot) {
   EXPECT_EQ(mesh.get_entry(0, 1).status, EntryStatus::live);
 }
 
-TEST_P(TimeReuseTest, StopDuringTheLockoutOfABootUnderstatesNoAge) {
+TEST_F(TimeReuseTest, StopDuringTheLockoutOfABootUnderstatesNoAge) {
   // The boot follows the correction, or precedes it.
   for (const int boot_s : {81, 77}) {
     TestMesh pair(make_provisioning(2));
-    pair.settings = mesh.settings;
     add_time_error(pair, 0, 60, 80);
     add_time_error(pair, 1, 60, 80);
     pair.run_until(75);
@@ -164,7 +160,7 @@ TEST_P(TimeReuseTest, StopDuringTheLockoutOfABootUnderstatesNoAge) {
   }
 }
 
-TEST_P(TimeReuseTest, TwoOldSamplesBeforeAnOutageAreNotStoredAsACorrection) {
+TEST_F(TimeReuseTest, TwoOldSamplesBeforeAnOutageAreNotStoredAsACorrection) {
   mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
     const double time_s = mesh.get_time_s();
     sample.unix_time_s -= time_s >= 100 && time_s < 102 ? 30 : 0;
@@ -179,7 +175,7 @@ TEST_P(TimeReuseTest, TwoOldSamplesBeforeAnOutageAreNotStoredAsACorrection) {
   EXPECT_EQ(mesh.get_entry(0, 1).age_ms / 1000, 230U - get_last_report_s(1));
 }
 
-TEST_P(TimeReuseTest, StoredTrackWithATimeAfterTheBootIsRecovered) {
+TEST_F(TimeReuseTest, StoredTrackWithATimeAfterTheBootIsRecovered) {
   add_shared_error(40, 56);
   mesh.run_until(55);
   mesh.crash_radio(1);
@@ -190,17 +186,16 @@ TEST_P(TimeReuseTest, StoredTrackWithATimeAfterTheBootIsRecovered) {
   expect_true_age(0, 1, 55);
 }
 
-TEST_P(TimeReuseTest, NoStepAppliesToATrackFromBeforeTheCorrection) {
+TEST_F(TimeReuseTest, NoStepAppliesToATrackFromBeforeTheCorrection) {
   lose_storage_in_lockout(mesh);
   EXPECT_EQ(mesh.get_entry(1, 0).status, EntryStatus::live);
   EXPECT_TRUE(mesh.get_radio(0).platform.has_logged_fix(mesh.get_entry(1, 0)));
 }
 
-TEST_P(TimeReuseTest, NoStepAppliesToAStoredTrackWhoseTimeIsReportedAgain) {
+TEST_F(TimeReuseTest, NoStepAppliesToAStoredTrackWhoseTimeIsReportedAgain) {
   // The phases cover the boots of the observer that are just after its stored time.
   for (int boot_s = 198; boot_s < 210; ++boot_s) {
     TestMesh trio(make_provisioning(3));
-    trio.settings = mesh.settings;
     trio.get_radio(0).track = make_patrol_track({0, 0}, 1000);
     for (RadioId radio = 0; radio < trio.get_radio_count(); ++radio) {
       trio.get_radio(radio).filter_sample = [&](GnssSample sample) {
@@ -227,12 +222,11 @@ TEST_P(TimeReuseTest, NoStepAppliesToAStoredTrackWhoseTimeIsReportedAgain) {
   }
 }
 
-TEST_P(TimeReuseTest, StaggeredCorrectionsForwardNoEarlierStep) {
+TEST_F(TimeReuseTest, StaggeredCorrectionsForwardNoEarlierStep) {
   // The sizes cover the delays after which steps are forwarded.
   for (const int offset_s : {3, leap_error_s}) {
     for (int correction_s = 105; correction_s < 120; ++correction_s) {
       TestMesh staggered(make_provisioning(6));
-      staggered.settings = mesh.settings;
       for (RadioId radio = 0; radio < staggered.get_radio_count(); ++radio) {
         add_time_error(staggered, radio, offset_s, correction_s - (radio == 0 ? 15 : 0));
       }
@@ -247,7 +241,7 @@ TEST_P(TimeReuseTest, StaggeredCorrectionsForwardNoEarlierStep) {
   }
 }
 
-TEST_P(TimeReuseTest, StopDuringTheLockoutUnderstatesNoAge) {
+TEST_F(TimeReuseTest, StopDuringTheLockoutUnderstatesNoAge) {
   add_shared_error(60, 80);
   mesh.run_until(78);
   mesh.crash_radio(1);
@@ -260,7 +254,7 @@ TEST_P(TimeReuseTest, StopDuringTheLockoutUnderstatesNoAge) {
   expect_true_age(0, 1, 78);
 }
 
-TEST_P(TimeReuseTest, RadioThatWasOffLearnsTheCorrectionFromARestartedNeighbor) {
+TEST_F(TimeReuseTest, RadioThatWasOffLearnsTheCorrectionFromARestartedNeighbor) {
   add_shared_error(40, 80);
   mesh.run_until(75);
   for (const RadioId radio : {0, 1, 4, 5}) {
@@ -276,7 +270,7 @@ TEST_P(TimeReuseTest, RadioThatWasOffLearnsTheCorrectionFromARestartedNeighbor) 
   expect_true_age(0, 1, 75);
 }
 
-TEST_P(TimeReuseTest, CorrectionBeforeTheFirstFrameOfABootUnderstatesNoAge) {
+TEST_F(TimeReuseTest, CorrectionBeforeTheFirstFrameOfABootUnderstatesNoAge) {
   add_shared_error(leap_error_s, 225);
   mesh.run_until(75);
   mesh.crash_radio(1);
@@ -288,7 +282,7 @@ TEST_P(TimeReuseTest, CorrectionBeforeTheFirstFrameOfABootUnderstatesNoAge) {
   mesh.run_until(260, [&] { expect_true_age(0, 1, 75); });
 }
 
-TEST_P(TimeReuseTest, OneOldSampleAtABootDelaysNoLaterSample) {
+TEST_F(TimeReuseTest, OneOldSampleAtABootDelaysNoLaterSample) {
   mesh.get_radio(0).filter_sample = [](GnssSample sample) {
     sample.unix_time_s -= sample.unix_time_s == incident_start_unix_s + 51 ? 20 : 0;
     return sample;
@@ -301,7 +295,7 @@ TEST_P(TimeReuseTest, OneOldSampleAtABootDelaysNoLaterSample) {
   EXPECT_EQ(mesh.format_violations(), "");
 }
 
-TEST_P(TimeReuseTest, OwnEntryKeepsItsAgeAcrossClockSteps) {
+TEST_F(TimeReuseTest, OwnEntryKeepsItsAgeAcrossClockSteps) {
   add_time_error(mesh, 0, -3, 50);
   add_time_error(mesh, 3, 600, 50);
   mesh.run_until(30);
@@ -316,7 +310,7 @@ TEST_P(TimeReuseTest, OwnEntryKeepsItsAgeAcrossClockSteps) {
   });
 }
 
-TEST_P(TimeReuseTest, StoredTrackIsForwardedAfterATimeErrorAtABoot) {
+TEST_F(TimeReuseTest, StoredTrackIsForwardedAfterATimeErrorAtABoot) {
   mesh.get_radio(0).is_view_checked = false;
   mesh.get_radio(0).filter_sample = [&](GnssSample sample) {
     sample.unix_time_s += mesh.get_time_s() >= 79 && mesh.get_time_s() < 81 ? leap_error_s : 0;
@@ -335,16 +329,14 @@ TEST_P(TimeReuseTest, StoredTrackIsForwardedAfterATimeErrorAtABoot) {
   EXPECT_EQ(mesh.format_violations(), "");
 }
 
-TEST_P(TimeReuseTest, TrackFromBeforeACorrectionIsForwardedWithItsTrueAge) {
+TEST_F(TimeReuseTest, TrackFromBeforeACorrectionIsForwardedWithItsTrueAge) {
   add_shared_error(40, 80);
   mesh.run_until(75);
   crash_radios({1, 2});
   mesh.run_until(200);
   mesh.boot_radio(1, Bytes{});
   // Only the track itself can then state the error.
-  mesh.filter_frame = [](const AirFrame& frame, RadioId) {
-    return frame.payload.size() != core::CorrectionExchange::frame_bytes;
-  };
+  mesh.filter_frame = [this](const AirFrame& frame, RadioId) { return !has_time_errors(frame); };
   expect_recovered_with_true_age(1, 2, 75, 320);
   mesh.crash_radio(1);
   mesh.get_radio(1).is_isolated = true;
@@ -352,10 +344,9 @@ TEST_P(TimeReuseTest, TrackFromBeforeACorrectionIsForwardedWithItsTrueAge) {
   expect_recovered_with_true_age(1, 2, 75, 440);
 }
 
-TEST_P(TimeReuseTest, RadioThatRestartsEmptyAtACorrectionGetsTheLastKnownPosition) {
+TEST_F(TimeReuseTest, RadioThatRestartsEmptyAtACorrectionGetsTheLastKnownPosition) {
   for (int boot_s = 66; boot_s < 96; boot_s += 3) {
     TestMesh crew(make_provisioning(5));
-    crew.settings = mesh.settings;
     for (RadioId radio = 0; radio < crew.get_radio_count(); ++radio) {
       add_time_error(crew, radio, leap_error_s, 65);
     }
@@ -369,14 +360,13 @@ TEST_P(TimeReuseTest, RadioThatRestartsEmptyAtACorrectionGetsTheLastKnownPositio
   }
 }
 
-TEST_P(TimeReuseTest, LateTrackFromJustAfterTheBootIsShownAfterACorrection) {
+TEST_F(TimeReuseTest, LateTrackFromJustAfterTheBootIsShownAfterACorrection) {
   add_time_error(mesh, 0, leap_error_s, 60);
   add_time_error(mesh, 3, leap_error_s, 60);
   // Radios 0 and 3 are out of range until 400 s, and no other radio learns of their correction.
   mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
     return frame.sender % 3 == 0 && receiver % 3 != 0
-               ? mesh.get_time_s() > 400 &&
-                     frame.payload.size() != core::CorrectionExchange::frame_bytes
+               ? mesh.get_time_s() > 400 && !has_time_errors(frame)
                : mesh.get_time_s() > 400 || (frame.sender % 3 == 0) == (receiver % 3 == 0);
   };
   mesh.run_until(200);
@@ -392,7 +382,7 @@ TEST_P(TimeReuseTest, LateTrackFromJustAfterTheBootIsShownAfterACorrection) {
   expect_true_age(0, 1, 217);
 }
 
-TEST_P(TimeReuseTest, StopAfterTheCorrectionOfANeighborUnderstatesNoAge) {
+TEST_F(TimeReuseTest, StopAfterTheCorrectionOfANeighborUnderstatesNoAge) {
   for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
     add_time_error(mesh, radio, leap_error_s, radio < 2 ? 106 : 75);
   }
@@ -403,7 +393,7 @@ TEST_P(TimeReuseTest, StopAfterTheCorrectionOfANeighborUnderstatesNoAge) {
   expect_recovered_with_true_age(0, 1, 105, 255);
 }
 
-TEST_P(TimeReuseTest, SecondBootAfterAMissedCorrectionUnderstatesNoAge) {
+TEST_F(TimeReuseTest, SecondBootAfterAMissedCorrectionUnderstatesNoAge) {
   add_shared_error(leap_error_s, 80);
   mesh.run_until(75);
   crash_radios({0, 1, 2});
@@ -421,7 +411,7 @@ TEST_P(TimeReuseTest, SecondBootAfterAMissedCorrectionUnderstatesNoAge) {
   expect_recovered_with_true_age(0, 1, 75, 385);
 }
 
-TEST_P(TimeReuseTest, NeighborThatCorrectedAloneStatesTheErrorAfterARestart) {
+TEST_F(TimeReuseTest, NeighborThatCorrectedAloneStatesTheErrorAfterARestart) {
   add_shared_error(leap_error_s, 80);
   mesh.run_until(75);
   crash_radios({0, 1, 3, 4, 5});
@@ -432,7 +422,7 @@ TEST_P(TimeReuseTest, NeighborThatCorrectedAloneStatesTheErrorAfterARestart) {
   expect_recovered_with_true_age(0, 1, 75, 325);
 }
 
-TEST_P(TimeReuseTest, TrackThatWasForwardedBeforeTheErrorWasKnownUnderstatesNoAge) {
+TEST_F(TimeReuseTest, TrackThatWasForwardedBeforeTheErrorWasKnownUnderstatesNoAge) {
   add_shared_error(leap_error_s, 80);
   mesh.run_until(75);
   crash_radios({0, 1, 2});
@@ -448,7 +438,7 @@ TEST_P(TimeReuseTest, TrackThatWasForwardedBeforeTheErrorWasKnownUnderstatesNoAg
   expect_recovered_with_true_age(2, 1, 75, 450);
 }
 
-TEST_P(TimeReuseTest, WallClockRevealsACorrectionWhileAllRadiosAreOff) {
+TEST_F(TimeReuseTest, WallClockRevealsACorrectionWhileAllRadiosAreOff) {
   TestRadio& radio = mesh.get_radio(0);
   radio.platform.read_wall_offset_us = [&] { return radio.boot_us - 123'456'789; };
   add_shared_error(leap_error_s, 80);
@@ -465,7 +455,7 @@ TEST_P(TimeReuseTest, WallClockRevealsACorrectionWhileAllRadiosAreOff) {
   expect_recovered_with_true_age(0, 1, 75, 450);
 }
 
-TEST_P(TimeReuseTest, WallClockThatLosesTimeOrGainsASecondChangesNoAge) {
+TEST_F(TimeReuseTest, WallClockThatLosesTimeOrGainsASecondChangesNoAge) {
   TestRadio& radio = mesh.get_radio(0);
   std::int64_t wall_error_us = 0;
   radio.platform.read_wall_offset_us = [&] { return radio.boot_us + wall_error_us; };
@@ -480,7 +470,7 @@ TEST_P(TimeReuseTest, WallClockThatLosesTimeOrGainsASecondChangesNoAge) {
   }
 }
 
-TEST_P(TimeReuseTest, StoredTrackWithAnUnknownErrorIsNeverLive) {
+TEST_F(TimeReuseTest, StoredTrackWithAnUnknownErrorIsNeverLive) {
   add_time_error(mesh, 0, 200, 80);
   add_time_error(mesh, 1, 200, 80);
   mesh.run_until(75);
@@ -499,21 +489,19 @@ TEST_P(TimeReuseTest, StoredTrackWithAnUnknownErrorIsNeverLive) {
   EXPECT_NE(mesh.get_entry(2, 1).status, EntryStatus::unknown);
 }
 
-TEST_P(TimeReuseTest, ChainsContinueAcrossALeapCorrection) {
+TEST_F(TimeReuseTest, EntriesAreCurrentAfterALeapCorrection) {
   add_shared_error(leap_error_s, 125);
   mesh.run_until(124);
   const IncidentTimeS fix_time_s = mesh.get_entry(0, 1).fix_time_s;
   mesh.run_until(200);
   ASSERT_EQ(mesh.count_entries_not_live(), 0);
-  // An anchor would have a new fix.
-  EXPECT_EQ(mesh.get_entry(0, 1).fix_time_s, fix_time_s);
+  EXPECT_GE(mesh.get_entry(0, 1).fix_time_s, fix_time_s);
   EXPECT_LE(mesh.get_entry(0, 1).age_ms, 16'000U);
 }
 
-TEST_P(TimeReuseTest, LeapCorrectionInAnyPhaseRepeatsNoReport) {
+TEST_F(TimeReuseTest, LeapCorrectionInAnyPhaseRepeatsNoReport) {
   for (int correction_s = 105; correction_s < 120; ++correction_s) {
     TestMesh trio(make_provisioning(3));
-    trio.settings = mesh.settings;
     for (RadioId radio = 0; radio < trio.get_radio_count(); ++radio) {
       trio.get_radio(radio).track = make_patrol_track({radio * 50.0, 0}, 1000);
       add_time_error(trio, radio, leap_error_s, correction_s);
@@ -530,7 +518,7 @@ TEST_P(TimeReuseTest, LeapCorrectionInAnyPhaseRepeatsNoReport) {
   }
 }
 
-TEST_P(TimeReuseTest, TwoLeapCorrectionsBetweenTwoReportsMisplaceNobody) {
+TEST_F(TimeReuseTest, TwoLeapCorrectionsBetweenTwoReportsMisplaceNobody) {
   for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
     mesh.get_radio(radio).track = make_patrol_track({radio * 50.0, 0}, 1000);
     mesh.get_radio(radio).filter_sample = [&](GnssSample sample) {
@@ -547,11 +535,10 @@ TEST_P(TimeReuseTest, TwoLeapCorrectionsBetweenTwoReportsMisplaceNobody) {
   EXPECT_TRUE(platform.has_logged_fix(mesh.get_entry(1, 0)));
 }
 
-TEST_P(TimeReuseTest, CorrectionOfAnUnverifiedClockMovesNoOwnFixTimeBack) {
+TEST_F(TimeReuseTest, CorrectionOfAnUnverifiedClockMovesNoOwnFixTimeBack) {
   for (const bool is_moving : {true, false}) {
     SCOPED_TRACE(testing::Message() << "is_moving=" << is_moving);
     TestMesh trio(make_provisioning(3));
-    trio.settings = mesh.settings;
     // A person who stops before the correction only confirms the first fix after it.
     trio.get_radio(0).track = is_moving ? make_patrol_track({0, 0}, 1000)
                                         : make_track({{0, {0, 0}, false},
@@ -616,12 +603,11 @@ TEST(ExpectedFailureClockTest, LargeCorrectionOfAnUnverifiedClockMovesNoOwnFixTi
                           "earlier_fix_time_s");
 }
 
-TEST(ExpectedFailureClockTest, SlottedMapsOfFiveHopsAreLiveAMinuteAfterALeapCorrection) {
+TEST(LeapCorrectionTest, MapsOfFiveHopsAreLiveAMinuteAfterALeapCorrection) {
   int late_run_count = 0;
-  // Only some runs are late. `correction_s` is also the seed, and covers a round's phases twice.
+  // `correction_s` is also the seed, and covers a round's phases twice.
   for (int correction_s = 300; correction_s < 330; ++correction_s) {
     TestMesh mesh(make_provisioning(16), 700, correction_s);
-    mesh.settings.assign(flood_settings.begin(), flood_settings.end());
     mesh.loss = 0.15;
     for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
       add_time_error(mesh, radio, 18, correction_s);
@@ -636,7 +622,7 @@ TEST(ExpectedFailureClockTest, SlottedMapsOfFiveHopsAreLiveAMinuteAfterALeapCorr
     ASSERT_TRUE(run_until_live_check(correction_s)) << "correction_s=" << correction_s;
     late_run_count += run_until_live_check(correction_s + 60) ? 0 : 1;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_run_count, 0), "late_run_count");
+  EXPECT_EQ(late_run_count, 0);
 }
 
 }  // namespace

@@ -97,7 +97,7 @@ bool AlertExchange::receive_frame(LocalTimeUs now_us, std::span<const std::uint8
 }
 
 void AlertExchange::handle_timeout(LocalTimeUs now_us) {
-  if (const LocalTimeUs wait_us = link_.draw_unslotted_wait_us(now_us, false); wait_us > 0) {
+  if (const LocalTimeUs wait_us = link_.draw_unslotted_wait_us(now_us); wait_us > 0) {
     send_us_ = now_us + wait_us;
     return;
   }

@@ -104,7 +104,7 @@ void TimeExchange::receive_reply(LocalTimeUs now_us, LocalTimeUs start_us, const
 
 std::optional<LocalTimeUs> TimeExchange::send_frame(LocalTimeUs now_us, const MarkedFrame& frame,
                                                     LocalTimeUs& retry_us) {
-  if (const LocalTimeUs wait_us = link_.draw_unslotted_wait_us(now_us, true); wait_us > 0) {
+  if (const LocalTimeUs wait_us = link_.draw_unslotted_wait_us(now_us); wait_us > 0) {
     retry_us = now_us + wait_us;
     return std::nullopt;
   }

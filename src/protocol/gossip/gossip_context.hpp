@@ -33,7 +33,7 @@ void visit_columns(ColumnMask mask, Visitor visit) {
 struct GossipContext {
   explicit GossipContext(const Context& node_context)
       : node(node_context),
-        layout(*node.layout),
+        layout(node.layout),
         code(node.settings),
         radio_count(node.schedule.get_radio_count()),
         round_s(node.schedule.get_round_s()),

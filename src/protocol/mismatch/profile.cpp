@@ -7,22 +7,16 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr std::size_t identity_count = 4;
+constexpr std::size_t identity_count = 3;
 constexpr std::size_t timing_count = 10;
 constexpr std::size_t position_count =
     std::tuple_size_v<decltype(list_position_parameters(Provisioning{}))>;
 constexpr std::size_t drift_count = 2;
 
-/// Returns an index into `protocol_names`.
-double find_protocol_index(const Settings& settings) {
-  return settings.full_fix != 0 ? 2 : 0;
-}
-
 std::array<SettingValue, identity_count> list_identity_parameters(const Context& context) {
   const Provisioning& provisioning = context.provisioning;
   return {{{"wire_version", wire_format_version},
            {"radio_count", static_cast<double>(provisioning.radio_count)},
-           {protocol_parameter_name, find_protocol_index(context.settings)},
            {start_parameter_name, static_cast<double>(provisioning.incident_start_unix_s)}}};
 }
 

@@ -16,11 +16,7 @@ namespace ridgeline::core {
 inline constexpr std::size_t radio_count_parameter = 1;
 inline constexpr std::size_t max_parameter_count = 64;
 
-inline constexpr std::string_view protocol_parameter_name = "protocol";
 inline constexpr std::string_view start_parameter_name = "incident_start";
-/// Indexed by the value of the parameter `protocol`.
-inline constexpr std::array<std::string_view, 4> protocol_names = {"ridgeline", "slotted",
-                                                                   "full-fix", "coded"};
 
 std::size_t get_parameter_count();
 /// `index` must be below `get_parameter_count`.

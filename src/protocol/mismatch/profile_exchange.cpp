@@ -271,7 +271,7 @@ void ProfileExchange::handle_timeout(LocalTimeUs now_us) {
   if (next_item_ == 0) {
     is_relaying_ = announcement_us_ > now_us;
   }
-  if (const LocalTimeUs wait_us = link.draw_unslotted_wait_us(now_us, true); wait_us > 0) {
+  if (const LocalTimeUs wait_us = link.draw_unslotted_wait_us(now_us); wait_us > 0) {
     retry_us_ = now_us + wait_us;
     return;
   }

@@ -1,22 +1,12 @@
 #include "protocol/core.hpp"
 
-#include <cmath>
-
-#include "protocol/node/coded_node.hpp"
+#include "protocol/node/radio_node.hpp"
 #include "protocol/platform/energy_budget.hpp"
 
 namespace ridgeline {
 namespace {
 
-/// Keeps ages in milliseconds within 32 bits.
 constexpr std::uint32_t min_payload_bytes = 32;
-
-bool has_feasible_slots(const Provisioning& provisioning, const core::Settings& settings) {
-  const core::Schedule schedule(provisioning, settings);
-  return settings.coded_gossip != 0
-             ? core::SlotLayout(provisioning, settings, schedule).is_feasible()
-             : schedule.is_feasible();
-}
 
 }  // namespace
 
@@ -60,13 +50,9 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
     return error;
   }
   const core::Settings resolved = core::resolve_settings(provisioning, settings);
-  // A longer overhang would start the second uplink of a pair before the first slot.
-  if (resolved.deltas != 0 && 2 * std::floor(resolved.uplink_overhang_bytes) >
-                                  radio.overhead_bytes + resolved.uplink_bytes) {
-    return "uplink_overhang_bytes must be at most half of radio.overhead_bytes plus uplink_bytes";
-  }
-  if (resolved.cycle_s > core::max_cycle_s || !has_feasible_slots(provisioning, resolved)) {
-    return "cycle_s is too short for the uplink, relay and contention slots at this bit rate";
+  if (resolved.cycle_s > core::max_cycle_s ||
+      !core::SlotLayout(provisioning, core::Schedule(provisioning, resolved)).is_feasible()) {
+    return "the round, cycle_s * shard_count, is too short for the radios' slots at this bit rate";
   }
   if (core::get_spare_power_mw(provisioning, resolved) < 0) {
     return "budget.battery_wh does not cover base_mw, receive_mw and the radio's own reports for "
@@ -78,7 +64,7 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
 std::unique_ptr<Node> create_node(const Provisioning& provisioning,
                                   std::span<const SettingValue> settings, Platform& platform) {
   const core::Settings resolved = core::resolve_settings(provisioning, settings);
-  return std::make_unique<core::CodedNode>(provisioning, resolved, platform);
+  return std::make_unique<core::RadioNode>(provisioning, resolved, platform);
 }
 
 }  // namespace ridgeline

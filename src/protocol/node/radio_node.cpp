@@ -18,16 +18,11 @@ constexpr std::int64_t min_pause_us = 5 * microseconds_per_second;
 constexpr std::int64_t overdue_sync_us = 2 * microseconds_per_second;
 /// After this, it counts as failed for tracks too.
 constexpr std::int64_t hung_sync_us = 30 * microseconds_per_second;
-/// A receiver that misses two reports within this many rounds is late or sparse.
-constexpr int max_lag_interval_rounds = 8;
 
 }  // namespace
 
-RadioNode::RadioNode(const Provisioning& provisioning, const Settings& settings, Platform& platform,
-                     IncidentTimeS report_period_s)
-    : radio_(provisioning, settings, platform),
-      filter_(radio_.context),
-      history_(report_period_s) {}
+RadioNode::RadioNode(const Provisioning& provisioning, const Settings& settings, Platform& platform)
+    : radio_(provisioning, settings, platform), filter_(radio_.context) {}
 
 void RadioNode::handle_boot(LocalTimeUs now_us) {
   radio_.context.platform.set_listening(true);
@@ -45,7 +40,6 @@ void RadioNode::handle_boot(LocalTimeUs now_us) {
   }
   mesh_time_.postpone_request(now_us);
   radio_.emergency.load_notice();
-  exchange_->handle_boot();
   radio_.emergency.set_durable_notice(radio_.view.load_durable_own_notice());
   radio_.emergency.record_sync_start();
   start_commit(now_us);
@@ -68,7 +62,6 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample,
   if (update == GnssClock::Update::refused) {
     return false;
   }
-  last_sample_us_ = mesh_error_us ? last_sample_us_ : now_us;
   // No step may build on a report with a time that an earlier boot has used.
   if (could_repeat_time && !clock.may_repeat_time()) {
     restart_own_chain();
@@ -81,15 +74,15 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample,
     const BackwardStep step = clock.get_backward_step();
     radio_.table.record_clock_step(step.time_s, find_time_error_level(step.size_us),
                                    update == GnssClock::Update::corrected);
-    // The step may end in the cycle of the last report, which must not be made again.
+    // The step may end in the round of the last report, which must not be made again.
     history_.clear();
     if (!radio_.table.has_base(radio_.context.get_own_id())) {
       restart_own_chain();
     }
-    handle_clock_step(now_us);
+    slots_.handle_clock_step(now_us);
     run_tick(now_us);
   }
-  update_action_time(now_us, update != GnssClock::Update::accepted);
+  slots_.update_report_time(now_us);
   return true;
 }
 
@@ -97,8 +90,9 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
   const Context& context = radio_.context;
   profiles_.record_sample(sample);
   mesh_time_.postpone_request(now_us);
-  is_time_refused_ = !update_clock(now_us, sample);
-  if (is_time_refused_) {
+  const bool is_time_refused = !update_clock(now_us, sample);
+  history_.set_time_refused(is_time_refused);
+  if (is_time_refused) {
     context.platform.count_refusal(Refusal::gnss_time, 1);
     return;
   }
@@ -118,31 +112,6 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
   radio_.view.store_sample_record(record);
 }
 
-Observation RadioNode::find_observation(IncidentTimeS report_time_s) {
-  // A report time after a refused sample would postpone a backward step of the clock.
-  const IncidentTimeS max_lag_s =
-      is_time_refused_
-          ? 0
-          : std::min<IncidentTimeS>(max_sample_lag_s, radio_.context.schedule.get_round_s() - 1);
-  const Observation observation = history_.find_observation(report_time_s, max_lag_s);
-  if (observation.lag_s == 0) {
-    return observation;
-  }
-  // Sweeps and floods spread a subject's final report poorly, so they skip a first missing sample,
-  // which may be the start of an outage. See journal/sample-lag.md.
-  const IncidentTimeS previous_s = std::exchange(last_lag_time_s_, report_time_s);
-  if (!radio_.context.layout &&
-      (previous_s == no_time ||
-       report_time_s - previous_s >
-           max_lag_interval_rounds * radio_.context.schedule.get_round_s())) {
-    return {};
-  }
-  if (radio_.clock.has_shared_time()) {
-    radio_.clock.record_use(report_time_s * microseconds_per_second);
-  }
-  return observation;
-}
-
 void RadioNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
   const Notice own_notice = radio_.emergency.get_notice();
   dispatch_frame(now_us, frame);
@@ -153,10 +122,10 @@ void RadioNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
 }
 
 void RadioNode::dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
-  if (exchange_->receive_frame(now_us, frame)) {
+  if (reconciler_.receive_frame(now_us, frame)) {
     return;
   }
-  const LocalTimeUs min_delay_us = exchange_->get_min_delay_us();
+  const LocalTimeUs min_delay_us = Reconciler::get_min_delay_us();
   if (alerts_.receive_frame(now_us, frame.payload, min_delay_us) ||
       mesh_time_.receive_frame(now_us, frame, min_delay_us)) {
     return;
@@ -171,7 +140,7 @@ void RadioNode::dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
     if (!had_shared_time) {
       request_commit(now_us);
     }
-    receive_frame(now_us, *opened, frame.rssi_dbm);
+    slots_.receive_frame(now_us, *opened, frame.rssi_dbm);
   }
 }
 
@@ -179,7 +148,7 @@ void RadioNode::handle_timeout(LocalTimeUs now_us) {
   if (now_us >= tick_us_) {
     run_tick(now_us);
   }
-  run_due_actions(now_us);
+  slots_.run_due_actions(now_us);
   if (now_us >= alerts_.get_next_timeout()) {
     alerts_.handle_timeout(now_us);
   }
@@ -190,8 +159,8 @@ void RadioNode::handle_timeout(LocalTimeUs now_us) {
   if (now_us >= profiles_.get_next_timeout()) {
     profiles_.handle_timeout(now_us);
   }
-  if (now_us >= exchange_->get_next_timeout()) {
-    exchange_->handle_timeout(now_us, get_verified_time_s(now_us));
+  if (now_us >= reconciler_.get_next_timeout()) {
+    reconciler_.handle_timeout(now_us, get_verified_time_s(now_us));
   }
 }
 
@@ -215,18 +184,15 @@ void RadioNode::handle_sync_result(LocalTimeUs now_us, bool is_durable) {
 
 void RadioNode::handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent) {
   profiles_.handle_transmit_result(now_us, start_us, is_sent);
-  exchange_->handle_transmit_result(now_us, start_us, is_sent);
-  if (const std::optional<ConditionalFrame> frame = radio_.link.take_result(start_us, is_sent)) {
-    handle_conditional_result(*frame, is_sent);
-  }
+  reconciler_.handle_transmit_result(now_us, start_us, is_sent);
+  slots_.handle_transmit_result(start_us, is_sent);
 }
 
 void RadioNode::handle_emergency(LocalTimeUs now_us, bool is_raised) {
   if (radio_.emergency.handle_request(is_raised, get_verified_time_s(now_us))) {
-    exchange_->announce_request(now_us);
+    reconciler_.announce_request(now_us);
   }
   request_commit(now_us);
-  handle_notice_change(now_us);
 }
 
 void RadioNode::start_commit(LocalTimeUs now_us) {
@@ -274,15 +240,15 @@ std::optional<IncidentTimeS> RadioNode::get_verified_time_s(LocalTimeUs now_us) 
 
 LocalTimeUs RadioNode::get_next_timeout() const {
   return std::min({tick_us_, alerts_.get_next_timeout(), mesh_time_.get_next_timeout(),
-                   profiles_.get_next_timeout(), get_action_time_us(),
-                   exchange_->get_next_timeout()});
+                   profiles_.get_next_timeout(), slots_.get_next_timeout(),
+                   reconciler_.get_next_timeout()});
 }
 
 LocalTimeUs RadioNode::get_earliest_channel_access(LocalTimeUs now_us) const {
-  return std::min({get_earliest_slot_access(now_us), alerts_.get_next_timeout(),
+  return std::min({slots_.get_earliest_channel_access(now_us), alerts_.get_next_timeout(),
                    mesh_time_.get_next_timeout(), profiles_.get_next_timeout(),
-                   now_us + ProfileExchange::min_delay_us, exchange_->get_next_timeout(),
-                   now_us + exchange_->get_min_delay_us()});
+                   now_us + ProfileExchange::min_delay_us, reconciler_.get_next_timeout(),
+                   now_us + Reconciler::get_min_delay_us()});
 }
 
 void RadioNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
@@ -328,7 +294,7 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
     radio_.emergency.handle_verified_time(*now_s);
     radio_.table.bound_provisional_raises(*now_s);
   }
-  exchange_->update_timers(now_us);
+  reconciler_.update_timers(now_us);
   if (radio_.clock.may_repeat_time()) {
     radio_.clock.advance_time(now_us);
     if (!radio_.clock.may_repeat_time()) {
@@ -350,7 +316,7 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
     return;
   }
   radio_.budget.update_energy(now_us, static_cast<double>(radio_.clock.get_time_us(now_us)) / 1e6);
-  handle_tick(now_us, was_paused);
+  slots_.handle_tick(now_us, was_paused);
 }
 
 }  // namespace ridgeline::core

@@ -7,62 +7,37 @@
 #include "protocol/mismatch/profile_exchange.hpp"
 #include "protocol/node.hpp"
 #include "protocol/node/radio_state.hpp"
-#include "protocol/node/unslotted_exchange.hpp"
+#include "protocol/node/slot_sender.hpp"
 #include "protocol/tracking/sample_filter.hpp"
 #include "protocol/tracking/sample_history.hpp"
 
 namespace ridgeline::core {
 
-/// Handles the events that do not depend on dissemination: GNSS samples, storage, energy and
-/// emergency requests. A derived class decides what is sent in the slots.
-class RadioNode : public Node {
+/// Routes a host's events to the components, and handles GNSS samples, storage and energy itself.
+class RadioNode final : public Node {
  public:
-  void handle_boot(LocalTimeUs now_us) final;
-  void handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, bool is_aboard) final;
-  void handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) final;
-  void handle_timeout(LocalTimeUs now_us) final;
-  void handle_sync_result(LocalTimeUs now_us, bool is_durable) final;
-  void handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent) final;
-  void handle_emergency(LocalTimeUs now_us, bool is_raised) final;
+  RadioNode(const Provisioning& provisioning, const Settings& settings, Platform& platform);
 
-  [[nodiscard]] LocalTimeUs get_next_timeout() const final;
-  [[nodiscard]] LocalTimeUs get_earliest_channel_access(LocalTimeUs now_us) const final;
-  void get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const final;
-  [[nodiscard]] std::optional<Position> find_held_position(RadioId subject) const final;
-  [[nodiscard]] NodeStatus get_status(LocalTimeUs now_us) const final;
+  void handle_boot(LocalTimeUs now_us) override;
+  void handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, bool is_aboard) override;
+  void handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) override;
+  void handle_timeout(LocalTimeUs now_us) override;
+  void handle_sync_result(LocalTimeUs now_us, bool is_durable) override;
+  void handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent) override;
+  void handle_emergency(LocalTimeUs now_us, bool is_raised) override;
+
+  [[nodiscard]] LocalTimeUs get_next_timeout() const override;
+  [[nodiscard]] LocalTimeUs get_earliest_channel_access(LocalTimeUs now_us) const override;
+  void get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const override;
+  [[nodiscard]] std::optional<Position> find_held_position(RadioId subject) const override;
+  [[nodiscard]] NodeStatus get_status(LocalTimeUs now_us) const override;
   [[nodiscard]] std::size_t get_setting_mismatches(
-      LocalTimeUs now_us, std::span<SettingMismatch> mismatches) const final {
+      LocalTimeUs now_us, std::span<SettingMismatch> mismatches) const override {
     return profiles_.get_mismatches().get_mismatches(now_us, mismatches);
   }
-
- protected:
-  /// All report times are multiples of `report_period_s`.
-  RadioNode(const Provisioning& provisioning, const Settings& settings, Platform& platform,
-            IncidentTimeS report_period_s = 1);
-
-  RadioState& get_radio() { return radio_; }
-  /// The constructor of a derived class, which owns `exchange`, must call this.
-  void set_exchange(UnslottedExchange& exchange) { exchange_ = &exchange; }
-  /// Returns the newest usable sample for a report; see `SampleHistory::find_observation`.
-  [[nodiscard]] Observation find_observation(IncidentTimeS report_time_s);
-  [[nodiscard]] LocalTimeUs get_last_sample_us() const { return last_sample_us_; }
+  [[nodiscard]] bool is_relay() const override { return slots_.is_relay(); }
 
  private:
-  /// The clock has been set for the first time, or has stepped.
-  virtual void handle_clock_step(LocalTimeUs now_us) = 0;
-  /// Follows each accepted GNSS time, which may have moved the slots on the local clock.
-  virtual void update_action_time(LocalTimeUs now_us, bool has_stepped) = 0;
-  virtual void receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm) = 0;
-  virtual void run_due_actions(LocalTimeUs now_us) = 0;
-  virtual void handle_conditional_result(const ConditionalFrame& /*frame*/, bool /*is_sent*/) {}
-  /// The user has raised or cleared the emergency flag.
-  virtual void handle_notice_change(LocalTimeUs /*now_us*/) {}
-  /// Called once a second while the clock has a time.
-  virtual void handle_tick(LocalTimeUs /*now_us*/, bool /*was_paused*/) {}
-  [[nodiscard]] virtual LocalTimeUs get_action_time_us() const = 0;
-  /// Like `get_earliest_channel_access`, for the frames in slots.
-  [[nodiscard]] virtual LocalTimeUs get_earliest_slot_access(LocalTimeUs now_us) const = 0;
-
   void run_tick(LocalTimeUs now_us);
   void plan_tick(LocalTimeUs now_us);
   void dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame);
@@ -79,18 +54,14 @@ class RadioNode : public Node {
 
   RadioState radio_;
   SampleFilter filter_;
-  UnslottedExchange* exchange_ = nullptr;
   AlertExchange alerts_{radio_.context, radio_.clock, radio_.link, radio_.view};
   TimeExchange mesh_time_{radio_.context, radio_.clock, radio_.link};
-  SampleHistory history_;
-  /// The last report time that had only an earlier sample.
-  IncidentTimeS last_lag_time_s_ = no_time;
-  /// The clock has refused the last sample.
-  bool is_time_refused_ = false;
+  SampleHistory history_{radio_.context.schedule.get_round_s()};
   ProfileExchange profiles_{radio_};
+  Reconciler reconciler_{radio_};
+  SlotSender slots_{radio_, history_, reconciler_};
   /// Once a second the node commits its changes and checks its energy.
   LocalTimeUs tick_us_ = 0;
-  LocalTimeUs last_sample_us_ = 0;
   LocalTimeUs commit_start_us_ = 0;
   bool is_commit_requested_ = false;
 };

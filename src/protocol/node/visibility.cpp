@@ -1,7 +1,5 @@
 #include "protocol/node/visibility.hpp"
 
-#include "protocol/tracking/reporter.hpp"
-
 namespace ridgeline::core {
 namespace {
 
@@ -23,7 +21,7 @@ VisibilityFault find_visibility_fault(const RadioState& state, const Observation
   const IncidentTimeUs time_us = clock.get_time_us(now_us);
   if (observation.time_s == no_time ||
       time_us / microseconds_per_second - observation.time_s > sample_timeout_s ||
-      !make_report(state.context, {}, {observation})) {
+      !state.context.model.find_gnss_level(observation.accuracy_cm)) {
     return VisibilityFault::gnss_position_refused;
   }
   if (!clock.has_frame_since(now_us - neighbor_timeout_us)) {

@@ -23,16 +23,13 @@ constexpr std::size_t min_extra_payload_bytes = 24;
 
 }  // namespace
 
-SlotLayout::SlotLayout(const Provisioning& provisioning, const Settings& settings,
-                       const Schedule& schedule)
+SlotLayout::SlotLayout(const Provisioning& provisioning, const Schedule& schedule)
     : radio_count_(schedule.get_radio_count()),
       round_s_(schedule.get_round_s()),
       round_us_(round_s_ * microseconds_per_second),
       offset_us_(schedule.get_cycle_offset_us()),
       guard_us_(schedule.get_guard_us()),
-      short_slot_us_(
-          get_airtime_us(provisioning.radio, static_cast<std::size_t>(settings.uplink_bytes)) +
-          2 * guard_us_),
+      short_slot_us_(get_airtime_us(provisioning.radio, short_payload_bytes) + 2 * guard_us_),
       min_extra_delay_us_(get_airtime_us(provisioning.radio, tag_bytes + usual_report_bytes) +
                           schedule.get_turnaround_us() + 4 * guard_us_),
       min_extra_frame_us_(get_airtime_us(provisioning.radio, min_extra_payload_bytes) +
@@ -126,7 +123,6 @@ Slot SlotLayout::get_report_slot(ReportIndex index) const {
 Slot SlotLayout::get_extra_slot(Period period) const {
   Slot slot = get_owned_slot(period, get_short_slot_count());
   slot.kind = SlotKind::relay;
-  slot.turn = 1;
   slot.delay_us = min_extra_delay_us_;
   return slot;
 }

@@ -11,7 +11,7 @@ namespace ridgeline::core {
 /// Counts the periods since the start of the incident.
 using Period = std::int64_t;
 
-/// The slots of coded gossip. A round has equal *periods*, one per *group* of consecutive radios.
+/// A round has equal *periods*, one per *group* of consecutive radios.
 /// A period has short slots for all but one radio of the group, and then a long slot, whose owner
 /// rotates. Up to about 500 radios, a group is one radio. In a small roster, most periods have no
 /// owner. In a large one, several *lanes* share the short slots: a receiver captures the nearest
@@ -20,7 +20,7 @@ using Period = std::int64_t;
 /// In a `Slot`, `cycle` is the round and `index` the period within it.
 class SlotLayout {
  public:
-  SlotLayout(const Provisioning& provisioning, const Settings& settings, const Schedule& schedule);
+  SlotLayout(const Provisioning& provisioning, const Schedule& schedule);
 
   /// False if a long slot is too short for an extra frame.
   [[nodiscard]] bool is_feasible() const;

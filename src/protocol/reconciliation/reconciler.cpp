@@ -48,7 +48,7 @@ LocalTimeUs get_repayment_us(const Context& context, std::int64_t airtime_us,
 
 /// Returns the largest payload that fits between two owners' reports.
 std::size_t find_slot_capacity(const Context& context) {
-  const Slot slot = context.layout->get_extra_slot(0);
+  const Slot slot = context.layout.get_extra_slot(0);
   const RadioParameters& radio = context.provisioning.radio;
   const double bytes = static_cast<double>(slot.length_us - slot.delay_us - backoff_window_us) *
                            radio.bitrate_bps / 8e6 -
@@ -343,7 +343,7 @@ LocalTimeUs Reconciler::draw_slot_wait_us(LocalTimeUs now_us, std::size_t payloa
   if (!radio_.link.has_slots(now_us)) {
     return 0;
   }
-  const SlotLayout& layout = *context_.layout;
+  const SlotLayout& layout = context_.layout;
   const IncidentTimeUs start_us = radio_.clock.get_slot_time_us(now_us) +
                                   context_.schedule.get_turnaround_us() +
                                   2 * context_.provisioning.transmit_lead_us;

@@ -4,7 +4,6 @@
 #include <optional>
 #include <variant>
 
-#include "protocol/node/unslotted_exchange.hpp"
 #include "protocol/reconciliation/announcer.hpp"
 #include "protocol/reconciliation/anti_entropy.hpp"
 #include "protocol/reconciliation/release_policy.hpp"
@@ -15,17 +14,22 @@ namespace ridgeline::core {
 /// Keeps the `ReplicatedTable` equal to those of the neighbors, with or without GNSS time and
 /// storage. It gives the channel to the announcer first, and then to each kind of entry in turn.
 /// See journal/reconciler.md.
-class Reconciler final : public UnslottedExchange {
+class Reconciler {
  public:
   explicit Reconciler(RadioState& radio);
 
-  void announce_request(LocalTimeUs now_us) override;
-  void update_timers(LocalTimeUs now_us) override;
-  bool receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame) override;
-  void handle_timeout(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s) override;
-  void handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent) override;
-  [[nodiscard]] LocalTimeUs get_next_timeout() const override { return timeout_us_; }
-  [[nodiscard]] LocalTimeUs get_min_delay_us() const override { return min_reply_delay_us; }
+  /// Sends the own notice at once. Call after a new request.
+  void announce_request(LocalTimeUs now_us);
+  /// Call at least once a second.
+  void update_timers(LocalTimeUs now_us);
+  /// Returns false unless `frame` is an authentic flag or exchange frame.
+  bool receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame);
+  /// Call at or after `get_next_timeout`. `now_s` is the time of a verified clock.
+  void handle_timeout(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s);
+  void handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent);
+  [[nodiscard]] LocalTimeUs get_next_timeout() const { return timeout_us_; }
+  /// Returns the least time from a frame or a tick to a frame that it causes.
+  [[nodiscard]] static LocalTimeUs get_min_delay_us() { return min_reply_delay_us; }
 
   /// The clock has been set or has stepped, or a pause has ended.
   void handle_discontinuity(LocalTimeUs now_us) { release_.restart_timers(now_us); }

@@ -97,6 +97,12 @@ struct Notice {
   }
 };
 
+struct NoticeEntry {
+  RadioId subject = 0;
+  Notice notice;
+  friend bool operator==(const NoticeEntry&, const NoticeEntry&) = default;
+};
+
 /// The least version of a subject's first raise, which its reports state with one bit.
 /// The full notice of that raise and those of all later requests are newer.
 inline constexpr Notice first_raise_notice{.time_s = 1, .is_raised = true, .is_first_raise = true};

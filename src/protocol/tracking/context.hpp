@@ -2,7 +2,6 @@
 
 #include <cmath>
 #include <cstdint>
-#include <optional>
 
 #include "protocol/node.hpp"
 #include "protocol/platform/schedule.hpp"
@@ -19,9 +18,7 @@ struct Context {
       : provisioning(radio_provisioning),
         settings(resolved_settings),
         schedule(provisioning, settings),
-        layout(settings.coded_gossip != 0
-                   ? std::make_optional<SlotLayout>(provisioning, settings, schedule)
-                   : std::nullopt),
+        layout(provisioning, schedule),
         model(provisioning, settings),
         platform(host) {}
 
@@ -45,16 +42,6 @@ struct Context {
   [[nodiscard]] LocalTimeUs draw_delay_us(LocalTimeUs interval_us) const {
     return interval_us + draw_index(static_cast<int>(interval_us / 2));
   }
-  /// Returns true with the given probability.
-  [[nodiscard]] bool draw_event(float probability) const { return draw_share() < probability; }
-  /// Returns the least number of missing reports in one shard that justifies a frame of its own.
-  [[nodiscard]] int get_batch_size() const { return 1 + schedule.get_shard_size(0) / 32; }
-
-  /// True if the roster leaves the channel nearly idle, so that repairs need not be economical.
-  [[nodiscard]] bool is_small() const {
-    constexpr int max_small_batch_size = 2;
-    return get_batch_size() <= max_small_batch_size;
-  }
 
   /// See `is_large_roster`.
   [[nodiscard]] bool is_large() const { return schedule.is_large(); }
@@ -62,8 +49,7 @@ struct Context {
   Provisioning provisioning;
   Settings settings;
   Schedule schedule;
-  /// The slots of coded gossip, which takes only its round and guard times from `schedule`.
-  std::optional<SlotLayout> layout;
+  SlotLayout layout;
   TrackModel model;
   Platform& platform;
 };

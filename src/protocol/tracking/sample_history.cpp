@@ -3,12 +3,12 @@
 namespace ridgeline::core {
 
 void SampleHistory::add_observation(const Observation& observation) {
-  const auto period = static_cast<std::size_t>((observation.time_s + period_s_ - 1) / period_s_);
-  observations_[period % observations_.size()] = observation;
+  observations_[static_cast<std::size_t>(observation.time_s) % observations_.size()] = observation;
 }
 
-Observation SampleHistory::find_observation(IncidentTimeS report_time_s,
-                                            IncidentTimeS max_lag_s) const {
+Observation SampleHistory::find_observation(IncidentTimeS report_time_s) const {
+  // A report time after a refused sample would postpone a backward step of the clock.
+  const IncidentTimeS max_lag_s = is_time_refused_ ? 0 : max_lag_s_;
   Observation newest;
   for (const Observation& observation : observations_) {
     if (observation.time_s > newest.time_s && observation.time_s <= report_time_s) {

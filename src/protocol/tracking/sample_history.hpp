@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "protocol/tracking/sample_filter.hpp"
@@ -10,19 +11,21 @@ namespace ridgeline::core {
 /// or deliver it after the report's slot.
 class SampleHistory {
  public:
-  /// Keeps the newest sample up to each multiple of `period_s`, which must divide all report times.
-  explicit SampleHistory(IncidentTimeS period_s) : period_s_(period_s) {}
+  explicit SampleHistory(IncidentTimeS round_s)
+      : max_lag_s_(std::min<IncidentTimeS>(max_sample_lag_s, round_s - 1)) {}
 
   void add_observation(const Observation& observation);
+  /// States whether the clock has refused the time of the last sample.
+  void set_time_refused(bool is_refused) { is_time_refused_ = is_refused; }
   void clear() { observations_ = {}; }
-  /// Returns the newest sample from `max_lag_s` before `report_time_s` up to that time, with
-  /// `time_s` set to `report_time_s`. Without one, `time_s` is `no_time`.
-  [[nodiscard]] Observation find_observation(IncidentTimeS report_time_s,
-                                             IncidentTimeS max_lag_s) const;
+  /// Returns the newest sample of the last seconds up to `report_time_s`, with `time_s` set to
+  /// `report_time_s`. Without one, `time_s` is `no_time`.
+  [[nodiscard]] Observation find_observation(IncidentTimeS report_time_s) const;
 
  private:
-  IncidentTimeS period_s_;
-  /// Later samples can precede a report's slot by a few periods.
+  IncidentTimeS max_lag_s_;
+  bool is_time_refused_ = false;
+  /// Later samples can precede a report's slot by a few seconds.
   std::array<Observation, max_sample_lag_s + 4> observations_;
 };
 

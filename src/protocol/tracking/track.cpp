@@ -108,32 +108,6 @@ Track TrackModel::apply_step(const Track& base, const Step& step) const {
   return track;
 }
 
-std::optional<Step> TrackModel::find_delta(const Track& base, const Track& anchor) const {
-  if (base.confirmed_time_s == no_time || base.confirmed_time_s + round_s_ != anchor.fix_time_s) {
-    return std::nullopt;
-  }
-  // An anchor without the flag may follow a restart, but a step would clear the flag.
-  if (base.attributes.has_emergency && !anchor.attributes.has_emergency) {
-    return std::nullopt;
-  }
-  Step step{
-      .residual = anchor.cell - get_expected_cell(base), .motion = anchor.motion, .is_delta = true};
-  step.sample_lag_s = anchor.sample_lag_s;
-  if (base.attributes != anchor.attributes || step.sample_lag_s > 0) {
-    step.has_attributes = true;
-    step.attributes = anchor.attributes;
-  }
-  for (int turn = 0; turn < (has_known_speed(step.motion) ? turn_count : 1); ++turn) {
-    step.turn = static_cast<std::uint8_t>(turn);
-    Track track = apply_step(base, step);
-    track.is_chain_start = anchor.is_chain_start;
-    if (track == anchor) {
-      return step;
-    }
-  }
-  return std::nullopt;
-}
-
 std::uint32_t TrackModel::get_slack_cm(const Track& track) const {
   const std::uint32_t offset_cm =
       track.fix_time_s == track.confirmed_time_s ? max_rounding_cm : error_bound_cm_;

@@ -45,16 +45,6 @@ constexpr std::uint32_t scale_slack_cm(std::uint32_t slack_cm, std::uint8_t slac
   return ((slack_cm * (2U + slack_level % 2U)) << (slack_level / 2U)) / 2;
 }
 
-/// Returns the least slack level on foot: 1, 3, 8, 24 or 64 times the slack.
-constexpr std::uint8_t get_foot_slack_level(int congestion_level) {
-  return static_cast<std::uint8_t>(3 * congestion_level);
-}
-/// Returns the least slack level aboard: 1, 6, 12, 24 and so on times the slack.
-constexpr std::uint8_t get_aboard_slack_level(int load_level) {
-  return static_cast<std::uint8_t>(
-      load_level == 0 ? 0 : std::min(3 + 2 * load_level, slack_level_count - 1));
-}
-
 /// A track from storage or from before a clock step has at least this level, because another clock
 /// than the current one has timed it.
 inline constexpr std::uint8_t unchecked_time_level = 1;
@@ -142,16 +132,6 @@ constexpr MotionClass get_motion_after(const Track& base, const Step& step) {
   return step.is_delta || step.motion != foot_motion ? step.motion : base.motion;
 }
 
-/// States that a subject has had no new fix from `base_time_s` to `confirmed_time_s`. It so applies
-/// to any of its tracks from that interval, however many reports the receiver has missed.
-struct Renewal {
-  IncidentTimeS base_time_s = no_time;
-  IncidentTimeS confirmed_time_s = no_time;
-  MotionClass motion = foot_motion;
-  Attributes attributes{};
-  friend bool operator==(const Renewal&, const Renewal&) = default;
-};
-
 /// Gives tracks and steps their meaning. All radios compute the same values, in integers.
 class TrackModel {
  public:
@@ -163,8 +143,6 @@ class TrackModel {
   [[nodiscard]] Cell get_expected_cell(const Track& base) const;
   /// Returns the track one round after `base`.
   [[nodiscard]] Track apply_step(const Track& base, const Step& step) const;
-  /// Returns the delta that leads from `base` to the fix of `anchor`, if there is one.
-  [[nodiscard]] std::optional<Step> find_delta(const Track& base, const Track& anchor) const;
 
   /// Returns the bound on the distance between the true and predicted positions at the last report.
   [[nodiscard]] std::uint32_t get_slack_cm(const Track& track) const;

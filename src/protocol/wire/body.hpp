@@ -16,7 +16,7 @@ struct Body {
   std::array<std::uint8_t, max_frame_payload_bytes> buffer;
   std::size_t size = 0;
   PurposeBytes purpose_bytes{};
-  /// With coded gossip, see `Transmission::is_relayed`.
+  /// See `Transmission::is_relayed`.
   bool is_relayed = false;
 };
 

@@ -25,9 +25,7 @@ template <typename Coder>
 class MessageCoder {
  public:
   MessageCoder(Coder& coder, const Context& context)
-      : coder_(coder),
-        radio_count_(context.provisioning.radio_count),
-        reports_(ReportModel::for_digest(context.settings.error_bound_m)) {}
+      : coder_(coder), radio_count_(context.provisioning.radio_count) {}
 
   void code_message(ExchangeMessage& message) {
     code_header(message);

@@ -8,7 +8,6 @@
 
 #include "protocol/state/notice.hpp"
 #include "protocol/wire/frame_cipher.hpp"
-#include "protocol/wire/message.hpp"
 
 namespace ridgeline::core {
 
@@ -35,41 +34,10 @@ struct FlagMessage {
   friend bool operator==(const FlagMessage&, const FlagMessage&) = default;
 };
 
-/// Many short hashes locate a difference best. A frame with another salt finds what they miss.
-inline constexpr int bucket_hash_count = 4;
-
-struct TableHash {
-  /// Covers which flags are raised.
-  std::uint16_t flags = 0;
-  /// Covers all notices.
-  std::uint8_t notices = 0;
-  friend bool operator==(const TableHash&, const TableHash&) = default;
-};
-
-/// The content of a *table frame*, with which neighbors compare and repair their notices. It needs
-/// no slot and no time either.
-struct TableMessage {
-  /// 64 fresh random bits. They are also the salt of the hashes.
-  std::uint64_t nonce = 0;
-  std::uint8_t power_index = 0;
-  TableHash table_hash{};
-  /// `bucket_hashes` cover only which flags are raised, and not the versions of the notices.
-  bool is_flags_only = false;
-  /// Entry `k` is below `bucket_hash_count`, and covers the subjects congruent to `k` modulo the
-  /// size.
-  InlineList<std::uint8_t, 255> bucket_hashes{};
-  InlineList<NoticeEntry, 127> notices{};
-  /// If false, no relay delivers notices to the sender.
-  bool has_slots = false;
-  /// The sender has had no slots for longer than a boot explains.
-  bool is_in_long_outage = false;
-  friend bool operator==(const TableMessage&, const TableMessage&) = default;
-};
-
 inline constexpr std::size_t flag_frame_bytes = 32;
 using FlagFrame = std::array<std::uint8_t, flag_frame_bytes>;
 
-/// Encrypts and authenticates flag and table frames, under a key of their own and a random nonce.
+/// Encrypts and authenticates flag frames, under a key of their own and a random nonce.
 class FlagFrameCodec {
  public:
   explicit FlagFrameCodec(const Provisioning& provisioning);
@@ -78,13 +46,6 @@ class FlagFrameCodec {
   [[nodiscard]] FlagFrame seal_message(const FlagMessage& message, std::uint64_t nonce);
   /// Returns `nullopt` unless `payload` is an authentic flag frame with all values in range.
   [[nodiscard]] std::optional<FlagMessage> open_message(std::span<const std::uint8_t> payload);
-
-  /// Returns the frame's size, and writes it if it fits `buffer`.
-  [[nodiscard]] std::size_t seal_table_message(TableMessage& message,
-                                               std::span<std::uint8_t> buffer);
-  /// Returns `nullopt` unless `payload` is an authentic table frame with all values in range.
-  [[nodiscard]] std::optional<TableMessage> open_table_message(
-      std::span<const std::uint8_t> payload);
 
  private:
   FrameCipher cipher_;

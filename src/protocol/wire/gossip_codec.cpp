@@ -27,7 +27,7 @@ class DigestCoder {
   DigestCoder(Coder& coder, const Context& context, Digest& digest)
       : coder_(coder),
         context_(context),
-        layout_(*context.layout),
+        layout_(context.layout),
         radio_count_(context.schedule.get_radio_count()),
         digest_(digest) {}
 
@@ -136,7 +136,7 @@ class DigestCoder {
     if (!code_continuation(8, digest_.anchors, 0)) {
       return;
     }
-    ReportModel model = ReportModel::for_digest(context_.settings.error_bound_m);
+    ReportModel model;
     std::array<NumberModel, 3> number_models;
     auto& [gap_model, lag_model, age_model] = number_models;
     std::size_t count = 0;

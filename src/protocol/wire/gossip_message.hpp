@@ -7,9 +7,9 @@
 #include <vector>
 
 #include "protocol/platform/bounded_list.hpp"
+#include "protocol/tracking/track.hpp"
 #include "protocol/wire/adaptive_bit.hpp"
 #include "protocol/wire/codeword.hpp"
-#include "protocol/wire/message.hpp"
 #include "protocol/wire/parity_block.hpp"
 
 namespace ridgeline::core::gossip {

@@ -125,16 +125,4 @@ void code_notice(Coder& coder, NoticeModel& model, IncidentTimeS latest_s, Notic
   }
 }
 
-/// Codes the sender's own notice, whose time is not 0.
-template <typename Coder>
-void code_uplink_notice(Coder& coder, IncidentTimeS latest_s, Notice& notice) {
-  NoticeModel model;
-  code_notice(coder, model, latest_s, notice, [&](IncidentTimeS& time_s) {
-    NumberModel age_model = NumberModel::centered_on(4);
-    IncidentTimeS age_s = latest_s - time_s;
-    code_number(coder, age_model, age_s);
-    time_s = require(coder, age_s < latest_s) ? latest_s - age_s : 0;
-  });
-}
-
 }  // namespace ridgeline::core

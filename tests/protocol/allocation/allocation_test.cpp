@@ -90,9 +90,5 @@ void check_allocations(std::span<const SettingValue> settings) {
 
 TEST(AllocationTest, NodeAllocatesOnlyDuringStartUp) { check_allocations({}); }
 
-TEST(AllocationTest, FloodNodeAllocatesOnlyDuringStartUp) { check_allocations(flood_settings); }
-
-TEST(AllocationTest, CodedNodeAllocatesOnlyDuringStartUp) { check_allocations(coded_settings); }
-
 }  // namespace
 }  // namespace ridgeline::harness

@@ -21,7 +21,6 @@ constexpr int duration_s = 400;
 class CodewordConflictTest : public testing::TestWithParam<int> {
  protected:
   void SetUp() override {
-    mesh.settings.assign(coded_settings.begin(), coded_settings.end());
     mesh.loss = 0.3;
     std::mt19937_64 random(GetParam());
     for (RadioId radio = 0; radio < radio_count; ++radio) {

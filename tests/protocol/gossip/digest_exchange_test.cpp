@@ -103,7 +103,7 @@ TEST_F(DigestExchangeTest, LostFrameIsRepairedThroughTheNextBitmap) {
   ASSERT_TRUE(relay.receive_digest(east_id, east.send_digest()));
   ASSERT_TRUE(east.receive_digest(relay_id, relay.send_digest()));
   EXPECT_EQ(east.table[first_subject].track.confirmed_time_s,
-            east.node.layout->get_report_time_s(GossipRadio::get_index(first_subject, -1)));
+            east.node.layout.get_report_time_s(GossipRadio::get_index(first_subject, -1)));
 }
 
 TEST_F(DigestExchangeTest, OnlyTheNamedResponderSendsAMissingAnchor) {

@@ -31,7 +31,6 @@ int count_wrong_maps(const TestMesh& mesh) {
 /// Runs until `spare_stop_s`. From `spare_boot_s` on, `spare_device` has the number 0. Returns the
 /// largest `count_wrong_maps` of that time.
 int run_with_spare_device(TestMesh& mesh) {
-  mesh.settings.assign(coded_settings.begin(), coded_settings.end());
   for (RadioId radio = 0; radio < radio_count; ++radio) {
     mesh.get_radio(radio).track = make_patrol_track({radio * spacing_m, 0}, duration_s);
     // The scorer assumes one device per number.

@@ -8,16 +8,14 @@
 
 namespace ridgeline::core::gossip {
 
-inline constexpr std::array coded_gossip_settings = {SettingValue{"coded_gossip", 1}};
-
 /// The gossip components of one of 400 radios, without a node. It starts at the end of round 20.
 struct GossipRadio {
   static constexpr int radio_count = 400;
   static constexpr int first_round = 20;
 
   explicit GossipRadio(RadioId radio_id)
-      : node(make_own_provisioning(radio_id),
-             resolve_settings(make_own_provisioning(radio_id), coded_gossip_settings), platform) {
+      : node(make_own_provisioning(radio_id), resolve_settings(make_own_provisioning(radio_id), {}),
+             platform) {
     advance_to(get_index(radio_count - 1));
   }
 
@@ -33,13 +31,13 @@ struct GossipRadio {
 
   /// Sets the time and the window to the slot of `index`.
   void advance_to(ReportIndex index) {
-    const Slot slot = node.layout->get_report_slot(index);
-    period = node.layout->get_period(slot);
+    const Slot slot = node.layout.get_report_slot(index);
+    period = node.layout.get_period(slot);
     state.context.now_cs = static_cast<TimeCs>(slot.start_us / 10'000);
     state.window.advance(index + 1, state.sites.get_sites());
   }
   [[nodiscard]] Track make_track(ReportIndex index, int east_m = 0) const {
-    const IncidentTimeS time_s = node.layout->get_report_time_s(index);
+    const IncidentTimeS time_s = node.layout.get_report_time_s(index);
     return {time_s, time_s, find_nearest_cell({100 * east_m, 0})};
   }
   /// Stores the subject's track of `round_age` rounds ago, as an anchor does.

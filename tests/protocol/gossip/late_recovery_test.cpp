@@ -16,7 +16,6 @@ int count_missing_entries_after_restart(double airtime, std::uint64_t seed) {
   provisioning.budget.airtime = airtime;
   TestMesh mesh(provisioning, 0, seed);
   mesh.loss = 0.15;
-  mesh.settings.assign(coded_settings.begin(), coded_settings.end());
   for (RadioId radio = 0; radio < radio_count; ++radio) {
     mesh.get_radio(radio).track = make_patrol_track({radio * 200.0, 0}, 400);
   }
@@ -39,7 +38,6 @@ int count_stale_seconds_after_correction(RadioId post_count) {
   constexpr RadioId receiver_count = 3;
   constexpr int correction_s = 80;
   TestMesh mesh(make_provisioning(receiver_count + post_count));
-  mesh.settings.assign(coded_settings.begin(), coded_settings.end());
   for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
     add_time_error(mesh, radio, -3, correction_s);
     if (radio >= receiver_count) {

@@ -13,7 +13,6 @@ TEST_P(LongKeyframeTest, RadiosWithAWideGnssBoundAreLiveWithinTwoMinutes) {
   const double east_m = GetParam();
   constexpr int running_count = 9;
   TestMesh mesh(make_provisioning(700));
-  mesh.settings.assign(coded_settings.begin(), coded_settings.end());
   mesh.run_until(0);
   for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
     mesh.crash_radio(radio);

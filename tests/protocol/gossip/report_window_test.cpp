@@ -12,7 +12,7 @@ class ReportWindowTest : public testing::Test {
   static constexpr RadioId subject = 7;
   static ReportIndex get_index(int round_age) { return GossipRadio::get_index(subject, round_age); }
   [[nodiscard]] IncidentTimeS get_time_s(int round_age) const {
-    return radio.node.layout->get_report_time_s(get_index(round_age));
+    return radio.node.layout.get_report_time_s(get_index(round_age));
   }
 
   GossipRadio radio{0};

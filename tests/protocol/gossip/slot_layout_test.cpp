@@ -42,9 +42,9 @@ class SlotLayoutTest : public testing::TestWithParam<LayoutCase> {
 
   Provisioning provisioning = make_case_provisioning();
   ReportIndex radio_count = provisioning.radio_count;
-  Settings settings = resolve_settings(provisioning, gossip::coded_gossip_settings);
+  Settings settings = resolve_settings(provisioning, {});
   Schedule schedule{provisioning, settings};
-  SlotLayout layout{provisioning, settings, schedule};
+  SlotLayout layout{provisioning, schedule};
 };
 
 TEST_P(SlotLayoutTest, ReceiverFindsTheOwnerDespiteTheClockError) {

@@ -5,8 +5,6 @@
 #include <stdexcept>
 
 #include "protocol/gossip/report_window.hpp"
-#include "protocol/platform/byte_order.hpp"
-#include "protocol/wire/digest_codec.hpp"
 #include "protocol/wire/exchange_frame.hpp"
 #include "protocol/wire/frame_link.hpp"
 #include "protocol/wire/gossip_codec.hpp"
@@ -14,8 +12,7 @@
 namespace ridgeline::harness {
 namespace {
 
-template <typename Digest>
-void list_subjects(const Digest& digest, FrameContent& content) {
+void list_subjects(const core::gossip::Digest& digest, FrameContent& content) {
   for (const auto& anchor : digest.anchors) {
     content.anchor_subjects.push_back(anchor.subject);
   }
@@ -32,13 +29,7 @@ struct FrameInspector::State {
         cipher(provisioning.key, core::hash_configuration(provisioning, context.settings)) {}
 
   [[nodiscard]] std::optional<core::Slot> find_slot(const AirFrame& frame) const {
-    if (context.layout) {
-      return context.layout->find_slot(frame.start_us - context.schedule.get_guard_us());
-    }
-    const auto turn = core::load_little_endian(std::span(frame.payload).first(core::sender_bytes)) /
-                      max_radio_count;
-    return context.schedule.find_frame_slot(frame.start_us, static_cast<int>(turn),
-                                            frame.payload.size());
+    return context.layout.find_slot(frame.start_us - context.schedule.get_guard_us());
   }
 
   bool decode_gossip_body(const core::Slot& slot, const Bytes& body, FrameContent& content) const {
@@ -49,19 +40,11 @@ struct FrameInspector::State {
     core::SubjectTable table(context);
     const int window_size = core::gossip::ReportWindow(gossip_context, table).get_size();
     core::gossip::Digest digest(context.provisioning.radio_count, window_size);
-    digest.reset(context.layout->get_end_index(context.layout->get_period(slot)));
+    digest.reset(context.layout.get_end_index(context.layout.get_period(slot)));
     auto codeword = content.is_in_own_slot ? std::optional<core::Codeword>(0) : std::nullopt;
     const core::gossip::MessageCodec codec(context, gossip_context.code.get_layer_widths(),
                                            window_size);
     const bool is_valid = codec.decode_digest(body, codeword, digest);
-    list_subjects(digest, content);
-    return is_valid;
-  }
-
-  bool decode_sweep_body(const core::Slot& slot, const Bytes& body, FrameContent& content) const {
-    core::Digest digest(context.provisioning.radio_count);
-    const bool is_valid =
-        content.is_in_own_slot || core::decode_digest(context.schedule, slot.cycle, body, digest);
     list_subjects(digest, content);
     return is_valid;
   }
@@ -101,9 +84,7 @@ FrameContent FrameInspector::inspect_frame(const AirFrame& frame) {
     const bool is_beacon = frame.payload.size() == core::salt_bytes + core::tag_bytes;
     return {.is_in_own_slot = content.is_in_own_slot && is_beacon};
   }
-  if (!slot || !is_authentic ||
-      !(state_->context.layout ? state_->decode_gossip_body(*slot, body, content)
-                               : state_->decode_sweep_body(*slot, body, content))) {
+  if (!slot || !is_authentic || !state_->decode_gossip_body(*slot, body, content)) {
     throw std::logic_error(
         fmt::format("radio={} sent an invalid frame at start_us={}", frame.sender, frame.start_us));
   }

@@ -8,7 +8,7 @@
 
 namespace ridgeline::harness {
 
-/// What a frame carries, in terms that the protocols share.
+/// What a frame carries.
 struct FrameContent {
   [[nodiscard]] bool has_anchor(RadioId subject) const {
     return std::ranges::count(anchor_subjects, subject) > 0;
@@ -19,12 +19,12 @@ struct FrameContent {
   }
 
   bool is_in_own_slot = false;
-  /// The subjects whose anchors and notices the frame forwards, unless it is a flag or table frame.
+  /// The subjects whose anchors and notices the frame forwards, unless it is a flag frame.
   std::vector<RadioId> anchor_subjects{};
   std::vector<RadioId> notice_subjects{};
 };
 
-/// Decodes the frames of the tested protocol with the incident's key, for a test's filters.
+/// Decodes frames with the incident's key, for a test's filters.
 class FrameInspector {
  public:
   explicit FrameInspector(const Provisioning& provisioning,

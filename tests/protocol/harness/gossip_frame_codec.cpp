@@ -6,14 +6,14 @@
 namespace ridgeline::harness {
 
 GossipFrameCodec::GossipFrameCodec(const Provisioning& provisioning)
-    : context_(provisioning, core::resolve_settings(provisioning, coded_settings), platform_),
+    : context_(provisioning, core::resolve_settings(provisioning, {}), platform_),
       code_(context_.settings),
       codec_(context_, code_.get_layer_widths(), UINT16_MAX),
       cipher_(provisioning.key, core::hash_configuration(provisioning, context_.settings)) {}
 
 std::optional<GossipFrame> GossipFrameCodec::open_frame(const AirFrame& frame, int clock_error_s) {
   const std::optional<core::Slot> slot =
-      context_.layout.value().find_slot(frame.start_us + clock_error_s * microseconds_per_second);
+      context_.layout.find_slot(frame.start_us + clock_error_s * microseconds_per_second);
   if (!slot) {
     return std::nullopt;
   }
@@ -31,8 +31,7 @@ std::optional<GossipFrame> GossipFrameCodec::open_frame(const AirFrame& frame, i
 Bytes GossipFrameCodec::seal_frame(const GossipFrame& frame) {
   const std::size_t clear_bytes = frame.is_owned() ? 0 : core::sender_bytes;
   Bytes payload(clear_bytes + frame.body.size() + core::tag_bytes);
-  core::store_little_endian(frame.sender + frame.slot.turn * max_radio_count,
-                            std::span(payload).first(clear_bytes));
+  core::store_little_endian(frame.sender, std::span(payload).first(clear_bytes));
   cipher_.seal({frame.sender, frame.slot.start_us}, frame.body,
                std::span(payload).subspan(clear_bytes));
   return payload;

@@ -20,10 +20,6 @@
 namespace ridgeline::harness {
 
 inline constexpr std::int64_t incident_start_unix_s = 1'800'000'000;
-/// Selects the slotted flood.
-inline constexpr std::array flood_settings = {SettingValue{"slotted_flood", 1}};
-/// Selects coded gossip.
-inline constexpr std::array coded_settings = {SettingValue{"coded_gossip", 1}};
 
 /// Returns the default limits, a fixed key and a 14-hour window.
 Provisioning make_provisioning(std::uint32_t radio_count);

@@ -9,7 +9,7 @@ namespace ridgeline::harness {
 class ExchangeFrameCodec {
  public:
   explicit ExchangeFrameCodec(const Provisioning& provisioning)
-      : context_(provisioning, core::resolve_settings(provisioning, coded_settings), platform_),
+      : context_(provisioning, core::resolve_settings(provisioning, {}), platform_),
         cipher_(provisioning.key, core::hash_configuration(provisioning, context_.settings)) {}
 
   Bytes seal_message(core::ExchangeMessage message) {

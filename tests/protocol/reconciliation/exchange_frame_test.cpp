@@ -83,7 +83,6 @@ TEST(ExchangeFrameTest, OnlyAnUnchangedFrameOfTheSameIncidentOpens) {
 
 TEST(ExchangeFrameTest, NodeKeepsRunningAfterRandomAuthenticMessages) {
   TestMesh mesh(make_provisioning(radio_count));
-  mesh.settings.assign(coded_settings.begin(), coded_settings.end());
   mesh.run_until(0);
   for (RadioId radio = 2; radio < radio_count; ++radio) {
     mesh.crash_radio(radio);

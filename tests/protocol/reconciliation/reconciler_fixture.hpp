@@ -5,10 +5,6 @@
 
 namespace ridgeline::harness {
 
-inline void select_coded_gossip(TestMesh& mesh) {
-  mesh.settings.assign(coded_settings.begin(), coded_settings.end());
-}
-
 /// Returns the exchange frames that started at `start_s` or later.
 inline std::vector<AirFrame> find_exchange_frames(TestMesh& mesh, double start_s) {
   ExchangeFrameCodec codec(mesh.get_radio(0).provisioning);
@@ -22,10 +18,7 @@ inline std::vector<AirFrame> find_exchange_frames(TestMesh& mesh, double start_s
 
 class ReconcilerTest : public EmergencyTest {
  protected:
-  ReconcilerTest() {
-    select_coded_gossip(mesh);
-    subject_radio.track = make_patrol_track(subject_start_m, 4000);
-  }
+  ReconcilerTest() { subject_radio.track = make_patrol_track(subject_start_m, 4000); }
 
   /// Lets the subject walk and die, and returns the observer's storage of 300 s before that.
   Bytes lose_subject() {

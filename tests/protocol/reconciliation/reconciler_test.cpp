@@ -83,7 +83,6 @@ TEST_F(ReconcilerTest, NoNonceRepeatsAcrossRestarts) {
 
 TEST(ReconcilerCrowdTest, SummariesOf100RadiosWithoutTimeTakeAtMostTwoPercentOfTheChannel) {
   TestMesh mesh(make_provisioning(100), 1);
-  select_coded_gossip(mesh);
   start_without_gnss(mesh);
   mesh.set_emergency(0, true);
   mesh.run_until(240);
@@ -99,7 +98,6 @@ TEST(ReconcilerCrowdTest, NearRadioGetsRaisesBeforeClearsAtLowPower) {
   constexpr RadioId radio_count = 300;
   constexpr RadioId first_raise = 290;
   TestMesh mesh(make_provisioning(radio_count));
-  select_coded_gossip(mesh);
   start_without_gnss(mesh);
   make_sole_holder(mesh, first_raise, {100, true});
   core::FlagFrameCodec flag_codec(make_provisioning(radio_count));
@@ -122,11 +120,10 @@ TEST(ReconcilerCrowdTest, NearRadioGetsRaisesBeforeClearsAtLowPower) {
   EXPECT_EQ(sent_subjects.front(), first_raise);
 }
 
-TEST(ReconcilerCrowdTest, RepairsWithoutTimeUseAQuarterOfTheSparePower) {
-  constexpr int duration_s = 1800;
-  const Provisioning provisioning = make_provisioning(200);
-  TestMesh mesh(provisioning, 2000);
-  select_coded_gossip(mesh);
+/// Returns the energy of radio 0's exchange frames, whose neighbor loses its storage every 20 s.
+double measure_repair_energy_mj(const Provisioning& provisioning, double spacing_m,
+                                int duration_s) {
+  TestMesh mesh(provisioning, spacing_m);
   start_without_gnss(mesh);
   make_sole_holder(mesh, 2, {30'000, true, 0, 0x10101, 9});
   for (int time_s = 20; time_s <= duration_s; time_s += 20) {
@@ -134,17 +131,32 @@ TEST(ReconcilerCrowdTest, RepairsWithoutTimeUseAQuarterOfTheSparePower) {
     mesh.crash_radio(1);
     mesh.boot_radio(1, Bytes{});
   }
-  double airtime_s = 0;
+  double energy_mj = 0;
   for (const AirFrame& frame : find_exchange_frames(mesh, 0)) {
-    airtime_s += frame.sender == 0 ? static_cast<double>(frame.end_us - frame.start_us) / 1e6 : 0;
+    const auto& powers_dbm = provisioning.radio.tx_power_dbm;
+    const auto power_index = static_cast<std::uint8_t>(
+        std::ranges::find(powers_dbm, frame.power_dbm) - powers_dbm.begin());
+    energy_mj += frame.sender == 0 ? static_cast<double>(frame.end_us - frame.start_us) / 1e6 *
+                                         core::get_transmit_power_mw(provisioning, power_index)
+                                   : 0;
   }
-  const double allowed_s =
+  return energy_mj;
+}
+
+TEST(ReconcilerCrowdTest, RepairsWithoutTimeUseAQuarterOfTheSparePower) {
+  constexpr int duration_s = 1800;
+  const Provisioning provisioning = make_provisioning(200);
+  const double allowed_mj =
       duration_s / 4.0 *
-      core::get_spare_power_mw(provisioning, core::resolve_settings(provisioning, coded_settings)) /
-      core::get_transmit_power_mw(provisioning, 0);
+      core::get_spare_power_mw(provisioning, core::resolve_settings(provisioning, {}));
   // One second is borrowed, and the last frame can exceed that.
-  EXPECT_LE(airtime_s, allowed_s + 1.1);
-  EXPECT_GE(airtime_s, allowed_s / 2);
+  const double max_mj = allowed_mj + 1.1 * core::get_transmit_power_mw(provisioning, 0);
+  const double far_mj = measure_repair_energy_mj(provisioning, 2000, duration_s);
+  EXPECT_LE(far_mj, max_mj);
+  EXPECT_GE(far_mj, allowed_mj / 2);
+  const double near_mj = measure_repair_energy_mj(provisioning, 50, duration_s);
+  EXPECT_LE(near_mj, max_mj);
+  EXPECT_GE(near_mj, allowed_mj / 4);
 }
 
 /// Applies random requests, deaths, partitions, GNSS outages and restarts with kept, old or empty
@@ -153,7 +165,6 @@ class TableHistory {
  public:
   explicit TableHistory(std::uint64_t seed)
       : random_(seed), mesh_(make_provisioning(radio_count), 600, seed) {
-    select_coded_gossip(mesh_);
     mesh_.loss = 0.25;
     for (RadioId radio = 0; radio < radio_count; ++radio) {
       mesh_.get_radio(radio).track = make_patrol_track({radio * 600.0, 0}, 4000);

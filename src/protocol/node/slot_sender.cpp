@@ -1,0 +1,218 @@
+#include "protocol/node/slot_sender.hpp"
+
+#include <algorithm>
+#include <cassert>
+#include <utility>
+
+namespace ridgeline::core {
+namespace {
+
+/// A radio checks its demand at multiples of this time, so that a simulator needs few
+/// synchronization points. A longer one would make all radios contend right after each check.
+constexpr std::int64_t planning_interval_us = 250'000;
+/// A radio at its budget waits for a body of this size, rather than send mostly framing.
+constexpr std::size_t min_digest_budget_bytes = 80;
+
+}  // namespace
+
+SlotSender::SlotSender(RadioState& radio, const SampleHistory& history, Reconciler& reconciler)
+    : radio_(radio),
+      context_(radio.context),
+      layout_(context_.layout),
+      history_(history),
+      disseminator_(context_, radio_.table, radio_.emergency),
+      reconciler_(reconciler) {}
+
+void SlotSender::handle_clock_step(LocalTimeUs now_us) {
+  disseminator_.handle_discontinuity(get_time_us(now_us));
+  radio_.link.forget_conditional_frame();
+  decoding_us_ = no_timeout;
+  used_period_ = -1;
+  plan_extra_frame(now_us);
+  plan_report(now_us, 0);
+  reconciler_.handle_discontinuity(now_us);
+}
+
+void SlotSender::update_report_time(LocalTimeUs now_us) {
+  report_us_ =
+      std::max(now_us, radio_.link.get_submit_time_us(layout_.get_report_slot(report_index_)));
+}
+
+void SlotSender::handle_tick(LocalTimeUs now_us, bool was_paused) {
+  if (was_paused) {
+    reconciler_.handle_discontinuity(now_us);
+  }
+  disseminator_.handle_second(get_time_us(now_us), radio_.budget.get_energy().is_low());
+  reconciler_.set_price(disseminator_.get_price());
+}
+
+void SlotSender::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm) {
+  const float margin_db =
+      rssi_dbm - static_cast<float>(context_.provisioning.radio.sensitivity_dbm);
+  std::uint32_t table_summary = 0;
+  if (!disseminator_.handle_frame(get_time_us(now_us), frame, margin_db, table_summary)) {
+    context_.platform.count_refusal(Refusal::malformed, 1);
+  } else {
+    reconciler_.receive_slot_summary(now_us, frame, rssi_dbm, table_summary);
+  }
+  decoding_us_ = disseminator_.has_pending_work() ? now_us : no_timeout;
+}
+
+void SlotSender::run_due_actions(LocalTimeUs now_us) {
+  if (now_us >= report_us_) {
+    send_report(now_us);
+    plan_report(now_us, report_index_ + context_.provisioning.radio_count);
+  }
+  if (now_us >= extra_us_ && !extra_slot_) {
+    plan_extra_frame(now_us);
+  }
+  if (now_us >= extra_us_ && !extra_body_) {
+    build_extra_frame(now_us);
+  }
+  if (now_us >= extra_us_ && extra_body_) {
+    send_extra_frame(now_us);
+  }
+  if (now_us >= decoding_us_) {
+    disseminator_.run_slice();
+    decoding_us_ = disseminator_.has_pending_work() ? now_us : no_timeout;
+  }
+}
+
+void SlotSender::plan_report(LocalTimeUs now_us, ReportIndex index) {
+  const ReportIndex radio_count = context_.provisioning.radio_count;
+  const IncidentTimeUs time_us = get_time_us(now_us);
+  const std::int64_t round =
+      time_us / (context_.schedule.get_round_s() * microseconds_per_second) - 1;
+  report_index_ =
+      std::max(index, std::max<std::int64_t>(round, 0) * radio_count + context_.get_own_id());
+  while (layout_.get_report_slot(report_index_).start_us < time_us) {
+    report_index_ += radio_count;
+  }
+  update_report_time(now_us);
+}
+
+std::optional<Codeword> SlotSender::make_report() {
+  const IncidentTimeS time_s = layout_.get_report_time_s(report_index_);
+  const Observation observation = history_.find_observation(time_s);
+  if (observation.lag_s > 0 && radio_.clock.has_shared_time()) {
+    radio_.clock.record_use(time_s * microseconds_per_second);
+  }
+  const RadioId own_id = context_.get_own_id();
+  const Track& track = radio_.table[own_id].track;
+  if (observation.time_s != time_s || track.confirmed_time_s >= time_s) {
+    return std::nullopt;
+  }
+  const ReportCode& code = disseminator_.get_code();
+  ReportPolicy policy = disseminator_.get_report_policy(report_index_);
+  policy.is_keyframe_required |= !radio_.table.has_base(own_id);
+  const std::optional<Codeword> codeword = make_own_codeword(
+      context_, code, track, observation, policy, radio_.emergency.is_first_raise());
+  if (!codeword) {
+    return std::nullopt;
+  }
+  if (const std::optional<Step> step = code.decode_step(*codeword, track)) {
+    radio_.table.apply_step(own_id, *step);
+  } else {
+    radio_.table.merge_anchor(own_id, *code.decode_keyframe(*codeword, time_s));
+  }
+  assert(track.confirmed_time_s == time_s && "an own report applies to the own track");
+  context_.platform.log_report(context_.model.get_fix(track), observation.get_sample_time_s());
+  return codeword;
+}
+
+std::size_t SlotSender::get_digest_capacity(LocalTimeUs now_us, const Slot& slot) {
+  const Provisioning& provisioning = context_.provisioning;
+  const std::size_t min_bytes =
+      std::min<std::size_t>({min_digest_budget_bytes, provisioning.radio.max_payload_bytes,
+                             static_cast<std::size_t>(get_max_burst_s(provisioning.budget) *
+                                                      provisioning.radio.bitrate_bps / 8 / 3)});
+  const std::size_t allowed_bytes = radio_.budget.get_allowed_bytes(now_us, false);
+  return allowed_bytes < std::max(min_bytes, sender_bytes + tag_bytes)
+             ? 0
+             : std::min(allowed_bytes - tag_bytes,
+                        radio_.link.get_capacity(now_us, slot).value_or(0));
+}
+
+void SlotSender::send_report(LocalTimeUs now_us) {
+  const Slot slot = layout_.get_report_slot(report_index_);
+  used_period_ = layout_.get_period(slot);
+  const std::optional<std::size_t> capacity = radio_.link.get_capacity(now_us, slot);
+  // A beacon may exceed a short slot by one byte.
+  if (capacity >= salt_bytes - 1 && !radio_.clock.is_verified()) {
+    radio_.link.send_beacon(slot);
+  }
+  // A report that cannot be sent still updates the radio's own entry.
+  const std::optional<Codeword> codeword = make_report();
+  // An earlier boot may have sent another report with this index.
+  if (!codeword || radio_.clock.may_repeat_time()) {
+    return;
+  }
+  disseminator_.handle_own_report(get_time_us(now_us), report_index_, *codeword);
+  if (!capacity || !radio_.clock.is_verified()) {
+    return;
+  }
+  Body body;
+  disseminator_.build_report_frame(report_index_, *codeword,
+                                   reconciler_.make_slot_summary(now_us, slot), *capacity,
+                                   get_digest_capacity(now_us, slot), body);
+  if (body.size <= *capacity) {
+    radio_.link.send(slot, body, 0);
+    disseminator_.handle_sent_frame(slot, body);
+  }
+}
+
+void SlotSender::plan_extra_frame(LocalTimeUs now_us) {
+  const IncidentTimeUs time_us = get_time_us(now_us);
+  extra_body_.reset();
+  if (!radio_.clock.is_verified() ||
+      !disseminator_.may_need_extra_frame(time_us, planning_interval_us)) {
+    extra_slot_.reset();
+    // The quarter keeps a clock correction from causing a second check at once.
+    const std::int64_t phase_us = (time_us + planning_interval_us / 4) % planning_interval_us;
+    extra_us_ = now_us + planning_interval_us + planning_interval_us / 4 - phase_us;
+    return;
+  }
+  const std::int64_t lead_us =
+      2 * context_.provisioning.transmit_lead_us + context_.schedule.get_turnaround_us();
+  extra_slot_ = disseminator_.draw_extra_slot(time_us + lead_us);
+  extra_us_ = std::max(now_us + 1, radio_.link.get_submit_time_us(*extra_slot_));
+}
+
+void SlotSender::build_extra_frame(LocalTimeUs now_us) {
+  // A frame in the slot before the own one would leave that nothing to send.
+  const Period period = layout_.get_period(*extra_slot_);
+  const Period report_period = layout_.get_period(layout_.get_report_slot(report_index_));
+  const bool is_blocked =
+      period <= used_period_ || report_period == period || report_period == period + 1;
+  const std::size_t capacity = is_blocked || radio_.link.is_awaiting_result(now_us)
+                                   ? 0
+                                   : get_digest_capacity(now_us, *extra_slot_);
+  const std::optional<Slot> slot =
+      capacity > 0 ? disseminator_.build_extra_frame(get_time_us(now_us), *extra_slot_, capacity,
+                                                     extra_body_.emplace())
+                   : std::nullopt;
+  if (slot) {
+    used_period_ = period;
+    extra_slot_ = slot;
+    extra_us_ = radio_.link.get_submit_time_us(*extra_slot_);
+  } else {
+    plan_extra_frame(now_us);
+  }
+}
+
+void SlotSender::send_extra_frame(LocalTimeUs now_us) {
+  const Body& body = *extra_body_;
+  if (radio_.link.get_capacity(now_us, *extra_slot_) >= body.size &&
+      !radio_.link.is_channel_busy() && radio_.link.send_if_idle(now_us, *extra_slot_, body, 0)) {
+    disseminator_.handle_sent_frame(*extra_slot_, body);
+  }
+  plan_extra_frame(now_us);
+}
+
+void SlotSender::handle_transmit_result(LocalTimeUs start_us, bool is_sent) {
+  if (const auto frame = radio_.link.take_result(start_us, is_sent); frame && is_sent) {
+    disseminator_.handle_sent_frame(frame->slot, frame->body);
+  }
+}
+
+}  // namespace ridgeline::core

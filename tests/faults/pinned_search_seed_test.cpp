@@ -1,0 +1,35 @@
+#include <gtest/gtest.h>
+
+#include "faults/suite_case.hpp"
+#include "fuzz/fault_search.hpp"
+#include "fuzz/random_scenario.hpp"
+
+namespace ridgeline {
+namespace {
+
+Report simulate_scenario(const Scenario& scenario) {
+  SimulationOptions options;
+  options.thread_count = 1;
+  return run_simulation(scenario, make_protocol(), options);
+}
+
+void expect_no_failure(const Scenario& scenario) {
+  for (const SearchFailure& failure : find_failures(simulate_scenario(scenario))) {
+    ADD_FAILURE() << failure.description;
+  }
+}
+
+/// The channel of this camp once stayed congested.
+TEST(PinnedSearchSeedTest, CampRecoversFromMassRestartsWith308Emergencies) {
+  const Report report = simulate_scenario(draw_scenario(12));
+  EXPECT_GE(report.minutes.back().live_share, 0.995);
+  EXPECT_EQ(report.violations.get_count(Check::emergency), 0);
+}
+
+/// The first anchor, 26 km from the origin, was once too long for its slot.
+TEST(PinnedSearchSeedTest, RestartedRadioFarFromTheOriginIsShown) {
+  expect_no_failure(draw_scenario(244));
+}
+
+}  // namespace
+}  // namespace ridgeline

@@ -1,2 +1,0 @@
-ridgeline_add_tests(protocol_flood ridgeline_harness ridgeline_simulator rapidcheck)
-target_sources(protocol_flood_tests PRIVATE ../message_generators.cpp)
