@@ -9,7 +9,7 @@
 
 #include "medium/decibels.hpp"
 #include "medium/radio_deviation.hpp"
-#include "medium/vector_clones.hpp"
+#include "protocol/platform/vector_clones.hpp"
 
 namespace ridgeline {
 namespace {

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "medium/vector_clones.hpp"
+#include "protocol/platform/vector_clones.hpp"
 
 namespace ridgeline {
 namespace {

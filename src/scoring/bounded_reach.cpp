@@ -7,7 +7,7 @@
 #include <numeric>
 #include <vector>
 
-#include "medium/vector_clones.hpp"
+#include "protocol/platform/vector_clones.hpp"
 
 namespace ridgeline {
 namespace {

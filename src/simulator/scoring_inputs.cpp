@@ -6,7 +6,7 @@
 #include <numeric>
 #include <utility>
 
-#include "medium/vector_clones.hpp"
+#include "protocol/platform/vector_clones.hpp"
 
 #include "scenario/divisions.hpp"
 #include "scenario/text_file.hpp"

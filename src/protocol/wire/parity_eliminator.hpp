@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 #include <vector>
 
@@ -16,6 +17,16 @@ class ParityEliminator {
  public:
   static constexpr int max_column_count = 512;
 
+  using Word = std::uint32_t;
+  /// The Cortex-M4 keeps the masks of this many columns in registers.
+  static constexpr int firmware_lane_count = 4;
+  static constexpr int lane_count = sizeof(void*) < 8 ? firmware_lane_count : 16;
+  /// One word of each of `lane_count` columns, which compilers update with vector instructions.
+  struct alignas(lane_count > firmware_lane_count ? lane_count * sizeof(Word)
+                                                  : sizeof(Word)) Group {
+    std::array<Word, lane_count> lanes{};
+  };
+
   /// `column_capacity` is at most `max_column_count`.
   explicit ParityEliminator(int column_capacity);
 
@@ -28,11 +39,12 @@ class ParityEliminator {
   void set_rows(int column, unsigned first_row, int row_count, RowWord bits) {
     bits &= ~RowWord{0} >> (row_word_bits - row_count);
     const unsigned shift = first_row % word_bits;
-    std::size_t index = first_row / word_bits * stride_ + column;
-    words_[index] |= static_cast<Word>(bits << shift);
+    std::size_t index = get_group_index(column, first_row / word_bits);
+    const unsigned lane = static_cast<unsigned>(column) % lane_count;
+    groups_[index].lanes[lane] |= static_cast<Word>(bits << shift);
     bits >>= word_bits - shift;
     for (row_count -= word_bits - static_cast<int>(shift); row_count > 0; row_count -= word_bits) {
-      words_[index += stride_] |= static_cast<Word>(bits);
+      groups_[++index].lanes[lane] |= static_cast<Word>(bits);
       bits >>= word_bits;
     }
   }
@@ -46,31 +58,31 @@ class ParityEliminator {
   /// Returns whether `column` is part of the sum that equals the right-hand side.
   [[nodiscard]] bool get_coefficient(int column) const {
     const unsigned row = pivots_[column];
-    return (words_[row / word_bits * stride_ + column_count_] >> row % word_bits & 1U) != 0;
+    return (get_word(column_count_, row / word_bits) >> row % word_bits & 1U) != 0;
   }
 
  private:
-  using Word = std::uint32_t;
   static constexpr int word_bits = 32;
   static constexpr int spare_row_count = 64;
   static constexpr int max_word_count = (max_column_count + spare_row_count) / word_bits;
-  /// Columns are updated in groups of this size, which compilers turn into vector instructions.
-  static constexpr int lane_count = 4;
 
+  [[nodiscard]] std::size_t get_group_index(unsigned column, unsigned word) const {
+    return std::size_t{column / lane_count} * word_count_ + word;
+  }
+  [[nodiscard]] Word get_word(unsigned column, unsigned word) const {
+    return groups_[get_group_index(column, word)].lanes[column % lane_count];
+  }
   /// Returns a set row of `column` that is no pivot, or -1 if there is none.
   [[nodiscard]] int find_free_row(int column) const;
-  void add_pivot_column(int word);
 
   int word_count_ = 0;
   int column_count_ = 0;
   /// The column that is being added to the later ones, and its next word.
   int column_ = 0;
   int word_ = 0;
-  int stride_ = 0;
   std::array<Word, max_word_count> pivot_mask_{};
   std::vector<std::uint16_t> pivots_;
-  /// Word `w` of column `c` is at `w * stride_ + c`.
-  std::vector<Word> words_;
+  std::vector<Group> groups_;
 };
 
 }  // namespace ridgeline::core

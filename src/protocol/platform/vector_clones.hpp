@@ -1,0 +1,12 @@
+#pragma once
+
+/// Also compiles a function for AVX2 and AVX-512, and selects the version when the program is
+/// loaded. All give the same results, because the build neither contracts nor reorders
+/// floating-point operations. Only for functions with internal linkage: link-time optimization
+/// reports others as ODR violations.
+#if defined(__x86_64__) && defined(__GLIBC__) && !defined(__clang__) && \
+    !defined(__SANITIZE_THREAD__)
+#define RIDGELINE_VECTOR_CLONES [[gnu::target_clones("avx512f", "avx2", "default")]]
+#else
+#define RIDGELINE_VECTOR_CLONES
+#endif
