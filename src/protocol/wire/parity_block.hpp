@@ -8,6 +8,7 @@
 #include "protocol/platform/hash.hpp"
 #include "protocol/types.hpp"
 #include "protocol/wire/codeword.hpp"
+#include "protocol/wire/cyclic_product.hpp"
 #include "protocol/wire/field_codec.hpp"
 
 /// A random linear erasure code over GF(2) for codewords of variable length. Each layer has its own
@@ -28,14 +29,6 @@ using RowWord = std::uint64_t;
 inline constexpr int row_word_bits = 64;
 /// Row `r` is bit `r % 64` of word `r / 64`. The bits from the row count on have no meaning.
 using LayerRows = std::array<RowWord, max_row_count / row_word_bits>;
-
-inline constexpr auto layers_by_bit = [] {
-  std::array<std::uint8_t, 64> layers{};
-  for (int layer = 0; layer < layer_count; ++layer) {
-    std::fill(layers.begin() + layer_offsets[layer], layers.end(), layer);
-  }
-  return layers;
-}();
 
 /// The pseudo-random values that one frame assigns to one report.
 class ReportHash {
@@ -73,11 +66,15 @@ struct ParityBlock {
   /// The same, for a loop that has called `count_row_words` once.
   void toggle_bits(ReportHash hash, Codeword bits, int word_count) {
     for (int word = 0; word < word_count; ++word) {
-      // The halves of `bits` are separate, because 32-bit processors are slow at 64-bit scans.
       const RowWord coefficients = hash.get_coefficients(word);
-      toggle_half(coefficients, static_cast<std::uint32_t>(bits), 0, word);
-      toggle_half(coefficients << 32U | coefficients >> 32U,
-                  static_cast<std::uint32_t>(bits >> 32U), 32, word);
+      rows[0][word] ^= coefficients & -(bits & 1U);
+      toggle_layer<1>(coefficients, bits, word);
+      toggle_layer<2>(coefficients, bits, word);
+      // Only keyframes have bits in the last two layers.
+      if (bits >> get_layer_offset(3) != 0) {
+        toggle_layer<3>(coefficients, bits, word);
+        toggle_layer<4>(coefficients, bits, word);
+      }
     }
   }
   /// Returns the words of the layer with the most rows.
@@ -88,12 +85,10 @@ struct ParityBlock {
   bool operator==(const ParityBlock& other) const;
 
  private:
-  void toggle_half(RowWord coefficients, std::uint32_t bits, int first_bit, int word) {
-    for (; bits != 0; bits &= bits - 1) {
-      const unsigned bit = std::countr_zero(bits);
-      rows[layers_by_bit[first_bit + bit]][word] ^=
-          coefficients << bit | coefficients >> (-bit & 63U);
-    }
+  template <int layer>
+  void toggle_layer(RowWord coefficients, Codeword bits, int word) {
+    rows[layer][word] ^= multiply_cyclic(std::rotl(coefficients, get_layer_offset(layer)),
+                                         get_layer_bits(bits, layer, get_max_layer_width(layer)));
   }
 };
 
