@@ -8,7 +8,6 @@ namespace {
 constexpr float anchor_demand_weight = 30;
 /// What an anchor in demand adds to the backlog.
 constexpr float anchor_backlog_bits = 30;
-constexpr float fresh_anchor_s = 20;
 /// The responder is a strong and recent holder. A higher margin adds no reliability.
 constexpr float max_responder_margin_db = 20;
 constexpr float responder_decay_db_per_s = 5;
@@ -60,10 +59,6 @@ void AnchorExchange::record_holder(RadioId sender) {
     responder_margin_db_ = margin_db;
     responder_cs_ = context_.now_cs;
   }
-}
-
-bool AnchorExchange::is_fresh(RadioId subject) const {
-  return context_.now_cs - arrivals_cs_[subject] < to_centiseconds(fresh_anchor_s);
 }
 
 void AnchorExchange::add_backlog(TimeCs time_cs, Backlog& backlog) {

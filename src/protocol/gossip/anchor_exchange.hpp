@@ -42,7 +42,10 @@ class AnchorExchange {
   [[nodiscard]] bool has_demand() const { return !subjects_.empty(); }
   [[nodiscard]] std::optional<RadioId> get_responder() const { return responder_; }
   /// True if the subject's anchor has just arrived, so that the next sites probably lack it too.
-  [[nodiscard]] bool is_fresh(RadioId subject) const;
+  [[nodiscard]] bool is_fresh(RadioId subject) const {
+    constexpr float fresh_anchor_s = 20;
+    return context_.now_cs - arrivals_cs_[subject] < to_centiseconds(fresh_anchor_s);
+  }
   /// Drops the served demands, and adds the others as of `time_cs`.
   void add_backlog(TimeCs time_cs, Backlog& backlog);
   /// Lists the anchors in demand in cyclic order, from the one with the longest wait.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace ridgeline::core::gossip {
 namespace {
@@ -42,20 +43,14 @@ float square(float value) { return value * value; }
 float DemandScanner::scan_demand(TimeCs time_cs) {
   Backlog backlog;
   items_.clear();
-  ReportIndex first_active = window_.get_end();
-  for (ReportIndex index = window_.get_scan_begin(); index < window_.get_end(); ++index) {
-    const Report& report = window_[index];
-    if (!report.is_requested && (!report.has_codeword || report.demand == 0)) {
-      continue;
-    }
-    first_active = std::min(first_active, index);
+  weighted_demand_ = 0;
+  window_.visit_active_reports(window_.get_end(), [&](ReportIndex index) {
     const ReportStatus status = window_.get_status(index);
     if (status == ReportStatus::held ? add_held_report(index, time_cs, backlog)
                                      : add_request(index, status, time_cs, backlog)) {
       items_.append(index);
     }
-  }
-  window_.set_scan_begin(first_active);
+  });
   anchors_.add_backlog(time_cs, backlog);
   startup_.add_backlog(time_cs, backlog);
   conflicts_.add_backlog(backlog);
@@ -63,7 +58,7 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
   return get_urgency(backlog);
 }
 
-bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog) {
+inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog) {
   Report& report = window_[index];
   report.is_requested = false;
   const bool has_substitute =
@@ -79,7 +74,10 @@ bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Backlog& 
                                                  (reference_round_s / age_scale_s) /
                                                  static_cast<float>(context_.radio_count));
   const auto width = static_cast<float>(report.width);
-  backlog.weighted_wait += wait_s * (sites_.get_weight(report.demand) * (1 + square(age)) +
+  if (std::exchange(weighted_demand_, report.demand) != report.demand) {
+    demand_weight_ = sites_.get_weight(report.demand);
+  }
+  backlog.weighted_wait += wait_s * (demand_weight_ * (1 + square(age)) +
                                      weight_per_bit * width / context_.active_scale +
                                      (anchors_.is_fresh(report.subject) ? fresh_anchor_weight : 0));
   if ((report.demand & site_columns) != 0) {
@@ -89,8 +87,8 @@ bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Backlog& 
   return true;
 }
 
-bool DemandScanner::add_request(ReportIndex index, ReportStatus status, TimeCs time_cs,
-                                Backlog& backlog) {
+inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, TimeCs time_cs,
+                                       Backlog& backlog) {
   Report& report = window_[index];
   const ReportIndex successor = index + context_.radio_count;
   const bool has_successor = successor < window_.get_end();

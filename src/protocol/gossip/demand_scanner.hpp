@@ -41,6 +41,9 @@ class DemandScanner {
   const NoticeForwarder& notices_;
   const ConflictForwarder& conflicts_;
   BoundedList<ReportIndex> items_{max_item_count};
+  /// The last demand that this scan has weighed, which consecutive reports mostly share.
+  ColumnMask weighted_demand_ = 0;
+  float demand_weight_ = 0;
 };
 
 }  // namespace ridgeline::core::gossip

@@ -115,11 +115,11 @@ void FrameReceiver::clear_omitted_demand(const Digest& digest) {
   ReportWindow& window = state_.window;
   std::size_t entry_count = digest.entries.size();
   const TimeCs latest_cs = context.now_cs - to_centiseconds(min_omitted_wait_s);
-  for (ReportIndex index = window.get_scan_begin(); index < digest.get_bitmap_begin(); ++index) {
+  window.visit_active_reports(digest.get_bitmap_begin(), [&](ReportIndex index) {
     Report& report = window[index];
     if (report.demand == 0 || !report.has_codeword || report.since_cs > latest_cs ||
         (report.subject == context.own_id && index > state_.echoed_index)) {
-      continue;
+      return;
     }
     while (entry_count > 0 && digest.get_index(digest.entries[entry_count - 1]) < index) {
       --entry_count;
@@ -127,7 +127,7 @@ void FrameReceiver::clear_omitted_demand(const Digest& digest) {
     if (entry_count == 0 || digest.get_index(digest.entries[entry_count - 1]) != index) {
       report.demand = 0;
     }
-  }
+  });
 }
 
 void FrameReceiver::read_entries(const Digest& digest, const Sender& sender) {
@@ -158,8 +158,8 @@ void FrameReceiver::read_entries(const Digest& digest, const Sender& sender) {
   }
 }
 
-void FrameReceiver::read_request(const Digest& digest, const DigestEntry& entry,
-                                 const Sender& sender) {
+inline void FrameReceiver::read_request(const Digest& digest, const DigestEntry& entry,
+                                        const Sender& sender) {
   const GossipContext& context = state_.context;
   ReportWindow& window = state_.window;
   const ReportIndex index = digest.get_index(entry);
@@ -183,8 +183,8 @@ void FrameReceiver::read_request(const Digest& digest, const DigestEntry& entry,
   }
 }
 
-void FrameReceiver::read_offer(const Digest& digest, const DigestEntry& entry,
-                               const Sender& sender) {
+inline void FrameReceiver::read_offer(const Digest& digest, const DigestEntry& entry,
+                                      const Sender& sender) {
   const ReportIndex index = digest.get_index(entry);
   Report& report = state_.window[index];
   // A plain payload serves only the reports that it carries; see also `clear_omitted_demand`.

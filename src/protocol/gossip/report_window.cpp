@@ -11,9 +11,9 @@ constexpr float window_round_count = 4.5;
 /// Delays an anchor request while a keyframe may arrive.
 constexpr float keyframe_wait_s = 5;
 
-std::size_t count_window_reports(const GossipContext& context) {
+int count_window_reports(const GossipContext& context) {
   const auto count = static_cast<int>(window_round_count * static_cast<float>(context.radio_count));
-  return static_cast<std::size_t>(std::clamp<int>(count, bitmap_unit, UINT16_MAX));
+  return std::clamp<int>(count, bitmap_unit, UINT16_MAX);
 }
 
 }  // namespace
@@ -21,12 +21,14 @@ std::size_t count_window_reports(const GossipContext& context) {
 ReportWindow::ReportWindow(const GossipContext& context, SubjectTable& table)
     : context_(context),
       table_(table),
-      reports_(count_window_reports(context)),
+      size_(count_window_reports(context)),
+      reports_(static_cast<std::size_t>(size_)),
+      active_(reports_.size()),
       next_indexes_(static_cast<std::size_t>(context.radio_count), -1),
       quarantine_(context.radio_count) {}
 
 void ReportWindow::clear() {
-  lap_begin_ = begin_index_ = end_index_ = scan_begin_ = 0;
+  lap_begin_ = begin_index_ = end_index_ = 0;
   quarantine_.clear();
   own_conflict_end_index_ = -1;
   for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
@@ -40,7 +42,6 @@ void ReportWindow::advance(ReportIndex end_index, ColumnMask demand) {
   }
   const ReportIndex size = get_size();
   begin_index_ = std::max<ReportIndex>(0, end_index - size);
-  scan_begin_ = std::max(scan_begin_, begin_index_);
   if (end_index > lap_begin_ + size) {
     lap_begin_ = (end_index - 1) / size * size;
   }
@@ -104,7 +105,6 @@ bool ReportWindow::merge_track(RadioId subject, const Track& track, bool is_keyf
     }
     if (report.has_codeword) {
       report.since_cs = context_.now_cs;
-      scan_begin_ = std::min(scan_begin_, index);
     }
   }
   return true;
@@ -118,7 +118,7 @@ void ReportWindow::set_codeword(ReportIndex index, Codeword codeword) {
   report.has_codeword = true;
   report.is_requested = false;
   report.since_cs = context_.now_cs;
-  scan_begin_ = std::min(scan_begin_, index);
+  active_.insert(index);
 }
 
 void ReportWindow::store_own_report(ReportIndex index, Codeword codeword, ColumnMask demand) {
@@ -195,7 +195,7 @@ void ReportWindow::request_report(ReportIndex index) {
     report.is_requested = true;
     report.since_cs = context_.now_cs;
   }
-  scan_begin_ = std::min(scan_begin_, index);
+  active_.insert(index);
 }
 
 void ReportWindow::request_overdue_reports(float delay_s) {
@@ -206,11 +206,6 @@ void ReportWindow::request_overdue_reports(float delay_s) {
       request_report(index);
     }
   }
-}
-
-void ReportWindow::add_demand(ReportIndex index, ColumnMask columns) {
-  (*this)[index].demand |= columns;
-  scan_begin_ = std::min(scan_begin_, index);
 }
 
 }  // namespace ridgeline::core::gossip

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
 #include "protocol/gossip/gossip_context.hpp"
+#include "protocol/platform/index_ring.hpp"
 #include "protocol/state/subject_table.hpp"
 #include "protocol/wire/conflict_quarantine.hpp"
 #include "protocol/wire/gossip_message.hpp"
@@ -43,7 +45,7 @@ class ReportWindow {
   void apply_reports(RadioId subject);
 
   /// The number of reports that a digest can name.
-  [[nodiscard]] int get_size() const { return static_cast<int>(reports_.size()); }
+  [[nodiscard]] int get_size() const { return size_; }
   [[nodiscard]] ReportIndex get_begin() const { return begin_index_; }
   [[nodiscard]] ReportIndex get_end() const { return end_index_; }
   [[nodiscard]] bool contains(ReportIndex index) const {
@@ -102,16 +104,34 @@ class ReportWindow {
   void request_report(ReportIndex index);
   /// Requests the next report of each subject if its sample is older than `delay_s`.
   void request_overdue_reports(float delay_s);
-  void add_demand(ReportIndex index, ColumnMask columns);
+  void add_demand(ReportIndex index, ColumnMask columns) {
+    (*this)[index].demand |= columns;
+    active_.insert(index);
+  }
 
-  /// No earlier report is requested, or held and in demand.
-  [[nodiscard]] ReportIndex get_scan_begin() const { return scan_begin_; }
-  void set_scan_begin(ReportIndex index) { scan_begin_ = index; }
+  /// Calls `visit(index)` for each *active* report before `end_index`, oldest first: one that is
+  /// requested, or has a codeword and is in demand. `visit` must not activate another report.
+  template <typename Visit>
+  void visit_active_reports(ReportIndex end_index, Visit visit) {
+    end_index = std::min(end_index, end_index_);
+    active_.visit_indexes(begin_index_, end_index, [this](ReportIndex index) {
+      __builtin_prefetch(&(*this)[index].subject);
+      return true;
+    });
+    active_.visit_indexes(begin_index_, end_index, [&](ReportIndex index) {
+      const Report& report = (*this)[index];
+      const bool is_active = report.is_requested || (report.has_codeword && report.demand != 0);
+      if (is_active) {
+        visit(index);
+      }
+      return is_active;
+    });
+  }
 
  private:
   [[nodiscard]] std::size_t get_position(ReportIndex index) const {
-    const auto position = static_cast<std::size_t>(index - lap_begin_);
-    return position < reports_.size() ? position : position + reports_.size();
+    const ReportIndex position = index - lap_begin_;
+    return static_cast<std::size_t>(position >= 0 ? position : position + size_);
   }
   [[nodiscard]] ReportIndex find_next_index(RadioId subject) const;
   void set_codeword(ReportIndex index, Codeword codeword);
@@ -120,8 +140,11 @@ class ReportWindow {
 
   const GossipContext& context_;
   SubjectTable& table_;
+  int size_;
   /// A ring, in which `lap_begin_` is at position 0.
   std::vector<Report> reports_;
+  /// A superset of the active reports.
+  IndexRing active_;
   std::vector<ReportIndex> next_indexes_;
   ConflictQuarantine quarantine_;
   /// The window's end when this radio last learned of a conflict in an own report.
@@ -129,7 +152,6 @@ class ReportWindow {
   ReportIndex lap_begin_ = 0;
   ReportIndex begin_index_ = 0;
   ReportIndex end_index_ = 0;
-  ReportIndex scan_begin_ = 0;
 };
 
 }  // namespace ridgeline::core::gossip
