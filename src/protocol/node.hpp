@@ -16,6 +16,9 @@ namespace ridgeline {
 
 namespace core {
 class ViewCache;
+namespace gossip {
+class DecodingCache;
+}  // namespace gossip
 }  // namespace core
 
 /// What a payload's bytes are spent on. The host accounts for the frame overhead itself.
@@ -166,6 +169,8 @@ class Platform {
   /// A simulator returns a cache that its nodes share, valid until the node's handler returns.
   /// It changes no result of `Node::get_view`. A host of one node gains nothing from it.
   virtual core::ViewCache* get_view_cache() { return nullptr; }
+  /// The same for received digests.
+  virtual core::gossip::DecodingCache* get_decoding_cache() { return nullptr; }
 };
 
 /// Progress of the radio's last emergency request, a raise or a clear.

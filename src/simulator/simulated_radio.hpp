@@ -19,6 +19,7 @@
 #include "protocol/node.hpp"
 #include "protocol/platform/prefetch.hpp"
 #include "protocol/state/view_cache.hpp"
+#include "protocol/wire/decoding_cache.hpp"
 #include "scoring/scorer.hpp"
 #include "simulator/scoring_inputs.hpp"
 #include "simulator/simulation.hpp"
@@ -43,6 +44,7 @@ struct NodeCaches {
   explicit NodeCaches(std::size_t radio_count) : views(radio_count) {}
 
   core::ViewCache views;
+  core::gossip::DecodingCache decodings;
 };
 using ThreadCaches = tbb::enumerable_thread_specific<NodeCaches>;
 
@@ -115,6 +117,9 @@ class SimulatedRadio final : public Platform {
   void count_refusal(Refusal reason, std::uint32_t count) override;
   void record_report_event(RadioId subject, IncidentTimeS time_s, ReportEvent event) override;
   core::ViewCache* get_view_cache() override { return &environment_->caches.local().views; }
+  core::gossip::DecodingCache* get_decoding_cache() override {
+    return &environment_->caches.local().decodings;
+  }
 
  private:
   /// A frame that awaits its carrier sense.

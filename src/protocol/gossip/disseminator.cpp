@@ -5,6 +5,8 @@
 #include <cmath>
 #include <utility>
 
+#include "protocol/wire/decoding_cache.hpp"
+
 namespace ridgeline::core::gossip {
 namespace {
 
@@ -120,16 +122,25 @@ bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame
     return true;
   }
   std::optional<Codeword> codeword = is_owned ? std::optional<Codeword>(0) : std::nullopt;
-  digest_.reset(context.layout.get_end_index(period));
-  if (!state_.codec.decode_digest(frame.body, codeword, digest_)) {
+  const Digest* digest = decode_digest(period, frame.body, codeword);
+  if (digest == nullptr) {
     return false;
   }
-  table_summary = digest_.table_summary;
+  table_summary = digest->table_summary;
   state_.load.record_digest(frame.body.size());
   receiver_.receive_frame(period, frame.sender,
                           codeword ? std::optional(std::pair(index, *codeword)) : std::nullopt,
-                          &digest_);
+                          digest);
   return true;
+}
+
+const Digest* Disseminator::decode_digest(Period period, std::span<const std::uint8_t> bytes,
+                                          std::optional<Codeword>& own_codeword) {
+  digest_.reset(state_.context.layout.get_end_index(period));
+  if (DecodingCache* cache = state_.context.node.platform.get_decoding_cache()) {
+    return cache->decode_digest(state_.codec, bytes, own_codeword, digest_);
+  }
+  return state_.codec.decode_digest(bytes, own_codeword, digest_) ? &digest_ : nullptr;
 }
 
 ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {
@@ -211,12 +222,10 @@ void Disseminator::handle_sent_frame(const Slot& slot, const Body& body) {
   }
   // Other frames may have used `digest_` since this one was built.
   std::optional<Codeword> codeword = is_owned ? std::optional<Codeword>(0) : std::nullopt;
-  digest_.reset(context.layout.get_end_index(context.layout.get_period(slot)));
-  [[maybe_unused]] const bool is_valid =
-      state_.codec.decode_digest(body.get_bytes(), codeword, digest_);
-  assert(is_valid && "an own digest decodes");
+  const Digest* digest = decode_digest(context.layout.get_period(slot), body.get_bytes(), codeword);
+  assert(digest != nullptr && "an own digest decodes");
   state_.load.record_digest(body.size);
-  builder_.record_sent(digest_);
+  builder_.record_sent(*digest);
 }
 
 }  // namespace ridgeline::core::gossip

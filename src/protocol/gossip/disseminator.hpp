@@ -57,6 +57,9 @@ class Disseminator {
   void update_active_count();
   /// Advances the window to `time_us`, and at least to the end of `period`.
   void advance_time(IncidentTimeUs time_us, Period period = 0);
+  /// Returns the digest of a frame in `period`, or null if it is malformed. Overwrites `digest_`.
+  const Digest* decode_digest(Period period, std::span<const std::uint8_t> bytes,
+                              std::optional<Codeword>& own_codeword);
   /// Returns `DemandScanner::scan_demand`, with the newest notices.
   float get_urgency(TimeCs time_cs);
   [[nodiscard]] ReportIndex get_report_index(const Slot& slot, RadioId owner) const {

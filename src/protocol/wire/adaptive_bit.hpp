@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <cstdint>
 
@@ -9,6 +10,8 @@ namespace ridgeline::core {
 /// A binary model that follows recent bits, in integers, so that both ends agree bit for bit.
 class AdaptiveBit {
  public:
+  static constexpr int total_weight = 1 << 14;
+
   /// A 1 has the probability `percent` at first, with the weight of `count` bits. The estimate
   /// covers about the last `max_count` bits, at most 256.
   constexpr AdaptiveBit(int percent, int count, int max_count)
@@ -32,7 +35,6 @@ class AdaptiveBit {
   }
 
  private:
-  static constexpr int total_weight = 1 << 14;
   static constexpr int min_weight = total_weight / 512;
   /// Makes the quotient exact for a dividend up to `total_weight` and a divisor up to 256.
   static constexpr unsigned reciprocal_bits = 23;
@@ -53,12 +55,36 @@ class BitCounter {
   static constexpr bool is_encoder = true;
 
   void code_fraction(std::uint32_t zero_weight, std::uint32_t total_weight, const bool& bit) {
-    bit_count_ += std::log2(static_cast<float>(total_weight) /
-                            static_cast<float>(bit ? total_weight - zero_weight : zero_weight));
+    const std::uint32_t weight = bit ? total_weight - zero_weight : zero_weight;
+    // The firmware has no memory for the table.
+    if constexpr (sizeof(void*) == 8) {
+      if (total_weight == AdaptiveBit::total_weight) {
+        bit_count_ += get_length_table()[weight];
+        return;
+      }
+    }
+    bit_count_ += get_length(weight, total_weight);
   }
   [[nodiscard]] float get_bit_count() const { return bit_count_; }
 
  private:
+  using LengthTable = std::array<float, AdaptiveBit::total_weight + 1>;
+
+  static float get_length(std::uint32_t weight, std::uint32_t total_weight) {
+    return std::log2(static_cast<float>(total_weight) / static_cast<float>(weight));
+  }
+  /// Returns `get_length` for each weight of an `AdaptiveBit`.
+  static const LengthTable& get_length_table() {
+    static const LengthTable table = [] {
+      LengthTable lengths{};
+      for (std::uint32_t weight = 1; weight < lengths.size(); ++weight) {
+        lengths[weight] = get_length(weight, AdaptiveBit::total_weight);
+      }
+      return lengths;
+    }();
+    return table;
+  }
+
   float bit_count_ = 0;
 };
 

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "protocol/wire/gossip_codec.hpp"
+
+namespace ridgeline::core::gossip {
+
+/// Memoizes `MessageCodec::decode_digest` for a host that runs many nodes, most of which receive
+/// the same frames. All nodes that use one cache need the same roster, radio and `Settings`. It
+/// allocates, and is not thread-safe.
+class DecodingCache {
+ public:
+  /// Has the same arguments as `MessageCodec::decode_digest`. Returns the decoded digest, which is
+  /// valid until the next call and need not be `digest`, or null for a malformed message.
+  const Digest* decode_digest(const MessageCodec& codec, std::span<const std::uint8_t> bytes,
+                              std::optional<Codeword>& own_codeword, Digest& digest);
+
+ private:
+  /// Several times the number of digests for which a simulator may defer a frame.
+  static constexpr std::size_t entry_count = 256;
+
+  struct Entry {
+    std::vector<std::uint8_t> bytes;
+    std::optional<Codeword> own_codeword;
+    std::optional<Digest> digest;
+  };
+
+  /// Direct-mapped by a hash of the message. Holds only valid digests.
+  std::vector<Entry> entries_{entry_count};
+};
+
+}  // namespace ridgeline::core::gossip
