@@ -3,6 +3,7 @@
 #include <random>
 
 #include "protocol/gossip/gossip_radio.hpp"
+#include "protocol/wire/decoding_cache.hpp"
 
 namespace ridgeline::core::gossip {
 namespace {
@@ -72,6 +73,40 @@ TEST_F(DigestExchangeTest, OneParityFrameServesBothDirectionsInFewerBitsThanItsC
     EXPECT_EQ(count_differing_tracks(*radio), 0);
   }
   EXPECT_EQ(relay.scan_demand(10), 0);
+}
+
+TEST_F(DigestExchangeTest, DecodingCacheHasTheResultOfTheCodec) {
+  add_crossing_reports();
+  const Body sent = relay.send_digest();
+  DecodingCache cache;
+  std::mt19937_64 random(1);
+  int hit_count = 0;
+  int malformed_count = 0;
+  for (int trial = 0; trial < 2000; ++trial) {
+    // All variants have the same last bytes, and so the same cache entry.
+    Body body = sent;
+    body.buffer[2] ^= random() % 4 == 0 ? random() : 0;
+    const ReportIndex end_index = random() % 4 == 0 ? 8 : relay.state.window.get_end();
+    std::optional<Codeword> codeword =
+        random() % 4 == 0 ? std::optional<Codeword>(0) : std::nullopt;
+    std::optional<Codeword> expected_codeword = codeword;
+    west.digest.reset(end_index);
+    east.digest.reset(end_index);
+    const bool is_valid =
+        west.state.codec.decode_digest(body.get_bytes(), expected_codeword, west.digest);
+    const Digest* digest =
+        cache.decode_digest(east.state.codec, body.get_bytes(), codeword, east.digest);
+    ASSERT_EQ(digest != nullptr, is_valid) << "trial=" << trial;
+    malformed_count += is_valid ? 0 : 1;
+    if (is_valid) {
+      hit_count += digest != &east.digest ? 1 : 0;
+      ASSERT_EQ(codeword, expected_codeword) << "trial=" << trial;
+      ASSERT_EQ(digest->end_index, end_index) << "trial=" << trial;
+      ASSERT_EQ(digest->entries, west.digest.entries) << "trial=" << trial;
+    }
+  }
+  EXPECT_GT(hit_count, 100);
+  EXPECT_GT(malformed_count, 100);
 }
 
 TEST_F(DigestExchangeTest, UrgencyGrowsWithTheWait) {

@@ -32,6 +32,15 @@ Bytes encode_blocks(std::vector<ParityBlock> blocks) {
   return bytes;
 }
 
+TEST(CyclicProduct, EqualsTheFirmwaresSumOfRotations) {
+  std::mt19937_64 random(1);
+  for (int trial = 0; trial < 2000; ++trial) {
+    const std::uint64_t value = random();
+    const auto factor = static_cast<std::uint32_t>(random()) >> trial % 32;
+    ASSERT_EQ(multiply_cyclic(value, factor), sum_rotations(value, factor)) << "trial=" << trial;
+  }
+}
+
 TEST(ParityBlock, SurvivesRoundTrip) {
   std::mt19937_64 random(1);
   ParityBlock decoded;
