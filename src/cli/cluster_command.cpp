@@ -61,6 +61,15 @@ void prepare_cluster_outputs(const ClusterOptions& options, const Scenario& scen
                   input_paths);
 }
 
+ScoringSetup make_setup(const ClusterOptions& options, const Scenario& scenario,
+                        const std::string& protocol_name) {
+  ScoringSetup setup =
+      make_scoring_setup(scenario, protocol_name, get_recorded_predictor(protocol_name));
+  setup.record_directory = options.report.record_directory;
+  setup.recorded_observers = options.report.observers;
+  return setup;
+}
+
 bool launch_host(ClusterOptions options, const Scenario& scenario, Deployment deployment,
                  WorkDirectory& work_directory) {
   HostOptions& host = options.host;
@@ -88,7 +97,8 @@ bool launch_host(ClusterOptions options, const Scenario& scenario, Deployment de
          std::to_string(host.host_index), "--join-timeout-s",
          fmt::format("{}", host.medium.join_timeout_s)});
   }
-  return run_host(scenario, deployment, launch, work_directory.take_interrupt_guard());
+  return run_host(scenario, deployment, make_setup(options, scenario, host.protocol_name), launch,
+                  work_directory.take_interrupt_guard());
 }
 
 Scenario load_cluster_scenario(const ClusterOptions& options) {
@@ -104,7 +114,11 @@ Scenario load_cluster_scenario(const ClusterOptions& options) {
 int score_run(const ClusterOptions& options, const Scenario& scenario,
               const Deployment& deployment) {
   const fs::path directory = get_record_directory(options.launch.work_directory);
-  const RunHistory history = load_run_history(directory, deployment);
+  RunHistory history = load_run_history(directory, deployment);
+  // After a run, the hosts' results already cover their view files.
+  if (options.is_score_only) {
+    add_view_files(history);
+  }
   if (history.last_time_s < 1) {
     throw InputError(fmt::format("{} holds no second of a run", directory.string()));
   }
@@ -113,11 +127,8 @@ int score_run(const ClusterOptions& options, const Scenario& scenario,
                                          : history.protocol_name;
   history.check_protocol(protocol_name);
   spdlog::info("scoring the views of {} s", history.last_time_s);
-  ScoringSetup setup =
-      make_scoring_setup(scenario, protocol_name, get_recorded_predictor(protocol_name));
-  setup.record_directory = options.report.record_directory;
-  setup.recorded_observers = options.report.observers;
-  ReplayResult result = replay_run(scenario, deployment, history, setup);
+  ReplayResult result =
+      replay_run(scenario, deployment, history, make_setup(options, scenario, protocol_name));
   const nlohmann::ordered_json cluster = make_cluster_document(history, result);
   result.report.is_fully_checked =
       result.missing_records.empty() && !cluster["has_process_failure"];

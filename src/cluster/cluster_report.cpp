@@ -79,6 +79,7 @@ Json make_cluster_document(const RunHistory& history, const ReplayResult& result
       {"unexpected_exit_count", unexpected_exit_count},
       {"missing_records", result.missing_records},
       {"missing_view_count", result.missing_view_count},
+      {"unmeasured_view_counts", result.unmeasured_view_counts},
       {"longest_view_gap_s", result.longest_view_gap_s},
       {"largest_clock_difference_ms", to_seconds(history.largest_clock_difference_us) * 1000},
       {"host_outages", outages},
@@ -105,6 +106,13 @@ std::string format_cluster_summary(const Json& document) {
       document["missing_view_count"].dump(), document["longest_view_gap_s"].dump());
   for (const Json& outage : document["host_outages"]) {
     text += format_outage(outage);
+  }
+  for (std::size_t host = 0; host < document["unmeasured_view_counts"].size(); ++host) {
+    if (const Json& count = document["unmeasured_view_counts"][host]; count != 0) {
+      text += fmt::format(
+          "  host {}: {} views are checked, but not in the percentiles of error, radius and age\n",
+          host, count.dump());
+    }
   }
   for (const Json& description : document["missing_records"]) {
     text += fmt::format("FAILED: {}\n", description.get<std::string>());

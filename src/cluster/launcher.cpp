@@ -18,7 +18,9 @@
 #include "cluster/radio_supervisor.hpp"
 #include "cluster/record_replicator.hpp"
 #include "cluster/run_history.hpp"
+#include "cluster/run_replay.hpp"
 #include "cluster/view_poller.hpp"
+#include "cluster/view_store.hpp"
 #include "link/datagram.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/scenario_copy.hpp"
@@ -112,11 +114,12 @@ class Launcher {
  public:
   /// `replicator` is null for a single host.
   Launcher(const Scenario& scenario, const Deployment& deployment, const LaunchSettings& settings,
-           DurableFile& record_file, RecordReplicator* replicator)
+           DurableFile& record_file, ViewStore& view_store, RecordReplicator* replicator)
       : scenario_(scenario),
         deployment_(deployment),
         settings_(settings),
         record_file_(record_file),
+        view_store_(view_store),
         replicator_(replicator) {}
 
   bool run(const EarlierRun& earlier_run) {
@@ -314,7 +317,10 @@ class Launcher {
       polls_.pop_front();
     }
     polls_.push_back(std::async(std::launch::async, [this, second] {
-      poll_views(second, scenario_.get_radio_count(), sink_);
+      // One thread checks and compresses: a burst on every core would delay the radios' timers.
+      for (auto& [time_s, views] : poll_views(second, scenario_.get_radio_count())) {
+        view_store_.store_views(time_s, std::move(views));
+      }
       record_file_.sync_to_disk();
     }));
     for (const std::string& description : supervisor_->reap_failed_radios()) {
@@ -347,6 +353,7 @@ class Launcher {
   const Deployment& deployment_;
   const LaunchSettings& settings_;
   DurableFile& record_file_;
+  ViewStore& view_store_;
   RecordReplicator* replicator_;
   RecordSink sink_ = [this](Record record) { store_record(std::move(record)); };
   HostTimeUs start_time_us_ = get_host_time_us();
@@ -376,7 +383,7 @@ std::vector<fs::path> list_run_directories(const fs::path& work_directory) {
           work_directory / "snapshots"};
 }
 
-bool run_host(const Scenario& scenario, const Deployment& deployment,
+bool run_host(const Scenario& scenario, const Deployment& deployment, const ScoringSetup& setup,
               const LaunchSettings& settings, std::unique_ptr<InterruptGuard> interrupt_guard) {
   // A radio may die while the launcher writes a request to it.
   std::signal(SIGPIPE, SIG_IGN);
@@ -389,6 +396,8 @@ bool run_host(const Scenario& scenario, const Deployment& deployment,
   write_scenario_copy(scenario, get_scenario_copy_path(settings.work_directory));
   const std::string file_name = make_record_file_name(deployment.host_index);
   DurableFile record_file(record_directory / file_name);
+  ViewStore view_store(scenario, setup, deployment.get_host_count(), record_directory / file_name,
+                       record_file);
   std::optional<RecordReplicator> replicator;
   if (deployment.get_host_count() > 1) {
     replicator.emplace(deployment, record_directory, file_name, record_file);
@@ -402,7 +411,7 @@ bool run_host(const Scenario& scenario, const Deployment& deployment,
   }
   bool has_ended = false;
   for (bool should_start = true; should_start;) {
-    Launcher launcher(scenario, deployment, settings, record_file,
+    Launcher launcher(scenario, deployment, settings, record_file, view_store,
                       replicator ? &*replicator : nullptr);
     has_ended = launcher.run(earlier_run);
     should_start = launcher.has_restored_records();
@@ -414,7 +423,16 @@ bool run_host(const Scenario& scenario, const Deployment& deployment,
   // An interrupt that arrives while the launcher stops the radios counts too.
   has_ended = has_ended && !InterruptGuard::has_interrupt;
   if (has_ended && replicator) {
-    replicator->finish_exchange(std::chrono::seconds(settings.merge_timeout_s));
+    const std::chrono::seconds timeout(settings.merge_timeout_s);
+    replicator->exchange_records(timeout);
+    spdlog::info("measuring the accuracy of this host's views");
+    RunHistory history = load_run_history(record_directory, deployment);
+    add_view_files(history);
+    for (AccuracyResult& result : measure_own_views(scenario, deployment, history, setup)) {
+      record_file.append_bytes(encode_record(std::move(result)));
+    }
+    record_file.sync_to_disk();
+    replicator->exchange_results(timeout);
   }
   return has_ended;
 }

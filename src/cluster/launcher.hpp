@@ -8,6 +8,7 @@
 #include "cluster/deployment.hpp"
 #include "cluster/interrupt_guard.hpp"
 #include "scenario/scenario.hpp"
+#include "scoring/inputs.hpp"
 
 namespace ridgeline {
 
@@ -34,9 +35,10 @@ std::vector<std::filesystem::path> list_run_directories(
     const std::filesystem::path& work_directory);
 
 /// Runs this host's medium and radios to the end of the scenario, records what the radios serve,
-/// and collects the other hosts' records. Returns false if SIGINT or SIGTERM ended the run early.
-/// No child process outlives `interrupt_guard`, which is released before the records are collected.
-bool run_host(const Scenario& scenario, const Deployment& deployment,
+/// and exchanges records and results with the other hosts. Returns false if SIGINT or SIGTERM ended
+/// the run early. No child process outlives `interrupt_guard`, which is released before the records
+/// are collected.
+bool run_host(const Scenario& scenario, const Deployment& deployment, const ScoringSetup& setup,
               const LaunchSettings& settings, std::unique_ptr<InterruptGuard> interrupt_guard);
 
 }  // namespace ridgeline

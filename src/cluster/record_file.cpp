@@ -16,9 +16,9 @@
 namespace ridgeline {
 namespace {
 
-/// Version 5 lacks flag versions. Version 4 also lacks `RunSettings`. Version 3 also has other
-/// scenario defaults. Version 2 also lacks one counter, and each host recorded only its own radios'
-/// frames.
+/// Version 6 has no summaries. Version 5 also lacks flag versions. Version 4 also lacks
+/// `RunSettings`. Version 3 also has other scenario defaults. Version 2 also lacks one counter, and
+/// each host recorded only its own radios' frames.
 constexpr std::uint8_t min_record_version = 2;
 /// Above the size of any `ViewBatch`. A larger length is the result of a torn write.
 constexpr std::uint32_t max_block_bytes = 1U << 30U;
@@ -219,6 +219,10 @@ std::string make_record_file_name(HostIndex host_index) {
   const auto unix_time = std::chrono::system_clock::now().time_since_epoch();
   return fmt::format("host-{:03}-{:019}.records", host_index,
                      std::chrono::duration_cast<std::chrono::nanoseconds>(unix_time).count());
+}
+
+std::filesystem::path get_view_file_path(std::filesystem::path record_path) {
+  return record_path.replace_extension(".views");
 }
 
 std::optional<HostIndex> parse_record_file_name(const std::string& name) {

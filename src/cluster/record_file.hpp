@@ -16,7 +16,7 @@ namespace ridgeline {
 
 /// The version that is written. It also identifies the scenario defaults of a run; see
 /// recorded_scenario.hpp.
-inline constexpr std::uint8_t record_version = 6;
+inline constexpr std::uint8_t record_version = 7;
 
 using RecordSink = std::function<void(Record)>;
 
@@ -59,6 +59,8 @@ std::vector<std::filesystem::path> list_record_files(const std::filesystem::path
 std::uint8_t find_oldest_record_version(const std::filesystem::path& directory);
 /// Returns a name that no other record file has.
 std::string make_record_file_name(HostIndex host_index);
+/// Returns the file of `ViewBatch` records that stays on the host that wrote `record_path`.
+std::filesystem::path get_view_file_path(std::filesystem::path record_path);
 /// Returns the host of a name from `make_record_file_name`, and `nullopt` for any other text.
 std::optional<HostIndex> parse_record_file_name(const std::string& name);
 

@@ -15,6 +15,7 @@ namespace {
 
 constexpr std::uint64_t max_response_bytes = 8U << 20U;
 constexpr std::chrono::milliseconds copy_period{500};
+constexpr std::chrono::milliseconds exchange_check_period{50};
 
 /// Returns an empty object if the peer gives no listing.
 nlohmann::json request_listing(httplib::Client& client) {
@@ -35,7 +36,7 @@ RecordReplicator::RecordReplicator(const Deployment& deployment, std::filesystem
       token_(
           fmt::format("Bearer {:02x}",
                       fmt::join(derive_key(deployment.key, deployment.get_label("records")), ""))),
-      is_copied_(deployment.get_host_count()),
+      peers_(deployment.get_host_count()),
       server_(std::make_unique<httplib::Server>()) {
   serve_files();
   copy_task_ = std::async(std::launch::async, [this] { copy_until_stopped(); });
@@ -68,12 +69,14 @@ void RecordReplicator::serve_files() {
     return httplib::Server::HandlerResponse::Handled;
   });
   server_->Get("/records", [this](const httplib::Request&, httplib::Response& response) {
-    // Read before the sizes, so that a listing with `has_finished` has the final sizes.
-    nlohmann::json listing = {
-        {"run_id", run_id_.load()},
-        {"is_running", has_joined_ && !has_finished_},
-        {"has_finished", has_finished_.load()},
-        {"is_copied", std::vector<bool>(is_copied_.begin(), is_copied_.end())}};
+    // Read before the sizes, so that they include all that `stage` states.
+    const Stage stage = stage_;
+    nlohmann::json listing = {{"run_id", run_id_.load()},
+                              {"is_running", has_joined_ && stage == Stage::running},
+                              {"stage", stage}};
+    for (const Peer& peer : get_peers()) {
+      listing["copied_stages"].push_back(peer.copied_stage);
+    }
     for (const std::filesystem::path& path : list_record_files(directory_)) {
       listing["sizes"][path.filename().string()] = get_served_size(path.filename());
     }
@@ -148,32 +151,44 @@ void RecordReplicator::set_run(std::int64_t incident_start_unix_s, bool has_join
   has_joined_ = has_joined;
 }
 
-bool RecordReplicator::copy_from_peer(HostIndex peer_index) {
+std::vector<RecordReplicator::Peer> RecordReplicator::get_peers() const {
+  const std::scoped_lock lock(peer_mutex_);
+  return peers_;
+}
+
+void RecordReplicator::copy_from_peer(HostIndex peer_index) {
   httplib::Client client = create_client(peer_index);
   const nlohmann::json listing = request_listing(client);
-  if (run_id_ == 0 || listing.value("run_id", std::int64_t{0}) != run_id_) {
-    return is_copied_[peer_index];
-  }
-  bool is_copied = listing.at("has_finished");
-  for (const auto& [name, size] : listing.at("sizes").items()) {
-    if (parse_record_file_name(name) && name != own_file_name_) {
-      is_copied = copy_file(client, name, size) && is_copied;
+  Peer peer = get_peers()[peer_index];
+  peer.is_answering = run_id_ != 0 && listing.value("run_id", std::int64_t{0}) == run_id_;
+  if (peer.is_answering) {
+    bool is_copied = true;
+    for (const auto& [name, size] : listing.at("sizes").items()) {
+      if (parse_record_file_name(name) && name != own_file_name_) {
+        is_copied = copy_file(client, name, size) && is_copied;
+      }
+    }
+    peer.stage = listing.at("stage");
+    peer.acknowledged_stage = listing.at("copied_stages").at(deployment_.host_index);
+    if (is_copied) {
+      peer.copied_stage = peer.stage;
+      peer.answer_time = Clock::now();
     }
   }
-  is_copied_[peer_index] = is_copied;
-  return is_copied && listing.at("is_copied").at(deployment_.host_index);
+  const std::scoped_lock lock(peer_mutex_);
+  peers_[peer_index] = peer;
 }
 
 void RecordReplicator::copy_until_stopped() {
   std::string last_error;
-  for (bool is_complete = false; !is_complete && !is_stopping_;) {
+  while (!is_stopping_) {
     std::this_thread::sleep_for(copy_period);
-    is_complete = has_finished_;
     for (HostIndex index = 0; index < deployment_.get_host_count() && !is_stopping_; ++index) {
       try {
-        is_complete = (index == deployment_.host_index || copy_from_peer(index)) && is_complete;
+        if (index != deployment_.host_index) {
+          copy_from_peer(index);
+        }
       } catch (const std::exception& error) {
-        is_complete = false;
         if (std::exchange(last_error, error.what()) != error.what()) {
           spdlog::error("copying the records of host {} failed, and is retried: {}", index,
                         error.what());
@@ -183,17 +198,33 @@ void RecordReplicator::copy_until_stopped() {
   }
 }
 
-void RecordReplicator::finish_exchange(std::chrono::seconds timeout) {
-  has_finished_ = true;
-  copy_task_.wait_for(timeout);
-  is_stopping_ = true;
-  copy_task_.get();
+void RecordReplicator::exchange_stage(Stage stage,
+                                      const std::function<bool(const Peer&)>& is_overdue) {
+  stage_ = stage;
   for (HostIndex index = 0; index < deployment_.get_host_count(); ++index) {
-    if (index != deployment_.host_index && !is_copied_[index]) {
-      spdlog::warn("host {} did not deliver its last records within --merge-timeout-s {}", index,
-                   timeout.count());
+    if (index == deployment_.host_index) {
+      continue;
+    }
+    Peer peer = get_peers()[index];
+    for (; !peer.has_exchanged(stage) && !is_overdue(peer); peer = get_peers()[index]) {
+      std::this_thread::sleep_for(exchange_check_period);
+    }
+    if (peer.copied_stage < stage) {
+      spdlog::warn("host {} did not deliver its {} within --merge-timeout-s", index,
+                   stage == Stage::has_records ? "last records" : "accuracy results");
     }
   }
+}
+
+void RecordReplicator::exchange_records(std::chrono::seconds timeout) {
+  const Clock::time_point deadline = Clock::now() + timeout;
+  exchange_stage(Stage::has_records, [&](const Peer&) { return Clock::now() >= deadline; });
+}
+
+void RecordReplicator::exchange_results(std::chrono::seconds timeout) {
+  exchange_stage(Stage::has_results, [&](const Peer& peer) {
+    return peer.stage == Stage::running || Clock::now() >= peer.answer_time + timeout;
+  });
 }
 
 }  // namespace ridgeline

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/child_process.hpp"
+#include "cluster/compression.hpp"
 #include "cluster/medium_counters.hpp"
 #include "cluster/time_sync.hpp"
 #include "link/messages.hpp"
@@ -121,6 +122,36 @@ struct ViewBatch {
   auto get_fields() { return std::tie(time_s, view_count, compressed_views, has_flag_versions); }
 };
 
+/// The summaries of views that stay in this host's view file; see summary_codec.hpp.
+struct SummaryBatch {
+  IncidentTimeS time_s = 0;
+  std::uint32_t view_count = 0;
+  CompressedFields states;
+  std::uint32_t complete_entry_count = 0;
+  /// One view, which lists the complete entries by subject and then by observer.
+  ViewBatch complete_entries;
+
+  auto get_fields() {
+    return std::tie(time_s, view_count, states, complete_entry_count, complete_entries);
+  }
+};
+
+struct MeasuredSecond {
+  IncidentTimeS time_s = 0;
+  /// Covers the times of the views, and the subjects that were scored in each.
+  std::uint64_t digest = 0;
+  auto get_fields() { return std::tie(time_s, digest); }
+};
+
+/// What one minute of a host's view files adds to their summaries; see accuracy_results.hpp.
+struct AccuracyResult {
+  HostIndex host_index = 0;
+  /// In time order, and not empty.
+  std::vector<MeasuredSecond> seconds;
+  CompressedFields histograms;
+  auto get_fields() { return std::tie(host_index, seconds, histograms); }
+};
+
 enum class ProcessRole : std::uint8_t { radio, medium, launcher };
 
 /// Written when a process is ended, or is found to have ended by itself.
@@ -154,6 +185,7 @@ struct EarlierRecords {
 /// host cannot remove the evidence for an entry that another host still shows.
 using Record = std::variant<HostJoin, ClockDisagreement, RunEnd, RadioChanges, FaultSelection,
                             StorageSnapshotRequest, FrameRecord, ReportLogEntry, HostSecond,
-                            ViewBatch, ProcessEnd, EmergencyLogEntry, RunSettings, EarlierRecords>;
+                            ViewBatch, ProcessEnd, EmergencyLogEntry, RunSettings, EarlierRecords,
+                            SummaryBatch, AccuracyResult>;
 
 }  // namespace ridgeline

@@ -13,6 +13,18 @@
 namespace ridgeline {
 namespace {
 
+/// Calls `visit(record)` for each record of a file, while `location` is that record's.
+template <typename Visitor>
+void visit_records(const RunHistory& history, RecordLocation& location, Visitor visit) {
+  const std::filesystem::path& path = history.files[location.file_index];
+  const FileDescriptor file = open_file(path, O_RDONLY);
+  while (const std::optional<Record> record = read_record(file.get())) {
+    visit(*record);
+    location.offset = lseek(file.get(), 0, SEEK_CUR);
+  }
+  check_file_tail(path, location.offset);
+}
+
 /// Adds the records of one file to a `RunHistory`.
 class FileLoader {
  public:
@@ -20,12 +32,9 @@ class FileLoader {
       : history_(history), deployment_(deployment), location_{file_index, 0} {}
 
   void load_file() {
-    const FileDescriptor file = open_file(get_path(), O_RDONLY);
-    while (std::optional<Record> record = read_record(file.get())) {
-      std::visit([this](const auto& alternative) { this->add_record(alternative); }, *record);
-      location_.offset = lseek(file.get(), 0, SEEK_CUR);
-    }
-    check_file_tail(get_path(), location_.offset);
+    visit_records(history_, location_, [this](const Record& record) {
+      std::visit([this](const auto& alternative) { this->add_record(alternative); }, record);
+    });
   }
 
  private:
@@ -108,6 +117,18 @@ class FileLoader {
     history_.view_batches.emplace(batch.time_s, location_);
   }
 
+  void add_record(const SummaryBatch& batch) {
+    mark_active(batch.time_s);
+    BatchLocations& summaries = host_->summarized_seconds[batch.time_s].summaries;
+    summaries.locations.push_back(location_);
+    summaries.view_count += batch.view_count;
+  }
+
+  void add_record(const AccuracyResult& result) {
+    history_.accuracy_results.emplace(result.seconds.at(result.seconds.size() - 1).time_s,
+                                      location_);
+  }
+
   void add_record(const FaultSelection& selection) {
     history_.fault_selections[selection.fault_index].insert(selection.radio_ids.begin(),
                                                             selection.radio_ids.end());
@@ -148,6 +169,13 @@ void sort_and_deduplicate(std::vector<Element>& elements, GetKey get_key) {
 
 }  // namespace
 
+ReportKey get_report_key(const ReportLogEntry& entry) {
+  const Fix& fix = entry.fix;
+  return {entry.confirmed_time_s,  entry.radio_id,        fix.time_s,
+          fix.position.east_cm,    fix.position.north_cm, fix.velocity.east_cmps,
+          fix.velocity.north_cmps, fix.period_s};
+}
+
 void RunHistory::check_protocol(const std::string& name) const {
   if (!protocol_name.empty() && protocol_name != name) {
     throw InputError(fmt::format("{} holds a run with --protocol {}, not {}",
@@ -177,16 +205,33 @@ RunHistory load_run_history(const std::filesystem::path& directory, const Deploy
   for (const SentFrame& frame : history.frames) {
     history.hosts[deployment.get_host_of(frame.radio)].frame_starts_us.push_back(frame.start_us);
   }
-  sort_and_deduplicate(history.reports, [](const ReportLogEntry& entry) {
-    const Fix& fix = entry.fix;
-    return std::tuple(entry.confirmed_time_s, entry.radio_id, fix.time_s, fix.position.east_cm,
-                      fix.position.north_cm, fix.velocity.east_cmps, fix.velocity.north_cmps,
-                      fix.period_s);
-  });
+  sort_and_deduplicate(history.reports, get_report_key);
   sort_and_deduplicate(history.emergencies, [](const EmergencyLogEntry& entry) {
     return std::tuple(entry.time_us, entry.radio_id, entry.is_raised);
   });
   return history;
+}
+
+void add_view_files(RunHistory& history) {
+  for (const std::filesystem::path& record_path : std::vector(history.files)) {
+    if (!std::filesystem::exists(get_view_file_path(record_path))) {
+      continue;
+    }
+    HostHistory& host =
+        history.hosts.at(parse_record_file_name(record_path.filename()).value_or(0));
+    RecordLocation location{history.files.size(), 0};
+    history.files.push_back(get_view_file_path(record_path));
+    visit_records(history, location, [&](const Record& record) {
+      const auto* batch = std::get_if<ViewBatch>(&record);
+      if (batch == nullptr) {
+        throw InputError(fmt::format("{}: the record at offset {} holds no views",
+                                     history.files.back().string(), location.offset));
+      }
+      BatchLocations& views = host.summarized_seconds[batch->time_s].views;
+      views.locations.push_back(location);
+      views.view_count += batch->view_count;
+    });
+  }
 }
 
 }  // namespace ridgeline

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <map>
@@ -31,10 +32,22 @@ struct RecordLocation {
   std::int64_t offset = 0;
 };
 
+struct BatchLocations {
+  std::vector<RecordLocation> locations;
+  std::size_t view_count = 0;
+};
+
+struct SummarizedSecond {
+  BatchLocations summaries;
+  /// Empty until `add_view_files`.
+  BatchLocations views;
+};
+
 struct HostHistory {
   /// In time order.
   std::vector<HostSession> sessions;
   std::map<IncidentTimeS, RecordLocation> seconds;
+  std::map<IncidentTimeS, SummarizedSecond> summarized_seconds;
   /// The seconds in which a host recorded that this one agreed with its clock.
   std::set<IncidentTimeS> witnessed_seconds;
   /// The starts of its radios' frames in ascending order, whichever host has recorded them.
@@ -53,7 +66,10 @@ struct RunHistory {
   /// Empty for records before version 5.
   std::string protocol_name;
   std::vector<HostHistory> hosts;
+  /// The views that have no summary.
   std::multimap<IncidentTimeS, RecordLocation> view_batches;
+  /// By their last second.
+  std::multimap<IncidentTimeS, RecordLocation> accuracy_results;
   /// In the order of their starts, without duplicates.
   std::vector<SentFrame> frames;
   /// In the order of their confirmation times, without duplicates.
@@ -73,8 +89,14 @@ struct RunHistory {
   [[nodiscard]] Record read_record_at(const RecordLocation& location) const;
 };
 
+/// Identifies a report. Keys ascend with the confirmation time.
+using ReportKey = std::array<std::int64_t, 8>;
+ReportKey get_report_key(const ReportLogEntry& entry);
+
 /// Reads each record file in `directory` except a torn last block. Throws `InputError` if the
 /// files are corrupt, or belong to another scenario or host count, or to several runs.
 RunHistory load_run_history(const std::filesystem::path& directory, const Deployment& deployment);
+/// Adds the view files that are beside the record files. Throws `InputError` if one is corrupt.
+void add_view_files(RunHistory& history);
 
 }  // namespace ridgeline

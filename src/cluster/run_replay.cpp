@@ -1,7 +1,5 @@
 #include "cluster/run_replay.hpp"
 
-#include <tbb/parallel_for.h>
-
 #include <algorithm>
 #include <map>
 #include <optional>
@@ -9,7 +7,7 @@
 
 #include "cluster/missing_records.hpp"
 #include "cluster/scenario_timeline.hpp"
-#include "cluster/view_codec.hpp"
+#include "cluster/view_replay.hpp"
 #include "medium/gnss_receiver.hpp"
 #include "scoring/scorer.hpp"
 #include "simulator/scoring_inputs.hpp"
@@ -41,7 +39,7 @@ std::span<const Element> take_while(std::span<const Element>& elements, Predicat
 class RunReplay {
  public:
   RunReplay(const Scenario& scenario, const Deployment& deployment, const RunHistory& history,
-            const ScoringSetup& setup)
+            const ScoringSetup& setup, std::optional<HostIndex> measured_host)
       : scenario_(resolve_selections(scenario, history)),
         deployment_(deployment),
         history_(history),
@@ -49,6 +47,7 @@ class RunReplay {
         radio_count_(static_cast<RadioId>(scenario.get_radio_count())),
         timeline_(scenario_),
         scorer_(setup),
+        views_(deployment, history, setup, scorer_, measured_host),
         frames_(history.frames),
         reports_(history.reports) {
     for (RadioId radio = 0; radio < radio_count_; ++radio) {
@@ -76,14 +75,14 @@ class RunReplay {
     }
   }
 
+  std::vector<AccuracyResult> measure_views() {
+    score_all_seconds();
+    return views_.take_results();
+  }
+
   ReplayResult run() {
-    while (timeline_.get_time_s() < setup_.duration_s) {
-      if (const std::optional<FaultStep> step = timeline_.apply_next_step()) {
-        queue_scenario_events(*step);
-      } else {
-        score_second(timeline_.get_time_s());
-      }
-    }
+    score_all_seconds();
+    result_.unmeasured_view_counts = views_.count_unmeasured_views();
     Tally tally = scorer_.get_tally();
     add_drop_counts(tally, history_.counters.modelled);
     for (std::size_t index = 0; index < transport_drop_names.size(); ++index) {
@@ -113,6 +112,16 @@ class RunReplay {
   /// By host. Empty where the host has no record of the second.
   using HostSeconds = std::vector<std::optional<HostSecond>>;
 
+  void score_all_seconds() {
+    while (timeline_.get_time_s() < setup_.duration_s) {
+      if (const std::optional<FaultStep> step = timeline_.apply_next_step()) {
+        queue_scenario_events(*step);
+      } else {
+        score_second(timeline_.get_time_s());
+      }
+    }
+  }
+
   void queue_scenario_events(const FaultStep& step) {
     for (const ConditionChange& change : step.changes) {
       for (const RadioEvent event : list_radio_events(scenario_, step, change)) {
@@ -141,8 +150,9 @@ class RunReplay {
       scorer_.record_frame(frame);
     }
     begin_second(time_s, seconds);
-    check_views(time_s);
+    count_missing_views(views_.check_views(time_s, timeline_.get_faults()));
     scorer_.end_second();
+    views_.end_second(time_s);
   }
 
   void update_cuts(TrueTimeUs time_us, const HostSeconds& seconds) {
@@ -245,15 +255,6 @@ class RunReplay {
     }
   }
 
-  std::vector<TruePosition> get_true_positions(double time_s) {
-    std::vector<TruePosition> positions(radio_count_);
-    for (RadioId radio = 0; radio < radio_count_; ++radio) {
-      const Vector2 position_m = timeline_.get_faults().get_true_state(radio, time_s).position_m;
-      positions[radio] = {position_m.east, position_m.north};
-    }
-    return positions;
-  }
-
   void begin_second(IncidentTimeS time_s, const HostSeconds& seconds) {
     std::vector<std::uint8_t> aboard_flags(radio_count_);
     for (RadioId radio = 0; radio < radio_count_; ++radio) {
@@ -273,44 +274,15 @@ class RunReplay {
     if (one_way_links) {
       remove_cut_links(*one_way_links);
     }
-    scorer_.begin_second({time_s, get_true_positions(time_s), aboard_flags,
-                          update_battery_shares(seconds), std::move(links),
+    scorer_.begin_second({time_s, list_true_positions(timeline_.get_faults(), radio_count_, time_s),
+                          aboard_flags, update_battery_shares(seconds), std::move(links),
                           std::move(links_in_range), std::move(one_way_links)});
   }
 
-  /// Returns each observer's views of this second. A late response can add a second one.
-  std::vector<std::vector<ServedView>> load_views(IncidentTimeS time_s) {
-    std::vector<RecordLocation> locations;
-    const auto [begin, end] = history_.view_batches.equal_range(time_s);
-    std::transform(begin, end, std::back_inserter(locations),
-                   [](auto& item) { return item.second; });
-    std::vector<std::vector<ServedView>> batches(locations.size());
-    tbb::parallel_for(std::size_t{0}, locations.size(), [&](std::size_t index) {
-      batches[index] = decompress_views(
-          std::get<ViewBatch>(history_.read_record_at(locations[index])), radio_count_);
-    });
-    std::vector<std::vector<ServedView>> views(radio_count_);
-    for (std::vector<ServedView>& batch : batches) {
-      for (ServedView& view : batch) {
-        views.at(view.observer).push_back(std::move(view));
-      }
-    }
-    return views;
-  }
-
-  void check_views(IncidentTimeS time_s) {
-    std::vector<std::vector<ServedView>> views = load_views(time_s);
-    tbb::parallel_for(std::size_t{0}, views.size(), [&](std::size_t observer) {
-      std::sort(views[observer].begin(), views[observer].end(),
-                [](auto& first, auto& second) { return first.time_us < second.time_us; });
-      for (const ServedView& view : views[observer]) {
-        scorer_.check_view({view.observer, view.time_us, view.entries,
-                            get_true_positions(to_seconds(view.time_us)), view.is_relay});
-      }
-    });
+  void count_missing_views(const RadioSet& observers) {
     for (RadioId radio = 0; radio < radio_count_; ++radio) {
       RadioState& state = radios_[radio];
-      const bool is_missing = state.is_running && views[radio].empty();
+      const bool is_missing = state.is_running && !test_bit(observers, radio);
       state.view_gap_s = is_missing ? state.view_gap_s + 1 : 0;
       result_.missing_view_count += is_missing ? 1 : 0;
       result_.longest_view_gap_s = std::max(result_.longest_view_gap_s, state.view_gap_s);
@@ -324,6 +296,7 @@ class RunReplay {
   RadioId radio_count_;
   ScenarioTimeline timeline_;
   Scorer scorer_;
+  ViewReplay views_;
   std::vector<RadioState> radios_;
   // What the scorer has not been given yet.
   std::multimap<TrueTimeUs, TimedRadioEvent> events_;
@@ -339,7 +312,16 @@ class RunReplay {
 ReplayResult replay_run(const Scenario& scenario, const Deployment& deployment,
                         const RunHistory& history, ScoringSetup setup) {
   setup.duration_s = std::min(scenario.duration_s, history.last_time_s);
-  return RunReplay(scenario, deployment, history, setup).run();
+  return RunReplay(scenario, deployment, history, setup, std::nullopt).run();
+}
+
+std::vector<AccuracyResult> measure_own_views(const Scenario& scenario,
+                                              const Deployment& deployment,
+                                              const RunHistory& history, ScoringSetup setup) {
+  setup.duration_s = std::min(scenario.duration_s, history.last_time_s);
+  setup.record_directory.clear();
+  setup.command_post.reset();
+  return RunReplay(scenario, deployment, history, setup, deployment.host_index).measure_views();
 }
 
 }  // namespace ridgeline

@@ -7,8 +7,23 @@
 #include "medium/fault_tracker.hpp"
 #include "medium/link_model.hpp"
 #include "scenario/scenario.hpp"
+#include "scoring/inputs.hpp"
 
 namespace ridgeline {
+
+inline TruePosition get_true_position(const FaultTracker& faults, RadioId radio, double time_s) {
+  const Vector2 position_m = faults.get_true_state(radio, time_s).position_m;
+  return {position_m.east, position_m.north};
+}
+
+inline std::vector<TruePosition> list_true_positions(const FaultTracker& faults,
+                                                     std::size_t radio_count, double time_s) {
+  std::vector<TruePosition> positions(radio_count);
+  for (RadioId radio = 0; radio < radio_count; ++radio) {
+    positions[radio] = get_true_position(faults, radio, time_s);
+  }
+  return positions;
+}
 
 /// The part of a scenario's state that every host computes alike: faults, positions and links.
 class ScenarioTimeline {

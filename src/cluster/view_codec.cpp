@@ -1,9 +1,7 @@
 #include "cluster/view_codec.hpp"
 
 #include <fmt/format.h>
-#include <zlib.h>
 
-#include <stdexcept>
 #include <utility>
 
 #include "scenario/input_error.hpp"
@@ -104,24 +102,14 @@ std::vector<ServedView> convert_to_views(const std::vector<Word>& words, const V
 
 ViewBatch compress_views(IncidentTimeS time_s, std::span<const ServedView> views) {
   const std::vector<Word> words = convert_to_words(views);
-  const uLong input_size = words.size() * sizeof(Word);
-  uLongf output_size = compressBound(input_size);
-  std::vector<std::uint8_t> output(output_size);
-  if (compress2(output.data(), &output_size, reinterpret_cast<const Bytef*>(words.data()),
-                input_size, Z_BEST_SPEED) != Z_OK) {
-    throw std::runtime_error(fmt::format("cannot compress the views of time_s={}", time_s));
-  }
-  output.resize(output_size);
-  return {time_s, static_cast<std::uint32_t>(views.size()), std::move(output)};
+  return {time_s, static_cast<std::uint32_t>(views.size()),
+          deflate_bytes(std::as_bytes(std::span(words)), /*level=*/1)};
 }
 
 std::vector<ServedView> decompress_views(const ViewBatch& batch, std::size_t radio_count) {
   std::vector<Word> words(batch.view_count *
                           count_view_words(radio_count, batch.has_flag_versions));
-  uLongf size = words.size() * sizeof(Word);
-  if (uncompress(reinterpret_cast<Bytef*>(words.data()), &size, batch.compressed_views.data(),
-                 batch.compressed_views.size()) != Z_OK ||
-      size != words.size() * sizeof(Word)) {
+  if (!inflate_bytes(batch.compressed_views, std::as_writable_bytes(std::span(words)))) {
     throw InputError(fmt::format("the views recorded for time_s={} are not those of {} radios",
                                  batch.time_s, radio_count));
   }

@@ -5,10 +5,8 @@
 #include <algorithm>
 #include <chrono>
 #include <future>
-#include <map>
 #include <thread>
 
-#include "cluster/view_codec.hpp"
 #include "daemon/view_snapshot.hpp"
 
 namespace ridgeline {
@@ -17,7 +15,6 @@ namespace {
 constexpr std::int64_t first_request_us = 20'000;
 constexpr std::int64_t request_interval_limit_us = 2'000;
 constexpr std::int64_t request_window_us = 400'000;
-/// Each worker requests the views of this many radios, which form one batch.
 constexpr std::size_t radios_per_worker = 50;
 
 std::optional<ServedView> request_view(const RadioSecond& radio, HostTimeUs origin_us,
@@ -39,9 +36,6 @@ struct ScheduledRequest {
   HostTimeUs time_us = 0;
 };
 
-/// A response can be late. Each view is scored in the second in which the radio took it.
-using ViewsBySecond = std::map<IncidentTimeS, std::vector<ServedView>>;
-
 ViewsBySecond run_requests(const std::vector<ScheduledRequest>& requests, const HostSecond& second,
                            std::size_t radio_count) {
   const HostTimeUs end_us = second.origin_us + (second.time_s + 1) * microseconds_per_second;
@@ -62,7 +56,7 @@ ViewsBySecond run_requests(const std::vector<ScheduledRequest>& requests, const 
 
 }  // namespace
 
-void poll_views(const HostSecond& second, std::size_t radio_count, const RecordSink& sink) {
+ViewsBySecond poll_views(const HostSecond& second, std::size_t radio_count) {
   const std::size_t local_count = second.radios.size();
   const std::size_t worker_count = (local_count + radios_per_worker - 1) / radios_per_worker;
   const std::int64_t interval_us = std::min<std::int64_t>(
@@ -84,12 +78,13 @@ void poll_views(const HostSecond& second, std::size_t radio_count, const RecordS
     workers.push_back(std::async(
         std::launch::async, [&] { return run_requests(worker_requests, second, radio_count); }));
   }
-  // One thread compresses all batches: a burst on every core would delay the radios' timers.
+  ViewsBySecond views_by_second;
   for (std::future<ViewsBySecond>& worker : workers) {
-    for (const auto& [time_s, views] : worker.get()) {
-      sink(compress_views(time_s, views));
+    for (auto& [time_s, views] : worker.get()) {
+      std::ranges::move(views, std::back_inserter(views_by_second[time_s]));
     }
   }
+  return views_by_second;
 }
 
 }  // namespace ridgeline

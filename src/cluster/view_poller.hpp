@@ -1,15 +1,19 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
+#include <vector>
 
-#include "cluster/record_file.hpp"
 #include "cluster/records.hpp"
+#include "cluster/view_codec.hpp"
 
 namespace ridgeline {
 
-/// Requests the view of each radio of `second` that has a port, during that second, and passes the
-/// responses to `sink` as `ViewBatch` records. Blocks until then.
+/// A response can be late. Each view is scored in the second in which the radio took it.
+using ViewsBySecond = std::map<IncidentTimeS, std::vector<ServedView>>;
+
+/// Requests the view of each radio of `second` that has a port, during that second.
 /// The requests are spread over the second, so that they do not delay the radios' transmissions.
-void poll_views(const HostSecond& second, std::size_t radio_count, const RecordSink& sink);
+ViewsBySecond poll_views(const HostSecond& second, std::size_t radio_count);
 
 }  // namespace ridgeline

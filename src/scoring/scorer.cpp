@@ -262,7 +262,7 @@ void Scorer::check_view(const ObserverView& view) {
   }
   state.emergencies.check_view(view, scored_subjects, thread.tally);
   state.flags.check_view(view, scored_subjects, thread.tally);
-  if (state.recorder) {
+  if (state.recorder && !view.is_summary()) {
     state.recorder->buffer_view(view, scored_subjects);
   }
 }

@@ -30,13 +30,13 @@ std::optional<Record> read_record_of_version(std::uint8_t version) {
   return read_record(open_file(path, O_RDONLY).get());
 }
 
-TEST(RecordFileTest, ReadsVersions2To6AndRefusesOthers) {
-  for (const std::uint8_t version : {2, 3, 4, 5, 6}) {
+TEST(RecordFileTest, ReadsVersions2To7AndRefusesOthers) {
+  for (const std::uint8_t version : {2, 3, 4, 5, 6, 7}) {
     const Record record = read_record_of_version(version).value_or(ProcessEnd{});
     EXPECT_EQ(std::get<ProcessEnd>(record).radio_id, 7);
   }
   EXPECT_THROW(read_record_of_version(1), InputError);
-  EXPECT_THROW(read_record_of_version(7), InputError);
+  EXPECT_THROW(read_record_of_version(8), InputError);
 }
 
 TEST(RecordFileTest, HostsOfAnotherRecordVersionDeriveOtherKeys) {
