@@ -202,3 +202,9 @@ apart; I did not run that. The 30-minute run, with seed 101, took 69 s against 7
 
 That run sent 10.8% fewer bytes than its simulation. Thirteen simulator seeds span 145 to 208 bytes, so
 one pair of runs cannot show agreement within 5%.
+
+## Missed deadlines with 2,000 radios
+
+**Question for several machines:** with 250 radios on each of eight hosts, where does a frame from another host spend
+the 11 ms between its radio's timer and its start, and what brings the misses from 0.8% to under 0.01%? One machine
+cannot answer that: it has no network between the media, and builds and simulations keep its cores busy.
