@@ -19,8 +19,8 @@ inline TruePosition get_true_position(const FaultTracker& faults, RadioId radio,
 inline std::vector<TruePosition> list_true_positions(const FaultTracker& faults,
                                                      std::size_t radio_count, double time_s) {
   std::vector<TruePosition> positions(radio_count);
-  for (RadioId radio = 0; radio < radio_count; ++radio) {
-    positions[radio] = get_true_position(faults, radio, time_s);
+  for (std::size_t radio = 0; radio < radio_count; ++radio) {
+    positions[radio] = get_true_position(faults, static_cast<RadioId>(radio), time_s);
   }
   return positions;
 }

@@ -134,7 +134,7 @@ SummaryReader::SummaryReader(const SummaryBatch& batch, std::size_t radio_count)
   std::span<const std::uint64_t> words = table.index_words;
   std::uint32_t first_state_index = 0;
   std::uint32_t complete_count = 0;
-  for (RadioId subject = 0; subject < radio_count; ++subject) {
+  for (std::size_t subject = 0; subject < radio_count; ++subject) {
     first_states_.push_back(states_[first_state_index]);
     const std::size_t bit_count = table.index_bit_counts[subject];
     for (std::size_t view = 0; view < headers_.size() && bit_count > 0; ++view) {

@@ -30,7 +30,7 @@ class SummaryReader {
 
  private:
   struct Difference {
-    RadioId subject = 0;
+    std::size_t subject = 0;
     bool is_complete = false;
     /// Into `complete_entries_` or `states_`.
     std::uint32_t index = 0;
