@@ -1,6 +1,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <cstdint>
 
 /// Each `add_` function adds one subcommand, whose callback may set `exit_status`.
 namespace ridgeline {
@@ -13,6 +14,9 @@ inline constexpr int exit_failure = 3;
 /// The shell's convention for a command that SIGINT ended.
 inline constexpr int exit_interrupted = 130;
 
+/// Of the medium, for its radios.
+inline constexpr std::uint16_t default_radio_port = 7400;
+
 void add_simulate_command(CLI::App& app, int& exit_status);
 void add_fuzz_command(CLI::App& app, int& exit_status);
 void add_generate_command(CLI::App& app);
@@ -20,6 +24,7 @@ void add_import_command(CLI::App& app);
 void add_compare_command(CLI::App& app, int& exit_status);
 void add_sweep_command(CLI::App& app, int& exit_status);
 void add_plan_command(CLI::App& app, int& exit_status);
+void add_provision_command(CLI::App& app);
 void add_radio_command(CLI::App& app, int& exit_status);
 void add_keygen_command(CLI::App& app, int& exit_status);
 void add_medium_command(CLI::App& app);

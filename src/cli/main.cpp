@@ -40,6 +40,7 @@ int run_command_line(int argc, char** argv) {
   add_compare_command(app, exit_status);
   add_sweep_command(app, exit_status);
   add_plan_command(app, exit_status);
+  add_provision_command(app);
   add_radio_command(app, exit_status);
   add_keygen_command(app, exit_status);
   add_medium_command(app);

@@ -18,8 +18,6 @@
 namespace ridgeline {
 namespace {
 
-constexpr std::uint16_t default_radio_port = 7400;
-
 struct MediumOptions {
   HostOptions host;
   std::optional<std::string> incident_start;

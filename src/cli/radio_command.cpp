@@ -14,8 +14,10 @@
 #include "cli/scenario_options.hpp"
 #include "daemon/key_file.hpp"
 #include "daemon/radio.hpp"
+#include "daemon/vehicle_signal.hpp"
 #include "link/messages.hpp"
 #include "medium/time.hpp"
+#include "provision/roster_files.hpp"
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {
@@ -63,7 +65,14 @@ void check_surveyed_positions(const Scenario& scenario) {
   }
 }
 
-RadioConfiguration make_configuration(const RadioOptions& options) {
+/// What defines a radio: a bundle, or a scenario with options.
+struct RadioSource {
+  Scenario scenario;
+  IncidentKey key{};
+  std::int64_t start_unix_s = 0;
+};
+
+RadioSource read_scenario_source(const RadioOptions& options) {
   if (options.radio_id >= options.radio_count) {
     throw InputError(fmt::format("--id {} must be below --radio-count {}", options.radio_id,
                                  options.radio_count));
@@ -76,10 +85,15 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
   }
   print_warnings(scenario.warnings);
   check_surveyed_positions(scenario);
+  return {std::move(scenario), read_key_file(options.key_path),
+          parse_unix_time_s(options.incident_start)};
+}
+
+RadioConfiguration make_configuration(const RadioOptions& options, const RadioSource& source) {
+  const Scenario& scenario = source.scenario;
   RadioConfiguration configuration;
   configuration.provisioning =
-      make_provisioning(scenario, options.radio_id, read_key_file(options.key_path),
-                        parse_unix_time_s(options.incident_start));
+      make_provisioning(scenario, options.radio_id, source.key, source.start_unix_s);
   set_transmit_lead(configuration.provisioning, to_microseconds(options.transmit_lead_ms / 1000));
   configuration.protocol = Protocol(options.protocol_name, scenario.protocol_settings);
   configuration.incident = {.observer = options.radio_id,
@@ -102,10 +116,8 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
   configuration.http = {parse_network_address(options.http), options.http_host_names};
   configuration.provisioning.uses_mesh_time |= options.gpsd.has_value();
   const RadioKind roster_kind = scenario.roster.at(options.radio_id).kind;
-  // The medium has a vehicle signal, which tells no aircraft.
-  if (options.gpsd || roster_kind == RadioKind::aircraft) {
-    configuration.kind = options.is_on_foot ? RadioKind::foot : roster_kind;
-  }
+  configuration.kind = options.is_on_foot ? RadioKind::foot
+                                          : select_host_kind(roster_kind, options.gpsd.has_value());
   if (options.gpsd) {
     configuration.gpsd = {parse_remote_address(*options.gpsd),
                           get_time_sources().at(options.gpsd_time), options.gpsd_device,
@@ -118,26 +130,65 @@ RadioConfiguration make_configuration(const RadioOptions& options) {
   return configuration;
 }
 
+RadioConfiguration configure_from_scenario(const CLI::App& command, const RadioOptions& options) {
+  for (const char* name : {"--id", "--radio-count", "--incident-start", "--key-file",
+                           "--state-directory", "--medium"}) {
+    if (command.count(name) == 0) {
+      throw CLI::RequiredError(name);
+    }
+  }
+  return make_configuration(options, read_scenario_source(options));
+}
+
+RadioConfiguration configure_from_bundle(const CLI::App& command, RadioOptions options) {
+  for (const char* name : {"--id", "--radio-count", "--incident-start", "--protocol",
+                           "--transmit-lead-ms", "--roster", "--set", "--seed", "--duration-s"}) {
+    if (command.count(name) != 0) {
+      throw InputError(fmt::format("{} cannot be combined with a bundle, which sets it", name));
+    }
+  }
+  const std::filesystem::path& path = options.scenario.path;
+  const auto files = std::make_shared<RosterFiles>(path);
+  warn_if_key_is_exposed(path);
+  const Bundle& bundle = files->get_bundle();
+  const IncidentRecord& record = files->get_record();
+  options.radio_id = bundle.radio_id;
+  options.transmit_lead_ms = record.transmit_lead_ms;
+  if (options.medium.empty()) {
+    options.medium = fmt::format("127.0.0.1:{}", default_radio_port);
+  }
+  if (options.state_directory.empty()) {
+    options.state_directory = get_default_state_directory(path, bundle);
+  }
+  const IncidentKey key = options.key_path.empty() ? bundle.key : read_key_file(options.key_path);
+  RadioConfiguration configuration =
+      make_configuration(options, {make_scenario(record, path), key, record.start_unix_s});
+  if (key != bundle.key && !configuration.key_change) {
+    configuration.key_change = {bundle.key};
+  }
+  configuration.incident.fingerprint = format_fingerprint(record, key);
+  configuration.incident.roster_id = files->get_roster_id();
+  configuration.incident.roster_feed = std::make_shared<RosterFeed>();
+  configuration.poll_roster = [files] { return files->poll_update(); };
+  return configuration;
+}
+
 void add_identity_options(CLI::App& command, RadioOptions& options) {
-  command.add_option("--id", options.radio_id, "This radio's number, from 0")->required();
+  command.add_option("--id", options.radio_id, "This radio's number, from 0");
   command.add_option("--radio-count", options.radio_count, "Roster size")
-      ->check(CLI::Range(std::size_t{1}, max_radio_count))
-      ->required();
+      ->check(CLI::Range(std::size_t{1}, max_radio_count));
   command
       .add_option("--incident-start", options.incident_start,
                   "Start of the incident: ISO 8601 with a zone, or Unix seconds")
-      ->type_name("TIME")
-      ->required();
+      ->type_name("TIME");
   command.add_option("--key-file", options.key_path, "Output of `ridgeline keygen`")
-      ->type_name("FILE")
-      ->required();
+      ->type_name("FILE");
   command
       .add_option("--previous-key-file", options.previous_key_path,
                   "After a change of the key: keep the flags and positions stored under this one")
       ->type_name("FILE");
   command.add_option("--state-directory", options.state_directory, "Created if missing")
-      ->type_name("DIRECTORY")
-      ->required();
+      ->type_name("DIRECTORY");
   command.add_option("--protocol", options.protocol_name, "Protocol that the radio runs")
       ->check(make_protocol_validator())
       ->capture_default_str();
@@ -145,8 +196,7 @@ void add_identity_options(CLI::App& command, RadioOptions& options) {
 
 void add_input_options(CLI::App& command, RadioOptions& options) {
   command.add_option("--medium", options.medium, "UDP endpoint of the medium on this host")
-      ->type_name("ADDRESS:PORT")
-      ->required();
+      ->type_name("ADDRESS:PORT");
   command
       .add_option("--transmit-lead-ms", options.transmit_lead_ms,
                   "Time by which each frame is submitted to the medium early")
@@ -210,13 +260,19 @@ void add_radio_command(CLI::App& app, int& /*exit_status*/) {
   const auto options = std::make_shared<RadioOptions>();
   CLI::App& command = *app.add_subcommand("radio", "Run one radio in real time and serve its map");
   add_scenario_options(command, options->scenario);
+  command.get_option("SCENARIO")
+      ->description("A bundle from `ridgeline provision`, or a scenario file (TOML)");
+  command.footer(
+      "A bundle needs no option. A scenario needs --id, --radio-count, --incident-start, "
+      "--key-file,\n--state-directory and --medium.");
   add_identity_options(command, *options);
   add_input_options(command, *options);
   add_output_options(command, *options);
-  command.callback([options] {
+  command.callback([options, &command] {
     // A log pipe without a reader must not stop the radio.
     std::signal(SIGPIPE, SIG_IGN);
-    run_radio(make_configuration(*options));
+    run_radio(is_bundle_file(options->scenario.path) ? configure_from_bundle(command, *options)
+                                                     : configure_from_scenario(command, *options));
   });
 }
 

@@ -109,6 +109,7 @@ std::string encode_position(const Subject& subject, std::uint32_t validity_ms) {
   std::string remarks = describe_entry(subject.entry);
   remarks += person.crew.empty() ? "" : "; crew: " + person.crew;
   remarks += person.role.empty() ? "" : "; role: " + person.role;
+  remarks += person.duty == Duty::on_shift ? "" : "; " + describe_duty(person.duty);
   append_element(detail, "contact", {{"callsign", subject.incident.get_name(subject.radio_id)}});
   append_element(detail, "remarks", {}, remarks);
   return serialize_xml(document, pugi::format_raw);
@@ -299,6 +300,7 @@ void CotEncoder::observe_view(const ViewSnapshot& view) {
 
 std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
   observe_view(view);
+  incident_.refresh_roster();
   const bool are_flags_current =
       view.uptime_us - contact_start_us_.value_or(view.uptime_us) >= flag_delivery_timeout_us;
   ++view_count_;
@@ -348,7 +350,8 @@ std::vector<std::string> CotEncoder::encode_view(const ViewSnapshot& view) {
       cancel_legacy_uids(subject, history_.earlier_uid_prefixes, validity_ms_,
                          precautionary_cancellations);
     }
-    if (has_position) {
+    if (has_position &&
+        (entry.status == EntryStatus::live || incident_.is_expected(radio_id, entry))) {
       positions.push_back(encode_position(subject, validity_ms_));
     }
   }

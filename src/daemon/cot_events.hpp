@@ -19,7 +19,7 @@ std::string format_uid_prefix(const IncidentInfo& incident, const IncidentKey& k
 /// Converts successive views to Cursor on Target events, as specified in docs/tak.md.
 class CotEncoder {
  public:
-  /// An event stays valid for at most `validity_ms`. `incident` must outlive the encoder.
+  /// An event stays valid for at most `validity_ms`.
   CotEncoder(const IncidentInfo& incident, std::uint32_t validity_ms, CotHistory history);
 
   /// Records the raises and the neighbors of a view, also one that is not sent.
@@ -58,7 +58,7 @@ class CotEncoder {
   /// True if `entry` holds a clear that may follow an alert which `history_` lacks.
   bool has_unrecorded_clear(std::size_t radio_id, const MapEntry& entry);
 
-  const IncidentInfo& incident_;
+  IncidentInfo incident_;
   std::uint32_t validity_ms_;
   CotHistory history_;
   /// Indexed by radio.

@@ -34,7 +34,7 @@ CotDestination parse_cot_url(std::string_view url);
 /// Sends a radio's view as Cursor on Target once per period, on its own thread.
 class CotSender {
  public:
-  /// `incident` and `radio` must outlive the sender.
+  /// `radio` must outlive the sender.
   CotSender(const CotOptions& options, const IncidentInfo& incident, const IncidentKey& key,
             const std::filesystem::path& state_directory, RadioService& radio);
   /// Takes 3 s to send one more view if an emergency flag has changed since the last.

@@ -158,9 +158,9 @@ void serve_vehicle_signal(const httplib::Request& request, httplib::Response& re
 
 }  // namespace
 
-HttpServer::HttpServer(HttpOptions options, const IncidentInfo& incident, RadioService& radio)
+HttpServer::HttpServer(HttpOptions options, IncidentInfo incident, RadioService& radio)
     : options_(std::move(options)),
-      incident_(incident),
+      incident_(std::move(incident)),
       radio_(radio),
       codec_(std::make_unique<HttpCodec>()) {
   options_.host_names.push_back(options_.address.host);
@@ -183,6 +183,7 @@ void HttpServer::bind_socket() {
   const asio::ip::address address = resolve_host(options_.address);
   const auto create_response = [this](const BoundedHttpServer::Request& request) {
     current_request_ = request;
+    incident_.refresh_roster();
     current_response_.bytes = codec_->create_response(request.head);
     return std::exchange(current_response_, {});
   };
@@ -269,6 +270,7 @@ void HttpServer::serve_events(const httplib::Request& request, httplib::Response
   }
   if (request.method == "GET") {
     current_response_.get_next_chunk = [this, is_chunked] {
+      incident_.refresh_roster();
       const std::string event =
           "event: view\ndata: " + format_view_json(incident_, radio_.get_view()) + "\n\n";
       return is_chunked ? fmt::format("{:x}\r\n{}\r\n", event.size(), event) : event;

@@ -31,8 +31,8 @@ class HttpServer {
  public:
   static constexpr int max_event_stream_count = 4;
 
-  /// `incident` and `radio` must outlive the server. Throws `InputError` if the bind fails.
-  HttpServer(HttpOptions options, const IncidentInfo& incident, RadioService& radio);
+  /// `radio` must outlive the server. Throws `InputError` if the bind fails.
+  HttpServer(HttpOptions options, IncidentInfo incident, RadioService& radio);
   ~HttpServer();
 
   /// Returns the address with the port that was bound.
@@ -47,7 +47,7 @@ class HttpServer {
   void serve_emergency(const httplib::Request& request, httplib::Response& response);
 
   HttpOptions options_;
-  const IncidentInfo& incident_;
+  IncidentInfo incident_;
   RadioService& radio_;
   std::unique_ptr<HttpCodec> codec_;
   /// The request that `codec_` is processing, and its response.

@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "daemon/roster_feed.hpp"
 #include "protocol/provisioning.hpp"
 #include "scenario/geodesy.hpp"
 #include "scenario/roster.hpp"
@@ -13,7 +14,7 @@
 
 namespace ridgeline {
 
-/// The constant context in which a radio renders its views. It excludes the key.
+/// The context in which a radio renders its views. It excludes the key.
 struct IncidentInfo {
   RadioId observer = 0;
   std::string protocol_name;
@@ -26,7 +27,19 @@ struct IncidentInfo {
   /// Null without terrain.
   std::shared_ptr<const ElevationGrid> terrain;
   std::optional<RadioId> command_post{};
+  /// These are empty unless the radio runs from a bundle. See also `RosterUpdate`.
+  std::string fingerprint{};
+  std::string roster_id{};
+  std::string roster_error{};
+  std::shared_ptr<RosterFeed> roster_feed{};
 
+  /// Takes the newest roster of `roster_feed`. Each thread calls it on its own copy.
+  void refresh_roster();
+  /// True for a spare number of which `entry` has neither a position nor an emergency.
+  [[nodiscard]] bool is_unused_spare(std::size_t radio_id, const MapEntry& entry) const;
+  /// True if the radio's silence would matter: it is on shift, has an emergency, or is a spare that
+  /// has transmitted.
+  [[nodiscard]] bool is_expected(std::size_t radio_id, const MapEntry& entry) const;
   /// Returns the roster name, or `Radio N` if that is empty.
   [[nodiscard]] std::string get_name(std::size_t radio_id) const;
   [[nodiscard]] GeodeticPosition to_geodetic(Position position) const;

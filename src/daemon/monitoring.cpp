@@ -6,6 +6,7 @@
 #include <array>
 #include <iterator>
 
+#include "daemon/duplicate_numbers.hpp"
 #include "daemon/view_formats.hpp"
 
 namespace ridgeline {
@@ -111,11 +112,19 @@ void add_timeout_delays(MetricsWriter& writer, const RadioStatistics& statistics
   writer.add_sample("_count", count);
 }
 
-void add_view_gauges(MetricsWriter& writer, const ViewSnapshot& view) {
+void add_view_gauges(MetricsWriter& writer, const IncidentInfo& incident,
+                     const ViewSnapshot& view) {
   const auto count_entries = [&](const auto& predicate) {
-    return std::count_if(view.entries.begin(), view.entries.end(), predicate);
+    std::size_t count = 0;
+    for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
+      const MapEntry& entry = view.entries[radio_id];
+      const bool is_counted =
+          entry.status == EntryStatus::live || incident.is_expected(radio_id, entry);
+      count += is_counted && predicate(entry) ? 1 : 0;
+    }
+    return count;
   };
-  writer.add_metric("entries", "Map entries by status.");
+  writer.add_metric("entries", "Map entries by status, without silent radios that are off duty.");
   for (const std::string_view status : entry_status_names) {
     writer.add_sample(
         fmt::format("{{status=\"{}\"}}", status),
@@ -123,6 +132,8 @@ void add_view_gauges(MetricsWriter& writer, const ViewSnapshot& view) {
   }
   writer.add_scalar("emergencies", "Map entries with a raised emergency flag.",
                     count_entries([](const MapEntry& entry) { return entry.has_emergency; }));
+  writer.add_scalar("duplicate_numbers", "Numbers that several radios use.",
+                    view.duplicate_numbers.size());
   writer.add_scalar("is_relay", "1 while this radio is an elected relay.", view.is_relay ? 1 : 0);
 }
 
@@ -169,6 +180,8 @@ std::vector<std::string> find_health_problems(const RadioStatistics& statistics)
   }
   std::ranges::transform(statistics.mismatch_groups, std::back_inserter(problems),
                          describe_mismatch);
+  std::ranges::transform(statistics.duplicate_numbers, std::back_inserter(problems),
+                         describe_duplicate_number);
   if (!statistics.storage_error.empty()) {
     problems.push_back("the last sync failed: " + statistics.storage_error);
   }
@@ -192,7 +205,7 @@ std::string format_metrics(const IncidentInfo& incident, const RadioStatistics& 
   writer.add_scalar(
       "battery_ratio", "Remaining share of the battery.",
       statistics.last_medium_reply_us ? fmt::to_string(statistics.battery_share) : "NaN");
-  add_view_gauges(writer, view);
+  add_view_gauges(writer, incident, view);
   add_mismatch_gauges(writer, statistics.mismatch_groups);
   add_counters(writer, statistics);
   add_timeout_delays(writer, statistics);

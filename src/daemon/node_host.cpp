@@ -143,6 +143,7 @@ ViewSnapshot NodeHost::get_view() {
   view.raise_count = raise_count_;
   view.kind = signal_.get_kind();
   view.mismatch_groups = list_mismatch_groups(*node_, view.uptime_us);
+  view.duplicate_numbers = list_duplicate_numbers(*node_, options_.provisioning.radio_count);
   node_->get_view(view.uptime_us, view.entries);
   add_unshown_positions(view);
   add_restored_flags(view);
@@ -203,6 +204,7 @@ RadioStatistics NodeHost::get_statistics() {
   statistics_.is_surveyed = options_.is_surveyed;
   statistics_.lockout_remaining_s = status.lockout_remaining_s;
   statistics_.mismatch_groups = list_mismatch_groups(*node_, statistics_.uptime_us);
+  statistics_.duplicate_numbers = list_duplicate_numbers(*node_, options_.provisioning.radio_count);
   return statistics_;
 }
 
@@ -440,6 +442,8 @@ void NodeHost::schedule_timeout() {
 void NodeHost::schedule_status() {
   dispatch_event([this](LocalTimeUs now_us) {
     mismatch_logger_.log_changes(list_mismatch_groups(*node_, now_us));
+    duplicate_logger_.log_changes(
+        list_duplicate_numbers(*node_, options_.provisioning.radio_count));
     if (++unanswered_status_count_ == medium_silence_warning_s + 1) {
       spdlog::warn(
           "no reply from the medium at {} for {} s; it must be running, with the same key and a "

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "daemon/duplicate_numbers.hpp"
 #include "daemon/medium_link.hpp"
 #include "daemon/radio_service.hpp"
 #include "daemon/state_store.hpp"
@@ -185,6 +186,7 @@ class NodeHost final : public RadioService, private Platform {
   RadioStatistics statistics_;
   VehicleSignal signal_{options_.kind};
   MismatchLogger mismatch_logger_;
+  DuplicateNumberLogger duplicate_logger_;
   std::unique_ptr<Node> node_;
   asio::thread_pool sync_thread_{1};
 };

@@ -165,6 +165,7 @@ void run_radio(const RadioConfiguration& configuration) {
     cot_sender.emplace(*configuration.cot, configuration.incident, provisioning.key,
                        configuration.state_directory, host);
   }
+  RosterReloader roster_reloader(io_context, configuration, host);
   host.start(server.get_address().port);
   bool has_signal = false;
   stop_on_signals(signals, host, has_signal);

@@ -10,6 +10,7 @@
 #include "daemon/http_server.hpp"
 #include "daemon/incident_info.hpp"
 #include "daemon/network_address.hpp"
+#include "daemon/roster_reloader.hpp"
 #include "daemon/state_store.hpp"
 
 namespace ridgeline {
@@ -26,6 +27,8 @@ struct RadioConfiguration {
   Provisioning provisioning;
   Protocol protocol{default_protocol_name};
   IncidentInfo incident;
+  /// If set, its results go to `incident.roster_feed`.
+  RosterReloader::Poll poll_roster;
   std::filesystem::path state_directory;
   std::optional<KeyChange> key_change;
   /// See `NodeHost::Options`.

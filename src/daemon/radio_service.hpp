@@ -42,6 +42,7 @@ struct RadioStatistics {
   VisibilityFault visibility_fault = VisibilityFault::none;
   IncidentTimeS lockout_remaining_s = 0;
   std::vector<MismatchGroup> mismatch_groups;
+  std::vector<RadioId> duplicate_numbers;
   TimeSource time_source = TimeSource::none;
   /// The roster has this radio's position, so it needs a time but no fix.
   bool is_surveyed = false;

@@ -7,6 +7,12 @@
 
 namespace ridgeline {
 
+/// Returns the kind that a host takes from the roster. The medium has a vehicle signal, which tells
+/// no aircraft.
+inline RadioKind select_host_kind(RadioKind roster_kind, bool has_gpsd) {
+  return has_gpsd || roster_kind == RadioKind::aircraft ? roster_kind : RadioKind::unspecified;
+}
+
 /// A radio's current kind: the provisioned one, until a client states another.
 class VehicleSignal {
  public:

@@ -130,10 +130,14 @@ Json make_mismatches_json(const std::vector<MismatchGroup>& groups) {
 
 Json make_person_json(const IncidentInfo& incident, std::size_t radio_id) {
   const RosterEntry& person = incident.roster.at(radio_id);
-  return {{"radio", radio_id},
-          {"name", incident.get_name(radio_id)},
-          {"crew", person.crew},
-          {"role", person.role}};
+  Json object = {{"radio", radio_id},
+                 {"name", incident.get_name(radio_id)},
+                 {"crew", person.crew},
+                 {"role", person.role}};
+  if (person.duty != Duty::on_shift) {
+    object["duty"] = get_duty_name(person.duty);
+  }
+  return object;
 }
 
 /// It is a field of its own in every format, so that no client takes it for a fix.
@@ -187,11 +191,13 @@ void append_waypoint(pugi::xml_node gpx, const IncidentInfo& incident, std::size
   const GeodeticPosition position = incident.to_geodetic(entry.estimate);
   const pugi::xml_node waypoint = append_gpx_waypoint(gpx, position);
   const RosterEntry& person = incident.roster.at(radio_id);
-  const char* separator = person.crew.empty() || person.role.empty() ? "" : ", ";
+  std::vector labels = {person.crew, person.role,
+                        person.duty == Duty::on_shift ? "" : describe_duty(person.duty)};
+  std::erase(labels, "");
   // The GPX 1.1 schema fixes this order.
   append_element(waypoint, "time", {}, format_position_time(incident, entry));
   append_element(waypoint, "name", {}, incident.get_name(radio_id));
-  append_element(waypoint, "cmt", {}, person.crew + separator + person.role);
+  append_element(waypoint, "cmt", {}, fmt::to_string(fmt::join(labels, ", ")));
   append_element(waypoint, "desc", {}, describe_entry(entry));
   append_element(waypoint, "type", {}, get_status_name(entry));
 }
@@ -206,11 +212,28 @@ void append_surveyed_waypoint(pugi::xml_node gpx, const IncidentInfo& incident,
   }
 }
 
+/// Returns all radios but the unused spares.
+std::vector<std::size_t> list_exported_radios(const IncidentInfo& incident,
+                                              const ViewSnapshot& view) {
+  std::vector<std::size_t> radio_ids;
+  for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
+    if (!incident.is_unused_spare(radio_id, view.entries[radio_id])) {
+      radio_ids.push_back(radio_id);
+    }
+  }
+  return radio_ids;
+}
+
 /// A GPX waypoint needs coordinates, so the people without a position are listed in the metadata.
 std::string describe_unknown_entries(const IncidentInfo& incident, const ViewSnapshot& view) {
   std::vector<std::string> names;
+  std::size_t person_count = 0;
   for (std::size_t radio_id = 0; radio_id < view.entries.size(); ++radio_id) {
     const MapEntry& entry = view.entries[radio_id];
+    if (!incident.is_expected(radio_id, entry)) {
+      continue;
+    }
+    ++person_count;
     if (entry.status == EntryStatus::unknown) {
       names.push_back(fmt::format("{} (radio {}{}{})", incident.get_name(radio_id), radio_id,
                                   view.withheld_positions.contains(radio_id)
@@ -222,7 +245,7 @@ std::string describe_unknown_entries(const IncidentInfo& incident, const ViewSna
   if (names.empty()) {
     return "Everyone has a waypoint.";
   }
-  return fmt::format("No position for {} of {} people: {}", names.size(), view.entries.size(),
+  return fmt::format("No position for {} of {} people: {}", names.size(), person_count,
                      fmt::join(names, "; "));
 }
 
@@ -239,24 +262,27 @@ std::string describe_entry(const MapEntry& entry) {
 }
 
 std::string format_incident_json(const IncidentInfo& incident) {
-  const Json object = {
-      {"version", api_version},
-      {"observer", incident.observer},
-      {"radio_count", incident.roster.size()},
-      {"protocol", incident.protocol_name},
-      {"incident_start_unix_s", incident.start_unix_s},
-      {"incident_duration_s", incident.duration_s},
-      {"origin",
-       {{"latitude_deg", incident.origin.latitude_deg},
-        {"longitude_deg", incident.origin.longitude_deg}}},
-      {"motion",
-       {{"foot_speed_mps", incident.motion.foot_speed_mps},
-        {"vehicle_speed_mps", incident.motion.vehicle_speed_mps},
-        {"vehicle_acceleration_mps2", incident.motion.vehicle_acceleration_mps2},
-        {"boarding_s", incident.motion.boarding_s}}},
-      {"command_post", incident.command_post ? Json(*incident.command_post) : Json()},
-      {"stale_age_s", stale_age_ms / 1000},
-      {"has_terrain", incident.terrain != nullptr}};
+  Json object = {{"version", api_version},
+                 {"observer", incident.observer},
+                 {"radio_count", incident.roster.size()},
+                 {"protocol", incident.protocol_name},
+                 {"incident_start_unix_s", incident.start_unix_s},
+                 {"incident_duration_s", incident.duration_s},
+                 {"origin",
+                  {{"latitude_deg", incident.origin.latitude_deg},
+                   {"longitude_deg", incident.origin.longitude_deg}}},
+                 {"motion",
+                  {{"foot_speed_mps", incident.motion.foot_speed_mps},
+                   {"vehicle_speed_mps", incident.motion.vehicle_speed_mps},
+                   {"vehicle_acceleration_mps2", incident.motion.vehicle_acceleration_mps2},
+                   {"boarding_s", incident.motion.boarding_s}}},
+                 {"command_post", incident.command_post ? Json(*incident.command_post) : Json()},
+                 {"stale_age_s", stale_age_ms / 1000},
+                 {"has_terrain", incident.terrain != nullptr}};
+  if (!incident.fingerprint.empty()) {
+    object["fingerprint"] = incident.fingerprint;
+    object["roster_id"] = incident.roster_id;
+  }
   return dump_with_array(object, "roster", incident.roster.size(), [&](std::size_t radio_id) {
     Json person = make_person_json(incident, radio_id);
     add_surveyed_position(incident, radio_id, person);
@@ -279,6 +305,16 @@ std::string format_view_json(const IncidentInfo& incident, const ViewSnapshot& v
     append_entry_json(json, incident, view, radio_id);
   }
   json += ']';
+  if (!incident.roster_id.empty()) {
+    json += fmt::format(R"(,"roster_id":"{}")", incident.roster_id);
+  }
+  if (!incident.roster_error.empty()) {
+    json += R"(,"roster_error":)" +
+            Json(incident.roster_error).dump(-1, ' ', false, Json::error_handler_t::replace);
+  }
+  if (!view.duplicate_numbers.empty()) {
+    json += R"(,"duplicate_numbers":)" + Json(view.duplicate_numbers).dump();
+  }
   if (!view.mismatch_groups.empty()) {
     json += R"(,"setting_mismatches":)" + make_mismatches_json(view.mismatch_groups).dump();
   }
@@ -291,7 +327,9 @@ std::string format_view_geojson(const IncidentInfo& incident, const ViewSnapshot
                        {"version", api_version},
                        {"observer", view.observer},
                        {"time", format_view_time(incident, view)}};
-  return dump_with_array(object, "features", view.entries.size(), [&](std::size_t radio_id) {
+  const std::vector<std::size_t> radio_ids = list_exported_radios(incident, view);
+  return dump_with_array(object, "features", radio_ids.size(), [&](std::size_t index) {
+    const std::size_t radio_id = radio_ids[index];
     Json feature = make_feature(incident, radio_id, view.entries[radio_id]);
     if (view.withheld_positions.contains(radio_id)) {
       feature["properties"]["is_position_withheld"] = true;

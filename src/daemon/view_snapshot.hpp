@@ -48,8 +48,9 @@ struct ViewSnapshot {
   std::uint32_t key_id = 0;
   /// The radio's current kind. Not part of the binary encoding.
   RadioKind kind = RadioKind::unspecified;
-  /// Not part of the binary encoding.
+  /// Neither is part of the binary encoding.
   std::vector<MismatchGroup> mismatch_groups{};
+  std::vector<RadioId> duplicate_numbers{};
 };
 
 /// The entries of version 1 lack `flag_version`.

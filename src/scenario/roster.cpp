@@ -24,19 +24,6 @@ enum Column : std::uint8_t {
   longitude_column
 };
 
-/// Other tables use the heading for the kind of resource, so an unknown value is no error.
-RadioKind read_kind(const CsvBlock& block, const std::filesystem::path& path,
-                    std::vector<std::string>& warnings) {
-  const std::string_view text = block.get_text(kind_column);
-  const std::optional<RadioKind> kind = find_radio_kind(text);
-  if (!kind && !text.empty()) {
-    warnings.push_back(
-        fmt::format("{}:{}: kind = {} is not foot, vehicle or aircraft, and is ignored",
-                    path.string(), block.get_line_number(), quote_text(text)));
-  }
-  return kind.value_or(RadioKind::unspecified);
-}
-
 double read_degrees(const CsvBlock& block, Column column, double limit_deg) {
   const double degrees = block.get_number(column);
   if (std::abs(degrees) > limit_deg) {
@@ -65,6 +52,12 @@ std::optional<RadioKind> find_radio_kind(std::string_view name) {
   return std::nullopt;
 }
 
+std::string describe_duty(Duty duty) {
+  std::string text(get_duty_name(duty));
+  std::ranges::replace(text, '_', ' ');
+  return text;
+}
+
 std::string read_roster_text(const CsvBlock& block, std::size_t column_index) {
   const std::string_view text = block.get_text(column_index);
   if (!is_valid_utf8(text)) {
@@ -75,6 +68,18 @@ std::string read_roster_text(const CsvBlock& block, std::size_t column_index) {
                            fmt::format("exceeds the limit of {} bytes", max_roster_text_bytes));
   }
   return to_single_line(text);
+}
+
+RadioKind read_radio_kind(const CsvBlock& block, std::size_t column_index,
+                          const std::filesystem::path& path, std::vector<std::string>& warnings) {
+  const std::string_view text = block.get_text(column_index);
+  const std::optional<RadioKind> kind = find_radio_kind(text);
+  if (!kind && !text.empty()) {
+    warnings.push_back(
+        fmt::format("{}:{}: kind = {} is not foot, vehicle or aircraft, and is ignored",
+                    path.string(), block.get_line_number(), quote_text(text)));
+  }
+  return kind.value_or(RadioKind::unspecified);
 }
 
 Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
@@ -98,10 +103,12 @@ Roster read_roster(const std::filesystem::path& path, std::size_t radio_count,
         continue;
       }
       const std::size_t radio_id = block->get_index(radio_column, radio_count);
-      const RosterEntry entry{
-          read_roster_text(*block, name_column), read_roster_text(*block, crew_column),
-          read_roster_text(*block, role_column), read_roster_text(*block, division_column),
-          read_kind(*block, path, warnings),     read_surveyed_position(*block)};
+      const RosterEntry entry{read_roster_text(*block, name_column),
+                              read_roster_text(*block, crew_column),
+                              read_roster_text(*block, role_column),
+                              read_roster_text(*block, division_column),
+                              read_radio_kind(*block, kind_column, path, warnings),
+                              read_surveyed_position(*block)};
       if (line_numbers[radio_id] != 0 && entry != roster[radio_id]) {
         block->throw_cell_error(radio_column, fmt::format("line {} lists this radio differently",
                                                           line_numbers[radio_id]));

@@ -31,6 +31,18 @@ inline std::string_view get_kind_name(RadioKind kind) {
 /// Ignores the case of `name`.
 std::optional<RadioKind> find_radio_kind(std::string_view name);
 
+/// Only a radio that is `on_shift` is expected to report. A `released` crew may return, a `retired`
+/// number is never issued again, and a `spare` one has not been issued.
+enum class Duty : std::uint8_t { on_shift, off_shift, released, retired, spare };
+inline constexpr std::array<std::string_view, 5> duty_names = {"on_shift", "off_shift", "released",
+                                                               "retired", "spare"};
+
+inline std::string_view get_duty_name(Duty duty) {
+  return duty_names.at(static_cast<std::size_t>(duty));
+}
+/// Returns the name with a space for the underscore.
+std::string describe_duty(Duty duty);
+
 /// One radio. Its text is valid UTF-8, and any field may be empty. It is the user's text: each
 /// output format must escape it.
 struct RosterEntry {
@@ -42,6 +54,8 @@ struct RosterEntry {
   RadioKind kind = RadioKind::unspecified;
   /// Where the radio is installed. It is the user's statement, never a fix.
   std::optional<GeodeticPosition> surveyed_position = std::nullopt;
+  /// Only `provision` sets it. A roster file has no such column.
+  Duty duty = Duty::on_shift;
   friend bool operator==(const RosterEntry&, const RosterEntry&) = default;
 };
 
@@ -50,6 +64,10 @@ using Roster = std::vector<RosterEntry>;
 
 /// Returns a cell as one line. Throws `InputError` unless it is UTF-8 within the size limit.
 std::string read_roster_text(const CsvBlock& block, std::size_t column_index);
+
+/// Other tables use the heading for the kind of resource, so an unknown value is only a warning.
+RadioKind read_radio_kind(const CsvBlock& block, std::size_t column_index,
+                          const std::filesystem::path& path, std::vector<std::string>& warnings);
 
 /// Reads a CSV file with the columns `radio` and `name`, and optionally `crew`, `role`,
 /// `division`, `kind`, `surveyed_latitude_deg` and `surveyed_longitude_deg`.

@@ -176,6 +176,12 @@ Scenario load_scenario_without_tracks(const std::filesystem::path& path,
                                       std::uint32_t radio_count,
                                       const std::filesystem::path& copy_path = {});
 
+/// Returns the text of `scenario.toml`; see `write_scenario`.
+std::string format_scenario(const Scenario& scenario, bool has_roster);
+/// Returns the settings and repeaters in a result of `format_scenario`, without tracks or a roster.
+/// Error messages name `path`.
+Scenario parse_scenario_settings(std::string_view text, const std::filesystem::path& path);
+
 /// Writes `scenario.toml`, `tracks.csv` and, where present, `roster.csv` and `terrain.asc`,
 /// creating `output_directory` if needed. Returns the path of `scenario.toml`, which loads to equal
 /// values.

@@ -219,6 +219,39 @@ Scenario load_scenario_without_tracks(const std::filesystem::path& path,
   return scenario;
 }
 
+Incident load_incident(const std::filesystem::path& path, const std::vector<std::string>& overrides,
+                       std::optional<GeodeticPosition> default_origin, Scenario& scenario) {
+  const toml::table document = parse_toml_file(path.string(), overrides);
+  TableReader root(document, "");
+  scenario = read_settings(root, path);
+  auto table = root.find_table("incident");
+  if (!table) {
+    root.throw_key_error("incident", "provisioning needs this table, which names the crew table");
+  }
+  for (const std::string_view key : {"roster", "command_post"}) {
+    if (root.find_node(key) != nullptr) {
+      root.throw_key_error(key, "provisioning assigns the radio numbers; remove this key");
+    }
+  }
+  if (default_origin && !has_origin(root)) {
+    scenario.origin = *default_origin;
+  }
+  Incident incident = read_incident(*table, has_origin(root) || default_origin, scenario,
+                                    CrewColumns::provisioning);
+  scenario.repeaters = read_repeaters(root, scenario);
+  scenario.tracks = std::make_shared<Tracks>();
+  read_terrain_grid(root, scenario, read_map_grid);
+  return incident;
+}
+
+Scenario parse_scenario_settings(std::string_view text, const std::filesystem::path& path) {
+  const toml::table document = toml::parse(text, path.string());
+  TableReader root(document, "");
+  Scenario scenario = read_settings(root, path);
+  scenario.repeaters = read_repeaters(root, scenario);
+  return scenario;
+}
+
 Scenario load_scenario(const std::filesystem::path& path,
                        const std::vector<std::string>& overrides) {
   const toml::table document = parse_toml_file(path.string(), overrides);

@@ -66,6 +66,8 @@ std::string format_parameter_table(const Scenario& scenario, std::string_view na
   return text;
 }
 
+}  // namespace
+
 std::string format_scenario(const Scenario& scenario, bool has_roster) {
   std::string text =
       fmt::format("seed = {}\nduration_s = {}\ntracks = \"tracks.csv\"\n{}", scenario.seed,
@@ -95,8 +97,6 @@ std::string format_scenario(const Scenario& scenario, bool has_roster) {
   }
   return text;
 }
-
-}  // namespace
 
 std::filesystem::path stage_scenario(const Scenario& scenario,
                                      const std::filesystem::path& output_directory,

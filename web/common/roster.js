@@ -5,16 +5,25 @@
  * @property {string} crew
  * @property {string} role
  * @property {string} [division]
+ * @property {"off_shift" | "released" | "retired" | "spare"} [duty] Absent while on shift.
  * @property {{east_m: number, north_m: number}} [surveyed] From the roster, and never a fix.
  */
 
+const DUTY_LABELS = {
+  off_shift: "Off shift",
+  released: "Released",
+  retired: "Retired",
+  spare: "Not in this radio's roster",
+};
+
 /**
- * Returns the crew, role and radio number on one line.
+ * Returns the duty, crew, role and radio number on one line.
  * @param {Person} person
  */
 export function formatAssignment(person) {
   const radioLabel = `Radio ${person.radio}`;
-  return [person.crew, person.role, person.name === radioLabel ? "" : radioLabel]
+  const dutyLabel = person.duty && DUTY_LABELS[person.duty];
+  return [dutyLabel, person.crew, person.role, person.name === radioLabel ? "" : radioLabel]
     .filter(Boolean)
     .join(" · ");
 }

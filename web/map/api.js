@@ -11,6 +11,8 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * @property {number} stale_age_s
  * @property {boolean} has_terrain
  * @property {import("../common/roster.js").Person[]} roster
+ * @property {string} [fingerprint]
+ * @property {string} [roster_id]
  *
  * @typedef {{east_m: number, north_m: number, latitude_deg: number, longitude_deg: number}} Point
  *
@@ -59,6 +61,9 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * @property {number} uptime_ms
  * @property {OwnStatus} own_status
  * @property {import("./mismatch_notice.js").SettingMismatch[]} [setting_mismatches]
+ * @property {number[]} [duplicate_numbers]
+ * @property {string} [roster_id]
+ * @property {string} [roster_error]
  * @property {(KnownEntry | UnknownEntry)[]} entries
  *
  * @typedef {{bootId: string, raiseCount: number}} RaiseCounter

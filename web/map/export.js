@@ -1,4 +1,5 @@
 import { getTypedElement } from "../common/dom.js";
+import { isExpected, isInUse } from "./duty.js";
 
 /**
  * Writes the entries on the screen in the formats of `/api/view.geojson` and `/api/view.gpx`. The
@@ -26,7 +27,7 @@ function getPresentUnixS(entries) {
 
 /** @param {MapEntry} entry */
 function createFeature(entry) {
-  const { radio, name, crew, role } = entry.person;
+  const { radio, name, crew, role, duty } = entry.person;
   const point = entry.coordinates;
   return {
     type: "Feature",
@@ -35,7 +36,7 @@ function createFeature(entry) {
       ? { type: "Point", coordinates: [point.longitude_deg, point.latitude_deg] }
       : null,
     properties: {
-      ...{ radio, name, crew, role, status: entry.status, emergency: entry.hasEmergency },
+      ...{ radio, name, crew, role, duty, status: entry.status, emergency: entry.hasEmergency },
       ...(point && {
         radius_m: Math.ceil(entry.radiusM * 100) / 100,
         age_s: entry.ageS,
@@ -54,7 +55,7 @@ function createFeature(entry) {
  */
 function formatGeoJson({ observer }, entries) {
   const time = formatTime(getPresentUnixS(entries));
-  const features = entries.map(createFeature);
+  const features = entries.filter(isInUse).map(createFeature);
   return JSON.stringify({ type: "FeatureCollection", version: 1, observer, time, features });
 }
 
@@ -99,7 +100,7 @@ function formatGpx({ observer }, entries) {
   gpx.setAttribute("creator", "Ridgeline");
   appendRecord(gpx, "metadata", {
     name: `View of ${entries[observer].person.name}`,
-    desc: describeUnknownEntries(entries),
+    desc: describeUnknownEntries(entries.filter(isExpected)),
     time: formatTime(getPresentUnixS(entries)),
   });
   for (const entry of entries) {
@@ -108,7 +109,7 @@ function formatGpx({ observer }, entries) {
     const waypoint = appendRecord(gpx, "wpt", {
       time: formatTime(entry.positionUnixS),
       name: person.name,
-      cmt: [person.crew, person.role].filter(Boolean).join(", "),
+      cmt: [person.crew, person.role, person.duty?.replace("_", " ")].filter(Boolean).join(", "),
       desc:
         `${entry.hasEmergency ? "EMERGENCY. " : ""}${status}: confirmed ` +
         `${entry.isLowerBound ? "at least" : "at most"} ${Math.ceil(entry.ageS)} s ago, ` +

@@ -4,6 +4,7 @@ import { insertLegendSymbols } from "../common/symbols.js";
 import { fetchDocument } from "./api.js";
 import { MapPage } from "./map_page.js";
 import { showMismatches } from "./mismatch_notice.js";
+import { showRosterNotices } from "./roster_notices.js";
 import { sleep, stopwatch } from "./stopwatch.js";
 import { ViewStore } from "./view_store.js";
 
@@ -37,8 +38,18 @@ function showConnection() {
 }
 
 /**
- * Passes each view to `handleView`. If the radio restarted with another incident, radio number or
- * roster, it reloads the page instead.
+ * Returns a text that differs if the page cannot keep its entries. In a bundle's roster, a number
+ * never passes to another person.
+ * @param {import("./api.js").Incident} incident
+ */
+function getIdentity(incident) {
+  const reloadable = { roster: null, roster_id: null, command_post: null };
+  return JSON.stringify({ ...incident, ...(incident.fingerprint && reloadable) });
+}
+
+/**
+ * Passes each view to `handleView`, and keeps the roster of `incident` current. If the radio
+ * restarted with another incident, radio number or roster file, it reloads the page instead.
  * @param {import("./api.js").Incident} incident
  * @param {(view: import("./api.js").View, requestTimeMs: number) => void} handleView
  */
@@ -48,12 +59,14 @@ async function pollViews(incident, handleView) {
     await retryUntilSuccess(async () => {
       const requestTimeMs = stopwatch.getElapsedMs();
       const view = await fetchDocument("view");
-      if (
-        view.boot_id !== bootId &&
-        JSON.stringify(await fetchDocument("incident")) !== JSON.stringify(incident)
-      ) {
-        location.reload();
-        return;
+      if (view.boot_id !== bootId || view.roster_id !== incident.roster_id) {
+        const next = await fetchDocument("incident");
+        if (getIdentity(next) !== getIdentity(incident)) {
+          location.reload();
+          return;
+        }
+        if (next.roster_id !== incident.roster_id)
+          page.setRoster(Object.assign(incident, next).roster);
       }
       bootId = view.boot_id;
       handleView(view, requestTimeMs);
@@ -103,6 +116,7 @@ pollViews(incident, (view, requestTimeMs) => {
   store.applyView(view, requestTimeMs, stopwatch.getElapsedMs());
   page.showOwnStatus(view, requestTimeMs);
   showMismatches(view.setting_mismatches ?? [], incident.roster);
+  showRosterNotices(view, incident);
   viewRequestTimeMs = requestTimeMs;
   refreshPage();
 });

@@ -3,6 +3,7 @@ import { createEntryMarkers } from "../common/entry_marker.js";
 import { PlaneMap } from "../common/plane_map.js";
 import { showDetails, showScrollIndicator } from "./details_card.js";
 import { DirectoryPanel } from "./directory_panel.js";
+import { isActive } from "./duty.js";
 import { EmergencyPanel } from "./emergency_panel.js";
 import { connectExportLinks } from "./export.js";
 import { showOwnStatus, showPositionNotice } from "./own_status_panel.js";
@@ -35,7 +36,7 @@ export class MapPage {
       (radio) => this.#selectPerson(radio),
       (isFollowing) => (getElement("details-follow").ariaPressed = String(isFollowing)),
     );
-    this.#directory = new DirectoryPanel(incident.roster, {
+    this.#directory = new DirectoryPanel({
       handleSelection,
       handleChange: () => this.#render(),
       handleSubmit: () => this.#showMatches(),
@@ -53,7 +54,13 @@ export class MapPage {
     connectExportLinks(incident, () => this.#entries);
     getElement("details-follow").addEventListener("click", () => this.#toggleFollowing());
     ignoreRepeatedRowTaps();
-    setText(getElement("observer"), incident.roster[incident.observer].name);
+    this.setRoster(incident.roster);
+  }
+
+  /** @param {import("../common/roster.js").Person[]} roster */
+  setRoster(roster) {
+    this.#directory.setRoster(roster);
+    setText(getElement("observer"), roster[this.#observer].name);
   }
 
   /** @param {MapEntry[]} entries In radio order. */
@@ -127,18 +134,22 @@ export class MapPage {
     const entries = this.#entries;
     const selected = this.#selected;
     const focus = { observer: this.#observer, selected, matches: this.#directory.matches };
+    const isMarked = (/** @type {MapEntry} */ entry) =>
+      isActive(entry) || entry.person.radio === selected || focus.matches?.has(entry.person.radio);
     this.map.setMarkers(
-      entries.flatMap((entry) => [
-        ...createSurveyedMarkers(entry, selected),
-        ...createEntryMarkers(entry, focus),
-      ]),
+      entries
+        .filter(isMarked)
+        .flatMap((entry) => [
+          ...createSurveyedMarkers(entry, selected),
+          ...createEntryMarkers(entry, focus),
+        ]),
     );
     this.#directory.showEntries(entries, selected);
     this.#emergencies.showEntries(entries);
     showPositionNotice(entries, this.#ownStatus);
     showDetails(selected === undefined ? undefined : entries[selected], entries[this.#observer]);
     for (const status of ["live", "stale", "recovered", "unknown"]) {
-      const count = entries.filter((entry) => entry.status === status).length;
+      const count = entries.filter((entry) => entry.status === status && isActive(entry)).length;
       setText(getElement(`${status}-count`), String(count));
     }
   }

@@ -1,3 +1,5 @@
+import { isActive } from "./duty.js";
+
 /** @typedef {import("./view_store.js").MapEntry} MapEntry */
 
 const ECHO = "Another radio has received your emergency";
@@ -10,7 +12,7 @@ const ECHO = "Another radio has received your emergency";
  * @param {number} raiseAgeS
  */
 export function describeEchoedRaise(entries, { observer, command_post: post }, raiseAgeS) {
-  const others = entries.filter((entry) => entry.person.radio !== observer);
+  const others = entries.filter((entry) => entry.person.radio !== observer && isActive(entry));
   const hasOtherPost = post !== null && post !== observer;
   const listMissing = (/** @type {(entry: MapEntry) => boolean} */ isHeard) =>
     [

@@ -56,6 +56,7 @@ class PersonRow {
    * @param {() => void} handleClick
    */
   constructor(person, handleClick) {
+    this.person = person;
     this.button = createElement(
       "button",
       "person",
@@ -115,6 +116,7 @@ export class PersonList {
   showEntries(entries, selected) {
     const items = entries.map((entry) => {
       const { radio } = entry.person;
+      if (this.#rows.get(radio)?.person !== entry.person) this.#rows.delete(radio);
       const row =
         this.#rows.get(radio) ?? new PersonRow(entry.person, () => this.#handleSelection(radio));
       this.#rows.set(radio, row);

@@ -9,6 +9,7 @@
 #include "protocol/types.hpp"
 #include "scenario/csv_reader.hpp"
 #include "scenario/incident/coordinates.hpp"
+#include "scenario/incident/crew_staffing.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/roster.hpp"
 #include "scenario/text_file.hpp"
@@ -23,12 +24,15 @@ enum Column : std::uint8_t {
   location_column,
   latitude_column,
   longitude_column,
-  movement_column
+  movement_column,
+  status_column,
+  kind_column,
+  members_column
 };
 
 /// The aliases include the headings of the ICS 204 assignment list.
-std::vector<CsvColumn> get_columns() {
-  return {
+std::vector<CsvColumn> get_columns(CrewColumns selection) {
+  std::vector<CsvColumn> columns = {
       {"head_count", true, {"number_of_persons", "of_persons", "personnel", "persons", "people"}},
       {"crew", true, {"crew_name", "resource_identifier", "resource_name", "resource", "name"}},
       {"division", true, {"division_group", "div"}},
@@ -36,6 +40,12 @@ std::vector<CsvColumn> get_columns() {
       {"latitude", false, {"latitude_deg", "lat"}},
       {"longitude", false, {"longitude_deg", "lon", "long", "lng"}},
       {"movement", false}};
+  if (selection == CrewColumns::provisioning) {
+    columns.insert(
+        columns.end(),
+        {{"status", false, {"duty"}}, {"kind", false}, {"members", false, {"member_names"}}});
+  }
+  return columns;
 }
 
 /// Indexed by `CrewMovement`.
@@ -156,14 +166,21 @@ class CrewList {
 }  // namespace
 
 std::vector<Crew> read_crew_table(const std::filesystem::path& path, const Locator& locator,
-                                  Vector2 command_post_m, std::vector<std::string>& warnings) {
-  CsvReader reader(path, get_columns());
+                                  Vector2 command_post_m, std::vector<std::string>& warnings,
+                                  CrewColumns columns) {
+  CsvReader reader(path, get_columns(columns));
   CrewList list;
   while (auto block = reader.read_block()) {
     while (block->read_row()) {
       const bool is_crew = !is_annotation(*block);
       if (is_crew && block->get_index(head_count_column, max_radio_count) > 0) {
-        list.append_crew(read_crew(*block, locator, command_post_m), *block);
+        Crew crew = read_crew(*block, locator, command_post_m);
+        if (columns == CrewColumns::provisioning) {
+          crew.duty = read_duty(*block, status_column);
+          crew.kind = read_radio_kind(*block, kind_column, path, warnings);
+          crew.members = read_members(*block, members_column, crew.head_count);
+        }
+        list.append_crew(std::move(crew), *block);
       } else {
         warnings.push_back(
             fmt::format("{}:{}: the row with crew = {} {} and is skipped", path.string(),

@@ -65,7 +65,8 @@ std::vector<Feature> read_perimeter(TableReader& table, Scenario& scenario) {
 
 }  // namespace
 
-Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario) {
+Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario,
+                       CrewColumns columns) {
   for (const std::string_view key :
        {"perimeter", "perimeter_crs", "perimeter_name", "perimeter_name_field", "points",
         "points_crs", "points_name_field", "crews", "command_post", "confine_movement"}) {
@@ -88,7 +89,7 @@ Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario) 
   incident.command_post_m =
       read_for_key(table, "command_post", [&] { return locator.locate_m(command_post); });
   incident.crews = read_crew_table(find_input_path(table, "crews", scenario), locator,
-                                   incident.command_post_m, scenario.warnings);
+                                   incident.command_post_m, scenario.warnings, columns);
   return incident;
 }
 

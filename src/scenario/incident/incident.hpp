@@ -19,6 +19,13 @@ struct Incident {
 
 /// Reads the `[incident]` table. Unless `has_origin`, sets `scenario.origin` to the center of the
 /// perimeter. Appends to `scenario.input_paths` and `scenario.warnings`. Throws `InputError`.
-Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario);
+Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario,
+                       CrewColumns columns = CrewColumns::simulation);
+
+/// Loads a scenario with an `[incident]` table for `provision`. Sets `scenario` to its settings,
+/// repeaters and map grid, without tracks or a roster. Without `[origin]`, it takes
+/// `default_origin`, if given. Throws `InputError`.
+Incident load_incident(const std::filesystem::path& path, const std::vector<std::string>& overrides,
+                       std::optional<GeodeticPosition> default_origin, Scenario& scenario);
 
 }  // namespace ridgeline

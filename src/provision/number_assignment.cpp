@@ -1,0 +1,213 @@
+#include "provision/number_assignment.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+#include <map>
+#include <set>
+
+#include "scenario/incident/crew_staffing.hpp"
+#include "scenario/input_error.hpp"
+#include "scenario/text_file.hpp"
+
+namespace ridgeline {
+namespace {
+
+using Group = std::pair<HolderType, std::string>;
+
+class NumberAssigner {
+ public:
+  /// Releases every holder until an `assign_` call lists it.
+  explicit NumberAssigner(std::vector<Assignment>& assignments) : assignments_(assignments) {
+    for (Assignment& assignment : assignments) {
+      if (assignment.holder_type == HolderType::none) {
+        spares_.push_back(&assignment);
+      } else if (assignment.entry.duty != Duty::retired) {
+        assignment.entry.duty = Duty::released;
+        groups_[{assignment.holder_type, assignment.group_key}].push_back(&assignment);
+      }
+    }
+  }
+
+  /// For the command post or a repeater.
+  void assign_station(HolderType type, const RosterEntry& entry) {
+    const Group group = list_group(type, entry.name);
+    const std::vector<Assignment*>& held = groups_[group];
+    (held.empty() ? issue_spare(group) : *held.front()).entry = entry;
+  }
+
+  void assign_crew(const Crew& crew) {
+    const Group group = list_group(HolderType::crew, crew.name);
+    if (crew.duty == Duty::released) {
+      return;
+    }
+    std::vector<Assignment*> unnamed = groups_[group];
+    std::erase_if(unnamed, [](const Assignment* member) { return !member->member_key.empty(); });
+    const std::size_t unnamed_count = crew.head_count - crew.members.size();
+    for (std::size_t index = 0; index < crew.members.size(); ++index) {
+      const std::string member_key = make_identity_key(crew.members[index]);
+      Assignment* member = find_member(groups_[group], &Assignment::member_key, member_key);
+      // The table now names the person who has carried this radio.
+      if (member == nullptr && unnamed.size() > unnamed_count) {
+        member = find_member(unnamed, &Assignment::member_number, index + 1);
+        std::erase(unnamed, member);
+      }
+      member = member != nullptr ? member : &issue_spare(group);
+      member->member_key = member_key;
+      member->entry = make_entry(crew, crew.members[index]);
+    }
+    check_unnamed_count(crew, unnamed, unnamed_count);
+    while (unnamed.size() < unnamed_count) {
+      unnamed.push_back(&issue_spare(group));
+    }
+    for (Assignment* member : unnamed) {
+      const bool is_sole_member = crew.head_count == 1 && member->member_number == 1;
+      member->entry = make_entry(
+          crew,
+          is_sole_member ? crew.name : fmt::format("{} #{}", crew.name, member->member_number));
+    }
+  }
+
+  void check_spare_count() const {
+    if (!excess_.empty()) {
+      throw InputError(
+          fmt::format("the table needs {} new numbers, but only {} are spare. A number is never "
+                      "issued twice, so "
+                      "provision a new incident in another --output, with more --spares",
+                      spares_.size() + excess_.size(), spares_.size()));
+    }
+  }
+
+ private:
+  template <typename Field, typename Value>
+  static Assignment* find_member(const std::vector<Assignment*>& members, Field field,
+                                 const Value& value) {
+    const auto member = std::ranges::find(members, value, field);
+    return member == members.end() ? nullptr : *member;
+  }
+
+  static RosterEntry make_entry(const Crew& crew, std::string name) {
+    return {std::move(name), crew.name, "", crew.division, crew.kind, std::nullopt, crew.duty};
+  }
+
+  /// Releasing the wrong radio would hide the silence of a person who is still on the line.
+  void check_unnamed_count(const Crew& crew, const std::vector<Assignment*>& unnamed,
+                           std::size_t expected_count) const {
+    if (unnamed.size() > expected_count) {
+      std::vector<std::ptrdiff_t> radio_ids;
+      radio_ids.reserve(unnamed.size());
+      for (const Assignment* member : unnamed) {
+        radio_ids.push_back(member - assignments_.data());
+      }
+      throw InputError(fmt::format(
+          "crew {} has {} more radios than people, and the table does not tell who left; pass "
+          "--retire "
+          "with their numbers, out of {}",
+          quote_text(crew.name), unnamed.size() - expected_count, fmt::join(radio_ids, ", ")));
+    }
+  }
+
+  Group list_group(HolderType type, const std::string& name) {
+    Group group{type, make_identity_key(name)};
+    if (!listed_groups_.insert(group).second) {
+      throw InputError(fmt::format("two {} are named {}, apart from case and spaces; rename one",
+                                   type == HolderType::crew ? "crews" : "repeaters",
+                                   quote_text(name)));
+    }
+    return group;
+  }
+
+  Assignment& take_spare(bool is_highest) {
+    if (low_spare_count_ + high_spare_count_ == spares_.size()) {
+      return excess_.emplace_back();
+    }
+    return *spares_[is_highest ? spares_.size() - ++high_spare_count_ : low_spare_count_++];
+  }
+
+  /// The new member gets the lowest free `member_number`, so a replacement keeps its name.
+  Assignment& issue_spare(const Group& group) {
+    std::vector<Assignment*>& members = groups_[group];
+    std::set<std::uint32_t> member_numbers;
+    for (const Assignment* member : members) {
+      member_numbers.insert(member->member_number);
+    }
+    Assignment& assignment = take_spare(group.first == HolderType::repeater);
+    assignment = {.holder_type = group.first, .group_key = group.second, .member_number = 1};
+    while (member_numbers.contains(assignment.member_number)) {
+      ++assignment.member_number;
+    }
+    members.push_back(&assignment);
+    return assignment;
+  }
+
+  const std::vector<Assignment>& assignments_;
+  /// The numbers that are issued and not retired.
+  std::map<Group, std::vector<Assignment*>> groups_;
+  std::set<Group> listed_groups_;
+  std::vector<Assignment*> spares_;
+  /// How many of `spares_` have been issued, from each end.
+  std::size_t low_spare_count_ = 0;
+  std::size_t high_spare_count_ = 0;
+  /// Placeholders beyond the spares, so that the error states the whole shortfall.
+  std::deque<Assignment> excess_;
+};
+
+}  // namespace
+
+void retire_number(std::vector<Assignment>& assignments, std::size_t radio_id) {
+  if (radio_id >= assignments.size() || assignments[radio_id].holder_type == HolderType::none) {
+    throw InputError(fmt::format("--retire {}: this number has not been issued", radio_id));
+  }
+  if (RosterEntry& entry = assignments[radio_id].entry; entry.duty != Duty::retired) {
+    entry.duty = Duty::retired;
+    entry.name = "Former radio of " + entry.name;
+    entry.surveyed_position.reset();
+  }
+}
+
+void rename_holder(std::vector<Assignment>& assignments, std::string_view old_name,
+                   std::string_view new_name) {
+  const std::string old_key = make_identity_key(old_name);
+  const std::string new_key = make_identity_key(new_name);
+  std::vector<std::string*> keys;
+  for (Assignment& assignment : assignments) {
+    if (assignment.holder_type == HolderType::command_post ||
+        assignment.entry.duty == Duty::retired) {
+      continue;
+    }
+    for (std::string* key : {&assignment.group_key, &assignment.member_key}) {
+      if (*key == old_key && !key->empty()) {
+        keys.push_back(key);
+      } else if (*key == new_key) {
+        throw InputError(
+            fmt::format("--rename: {} already has radio numbers", quote_text(new_name)));
+      }
+    }
+  }
+  if (keys.empty()) {
+    throw InputError(
+        fmt::format("--rename: no crew, person or repeater is named {}", quote_text(old_name)));
+  }
+  for (std::string* key : keys) {
+    *key = new_key;
+  }
+}
+
+void assign_numbers(std::vector<Assignment>& assignments, GeodeticPosition command_post,
+                    std::span<const Crew> crews, std::span<const Repeater> repeaters) {
+  NumberAssigner assigner(assignments);
+  assigner.assign_station(HolderType::command_post, {.name = "Command post",
+                                                     .crew = "Command post",
+                                                     .role = "",
+                                                     .surveyed_position = command_post});
+  for (const Crew& crew : crews) {
+    assigner.assign_crew(crew);
+  }
+  for (const Repeater& repeater : repeaters) {
+    assigner.assign_station(HolderType::repeater, {repeater.name, "Repeaters", "Repeater"});
+  }
+  assigner.check_spare_count();
+}
+
+}  // namespace ridgeline

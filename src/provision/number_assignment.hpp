@@ -1,0 +1,26 @@
+#pragma once
+
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "provision/incident_record.hpp"
+#include "scenario/incident/crew_table.hpp"
+
+// Each function keeps the holder of every issued number, and throws `InputError`.
+
+namespace ridgeline {
+
+/// Takes a number out of service for good. `assign_numbers` then gives its holder a spare one, if
+/// the table still lists them.
+void retire_number(std::vector<Assignment>& assignments, std::size_t radio_id);
+/// Makes the numbers of the crew, person or repeater `old_name` match `new_name` in the next table.
+void rename_holder(std::vector<Assignment>& assignments, std::string_view old_name,
+                   std::string_view new_name);
+
+/// Issues the lowest spare numbers to new people and the highest to new repeaters, updates the
+/// entries of the others, and releases those that are no longer listed.
+void assign_numbers(std::vector<Assignment>& assignments, GeodeticPosition command_post,
+                    std::span<const Crew> crews, std::span<const Repeater> repeaters);
+
+}  // namespace ridgeline

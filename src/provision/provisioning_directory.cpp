@@ -1,0 +1,160 @@
+#include "provision/provisioning_directory.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "daemon/key_file.hpp"
+#include "provision/sheet.hpp"
+#include "scenario/input_error.hpp"
+#include "scenario/output_file.hpp"
+
+namespace ridgeline {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view key_file_name = "incident.key";
+constexpr std::string_view bundle_directory_name = "bundles";
+
+bool has_content(const fs::path& path, const std::string& expected) {
+  std::string content(expected.size() + 1, '\0');
+  std::ifstream stream(path, std::ios::binary);
+  stream.read(content.data(), std::ssize(content));
+  content.resize(static_cast<std::size_t>(stream.gcount()));
+  return content == expected;
+}
+
+/// Throws `InputError` if a bundle in `directory` is newer than its roster file.
+void check_bundle_revisions(const fs::path& directory, std::size_t revision) {
+  std::error_code ignored_error;
+  for (const fs::path& path :
+       fs::directory_iterator(directory / bundle_directory_name, ignored_error)) {
+    if (path.extension() == ".bundle" && read_bundle_revision(path) > revision) {
+      throw InputError(fmt::format(
+          "{} is {}, so numbers could be issued twice: {} has revision {}. Restore that file from "
+          "a "
+          "backup or a radio, or provision a new incident in another --output",
+          (directory / roster_file_name).string(), revision == 0 ? "missing" : "outdated",
+          path.string(), read_bundle_revision(path)));
+    }
+  }
+}
+
+}  // namespace
+
+ProvisioningDirectory::ProvisioningDirectory(fs::path path) : path_(std::move(path)) {
+  if (std::error_code ignored_error; fs::exists(path_, ignored_error)) {
+    lock_directory();
+    read_previous_record();
+  }
+}
+
+void ProvisioningDirectory::lock_directory() {
+  lock_ = FileDescriptor(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock_.is_open() || flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+    throw InputError(fmt::format(
+        "--output {}: {}", path_.string(),
+        errno == EWOULDBLOCK ? "another `ridgeline provision` is using it" : get_errno_message()));
+  }
+}
+
+void ProvisioningDirectory::read_previous_record() {
+  if (fs::exists(path_ / roster_file_name)) {
+    key_ = read_key_file(path_ / key_file_name);
+    sealed_ = read_roster_file(path_ / roster_file_name, key_);
+    previous_record_ = unseal_record(sealed_);
+  }
+  check_bundle_revisions(path_, sealed_.revision);
+}
+
+void ProvisioningDirectory::prepare_revision(Revision revision) {
+  umask(S_IRWXG | S_IRWXO);
+  record_ = std::move(revision.record);
+  if (!previous_record_) {
+    if (!lock_.is_open()) {
+      if (std::error_code error; !fs::create_directories(path_, error)) {
+        throw InputError(fmt::format("--output {}: cannot create the directory: {}", path_.string(),
+                                     error.message()));
+      }
+      lock_directory();
+    }
+    if (!fs::exists(path_ / key_file_name)) {
+      create_key_file(path_ / key_file_name);
+    }
+    key_ = read_key_file(path_ / key_file_name);
+    sealed_ = seal_record(record_, key_);
+  } else if (encode_record(record_) != encode_record(*previous_record_)) {
+    record_.ancestor_digests.push_back(sealed_.digest);
+    sealed_ = seal_record(record_, key_);
+  }
+  add_output({path_ / roster_file_name, format_roster_header(key_, sealed_), true});
+  add_bundles();
+  std::ostringstream tracks;
+  write_tracks(revision.tracks, tracks);
+  add_output({path_ / "medium" / "tracks.csv", tracks.str()});
+  add_output({path_ / "medium" / "scenario.toml", record_.scenario_text});
+  add_output({path_ / "sheet.html", format_sheet(record_, get_fingerprint(), get_roster_id())});
+}
+
+void ProvisioningDirectory::add_output(Output output) {
+  if (fs::exists(output.path)) {
+    if (has_content(output.path, output.has_record ? output.text + sealed_.bytes : output.text)) {
+      return;
+    }
+    replaced_paths_.push_back(output.path);
+  }
+  outputs_.push_back(std::move(output));
+}
+
+// A spare has no bundle, so nobody can be using a number when it is issued.
+void ProvisioningDirectory::add_bundles() {
+  for (std::size_t radio_id = 0; radio_id < record_.assignments.size(); ++radio_id) {
+    const Duty duty = record_.assignments[radio_id].entry.duty;
+    fs::path path = path_ / bundle_directory_name / fmt::format("radio-{:04}.bundle", radio_id);
+    if (duty == Duty::retired) {
+      if (fs::exists(path)) {
+        replaced_paths_.push_back(path);
+        removed_paths_.push_back(path);
+      }
+      // Only a radio with this number can clear a flag that it has left raised.
+      path = path_ / "retired" / path.filename();
+    }
+    if (duty != Duty::spare) {
+      add_output({path, format_bundle_header(static_cast<RadioId>(radio_id), key_, sealed_), true});
+    }
+  }
+}
+
+void ProvisioningDirectory::sync_files() const {
+  if (syncfs(lock_.get()) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot sync " + path_.string());
+  }
+}
+
+void ProvisioningDirectory::write_files() {
+  OutputTransaction roster_transaction;
+  OutputTransaction transaction;
+  for (const Output& output : outputs_) {
+    fs::create_directories(output.path.parent_path());
+    (output.path.filename() == roster_file_name ? roster_transaction : transaction)
+        .stage_file(output.path, [&](std::ostream& stream) {
+          stream << output.text << (output.has_record ? std::string_view(sealed_.bytes) : "");
+        });
+  }
+  // No bundle may exist before its number is durably recorded as issued.
+  sync_files();
+  roster_transaction.commit_files();
+  sync_files();
+  transaction.commit_files();
+  for (const fs::path& path : removed_paths_) {
+    fs::remove(path);
+  }
+  sync_files();
+}
+
+}  // namespace ridgeline

@@ -1,0 +1,91 @@
+#include "provision/roster_files.hpp"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "scenario/input_error.hpp"
+
+namespace ridgeline {
+
+RosterFiles::RosterFiles(const std::filesystem::path& bundle_path)
+    : files_{{{bundle_path, true, read_version(bundle_path)},
+              {bundle_path.parent_path() / roster_file_name}}},
+      bundle_(read_bundle(bundle_path)),
+      record_(unseal_record(bundle_.record)),
+      digest_(bundle_.record.digest) {
+  read_changed_file(files_.back());
+  reported_digest_ = digest_;
+}
+
+RosterFiles::FileVersion RosterFiles::read_version(const std::filesystem::path& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0 || !S_ISREG(status.st_mode)) {
+    return {};
+  }
+  return {status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
+}
+
+void RosterFiles::adopt_record(const SealedRecord& sealed, const std::filesystem::path& path) {
+  const auto has_ancestor = [](const IncidentRecord& record, const std::string& digest) {
+    return std::ranges::find(record.ancestor_digests, digest) != record.ancestor_digests.end();
+  };
+  if (sealed.digest == digest_ || has_ancestor(record_, sealed.digest)) {
+    return;
+  }
+  IncidentRecord record = unseal_record(sealed);
+  // Two copies of a provisioning directory can issue one spare number to different people.
+  if (!has_ancestor(record, digest_)) {
+    throw InputError(fmt::format(
+        "{}: roster {} does not continue roster {}; it is from another copy of the provisioning "
+        "directory, or from another incident",
+        path.string(), format_roster_id(record, sealed.digest), get_roster_id()));
+  }
+  record_ = std::move(record);
+  digest_ = sealed.digest;
+}
+
+void RosterFiles::read_changed_file(WatchedFile& file) {
+  const FileVersion version = read_version(file.path);
+  if (std::exchange(file.version, version) == version) {
+    return;
+  }
+  file.error.clear();
+  if (version == FileVersion{}) {
+    return;
+  }
+  try {
+    if (!file.is_bundle) {
+      adopt_record(read_roster_file(file.path, bundle_.key), file.path);
+    } else if (const Bundle bundle = read_bundle(file.path);
+               bundle.key == bundle_.key && bundle.radio_id == bundle_.radio_id) {
+      adopt_record(bundle.record, file.path);
+    } else {
+      file.error = fmt::format(
+          "{}: this is now the bundle of another number or incident, which applies at the next "
+          "start",
+          file.path.string());
+    }
+  } catch (const std::exception& error) {
+    file.error = error.what();
+  }
+}
+
+std::shared_ptr<const RosterUpdate> RosterFiles::poll_update() {
+  std::string error;
+  for (WatchedFile& file : files_) {
+    read_changed_file(file);
+    error = error.empty() ? file.error : error;
+  }
+  if (digest_ == reported_digest_ && error == reported_error_) {
+    return nullptr;
+  }
+  reported_digest_ = digest_;
+  reported_error_ = error;
+  return std::make_shared<RosterUpdate>(
+      RosterUpdate{get_roster_id(), record_.make_roster(), record_.find_command_post(), error});
+}
+
+}  // namespace ridgeline

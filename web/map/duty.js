@@ -1,0 +1,26 @@
+/** @typedef {import("./view_store.js").MapEntry} MapEntry */
+
+/**
+ * True if the person's silence would matter: they are on shift, have an emergency, or use a spare
+ * number, which this radio's roster may be too old to name.
+ * @param {MapEntry} entry
+ */
+export function isExpected({ person: { duty }, hasEmergency, status }) {
+  return !duty || hasEmergency || (duty === "spare" && status !== "unknown");
+}
+
+/**
+ * True if the entry belongs on the map and in the counts.
+ * @param {MapEntry} entry
+ */
+export function isActive(entry) {
+  return entry.status === "live" || isExpected(entry);
+}
+
+/**
+ * False for a spare number that this radio has not heard, which no list or export shows.
+ * @param {MapEntry} entry
+ */
+export function isInUse(entry) {
+  return entry.person.duty !== "spare" || isExpected(entry);
+}
