@@ -91,6 +91,8 @@ TEST_F(HttpServerTest, ServesTerrainOnlyIfPresent) {
   EXPECT_EQ(send_request("GET", "/api/terrain").status, 404);
   incident.terrain =
       std::make_shared<ElevationGrid>(ElevationGrid{2, 2, {10, 10}, {}, {1, 2, 3, 4}});
+  const HttpServer terrain_server(make_options(0), incident, radio);
+  port = terrain_server.get_address().port;
   EXPECT_THAT(send_request("GET", "/api/terrain").body, HasSubstr("[3,4,1,2]"));
 }
 

@@ -39,6 +39,8 @@ export class MapFixture {
   ownStatus = {};
   /** `setting_mismatches` of the following views. */
   settingMismatches;
+  /** `duplicate_numbers` of the following views. */
+  duplicateNumbers;
   keyId = "first";
   #pendingRoutes = [];
   #handleRoute = () => {};
@@ -74,6 +76,7 @@ export class MapFixture {
         uptime_ms: 500_000,
         own_status: createOwnStatus(ownStatus),
         setting_mismatches: this.settingMismatches,
+        duplicate_numbers: this.duplicateNumbers,
         entries,
       },
     });

@@ -24,6 +24,20 @@ export async function waitUntil(getValue) {
   throw new Error(`no truthy result of ${getValue}`);
 }
 
+/** Starts `ridgeline medium` on a free port, and returns the process and its address. */
+export async function startMedium(directory, options) {
+  const command = ["--pdeathsig=KILL", EXECUTABLE, ...`medium ${options} --port 0`.split(" ")];
+  const child = spawn("setpriv", command, { cwd: directory, stdio: ["ignore", "ignore", "pipe"] });
+  for await (const line of createInterface({ input: child.stderr })) {
+    const address = /--medium (\S+)/.exec(line)?.[1];
+    if (address) {
+      child.stderr.resume();
+      return { child, address };
+    }
+  }
+  throw new Error("ridgeline medium logged no address");
+}
+
 /** A medium process and its radio processes, which end with the test. */
 export class Mesh {
   radios = [];
@@ -51,7 +65,7 @@ export class Mesh {
     mesh.#radioCount = radioCount;
     context.after(() => {
       for (const child of [mesh.#medium, ...mesh.radios.map((radio) => radio.child)])
-        child.kill("SIGKILL");
+        child?.kill("SIGKILL");
     });
     await mesh.#startMedium();
     for (const radio of ids) await mesh.startRadio(radio);
@@ -59,20 +73,9 @@ export class Mesh {
   }
 
   async #startMedium() {
-    const command = [
-      "--pdeathsig=KILL",
-      EXECUTABLE,
-      ...`medium ${this.#options} --port 0`.split(" "),
-    ];
-    this.#medium = spawn("setpriv", command, {
-      cwd: this.#directory,
-      stdio: ["ignore", "ignore", "pipe"],
-    });
-    for await (const line of createInterface({ input: this.#medium.stderr })) {
-      this.#mediumAddress = /--medium (\S+)/.exec(line)?.[1];
-      if (this.#mediumAddress) return this.#medium.stderr.resume();
-    }
-    throw new Error("ridgeline medium logged no address");
+    const medium = await startMedium(this.#directory, this.#options);
+    this.#medium = medium.child;
+    this.#mediumAddress = medium.address;
   }
 
   /** Stops all radios. Starts the medium and `radios` with a new key, and with `states` or without any. */

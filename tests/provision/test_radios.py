@@ -1,0 +1,130 @@
+"""Real radios that run from bundles, while the roster changes."""
+
+import shutil
+import socket
+from pathlib import Path
+
+from conftest import LOCATION, Incident, Radio, wait_until
+
+ALPHA = f"Alpha,A,2,{LOCATION}"
+BRAVO = f"Bravo,B,1,{LOCATION}"
+
+
+def start_mesh(incident: Incident) -> None:
+    incident.run_provision("--spares=4", "--transmit-lead-ms=50")
+    incident.start_medium()
+
+
+def load_roster(incident: Incident, radio: Radio) -> None:
+    old_id = radio.get_json("/api/view")["roster_id"]
+    shutil.copy(incident.output / "incident.roster", radio.directory)
+    wait_until(lambda: radio.get_json("/api/view")["roster_id"] != old_id)
+
+
+def get_exported_names(radio: Radio) -> dict[int, str]:
+    return {feature["id"]: feature["properties"]["name"]
+            for feature in radio.get_json("/api/view.geojson")["features"]}
+
+
+def wait_for_callsign(receiver: socket.socket, name: str) -> None:
+    wait_until(lambda: any(f'callsign="{name}"' in receiver.recv(65536).decode()
+                           for _ in range(10)))
+
+
+def test_late_crew_appears_by_number_and_then_by_name(incident: Incident) -> None:
+    start_mesh(incident)
+    with socket.socket(type=socket.SOCK_DGRAM) as receiver:
+        receiver.bind(("127.0.0.1", 0))
+        receiver.settimeout(120)
+        post = incident.start_radio(
+            0, f"--cot=udp://127.0.0.1:{receiver.getsockname()[1]}", "--cot-period-s=1")
+        boot_id = post.get_json("/api/view")["boot_id"]
+        assert [*get_exported_names(post)] == [0, 1, 2, 3]
+        incident.write_crews(f"Late,A,1,{LOCATION},,,Zoë", ALPHA, BRAVO)
+        incident.run_provision("--force")
+        late = incident.start_radio(4)
+        wait_until(lambda: post.get_entry(4)["status"] == late.get_entry(0)["status"] == "live")
+        assert get_exported_names(post)[4] == "Radio 4"
+        wait_for_callsign(receiver, "Radio 4")
+        load_roster(incident, post)
+        assert get_exported_names(post)[4] == "Zoë"
+        wait_for_callsign(receiver, "Zoë")
+    assert post.get_json("/api/view")["boot_id"] == boot_id
+    for field in ["fingerprint", "roster_id"]:
+        assert post.get_json("/api/incident")[field] == late.get_json("/api/incident")[field]
+
+
+def test_reissued_device_leaves_position_and_flag_with_its_old_holder(incident: Incident) -> None:
+    start_mesh(incident)
+    post = incident.start_radio(0)
+    device = incident.start_radio(3)
+    device.send_request("/api/emergency", "PUT")
+    wait_until(lambda: (entry := post.get_entry(3))["emergency"] and entry["status"] == "live")
+    device.stop_process()
+    incident.write_crews(ALPHA, f"Late,A,1,{LOCATION}")
+    incident.run_provision("--force")
+    shutil.copy(incident.get_bundle_path(4), device.directory / "radio.bundle")
+    incident.start_radio(4, device=device.directory.name)
+    wait_until(lambda: post.get_entry(4)["status"] == "live")
+    load_roster(incident, post)
+    post.stop_process()
+    post = incident.start_radio(0)
+    assert {(properties["name"], properties.get("duty"), properties["emergency"])
+            for feature in post.get_json("/api/view.geojson")["features"][3:]
+            for properties in [feature["properties"]]} == {
+                ("Bravo", "released", True), ("Late", None, False)}
+
+
+def test_silent_radios_off_duty_are_not_counted(incident: Incident) -> None:
+    incident.write_crews(ALPHA + ",off shift", BRAVO)
+    incident.run_provision()
+    radio = incident.start_radio(0)
+    assert 'ridgeline_entries{status="unknown"} 2\n' in radio.send_request("/metrics")
+    assert "No position for 2 of 2 people" in radio.send_request("/api/view.gpx")
+
+
+def test_foreign_and_diverged_rosters_are_refused(incident: Incident) -> None:
+    def check_refusal(source_path: Path, target_name: str, cause: str) -> None:
+        shutil.copy(source_path, radio.directory / target_name)
+        wait_until(lambda: cause in radio.get_json("/api/view").get("roster_error", ""))
+        assert radio.get_name(4) == "Late"
+
+    incident.run_provision()
+    first_output = incident.output
+    shutil.copytree(first_output, incident.directory / "copy")
+    old_roster = (first_output / "incident.roster").read_bytes()
+    incident.write_crews(ALPHA, BRAVO, f"Late,A,1,{LOCATION}")
+    incident.run_provision("--force")
+    radio = incident.start_radio(0)
+    incident.write_crews(ALPHA, BRAVO, f"Other,A,1,{LOCATION}")
+    for name, cause in [("copy", "does not continue"), ("foreign", "another incident's key")]:
+        incident.output = incident.directory / name
+        incident.run_provision("--force")
+        check_refusal(incident.output / "incident.roster", "incident.roster", cause)
+    (radio.directory / "incident.roster").write_bytes(old_roster)
+    wait_until(lambda: "roster_error" not in radio.get_json("/api/view"))
+    incident.output = first_output
+    check_refusal(incident.get_bundle_path(1), "radio.bundle", "another number")
+
+
+def test_new_bundle_changes_the_kind_of_a_running_radio(incident: Incident) -> None:
+    incident.run_provision()
+    radio = incident.start_radio(3)
+    incident.write_crews(ALPHA, BRAVO + ",,aircraft")
+    incident.run_provision("--force")
+    shutil.copy(incident.get_bundle_path(3), radio.directory / "radio.bundle")
+    wait_until(lambda: radio.get_json("/api/view")["own_status"]["kind"] == "aircraft")
+    wait_until(lambda: radio.get_json("/api/incident")["roster"][3].get("kind") == "aircraft")
+
+
+def test_another_key_keeps_the_state_and_changes_the_fingerprint(incident: Incident) -> None:
+    incident.run_provision()
+    radio = incident.start_radio(1)
+    fingerprint = radio.get_json("/api/incident")["fingerprint"]
+    radio.send_request("/api/emergency", "PUT")
+    wait_until(lambda: radio.get_entry(1)["emergency"])
+    radio.stop_process()
+    incident.run_program("keygen", "new.key")
+    radio = incident.start_radio(1, f"--key-file={incident.directory / 'new.key'}")
+    assert radio.get_entry(1)["emergency"]
+    assert radio.get_json("/api/incident")["fingerprint"] != fingerprint
