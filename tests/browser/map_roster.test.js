@@ -42,7 +42,7 @@ class Incident {
   /** `statuses` has the status of each one-person crew. Returns the line with the fingerprint. */
   provisionCrews(statuses) {
     const rows = Object.entries(statuses).map(
-      ([name, status]) => `${name},A,1,39.501 -121,${status}\n`,
+      ([name, status]) => `${name},A,1,N39 30.060 W121 00.000,${status}\n`,
     );
     writeFileSync(
       join(this.directory, "crews.csv"),
