@@ -37,7 +37,7 @@ Disseminator::Disseminator(const Context& context, SubjectTable& table, OwnEmerg
       scanner_(state_),
       builder_(state_, scanner_.get_items(), digest_),
       receiver_(state_, get_max_entry_count(state_.context.radio_count)),
-      access_(state_.context, state_.sites, state_.load) {}
+      access_(state_.context, state_.sites, state_.load, state_.contention) {}
 
 void Disseminator::advance_time(IncidentTimeUs time_us, Period period) {
   const SlotLayout& layout = state_.context.layout;
@@ -99,6 +99,7 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
     update_active_count();
   }
   state_.load.update_means();
+  state_.contention.decay_counts();
   access_.decay_activity();
 }
 
@@ -118,6 +119,7 @@ bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame
   const bool is_owned = frame.slot.kind == SlotKind::uplink;
   if (is_owned && frame.body.size() <= max_bare_report_bytes) {
     const Codeword codeword = state_.codec.decode_bare_report(frame.body, &table_summary);
+    state_.contention.record_owner_frame(index, false);
     receiver_.receive_frame(period, frame.sender, std::pair(index, codeword), nullptr);
     return true;
   }
@@ -128,6 +130,9 @@ bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame
   }
   table_summary = digest->table_summary;
   state_.load.record_digest(frame.body.size());
+  if (is_owned) {
+    state_.contention.record_owner_frame(index, digest_.is_contending);
+  }
   receiver_.receive_frame(period, frame.sender,
                           codeword ? std::optional(std::pair(index, *codeword)) : std::nullopt,
                           digest);
@@ -162,7 +167,9 @@ void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, 
 
 float Disseminator::get_urgency(TimeCs time_cs) {
   state_.notices.queue_changes();
-  return scanner_.scan_demand(time_cs);
+  const float urgency = scanner_.scan_demand(time_cs);
+  state_.is_contending = urgency >= 1;
+  return urgency;
 }
 
 void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/gossip/conflict_forwarder.hpp"
+#include "protocol/gossip/load_control.hpp"
 #include "protocol/gossip/notice_forwarder.hpp"
 #include "protocol/gossip/startup_exchange.hpp"
 #include "protocol/wire/gossip_codec.hpp"
@@ -17,7 +18,7 @@ struct GossipState {
         sites(context, table),
         load(context),
         anchors(context, table, window, sites),
-        startup(context, table, window, sites, load, anchors),
+        startup(context, table, window, sites, load, contention, anchors),
         notices(context, table, own, sites) {}
 
   GossipContext context;
@@ -26,12 +27,15 @@ struct GossipState {
   MessageCodec codec;
   SiteTable sites;
   LoadControl load;
+  ContentionEstimator contention{context, sites};
   AnchorExchange anchors;
   StartupExchange startup;
   NoticeForwarder notices;
   ConflictForwarder conflicts{window};
   /// The request columns of nearby radios that lack more old reports than parity could serve.
   ColumnMask lagging_columns = 0;
+  /// True if the last scan of the demand justified an extra frame.
+  bool is_contending = false;
   /// The last own report that a neighbor has named as held.
   ReportIndex echoed_index = -1;
 };

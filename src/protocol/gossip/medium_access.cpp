@@ -9,7 +9,11 @@ namespace ridgeline::core::gossip {
 namespace {
 
 constexpr float mean_period_count = 5;
+/// Among many contenders, the mean wait grows by this per contender, which bounds their total rate.
+constexpr float period_count_per_contender = 0.25;
 constexpr float max_extension_count = 2;
+/// Among more, extended frames would destroy most of the owners' frames.
+constexpr float max_extension_contender_count = 5;
 constexpr float activity_decay_s = 15;
 /// The backoff range is this share of the long slot, or more if carrier sense is slow.
 constexpr float backoff_share = 0.15;
@@ -21,8 +25,9 @@ constexpr float backoff_sense_count = 6;
 void MediumAccess::decay_activity() { activity_ -= activity_ / activity_decay_s; }
 
 Slot MediumAccess::draw_slot(IncidentTimeUs time_us) const {
-  const float mean_count =
-      mean_period_count * std::sqrt(std::max(1.0F, context_.roster_scale)) / get_access_gain();
+  const float mean_count = std::max(
+      mean_period_count * std::sqrt(std::max(1.0F, context_.roster_scale)) / get_access_gain(),
+      period_count_per_contender * contention_.get_contender_count());
   return context_.layout.get_extra_slot(
       context_.layout.find_period(time_us) + 1 +
       context_.node.draw_index(std::max(2, static_cast<int>(2 * mean_count))));
@@ -44,7 +49,8 @@ Slot MediumAccess::draw_backoff(Slot slot) const {
 
 Slot MediumAccess::extend_slot(Slot slot) const {
   const SlotLayout& layout = context_.layout;
-  if (layout.get_group_size() > 1) {
+  if (layout.get_group_size() > 1 ||
+      contention_.get_contender_count() > max_extension_contender_count) {
     return slot;
   }
   const Period period = layout.get_period(slot);

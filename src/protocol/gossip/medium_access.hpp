@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "protocol/gossip/contention_estimator.hpp"
 #include "protocol/gossip/load_control.hpp"
 #include "protocol/gossip/site_table.hpp"
 
@@ -10,8 +11,9 @@ namespace ridgeline::core::gossip {
 /// Decides in which long slots a radio with urgent demand contends, and when its frame starts.
 class MediumAccess {
  public:
-  MediumAccess(const GossipContext& context, const SiteTable& sites, const LoadControl& load)
-      : context_(context), sites_(sites), load_(load) {}
+  MediumAccess(const GossipContext& context, const SiteTable& sites, const LoadControl& load,
+               const ContentionEstimator& contention)
+      : context_(context), sites_(sites), load_(load), contention_(contention) {}
 
   /// Call once a second.
   void decay_activity();
@@ -42,6 +44,7 @@ class MediumAccess {
   const GossipContext& context_;
   const SiteTable& sites_;
   const LoadControl& load_;
+  const ContentionEstimator& contention_;
   /// A decaying count of the own extra frames.
   float activity_ = 0;
 };

@@ -16,18 +16,23 @@ constexpr IncidentTimeS max_live_age_s = 55;
 constexpr float target_timeout_s = 10;
 /// Between missing sets, on an idle channel.
 constexpr float missing_interval_s = 1.7;
+/// A set can fill a frame, so among more contenders the interval grows with their number. The
+/// frames would otherwise have no room for the answers.
+constexpr float max_eager_contender_count = 10;
 constexpr float max_answer_delay_s = 1.5;
 
 }  // namespace
 
 StartupExchange::StartupExchange(const GossipContext& context, const SubjectTable& table,
                                  const ReportWindow& window, const SiteTable& sites,
-                                 const LoadControl& load, AnchorExchange& anchors)
+                                 const LoadControl& load, const ContentionEstimator& contention,
+                                 AnchorExchange& anchors)
     : context_(context),
       table_(table),
       window_(window),
       sites_(sites),
       load_(load),
+      contention_(contention),
       anchors_(anchors),
       is_seen_(static_cast<std::size_t>(context.radio_count)) {}
 
@@ -59,9 +64,13 @@ bool StartupExchange::is_behind() const {
 }
 
 float StartupExchange::get_wait_share(TimeCs time_cs) const {
-  return is_behind() ? to_seconds(time_cs - missing_since_cs_) /
-                           (missing_interval_s * context_.time_scale * load_.get_price())
-                     : 0;
+  if (!is_behind()) {
+    return 0;
+  }
+  const float load_factor =
+      std::max(load_.get_price(), contention_.get_contender_count() / max_eager_contender_count);
+  return to_seconds(time_cs - missing_since_cs_) /
+         (missing_interval_s * context_.time_scale * load_factor);
 }
 
 void StartupExchange::add_backlog(TimeCs time_cs, Backlog& backlog) const {

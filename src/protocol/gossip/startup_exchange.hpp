@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "protocol/gossip/anchor_exchange.hpp"
+#include "protocol/gossip/contention_estimator.hpp"
 #include "protocol/gossip/load_control.hpp"
 
 namespace ridgeline::core::gossip {
@@ -14,7 +15,7 @@ class StartupExchange {
  public:
   StartupExchange(const GossipContext& context, const SubjectTable& table,
                   const ReportWindow& window, const SiteTable& sites, const LoadControl& load,
-                  AnchorExchange& anchors);
+                  const ContentionEstimator& contention, AnchorExchange& anchors);
 
   void clear();
   /// Call when the subject's track may have changed.
@@ -50,6 +51,7 @@ class StartupExchange {
   const ReportWindow& window_;
   const SiteTable& sites_;
   const LoadControl& load_;
+  const ContentionEstimator& contention_;
   AnchorExchange& anchors_;
   /// Indexed by subject.
   std::vector<bool> is_seen_;

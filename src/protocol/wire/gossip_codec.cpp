@@ -59,6 +59,7 @@ class DigestCoder {
     }
     coder_.code_flag(2, digest_.is_hub);
     coder_.code_flag(16, digest_.is_battery_low);
+    coder_.code_flag(16, digest_.is_contending);
     coder_.code_flag(4, digest_.is_plain);
     coder_.code_flag(6, digest_.has_baseless);
     if (digest_.has_baseless) {

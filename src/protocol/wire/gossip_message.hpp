@@ -70,7 +70,7 @@ struct Digest {
     seen_count.reset();
     responder.reset();
     missing_begin = missing_span = bitmap_depth = bitmap_size = 0;
-    is_hub = is_battery_low = has_baseless = is_plain = false;
+    is_hub = is_battery_low = is_contending = has_baseless = is_plain = false;
     entries.clear();
     codewords.clear();
     anchors.clear();
@@ -101,6 +101,8 @@ struct Digest {
   /// The sender hears so many radios that it would lose a frame that runs over their slots.
   bool is_hub = false;
   bool is_battery_low = false;
+  /// In an owner's frame: the sender was waiting to send an extra frame.
+  bool is_contending = false;
 
   /// During its startup, the number of subjects that the sender has seen live since its boot.
   std::optional<std::uint16_t> seen_count;
