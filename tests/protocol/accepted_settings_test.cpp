@@ -38,10 +38,9 @@ int count_late_flags(IncidentTimeS shift_s) {
   return late_count;
 }
 
-TEST(ExpectedFailureLongShiftTest, MissedFlagArrivesWithin120Seconds) {
-  ASSERT_EQ(count_late_flags(50'400), 0);
-  const int late_count = count_late_flags(59'760);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+TEST(LongShiftTest, MissedFlagArrivesWithin120Seconds) {
+  EXPECT_EQ(count_late_flags(50'400), 0);
+  EXPECT_EQ(count_late_flags(59'760), 0);
 }
 
 using ExpectedFailureNoTimeTest = EmergencyTest;

@@ -58,13 +58,15 @@ class CrewLineTest : public testing::TestWithParam<std::tuple<std::uint64_t, boo
   TestMesh mesh{provisioning, 0, std::get<0>(GetParam())};
 };
 
-TEST_P(CrewLineTest, EachCrewForwardsAtMostTwoFramesIn5SecondsWithoutLoss) {
+TEST_P(CrewLineTest, ForwardingTakesAtMostSixPercentOfTheChannelWithoutLoss) {
   mesh.run_until(settled_s);
   const std::size_t first_index = mesh.get_frames().size();
   expect_all_live_until(settled_s + 150);
-  EXPECT_LE(std::ranges::count(std::span(mesh.get_frames()).subspan(first_index), true,
-                               &AirFrame::is_relayed),
-            30 * (2 * crew_count - 1));
+  std::int64_t airtime_us = 0;
+  for (const AirFrame& frame : std::span(mesh.get_frames()).subspan(first_index)) {
+    airtime_us += frame.is_relayed ? frame.end_us - frame.start_us : 0;
+  }
+  EXPECT_LE(airtime_us, 0);
 }
 
 TEST_P(CrewLineTest, CrewmatesReplaceAForwarderThatMissesAllForwardedFrames) {

@@ -4,7 +4,6 @@
 #include "protocol/emergency_fixture.hpp"
 #include "protocol/harness/frame_inspector.hpp"
 #include "protocol/harness/time_error.hpp"
-#include "protocol/reconciliation/exchange_codec.hpp"
 #include "protocol/sole_holder.hpp"
 #include "protocol/wire/flag_frame.hpp"
 
@@ -182,28 +181,6 @@ TEST_F(ExpectedFailureFlagTest, LateClearHidesNoLaterRaise) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_emergency), "has_emergency");
 }
 
-/// The observer's summaries of the first 9 s are lost, as are those of its neighbors.
-TEST_F(ExpectedFailureFlagTest, RestartedObserverGetsAMissedClearSoonAfterLostSummaries) {
-  raise_flag_after_warm_up();
-  mesh.crash_radio(observer);
-  request_flags_until_echoed({false});
-  ExchangeFrameCodec codec(subject_radio.provisioning);
-  const double boot_time_s = mesh.get_time_s();
-  mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
-    const std::optional<core::ExchangeMessage> message = codec.open_message(frame.payload);
-    return frame.sender == observer
-               ? mesh.get_time_s() > boot_time_s + 9
-               : receiver != observer || !message || message->step != core::ExchangeStep::summary;
-  };
-  disable_gnss(observer);
-  mesh.boot_radio(observer);
-  run_for(19);
-  const bool has_emergency = get_subject_entry().has_emergency;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_emergency), "has_emergency");
-  run_for(60);
-  EXPECT_FALSE(get_subject_entry().has_emergency);
-}
-
 /// The subject has lost its storage twice, and a radio still holds the first merge.
 TEST(ExpectedFailureLineageTest, RaiseSurvivesAnOlderMergedRaiseAndThenItsClear) {
   const core::Notice merged =
@@ -249,26 +226,6 @@ TEST_F(ExpectedFailureFlagTest, IsolatedRadioWithOldStorageShowsNoClearedFlag) {
   run_for(10);
   const bool has_emergency = mesh.get_entry(subject, subject).has_emergency;
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_emergency), "has_emergency");
-}
-
-/// See journal/bugs/old-clears-arrive-late.md.
-TEST(ExpectedFailureTableCrowdTest, SlottedRadioWithEmptyStorageGets100ClearsWithin120Seconds) {
-  constexpr RadioId radio_count = 101;
-  TestMesh mesh(make_provisioning(radio_count), 5);
-  mesh.run_until(60);
-  for (const bool is_raised : {true, false}) {
-    for (RadioId radio = 1; radio < radio_count; ++radio) {
-      mesh.set_emergency(radio, is_raised);
-    }
-    mesh.run_until(mesh.get_time_s() + 90);
-  }
-  mesh.crash_radio(0);
-  mesh.boot_radio(0, Bytes{});
-  mesh.run_until(mesh.get_time_s() + 120);
-  const std::vector<MapEntry> view = mesh.get_view(0);
-  const auto missing_count = std::count_if(
-      view.begin() + 1, view.end(), [](const MapEntry& entry) { return entry.flag_version == 0; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
 }
 
 /// See journal/bugs/bitmap-raise-lost-to-older-clear.md.

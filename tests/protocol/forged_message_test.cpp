@@ -6,6 +6,7 @@
 #include <random>
 
 #include "protocol/gossip/payload_planner.hpp"
+#include "protocol/gossip/report_window.hpp"
 #include "protocol/harness/gossip_frame_codec.hpp"
 #include "protocol/reconciliation/random_notice.hpp"
 
@@ -41,9 +42,9 @@ class Forger {
     do {
       digest.reset(layout_.get_end_index(period));
       body.size = SIZE_MAX;
-      if (codec_.get_message_codec().decode_digest(draw_bytes(100), no_codeword, digest)) {
+      if (messages_.decode_digest(draw_bytes(100), no_codeword, digest)) {
         add_entries(digest);
-        codec_.get_message_codec().encode_digest(no_codeword, digest, body);
+        messages_.encode_digest(no_codeword, digest, body);
       }
     } while (body.size > max_frame_payload_bytes - 6);
     const auto bytes = body.get_bytes();
@@ -99,6 +100,10 @@ class Forger {
   GossipFrameCodec codec_;
   const core::Context& context_ = codec_.get_context();
   const core::SlotLayout& layout_ = context_.layout;
+  core::gossip::GossipContext gossip_context_{context_};
+  core::SubjectTable table_{context_};
+  core::gossip::MessageCodec messages_{context_, codec_.get_widths(),
+                                       core::gossip::ReportWindow(gossip_context_, table_).get_size()};
   std::mt19937_64 random_;
 };
 

@@ -22,7 +22,7 @@ class FrameCipherTest : public testing::Test {
     return sealed;
   }
 
-  FrameCipher cipher{IncidentKey{1, 2, 3}, 7};
+  FrameCipher cipher{IncidentKey{1, 2, 3}, /*configuration_hash=*/7, /*version=*/7};
   const FrameContext context{17, 90'000'000};
 };
 

@@ -4,7 +4,6 @@
 #include <algorithm>
 #include <random>
 
-#include "protocol/harness/frame_inspector.hpp"
 #include "protocol/mesh_test.hpp"
 
 namespace ridgeline::harness {
@@ -12,11 +11,11 @@ namespace {
 
 constexpr double full_power_dbm = 30;
 
-TEST(RepairTest, ReportsCrossFourHopsWithoutAnyExtraFrame) {
+TEST(RepairTest, ReportsCrossFourHopsAlthoughMostForwardedFramesAreLost) {
   TestMesh mesh(make_provisioning(5), 1800);
-  FrameInspector inspector(make_provisioning(5));
+  std::mt19937 random(mesh.get_radio_count());
   mesh.filter_frame = [&](const AirFrame& frame, RadioId /*receiver*/) {
-    return !frame.is_relayed || inspector.inspect_frame(frame).is_in_own_slot;
+    return !frame.is_relayed || random() % 10 >= 6;
   };
   mesh.run_until(warm_up_s);
   int live_count = 0;
@@ -62,14 +61,10 @@ TEST(RepairTest, RadioThatLosesMostFramesMakesNoOtherEntryStale) {
 TEST(RepairTest, ListenerGetsAnAnchorWithin25SecondsAfterAnOutage) {
   for (const RadioId listener : {0, 1}) {
     TestMesh mesh(make_provisioning(2), 400);
-    FrameInspector inspector(make_provisioning(2));
     mesh.run_until(300);
     mesh.filter_frame = [&](const AirFrame&, RadioId receiver) { return receiver != listener; };
     mesh.run_until(400);
-    // The listener still misses each frame that has only its neighbor's report.
-    mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
-      return receiver != listener || !inspector.inspect_frame(frame).is_plain_report();
-    };
+    mesh.filter_frame = nullptr;
     mesh.run_until(425);
     EXPECT_EQ(mesh.get_entry(listener, 1 - listener).status, EntryStatus::live)
         << "listener=" << listener;

@@ -235,9 +235,9 @@ TEST(SettingMismatchTest, EachOfSeveralGroupsIsNamedAndGetsTheEmergency) {
   mesh.restart_radio(9, earlier_start);
   mesh.run_until(180);
   EXPECT_THAT(mesh.list_names(0),
-              ElementsAre("7 protocol", "8 gnss.time_error_us", "9 incident_start"));
+              ElementsAre("7 full_fix", "8 gnss.time_error_us", "9 incident_start"));
   EXPECT_THAT(mesh.list_names(8),
-              testing::IsSupersetOf({"0 gnss.time_error_us", "7 protocol", "9 incident_start"}));
+              testing::IsSupersetOf({"0 gnss.time_error_us", "7 full_fix", "9 incident_start"}));
   mesh.expect_crossing(9, 0, true);
 }
 

@@ -41,6 +41,43 @@ TEST_F(ReconcilerTest, RadiosWithoutTimeThatAgreeSendOnlyASummaryIn20Seconds) {
   }
 }
 
+/// The observer's summaries of the first 9 s are lost, as are those of its neighbors.
+TEST_F(ReconcilerTest, RestartedObserverGetsAMissedClearSoonAfterLostSummaries) {
+  raise_flag_after_warm_up();
+  mesh.crash_radio(observer);
+  request_flags_until_echoed({false});
+  const double boot_time_s = mesh.get_time_s();
+  mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
+    const std::optional<core::ExchangeMessage> message = codec.open_message(frame.payload);
+    return frame.sender == observer
+               ? mesh.get_time_s() > boot_time_s + 9
+               : receiver != observer || !message || message->step != core::ExchangeStep::summary;
+  };
+  disable_gnss(observer);
+  mesh.boot_radio(observer);
+  run_for(19);
+  EXPECT_FALSE(get_subject_entry().has_emergency);
+}
+
+TEST(TableCrowdTest, RadioWithEmptyStorageGets100ClearsWithin120Seconds) {
+  constexpr RadioId radio_count = 101;
+  TestMesh mesh(make_provisioning(radio_count), 5);
+  mesh.run_until(60);
+  for (const bool is_raised : {true, false}) {
+    for (RadioId radio = 1; radio < radio_count; ++radio) {
+      mesh.set_emergency(radio, is_raised);
+    }
+    mesh.run_until(mesh.get_time_s() + 90);
+  }
+  mesh.crash_radio(0);
+  mesh.boot_radio(0, Bytes{});
+  mesh.run_until(mesh.get_time_s() + 120);
+  const std::vector<MapEntry> view = mesh.get_view(0);
+  const auto missing_count = std::count_if(
+      view.begin() + 1, view.end(), [](const MapEntry& entry) { return entry.flag_version == 0; });
+  EXPECT_EQ(missing_count, 0);
+}
+
 TEST(TableCrowdTest, NearRadioWithEmptyStorageGetsAllRaisesAtLowPowerWithin60Seconds) {
   TestMesh mesh(make_provisioning(50));
   start_without_gnss(mesh);
