@@ -28,7 +28,6 @@ core::StoredRecord consume_record(FuzzedDataProvider& input) {
   record.track.drift = consume_cell(input);
   record.track.motion = input.ConsumeIntegral<std::uint8_t>();
   record.track.attributes.slack_level = input.ConsumeIntegral<std::uint8_t>();
-  record.track.attributes.sparseness = input.ConsumeIntegral<std::uint8_t>();
   record.track.attributes.has_emergency = input.ConsumeBool();
   record.track.attributes.gnss_level = input.ConsumeIntegral<std::uint8_t>();
   record.notice = {consume_time(input), input.ConsumeBool()};

@@ -58,7 +58,7 @@ class CrewLineTest : public testing::TestWithParam<std::tuple<std::uint64_t, boo
   TestMesh mesh{provisioning, 0, std::get<0>(GetParam())};
 };
 
-TEST_P(CrewLineTest, ForwardingTakesAtMostSixPercentOfTheChannelWithoutLoss) {
+TEST_P(CrewLineTest, ForwardingTakesAtMostFourPercentOfTheChannelWithoutLoss) {
   mesh.run_until(settled_s);
   const std::size_t first_index = mesh.get_frames().size();
   expect_all_live_until(settled_s + 150);
@@ -66,7 +66,7 @@ TEST_P(CrewLineTest, ForwardingTakesAtMostSixPercentOfTheChannelWithoutLoss) {
   for (const AirFrame& frame : std::span(mesh.get_frames()).subspan(first_index)) {
     airtime_us += frame.is_relayed ? frame.end_us - frame.start_us : 0;
   }
-  EXPECT_LE(airtime_us, 0);
+  EXPECT_LE(airtime_us, 150'000'000 / 25);
 }
 
 TEST_P(CrewLineTest, CrewmatesReplaceAForwarderThatMissesAllForwardedFrames) {

@@ -230,14 +230,14 @@ TEST(SettingMismatchTest, AlarmAndEmergencyReachARadioSixHopsAway) {
 
 TEST(SettingMismatchTest, EachOfSeveralGroupsIsNamedAndGetsTheEmergency) {
   MixedMesh mesh(make_provisioning(10));
-  mesh.restart_radio(7, other_protocol);
+  mesh.restart_radio(7, {.change = [](Provisioning& p) { p.gnss.accuracy_m = 8; }});
   mesh.restart_radio(8, {.change = [](Provisioning& p) { p.gnss.time_error_us = 200; }});
   mesh.restart_radio(9, earlier_start);
   mesh.run_until(180);
   EXPECT_THAT(mesh.list_names(0),
-              ElementsAre("7 full_fix", "8 gnss.time_error_us", "9 incident_start"));
+              ElementsAre("7 gnss.accuracy_m", "8 gnss.time_error_us", "9 incident_start"));
   EXPECT_THAT(mesh.list_names(8),
-              testing::IsSupersetOf({"0 gnss.time_error_us", "7 full_fix", "9 incident_start"}));
+              testing::IsSupersetOf({"0 gnss.time_error_us", "7 gnss.accuracy_m", "9 incident_start"}));
   mesh.expect_crossing(9, 0, true);
 }
 

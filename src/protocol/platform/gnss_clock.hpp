@@ -26,7 +26,7 @@ struct ClockRecord {
   /// The `BackwardStep`, including one that the clock has yet to make.
   IncidentTimeS step_time_s = 0;
   IncidentTimeS step_size_s = 0;
-  /// Likewise for `GnssClock::get_shared_error_us`.
+  /// The sum of the backward steps from times that other radios have shared, rounded up.
   IncidentTimeS shared_error_s = 0;
   friend bool operator==(const ClockRecord&, const ClockRecord&) = default;
 };
@@ -82,9 +82,7 @@ class GnssClock {
   /// Returns the time until the receiver's time passes all used times, if it is refused for that.
   [[nodiscard]] IncidentTimeS get_lockout_remaining_s() const { return lockout_remaining_s_; }
   [[nodiscard]] BackwardStep get_backward_step() const { return backward_step_; }
-  /// Returns the sum of the backward steps from times that other radios have shared.
-  [[nodiscard]] std::int64_t get_shared_error_us() const { return shared_error_us_; }
-  /// Records another radio's `get_shared_error_us`.
+  /// Records another radio's `get_known_error_us`.
   void record_neighbor_error(std::int64_t error_us) {
     neighbor_error_us_ = std::max(neighbor_error_us_, error_us);
   }

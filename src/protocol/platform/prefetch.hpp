@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstddef>
 #include <span>
 
@@ -16,19 +15,6 @@ template <typename Value>
     __builtin_prefetch(&bytes[offset]);
     // GCC otherwise deletes a loop that only prefetches.
     asm volatile("");
-  }
-}
-
-/// Calls `visit(value)` for each value in order, and `prefetch(value)` some values earlier.
-template <typename Range, typename Prefetch, typename Visit>
-void visit_with_prefetch(const Range& values, Prefetch prefetch, Visit visit) {
-  constexpr std::size_t distance = 20;
-  std::size_t prefetched_count = 0;
-  for (std::size_t index = 0; index < values.size(); ++index) {
-    for (; prefetched_count < std::min(index + distance, values.size()); ++prefetched_count) {
-      prefetch(values[prefetched_count]);
-    }
-    visit(values[index]);
   }
 }
 

@@ -76,7 +76,7 @@ bool unpack_bit(std::uint64_t word, unsigned index) { return (word >> index & 1U
 std::uint64_t pack_track_levels(const Track& track) {
   const Attributes& attributes = track.attributes;
   return std::uint64_t{track.motion} << 8U | std::uint64_t{attributes.slack_level} << 12U |
-         std::uint64_t{attributes.gnss_level} << 16U | std::uint64_t{attributes.sparseness} << 20U |
+         std::uint64_t{attributes.gnss_level} << 16U |
          std::uint64_t{attributes.time_error_level} << 24U |
          std::uint64_t{track.sample_lag_s} << 28U;
 }
@@ -199,7 +199,6 @@ std::optional<StoredRecord> RecordCodec::decode_record(RadioId subject, const By
     record.track.motion = words[0] >> 8U & 0xfU;
     record.track.attributes.slack_level = words[0] >> 12U & 0xfU;
     record.track.attributes.gnss_level = words[0] >> 16U & 0xfU;
-    record.track.attributes.sparseness = words[0] >> 20U & 3U;
     record.track.attributes.time_error_level = words[0] >> 24U & 0xfU;
     record.track.sample_lag_s = words[0] >> 28U & 7U;
   }
@@ -228,7 +227,6 @@ std::optional<StoredRecord> RecordCodec::decode_version_1_record(RadioId subject
   Track& track = record.track = unpack_track(words);
   track.motion = bytes[1];
   track.attributes.slack_level = bytes[2];
-  track.attributes.sparseness = bytes[5] & 3U;
   track.attributes.gnss_level = bytes[5] >> 4U;
   record.notice.time_s = static_cast<IncidentTimeS>(words[3]);
   record.notice.is_raised = unpack_bit(words[3], 32);

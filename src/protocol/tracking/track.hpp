@@ -28,8 +28,6 @@ inline constexpr MotionClass max_motion = fast_airborne_motion;
 inline constexpr std::uint8_t slack_level_count = 16;
 inline constexpr std::uint8_t gnss_level_count = 16;
 
-inline constexpr std::uint8_t sparseness_level_count = 4;
-
 inline constexpr IncidentTimeS no_time = -1;
 
 /// True for the classes that allow more than the foot speed.
@@ -71,9 +69,6 @@ constexpr std::uint8_t find_time_error_level(std::int64_t error_us) {
 struct Attributes {
   /// Widens the bound on the prediction error under load; see `TrackModel::get_slack_cm`.
   std::uint8_t slack_level : 4 = 0;
-  /// Higher levels own more gossip slots; see `GossipAccess`. In the slotted flood, 1 marks a
-  /// relay.
-  std::uint8_t sparseness : 2 = 0;
   /// The subject has issued `first_raise_notice`. This arrives with every entry.
   bool has_emergency : 1 = false;
   /// Widens the bound on the GNSS error beyond the provisioned one; see `get_gnss_excess_cm`.

@@ -9,7 +9,7 @@
 #include "protocol/tracking/track.hpp"
 #include "protocol/wire/range_coder.hpp"
 
-/// Codes for the fields that uplinks and digests share. `Coder` is a range encoder or decoder.
+/// Codes for the fields that several messages share. `Coder` is a range encoder or decoder.
 namespace ridgeline::core {
 
 /// Adaptive Elias gamma code: the exponent in unary, then the mantissa.

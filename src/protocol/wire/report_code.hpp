@@ -12,7 +12,7 @@
 namespace ridgeline::core {
 
 /// Maps reports to codewords and back. A codeword is a step, whose meaning depends on its base, or
-/// a *keyframe*: an anchor without drift. Both omit `sparseness` and `time_error_level`, which
+/// a *keyframe*: an anchor without drift. Both omit `time_error_level`, which
 /// decode as 0. Any 64-bit value is a safe input. See docs/wire-format.md.
 class ReportCode {
  public:

@@ -87,11 +87,6 @@ class ReportModel {
     if (require(coder, slack_level < slack_level_count)) {
       attributes.slack_level = static_cast<std::uint8_t>(slack_level);
     }
-    std::uint32_t sparseness = attributes.sparseness;
-    code_number(coder, sparseness_, sparseness);
-    if (require(coder, sparseness < sparseness_level_count)) {
-      attributes.sparseness = static_cast<std::uint8_t>(sparseness);
-    }
     bool has_emergency = attributes.has_emergency;
     coder.code_bit(has_emergency_, has_emergency);
     attributes.has_emergency = has_emergency;
@@ -135,7 +130,6 @@ class ReportModel {
   BitModel is_slack_changed_;
   std::array<std::uint32_t, 2> last_slack_levels_{};
   NumberModel slack_level_;
-  UnaryModel<sparseness_level_count - 1> sparseness_{{{{6, 2}}}, {{{{63, 1}}}, {}}};
   BitModel has_emergency_{24, 1};
   BitModel is_gnss_level_changed_{15, 1};
   std::uint32_t last_gnss_level_ = 0;
