@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <stdexcept>
 #include <string_view>
 
 #include "faults/suite_case.hpp"
@@ -11,15 +12,24 @@
 namespace ridgeline {
 namespace {
 
-void expect_missed_limit(const Report& report, std::string_view key) {
+bool is_limit_met(const Report& report, std::string_view key) {
   const auto row = std::ranges::find(report.contract, key, &ContractRow::key);
-  ASSERT_NE(row, report.contract.end());
-  ASSERT_FALSE(std::isnan(row->value));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(row->is_met) << "value=" << row->value, "row->is_met");
+  if (row == report.contract.end() || std::isnan(row->value)) {
+    throw std::logic_error("the report has no value for " + std::string(key));
+  }
+  return row->is_met;
 }
 
-TEST(ExpectedFailureAccuracyTest, RadiiKeepTheirLimitAtSixHops) {
-  expect_missed_limit(
+void expect_kept_limit(const Report& report, std::string_view key) {
+  EXPECT_TRUE(is_limit_met(report, key)) << format_summary(report);
+}
+
+void expect_missed_limit(const Report& report, std::string_view key) {
+  EXPECT_NONFATAL_FAILURE(expect_kept_limit(report, key), "is_limit_met");
+}
+
+TEST(AccuracyTest, RadiiKeepTheirLimitAtSixHops) {
+  expect_kept_limit(
       simulate_suite_case("range-1500.toml", {"duration_s=600", "generator.departure_s=300"}),
       "foot_radius_p95_m");
 }
@@ -49,13 +59,13 @@ TEST(ExpectedFailureAccuracyTest, TrafficKeepsItsLimitOverRidges) {
                       "bytes_per_radio_minute");
 }
 
-TEST(ExpectedFailureSuiteTest, EveryMapIsCompleteWithinTwoMinutesBehindSingleRelays) {
+TEST(AccuracyTest, EveryMapIsCompleteWithinTwoMinutesBehindSingleRelays) {
   const Report report = simulate_suite_case("lookout-chain.toml", {"duration_s=130"});
   const std::uint64_t rebuild_count = report.violations.get_count(Check::rebuild);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
+  EXPECT_EQ(rebuild_count, 0);
 }
 
-TEST(ExpectedFailureSuiteTest, NoEntryTurnsStaleIfAllBatteriesAreLow) {
+TEST(AccuracyTest, NoEntryTurnsStaleIfAllBatteriesAreLow) {
   const auto count_stale_entries = [](const std::string& charge) {
     const std::vector<std::string> overrides = {"duration_s=900", "generator.departure_s=800",
                                                 "budget.initial_charge=" + charge};
@@ -64,7 +74,7 @@ TEST(ExpectedFailureSuiteTest, NoEntryTurnsStaleIfAllBatteriesAreLow) {
   // Frame loss makes a few entries stale with full batteries too.
   const auto control_count = count_stale_entries("1");
   const auto stale_count = count_stale_entries("0.5");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stale_count, control_count), "stale_count");
+  EXPECT_LE(stale_count, control_count);
 }
 
 }  // namespace

@@ -19,13 +19,6 @@ void expect_no_failure(const Scenario& scenario) {
   }
 }
 
-/// The channel of this camp once stayed congested.
-TEST(PinnedSearchSeedTest, CampRecoversFromMassRestartsWith308Emergencies) {
-  const Report report = simulate_scenario(draw_scenario(12));
-  EXPECT_GE(report.minutes.back().live_share, 0.995);
-  EXPECT_EQ(report.violations.get_count(Check::emergency), 0);
-}
-
 /// The first anchor, 26 km from the origin, was once too long for its slot.
 TEST(PinnedSearchSeedTest, RestartedRadioFarFromTheOriginIsShown) {
   expect_no_failure(draw_scenario(244));

@@ -1,5 +1,4 @@
 // A repeater whose power is too high for its battery to cover more than its own reports.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "faults/suite_case.hpp"
@@ -30,9 +29,9 @@ TEST(RepeaterEnergyTest, StrongRepeaterWithALargeBatteryKeepsItsBudget) {
   EXPECT_EQ(count_energy_violations("100"), 0);
 }
 
-TEST(ExpectedFailureRepeaterTest, StrongRepeaterWithAHandheldBatteryKeepsItsBudget) {
+TEST(RepeaterEnergyTest, StrongRepeaterWithAHandheldBatteryKeepsItsBudget) {
   const std::uint64_t energy_count = count_energy_violations("4.4");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(energy_count, 0), "energy_count");
+  EXPECT_EQ(energy_count, 0);
 }
 
 }  // namespace

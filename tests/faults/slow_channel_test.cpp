@@ -1,5 +1,4 @@
 // Small rosters with a low bit rate, a large time error or a long transmit lead.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "faults/suite_case.hpp"
@@ -68,14 +67,14 @@ TEST(SlowChannelTest, MapsAreBuiltWithALongTransmitLead) {
             0);
 }
 
-TEST(ExpectedFailureSlowChannelTest, MapsAreBuiltOverFourHopsAtALowBitRate) {
+TEST(SlowChannelTest, MapsAreBuiltOverFourHopsAtALowBitRate) {
   Scenario scenario = make_chain_scenario();
   scenario.radio.bitrate_bps = 1200;
   std::uint64_t rebuild_count = 0;
   for (const Report& report : simulate_seeds(scenario)) {
     rebuild_count += report.violations.get_count(Check::rebuild);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
+  EXPECT_EQ(rebuild_count, 0);
 }
 
 }  // namespace

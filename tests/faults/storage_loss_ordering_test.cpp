@@ -228,15 +228,18 @@ Scenario make_late_contact_scenario(CrashStorage storage, double contact_s) {
   return scenario;
 }
 
-TEST(ExpectedFailureOrderingTest, HolderReceivesThePositionJustBeforeTheRelease) {
+using LateContactTest = StorageLossOrderingTest;
+
+TEST_F(LateContactTest, HolderReceivesThePositionJustBeforeTheRelease) {
   Scenario scenario = make_late_contact_scenario(CrashStorage::old, 495);
   scenario.channel.loss = 0.3;
-  expect_known_violation(scenario, Check::ordering, 200);
+  simulate_seeds(scenario, 200);
+  EXPECT_EQ(ordering_count, 0);
 }
 
-TEST(ExpectedFailureVanishedTest, HolderReceivesThePositionJustBeforeTheDeadline) {
-  expect_known_violation(make_late_contact_scenario(CrashStorage::empty, 495), Check::vanished,
-                         200);
+TEST_F(LateContactTest, HolderReceivesThePositionJustBeforeTheDeadline) {
+  simulate_seeds(make_late_contact_scenario(CrashStorage::empty, 495), 200);
+  EXPECT_EQ(vanished_count, 0);
 }
 
 using EarlyContactTest = StorageLossOrderingTest;

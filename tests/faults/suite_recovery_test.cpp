@@ -59,10 +59,12 @@ TEST(ExpectedFailureRebuildTest, EveryMapIsCompleteInASparseSmallRosterAtHighLos
   expect_late_rebuild(30003230, 700, /*run_count=*/8);
 }
 
-TEST(BlackoutTest, RadiosDoNotVolunteerWhileNoFrameArrives) {
-  const Report report = simulate_suite_case("blackout.toml", {"duration_s=480"});
+TEST(BlackoutTest, TrafficDoesNotRiseWhileNoFrameArrivesAndReturnsAMinuteLater) {
+  const Report report = simulate_suite_case("blackout.toml", {"duration_s=540"});
   // The blackout lasts from 390 s to 420 s.
-  EXPECT_LT(report.minutes.at(7).relay_count, 2 * report.minutes.at(5).relay_count);
+  const double max_bytes = 1.2 * report.minutes.at(5).bytes_per_radio_minute;
+  EXPECT_LT(report.minutes.at(6).bytes_per_radio_minute, max_bytes);
+  EXPECT_LT(report.minutes.at(8).bytes_per_radio_minute, max_bytes);
 }
 
 TEST(TrafficRecoveryTest, TrafficIsWithin20PercentFromFiveMinutesAfterABlackout) {
