@@ -102,8 +102,9 @@ class Forger {
   const core::SlotLayout& layout_ = context_.layout;
   core::gossip::GossipContext gossip_context_{context_};
   core::SubjectTable table_{context_};
-  core::gossip::MessageCodec messages_{context_, codec_.get_widths(),
-                                       core::gossip::ReportWindow(gossip_context_, table_).get_size()};
+  core::gossip::MessageCodec messages_{
+      context_, codec_.get_widths(),
+      core::gossip::ReportWindow(gossip_context_, table_).get_size()};
   std::mt19937_64 random_;
 };
 

@@ -236,8 +236,8 @@ TEST(SettingMismatchTest, EachOfSeveralGroupsIsNamedAndGetsTheEmergency) {
   mesh.run_until(180);
   EXPECT_THAT(mesh.list_names(0),
               ElementsAre("7 gnss.accuracy_m", "8 gnss.time_error_us", "9 incident_start"));
-  EXPECT_THAT(mesh.list_names(8),
-              testing::IsSupersetOf({"0 gnss.time_error_us", "7 gnss.accuracy_m", "9 incident_start"}));
+  EXPECT_THAT(mesh.list_names(8), testing::IsSupersetOf({"0 gnss.time_error_us",
+                                                         "7 gnss.accuracy_m", "9 incident_start"}));
   mesh.expect_crossing(9, 0, true);
 }
 
