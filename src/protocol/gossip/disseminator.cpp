@@ -131,7 +131,7 @@ bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame
   table_summary = digest->table_summary;
   state_.load.record_digest(frame.body.size());
   if (is_owned) {
-    state_.contention.record_owner_frame(index, digest_.is_contending);
+    state_.contention.record_owner_frame(index, digest->is_contending);
   }
   receiver_.receive_frame(period, frame.sender,
                           codeword ? std::optional(std::pair(index, *codeword)) : std::nullopt,
