@@ -29,4 +29,4 @@ was about 430 MB. The earlier relay layer of commit 3cdbe33 spent 164 bytes.
 | [Requests and replies](requests-and-replies.md), and the [retuned election](relay-election.md#retuning-after-requests-and-replies) | 118.5 (116.8 to 120.2) | 0.999 |
 
 I saw those five results before the last changes for overload, so the
-[headline](../docs/guarantees.md#the-whole-shift) uses seeds 111 to 115, which ran once.
+[headline](../docs/results.md#the-whole-shift) uses seeds 111 to 115, which ran once.

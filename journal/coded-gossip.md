@@ -83,7 +83,7 @@ report then crosses the whole mesh alone, at 8 to 10 bits for its name. Lists ar
 
 ## What stands between the figures and the goals
 
-[docs/results.md](../docs/results.md#coded-gossip) has the figures on seeds that were not tuned on. The shift costs 1.35 times the oracle, the flat conditions
+`docs/results.md` at commit f511c51 has the figures on seeds that were not tuned on. The shift costs 1.35 times the oracle, the flat conditions
 1.1 to 2.1 times, and the ridges 2.1 to 2.5 times.
 
 - **Collisions are invisible to the load control.** The busy share counts received frames. With a capture margin of 14 dB, fault search seed 31000186 spends 2,000 B

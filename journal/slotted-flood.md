@@ -6,7 +6,7 @@
 collisions altogether with a token, and then built the best earlier design as the protocol `slotted`.
 
 All variants here ran as real nodes, with real codecs, cipher and budgets. Figures are seed 1 of the recorded suite over 700 to 900 s, with the
-pessimistic terrain model, and I tuned on them. Cells are bytes, live share and foot radius p50. [Results](../docs/results.md#the-slotted-flood) has untuned seeds.
+pessimistic terrain model, and I tuned on them. Cells are bytes, live share and foot radius p50. `docs/results.md` at commit f511c51 has untuned seeds, and `docs/slotted-flood.md` there the final design.
 
 ## The token walk lost
 

@@ -7,7 +7,7 @@ A raise from a crew without GNSS had not crossed its only link after 300 s. A mi
 
 **Cause.** Repetition ended on a timer, an echo or a suppression count, and nothing compared state afterwards.
 
-**Fix.** `NoticeReconciler` [compares and repairs](../../docs/emergency.md#table-frames) all notices for as long as a radio runs. It replaces
+**Fix.** `NoticeReconciler` compares and repairs all notices for as long as a radio runs. It replaces
 forwards, repeats after an echo, orphaned notices and the relays' repetition of old notices. The scorer now finds late clears,
 changes that no request explains, and neighbors that disagree for 120 s.
 

@@ -134,7 +134,7 @@ void add_view_gauges(MetricsWriter& writer, const IncidentInfo& incident,
                     count_entries([](const MapEntry& entry) { return entry.has_emergency; }));
   writer.add_scalar("duplicate_numbers", "Numbers that several radios use.",
                     view.duplicate_numbers.size());
-  writer.add_scalar("is_relay", "1 while this radio is an elected relay.", view.is_relay ? 1 : 0);
+  writer.add_scalar("is_relay", "1 while this radio sends extra frames.", view.is_relay ? 1 : 0);
 }
 
 void add_mismatch_gauges(MetricsWriter& writer, const std::vector<MismatchGroup>& groups) {

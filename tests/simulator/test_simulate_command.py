@@ -92,8 +92,7 @@ def test_partial_initial_charge_keeps_the_promises(simulate):
 
 
 @pytest.mark.parametrize("setting, remedy", [
-    ("radio.bitrate_bps=100", "raise radio.bitrate_bps = 100,"),
-    ("gnss.time_error_us=100000", "gnss.time_error_us = 100000"),
+    ("radio.bitrate_bps=100", "raise battery_wh or radio.bitrate_bps,"),
     ("gnss.first_fix_s=106", "lower gnss.first_fix_s to at most 105\n"),
     ("protocol.shard_count=32", "lower protocol.cycle_s or protocol.shard_count"),
     ("budget.airtime=0.0001", "raise budget.airtime to at least 0.0011,"),
@@ -103,6 +102,22 @@ def test_setting_that_cannot_work_is_refused_with_its_remedy(simulate, setting, 
     result = simulate("scenario.toml", "--set", setting)
     assert result.returncode == 2
     assert remedy in result.stderr
+
+
+@pytest.mark.parametrize("setting, remedy", [
+    ("radio.bitrate_bps=100", "raise radio.bitrate_bps = 100,"),
+    ("gnss.time_error_us=100000", "gnss.time_error_us = 100000"),
+])
+def test_round_that_is_too_long_for_the_roster_is_refused(simulate, tmp_path, setting, remedy):
+    (tmp_path / "roster.toml").write_text("duration_s = 200\n[generator]\nradio_count = 100\n")
+    result = simulate("roster.toml", "--set", setting)
+    assert result.returncode == 2
+    assert remedy in result.stderr
+
+
+@pytest.mark.parametrize("setting", ["radio.bitrate_bps=400", "gnss.time_error_us=100000"])
+def test_few_radios_keep_the_promises_with_long_slots(simulate, setting):
+    assert simulate("scenario.toml", "--set", setting).returncode == 0
 
 
 @pytest.mark.parametrize("setting", ["gnss.first_fix_s=105", "budget.airtime=0.0011"])

@@ -52,11 +52,12 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
   const core::Settings resolved = core::resolve_settings(provisioning, settings);
   if (resolved.cycle_s > core::max_cycle_s ||
       !core::SlotLayout(provisioning, core::Schedule(provisioning, resolved)).is_feasible()) {
-    return "the round, cycle_s * shard_count, is too short for the radios' slots at this bit rate";
+    return "the round, cycle_s * shard_count, is too short for the radios' slots; raise "
+           "radio.bitrate_bps, protocol.cycle_s or protocol.shard_count";
   }
   if (core::get_spare_power_mw(provisioning, resolved) < 0) {
     return "budget.battery_wh does not cover base_mw, receive_mw and the radio's own reports for "
-           "shift_s; raise battery_wh, or lower shift_s or reserve";
+           "shift_s; raise battery_wh or radio.bitrate_bps, or lower shift_s or reserve";
   }
   return {};
 }

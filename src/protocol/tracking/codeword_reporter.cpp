@@ -57,10 +57,15 @@ std::optional<Codeword> make_own_codeword(const Context& context, const ReportCo
       return codeword;
     }
   }
-  return code.encode_keyframe({.cell = find_nearest_cell(sample.position),
-                               .motion = widen_motion(sample.motion),
-                               .sample_lag_s = sample.lag_s,
-                               .attributes = attributes});
+  // The next step states the exact class. A radio that nobody hears sends none, so its further
+  // keyframes state it, if the channel and the slot have room for the longer codeword.
+  const bool has_exact_motion = own_track.is_chain_start && policy.aboard_slack_level == 0 &&
+                                context.layout.get_group_size() == 1;
+  return code.encode_keyframe(
+      {.cell = find_nearest_cell(sample.position),
+       .motion = has_exact_motion ? sample.motion : widen_motion(sample.motion),
+       .sample_lag_s = sample.lag_s,
+       .attributes = attributes});
 }
 
 }  // namespace ridgeline::core
