@@ -81,6 +81,11 @@ void Storage::write(std::size_t offset, std::span<const std::uint8_t> bytes) {
       index < durable_content_.size() && !durable_content_[index].empty()) {
     __builtin_prefetch(&durable_content_[index][offset % page_bytes]);
   }
+  // A store that misses the cache delays the caller's next record.
+  if (const std::size_t end = unsynced_bytes_.size() + 4 * bytes.size();
+      end < unsynced_bytes_.capacity()) {
+    __builtin_prefetch(unsynced_bytes_.data() + end);
+  }
   unsynced_writes_.push_back(
       {static_cast<std::uint32_t>(offset), static_cast<std::uint32_t>(bytes.size())});
   unsynced_bytes_.insert(unsynced_bytes_.end(), bytes.begin(), bytes.end());

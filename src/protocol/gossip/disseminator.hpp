@@ -51,6 +51,14 @@ class Disseminator {
   [[nodiscard]] const ReportWindow& get_window() const { return state_.window; }
   [[nodiscard]] float get_price() const { return state_.load.get_price(); }
   [[nodiscard]] bool is_relay() const { return access_.is_active(); }
+  /// See `Node::prefetch_state`.
+  void prefetch_state(std::span<const RadioId> senders) const {
+    for (const RadioId sender : senders) {
+      state_.table.prefetch(sender);
+      state_.sites.prefetch_neighbor(sender);
+    }
+    state_.window.prefetch_recent_reports();
+  }
 
  private:
   /// Adapts the rules to the number of radios that report.

@@ -197,6 +197,7 @@ inline void FrameReceiver::read_offer(const Digest& digest, const DigestEntry& e
   if (report.has_codeword) {
     return;
   }
+  state_.table.prefetch(report.subject);
   if (!digest.is_plain) {
     record_event(index, ReportEvent::named);
   }

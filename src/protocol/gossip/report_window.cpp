@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cassert>
 
+#include "protocol/platform/prefetch.hpp"
+
 namespace ridgeline::core::gossip {
 namespace {
 
@@ -52,6 +54,19 @@ void ReportWindow::advance(ReportIndex end_index, ColumnMask demand) {
     subject = subject + 1 < context_.radio_count ? subject + 1 : 0;
   }
   end_index_ = end_index;
+}
+
+void ReportWindow::prefetch_recent_reports() const {
+  static constexpr std::size_t past_count = 160;
+  static constexpr std::size_t future_count = 16;
+  const auto prefetch_around = [](auto values, std::size_t position) {
+    const std::size_t begin = position - std::min(position, past_count);
+    prefetch_values(
+        values.subspan(begin, std::min(position + future_count, values.size()) - begin));
+  };
+  prefetch_around(std::span(reports_), static_cast<std::size_t>(end_index_ - lap_begin_));
+  prefetch_around(std::span(next_indexes_),
+                  static_cast<std::size_t>(end_index_ % context_.radio_count));
 }
 
 ReportIndex ReportWindow::find_next_index(RadioId subject) const {

@@ -109,6 +109,8 @@ class ReportWindow {
     active_.insert(index);
   }
 
+  /// Hides the cache misses on the reports that most digests name, and on those that come next.
+  void prefetch_recent_reports() const;
   /// Calls `visit(index)` for each *active* report before `end_index`, oldest first: one that is
   /// requested, or has a codeword and is in demand. `visit` must not activate another report.
   template <typename Visit>

@@ -167,6 +167,7 @@ ColumnMask SiteTable::update_sites() {
   const float timeout_s = neighbor_timeout_round_count * static_cast<float>(context_.round_s);
   std::erase_if(neighbor_ids_, [&](RadioId radio) {
     Neighbor& neighbor = neighbors_[radio];
+    table_.prefetch(radio);
     neighbor.supply *= supply_decay;
     neighbor.is_listed = context_.get_elapsed_s(neighbor.heard_cs) <= timeout_s;
     return !neighbor.is_listed;

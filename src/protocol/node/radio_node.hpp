@@ -8,6 +8,7 @@
 #include "protocol/node.hpp"
 #include "protocol/node/radio_state.hpp"
 #include "protocol/node/slot_sender.hpp"
+#include "protocol/platform/prefetch.hpp"
 #include "protocol/tracking/sample_filter.hpp"
 #include "protocol/tracking/sample_history.hpp"
 
@@ -36,6 +37,10 @@ class RadioNode final : public Node {
     return profiles_.get_mismatches().get_mismatches(now_us, mismatches);
   }
   [[nodiscard]] bool is_relay() const override { return slots_.is_relay(); }
+  void prefetch_state(std::span<const RadioId> senders) const override {
+    prefetch_values(std::span(this, 1));
+    slots_.prefetch_state(senders);
+  }
 
  private:
   void run_tick(LocalTimeUs now_us);

@@ -32,6 +32,9 @@ class SlotSender {
     return std::max(now_us, std::min(report_us_, extra_us_));
   }
   [[nodiscard]] bool is_relay() const { return disseminator_.is_relay(); }
+  void prefetch_state(std::span<const RadioId> senders) const {
+    disseminator_.prefetch_state(senders);
+  }
 
  private:
   [[nodiscard]] IncidentTimeUs get_time_us(LocalTimeUs now_us) const {
