@@ -20,11 +20,6 @@ constexpr int min_lagging_report_count = 32;
 
 }  // namespace
 
-const Codeword* FrameReceiver::find_codeword(ReportIndex index) const {
-  const ReportWindow& window = state_.window;
-  return window.contains(index) && window[index].has_codeword ? &window[index].codeword : nullptr;
-}
-
 void FrameReceiver::record_event(ReportIndex index, ReportEvent event) const {
   state_.context.node.platform.record_report_event(
       state_.window[index].subject, state_.context.layout.get_report_time_s(index), event);
@@ -212,8 +207,18 @@ void FrameReceiver::read_payload(Period period, const Digest& digest, RadioId se
   if (digest.entries.empty()) {
     return;
   }
-  const ReportIndex first_index = digest.get_index(digest.entries[digest.entries.size() - 1]);
-  named_offsets_.clear();
+  if (!digest.is_plain) {
+    const DigestEntry oldest = digest.entries[digest.entries.size() - 1];
+    std::size_t count = 0;
+    for (std::size_t position = digest.entries.size(); position-- > 0;) {
+      const DigestEntry entry = digest.entries[position];
+      named_offsets_[count] = static_cast<std::uint16_t>(oldest.depth - entry.depth);
+      count += entry.status == ReportStatus::held ? 1 : 0;
+    }
+    decoder_.add_frame(make_parity_seed(period, sender), digest.parity,
+                       {digest.get_index(oldest), std::span(named_offsets_).first(count)}, *this);
+    return;
+  }
   std::size_t codeword_count = digest.codewords.size();
   for (std::size_t position = digest.entries.size(); position-- > 0;) {
     const DigestEntry& entry = digest.entries[position];
@@ -226,13 +231,7 @@ void FrameReceiver::read_payload(Period period, const Digest& digest, RadioId se
         store_codeword(index, codeword, ReportEvent::received);
         decoder_.notify_stored_codeword(index);
       }
-    } else if (entry.status == ReportStatus::held) {
-      named_offsets_.append(static_cast<std::uint16_t>(index - first_index));
     }
-  }
-  if (!digest.is_plain) {
-    decoder_.add_frame(make_parity_seed(period, sender), digest.parity,
-                       {first_index, {named_offsets_.begin(), named_offsets_.end()}}, *this);
   }
 }
 

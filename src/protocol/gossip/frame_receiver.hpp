@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "protocol/gossip/gossip_state.hpp"
 #include "protocol/wire/parity_decoder.hpp"
@@ -37,7 +38,12 @@ class FrameReceiver final : private CodewordStore {
     bool is_near = false;
   };
 
-  [[nodiscard]] const Codeword* find_codeword(ReportIndex index) const override;
+  [[nodiscard]] const Codeword* find_codeword(ReportIndex index) const override {
+    return state_.window.find_codeword(index);
+  }
+  void fill_batch(ReportSet reports, ReportBatch& batch) const override {
+    batch.fill_reports(reports.first_index, reports.offsets, state_.window);
+  }
   void accept_codeword(ReportIndex index, Codeword codeword) override {
     store_codeword(index, codeword, ReportEvent::decoded);
   }
@@ -53,7 +59,7 @@ class FrameReceiver final : private CodewordStore {
 
   GossipState& state_;
   ParityDecoder decoder_;
-  BoundedList<std::uint16_t> named_offsets_;
+  std::vector<std::uint16_t> named_offsets_;
 };
 
 }  // namespace ridgeline::core::gossip

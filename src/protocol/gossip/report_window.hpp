@@ -54,6 +54,13 @@ class ReportWindow {
   /// Requires `contains(index)`.
   Report& operator[](ReportIndex index) { return reports_[get_position(index)]; }
   const Report& operator[](ReportIndex index) const { return reports_[get_position(index)]; }
+  [[nodiscard]] const Codeword* find_codeword(ReportIndex index) const {
+    if (!contains(index)) {
+      return nullptr;
+    }
+    const Report& report = (*this)[index];
+    return report.has_codeword ? &report.codeword : nullptr;
+  }
 
   /// Returns the first report of `subject` that is not applied, or -1 if its track is no base.
   [[nodiscard]] ReportIndex get_next_index(RadioId subject) const { return next_indexes_[subject]; }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <functional>
 #include <utility>
 
 namespace ridgeline::core {
@@ -19,9 +18,17 @@ int get_column_capacity(int radio_count) {
   return std::clamp(radio_count * 4 / 5, max_row_count, ParityEliminator::max_column_count);
 }
 
+bool is_ascending(std::span<const std::uint16_t> offsets) {
+  // Without an early exit, the loop is vectorized.
+  std::uint16_t violations = 0;
+  for (std::size_t index = 1; index < offsets.size(); ++index) {
+    violations |= offsets[index - 1] >= offsets[index] ? 1U : 0U;
+  }
+  return violations == 0;
+}
+
 bool is_well_formed(const ParityBlock& block, ReportSet named) {
-  return !named.offsets.empty() && named.first_index >= 0 &&
-         std::ranges::adjacent_find(named.offsets, std::greater_equal{}) == named.offsets.end() &&
+  return !named.offsets.empty() && named.first_index >= 0 && is_ascending(named.offsets) &&
          std::ranges::max(block.row_counts) <= max_row_count;
 }
 
@@ -30,13 +37,15 @@ bool is_redundant(ParitySeed seed, const ParityBlock& block, ReportSet named,
                   const CodewordStore& store) {
   std::uint32_t checksum = block.checksum;
   // The newest reports are the most likely to be missing.
-  for (std::size_t entry = named.offsets.size(); entry-- > 0;) {
-    const ReportIndex index = named.first_index + named.offsets[entry];
-    const Codeword* codeword = store.find_codeword(index);
-    if (codeword == nullptr) {
+  ReportBatch batch;
+  for (std::size_t end = named.offsets.size(); end > 0;) {
+    const std::size_t count = std::min(end, ReportBatch::capacity);
+    end -= count;
+    store.fill_batch({named.first_index, named.offsets.subspan(end, count)}, batch);
+    if (batch.missing_mask != 0) {
       return false;
     }
-    checksum ^= ReportHash(seed, index).get_checksum(*codeword);
+    checksum ^= batch.sum_checksums(seed);
   }
   return checksum == 0;
 }
@@ -94,25 +103,25 @@ bool ParityDecoder::cancel_stored_reports(Syndrome syndrome, ReportSet named,
   LatestFrame& frame = latest_frame_;
   const ReportIndex first_index = named.first_index;
   const int window_offset = std::max(0, named.offsets.back() - search_window_size + 1);
-  const int word_count = syndrome.block.count_row_words();
   int missing_count = 0;
   frame.cancelled_words = {};
-  for (const std::uint16_t offset : named.offsets) {
-    const ReportIndex index = first_index + offset;
-    const Codeword* codeword = store.find_codeword(index);
-    if (codeword == nullptr) {
+  ReportBatch batch;
+  for (std::span rest = named.offsets; !rest.empty();) {
+    const std::span offsets = rest.first(std::min(rest.size(), ReportBatch::capacity));
+    rest = rest.subspan(offsets.size());
+    store.fill_batch({first_index, offsets}, batch);
+    for (ReportBatch::Mask mask = batch.missing_mask; mask != 0; mask &= mask - 1) {
       if (missing_count == std::ssize(frame.missing_offsets)) {
         return false;
       }
-      frame.missing_offsets[missing_count++] = offset;
-      continue;
+      frame.missing_offsets[missing_count++] = offsets[std::countr_zero(mask)];
     }
-    const ReportHash hash(syndrome.seed, index);
-    syndrome.block.checksum ^= hash.get_checksum(*codeword);
-    syndrome.block.toggle_bits(hash, *codeword, word_count);
-    if (offset >= window_offset) {
-      const unsigned bit = offset - window_offset;
-      frame.cancelled_words[bit / 32] |= 1U << bit % 32;
+    batch.toggle_reports(syndrome.seed, syndrome.block);
+    for (ReportBatch::Mask mask = batch.held_mask; mask != 0; mask &= mask - 1) {
+      if (const int offset = offsets[std::countr_zero(mask)]; offset >= window_offset) {
+        const unsigned bit = offset - window_offset;
+        frame.cancelled_words[bit / 32] |= 1U << bit % 32;
+      }
     }
   }
   frame.syndrome = syndrome;

@@ -7,8 +7,15 @@
 
 #include "protocol/wire/parity_block.hpp"
 #include "protocol/wire/parity_eliminator.hpp"
+#include "protocol/wire/report_batch.hpp"
 
 namespace ridgeline::core {
+
+/// The reports `first_index + offsets[i]`. `offsets` is strictly ascending.
+struct ReportSet {
+  ReportIndex first_index = 0;
+  std::span<const std::uint16_t> offsets;
+};
 
 /// The codewords that a radio holds.
 class CodewordStore {
@@ -17,15 +24,13 @@ class CodewordStore {
   /// Returns null for a missing report. A `std::optional` would be returned through memory, which
   /// takes longer than the lookup.
   [[nodiscard]] virtual const Codeword* find_codeword(ReportIndex index) const = 0;
+  /// Looks up at most `ReportBatch::capacity` reports.
+  virtual void fill_batch(ReportSet reports, ReportBatch& batch) const {
+    batch.fill_reports(reports.first_index, reports.offsets, *this);
+  }
   /// Takes a verified codeword. It must ignore an `index` that is already stored or has expired.
   /// Of the decoder's methods, it may call only `notify_stored_codeword`.
   virtual void accept_codeword(ReportIndex index, Codeword codeword) = 0;
-};
-
-/// The reports `first_index + offsets[i]`. `offsets` is strictly ascending.
-struct ReportSet {
-  ReportIndex first_index = 0;
-  std::span<const std::uint16_t> offsets;
 };
 
 /// What is left of a parity block after a receiver has cancelled the reports that it holds.
