@@ -49,6 +49,7 @@ void AnchorExchange::record_overheard(RadioId subject, ColumnMask unreached, boo
   demand.columns &= unreached;
   demand.due_cs = std::max(demand.due_cs, context_.now_cs);
   arrivals_cs_[subject] = is_new ? context_.now_cs : arrivals_cs_[subject];
+  latest_arrival_cs_ = std::max(latest_arrival_cs_, arrivals_cs_[subject]);
 }
 
 void AnchorExchange::record_holder(RadioId sender) {

@@ -44,7 +44,8 @@ class AnchorExchange {
   /// True if the subject's anchor has just arrived, so that the next sites probably lack it too.
   [[nodiscard]] bool is_fresh(RadioId subject) const {
     constexpr float fresh_anchor_s = 20;
-    return context_.now_cs - arrivals_cs_[subject] < to_centiseconds(fresh_anchor_s);
+    const TimeCs expired_cs = context_.now_cs - to_centiseconds(fresh_anchor_s);
+    return latest_arrival_cs_ > expired_cs && arrivals_cs_[subject] > expired_cs;
   }
   /// Drops the served demands, and adds the others as of `time_cs`.
   void add_backlog(TimeCs time_cs, Backlog& backlog);
@@ -66,6 +67,8 @@ class AnchorExchange {
   /// Both are indexed by subject.
   std::vector<Demand> demands_;
   std::vector<TimeCs> arrivals_cs_;
+  /// No element of `arrivals_cs_` is later.
+  TimeCs latest_arrival_cs_ = long_ago_cs;
   /// Those with `is_listed`. It never grows beyond its initial capacity.
   std::vector<RadioId> subjects_;
   std::optional<RadioId> responder_;

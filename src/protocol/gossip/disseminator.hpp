@@ -5,6 +5,7 @@
 #include "protocol/gossip/digest_builder.hpp"
 #include "protocol/gossip/frame_receiver.hpp"
 #include "protocol/gossip/medium_access.hpp"
+#include "protocol/platform/prefetch.hpp"
 #include "protocol/tracking/codeword_reporter.hpp"
 #include "protocol/wire/frame_link.hpp"
 
@@ -53,6 +54,7 @@ class Disseminator {
   [[nodiscard]] bool is_relay() const { return access_.is_active(); }
   /// See `Node::prefetch_state`.
   void prefetch_state(std::span<const RadioId> senders) const {
+    prefetch_values(std::span(&state_, 1));
     for (const RadioId sender : senders) {
       state_.table.prefetch(sender);
       state_.sites.prefetch_neighbor(sender);

@@ -76,9 +76,9 @@ inline std::optional<Point> SiteTable::find_point(RadioId radio) const {
                static_cast<float>(position.north_cm) * 0.01F};
 }
 
-std::optional<float> SiteTable::find_distance_m(RadioId radio) const {
+float SiteTable::measure_distance_m(RadioId radio) const {
   const std::optional<Point> point = find_point(radio);
-  return point && own_point_ ? std::optional(get_distance_m(*own_point_, *point)) : std::nullopt;
+  return point && own_point_ ? get_distance_m(*own_point_, *point) : -1;
 }
 
 void SiteTable::record_frame(RadioId sender, float margin_db) {
@@ -140,7 +140,7 @@ std::uint8_t SiteTable::assign_site(Point point) {
   return static_cast<std::uint8_t>(site);
 }
 
-void SiteTable::add_member(RadioId radio, Point point, SiteSums& sums) {
+inline void SiteTable::add_member(RadioId radio, Point point, SiteSums& sums) {
   Neighbor& neighbor = neighbors_[radio];
   if (neighbor.site == site_count || (located_ >> neighbor.site & 1U) == 0 ||
       get_distance_m(point, columns_[neighbor.site].point) > site_radius_m) {
@@ -236,7 +236,7 @@ void SiteTable::update_range() {
   for (RadioId radio = 0; radio < context_.radio_count; ++radio) {
     if (!neighbors_[radio].is_listed && radio != context_.own_id &&
         table_[radio].track.confirmed_time_s >= oldest_live_s) {
-      silent_distances_m_.push_back(*find_distance_m(radio));
+      silent_distances_m_.push_back(get_distance_m(*own_point_, *find_point(radio)));
     }
   }
   const auto rank = static_cast<std::ptrdiff_t>(range_quantile * get_neighbor_count());
@@ -267,16 +267,19 @@ ColumnMask SiteTable::find_unreached(RadioId sender, ColumnMask columns,
     return 0;
   }
   const float sender_m = get_distance_m(*own_point_, *point);
+  const float min_limit_m = std::max(range_m_, sender_m + reach_tolerance_m);
   ColumnMask unreached = 0;
   visit_columns(columns & located_, [&](std::size_t column) {
     const Column& target = columns_[column];
     const float distance_m = get_distance_m(*point, target.point);
+    const float column_limit_m = target.distance_m + reach_tolerance_m;
     const bool is_too_far =
-        distance_m > std::max(range_m_, std::max(target.distance_m, sender_m) + reach_tolerance_m);
+        distance_m > (column_limit_m > min_limit_m ? column_limit_m : min_limit_m);
     const bool is_hidden =
         reach_levels &&
         distance_m > level_reaches_m[(*reach_levels)[get_quadrant(*point, target.point)]];
-    unreached |= static_cast<ColumnMask>(is_too_far || is_hidden) << column;
+    unreached |= (static_cast<ColumnMask>(is_too_far) | static_cast<ColumnMask>(is_hidden))
+                 << column;
   });
   return unreached;
 }

@@ -58,7 +58,10 @@ class SiteTable {
   /// turn.
   [[nodiscard]] float get_weight(ColumnMask columns) const;
   /// Returns the distance between the tracks of `radio` and this radio, if both exist.
-  [[nodiscard]] std::optional<float> find_distance_m(RadioId radio) const;
+  [[nodiscard]] std::optional<float> find_distance_m(RadioId radio) const {
+    const float distance_m = measure_distance_m(radio);
+    return distance_m >= 0 ? std::optional(distance_m) : std::nullopt;
+  }
   [[nodiscard]] bool has_own_position() const { return own_point_.has_value(); }
   /// Returns the value for `Digest::reach_levels`.
   [[nodiscard]] std::optional<ReachLevels> get_reach_levels() const;
@@ -91,6 +94,8 @@ class SiteTable {
   using SiteSums = std::array<SiteSum, site_count>;
 
   [[nodiscard]] std::optional<Point> find_point(RadioId radio) const;
+  /// Returns -1 for no distance. A `std::optional<float>` is returned through memory, which stalls.
+  [[nodiscard]] float measure_distance_m(RadioId radio) const;
   void set_column(std::size_t column, Point point, float population);
   void add_member(RadioId radio, Point point, SiteSums& sums);
   /// Returns the nearest site, or a free one if the nearest is too far.

@@ -38,7 +38,7 @@ class RadioNode final : public Node {
   }
   [[nodiscard]] bool is_relay() const override { return slots_.is_relay(); }
   void prefetch_state(std::span<const RadioId> senders) const override {
-    prefetch_values(std::span(this, 1));
+    prefetch_values(std::span(&radio_, 1));
     slots_.prefetch_state(senders);
   }
 

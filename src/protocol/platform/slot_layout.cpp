@@ -40,6 +40,8 @@ SlotLayout::SlotLayout(const Provisioning& provisioning, const Schedule& schedul
                                              (max_short_slot_share * round_us_)));
     select_group_size(provisioning.radio);
   }
+  group_divisor_ = Divisor(group_size_);
+  period_divisor_ = Divisor(period_count_);
 }
 
 void SlotLayout::select_group_size(const RadioParameters& radio) {
@@ -91,15 +93,21 @@ Period SlotLayout::get_report_period(ReportIndex index) const {
          static_cast<int>(index % radio_count_) / group_size_ * period_stride_;
 }
 
+inline IncidentTimeS SlotLayout::get_report_time_s(std::int64_t round, std::int64_t subject) const {
+  const std::int64_t period = subject / group_divisor_ * period_stride_;
+  return static_cast<IncidentTimeS>(round * round_s_ + period * round_s_ / period_divisor_);
+}
+
 IncidentTimeS SlotLayout::get_report_time_s(ReportIndex index) const {
-  const int period = static_cast<int>(index % radio_count_) / group_size_ * period_stride_;
-  return static_cast<IncidentTimeS>(index / radio_count_ * round_s_ +
-                                    std::int64_t{period} * round_s_ / period_count_);
+  const std::int64_t round = index / radio_divisor_;
+  return get_report_time_s(round, index - round * radio_count_);
 }
 
 std::optional<ReportIndex> SlotLayout::find_report(RadioId subject, IncidentTimeS time_s) const {
-  const ReportIndex index = ReportIndex{time_s / round_s_} * radio_count_ + subject;
-  return time_s >= 0 && get_report_time_s(index) == time_s ? std::optional(index) : std::nullopt;
+  const std::int64_t round = time_s / round_divisor_;
+  return time_s >= 0 && get_report_time_s(round, subject) == time_s
+             ? std::optional(round * radio_count_ + subject)
+             : std::nullopt;
 }
 
 Slot SlotLayout::get_owned_slot(Period period, int position) const {

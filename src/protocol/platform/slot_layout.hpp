@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "protocol/platform/divisor.hpp"
 #include "protocol/platform/schedule.hpp"
 #include "protocol/wire/codeword.hpp"
 
@@ -67,6 +68,7 @@ class SlotLayout {
   [[nodiscard]] int get_rank(ReportIndex index) const {
     return static_cast<int>((index % radio_count_ + index / radio_count_) % group_size_);
   }
+  [[nodiscard]] IncidentTimeS get_report_time_s(std::int64_t round, std::int64_t subject) const;
   [[nodiscard]] Period get_report_period(ReportIndex index) const;
   [[nodiscard]] IncidentTimeUs get_period_start_us(Period period) const;
   /// `position` counts the slots of the period.
@@ -86,6 +88,11 @@ class SlotLayout {
   /// Every `period_stride_`-th period has a group.
   int period_stride_ = 1;
   int period_count_ = 1;
+  /// `radio_count_`, `round_s_`, `group_size_` and `period_count_`.
+  Divisor radio_divisor_{radio_count_};
+  Divisor round_divisor_{round_s_};
+  Divisor group_divisor_;
+  Divisor period_divisor_;
 };
 
 }  // namespace ridgeline::core
