@@ -50,7 +50,9 @@ void ReportWindow::advance(ReportIndex end_index, ColumnMask demand) {
   ReportIndex index = std::max(end_index_, begin_index_);
   auto subject = static_cast<RadioId>(index % context_.radio_count);
   for (; index < end_index; ++index) {
-    (*this)[index] = {.demand = demand, .subject = subject};
+    Report& report = (*this)[index] = Report{};
+    report.demand = demand;
+    report.subject = subject;
     subject = subject + 1 < context_.radio_count ? subject + 1 : 0;
   }
   end_index_ = end_index;

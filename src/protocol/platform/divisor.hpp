@@ -18,8 +18,9 @@ class Divisor {
     if (dividend >> dividend_bits != 0) [[unlikely]] {
       return dividend / divisor.value_;
     }
-    return static_cast<std::int64_t>(
-        static_cast<std::uint32_t>(dividend) * std::uint64_t{divisor.reciprocal_} >> divisor.shift_);
+    return static_cast<std::int64_t>(static_cast<std::uint32_t>(dividend) *
+                                         std::uint64_t{divisor.reciprocal_} >>
+                                     divisor.shift_);
   }
 
  private:

@@ -126,13 +126,14 @@ RecordCodec::RecordCodec(const Context& context)
           context.provisioning.key,
           static_cast<std::uint64_t>(context.provisioning.incident_start_unix_s))) {}
 
-RecordCodec::Bytes RecordCodec::encode_record(RadioId subject, const StoredRecord& record) const {
+RecordCodec::Bytes RecordCodec::encode_record(RadioId subject, const StoredRecord& record,
+                                              std::uint32_t commit_number) const {
   const bool is_own = subject == context_.get_own_id();
   const Track& track = record.track;
   const Notice& notice = record.notice;
   const ClockRecord& clock = record.clock;
   const std::array<std::uint64_t, stored_record_bytes / 8> words = {
-      storage_format_version | std::uint64_t{record.commit_number} << 32U |
+      storage_format_version | std::uint64_t{commit_number} << 32U |
           (is_own ? pack_own_levels(record) : pack_track_levels(track)),
       is_own ? pack_times(clock.reached_s, clock.reserved_s)
              : pack_times(track.fix_time_s, track.confirmed_time_s),

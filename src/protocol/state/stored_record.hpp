@@ -52,7 +52,9 @@ class RecordCodec {
 
   explicit RecordCodec(const Context& context);
 
-  [[nodiscard]] Bytes encode_record(RadioId subject, const StoredRecord& record) const;
+  /// Stores `commit_number` in place of `record.commit_number`.
+  [[nodiscard]] Bytes encode_record(RadioId subject, const StoredRecord& record,
+                                    std::uint32_t commit_number) const;
   [[nodiscard]] Bytes encode_sample_record(const SampleRecord& record) const;
   /// These return `nullopt` for an invalid record.
   [[nodiscard]] std::optional<SampleRecord> decode_sample_record(const Bytes& bytes) const;

@@ -74,9 +74,9 @@ void TrackStore::migrate_records() {
     // that copy, so it is written again.
     const StoredRecord copied = read_copy(subject, false);
     if (auto record = copied.commit_number > 0 ? copied : read_version_1_record(subject)) {
-      record->commit_number = migration_commit_number;
-      context_.platform.write_storage(get_offset(subject, false),
-                                      codec_.encode_record(subject, *record));
+      context_.platform.write_storage(
+          get_offset(subject, false),
+          codec_.encode_record(subject, *record, migration_commit_number));
       write_copy_[subject] = true;
     }
   }
@@ -151,10 +151,9 @@ bool TrackStore::has_damaged_copy(RadioId subject) const {
          load_record(subject).commit_number != migration_commit_number;
 }
 
-void TrackStore::write_record(RadioId subject, StoredRecord record) {
-  record.commit_number = commit_number_;
+void TrackStore::write_record(RadioId subject, const StoredRecord& record) {
   context_.platform.write_storage(get_offset(subject, write_copy_[subject]),
-                                  codec_.encode_record(subject, record));
+                                  codec_.encode_record(subject, record, commit_number_));
 }
 
 std::optional<SampleRecord> TrackStore::load_sample_record() const {

@@ -47,7 +47,7 @@ class TrackStore {
   [[nodiscard]] bool is_commit_marked() const { return is_commit_marked_; }
 
   /// Sets the `commit_number` itself.
-  void write_record(RadioId subject, StoredRecord record);
+  void write_record(RadioId subject, const StoredRecord& record);
   /// Call when a sync has made the subject's last write durable.
   void mark_durable(RadioId subject) { write_copy_[subject].flip(); }
   /// Makes each subject's next write go to the copy that `other` would write.

@@ -7,9 +7,6 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr std::int64_t half_pitch_cm = 345;
-constexpr std::int64_t row_height_cm = 597;
-
 std::int64_t divide_down(std::int64_t dividend, std::int64_t divisor) {
   return dividend / divisor - (dividend % divisor < 0 ? 1 : 0);
 }
@@ -32,11 +29,6 @@ Cell find_nearest_cell(std::int64_t east_cm, std::int64_t north_cm) {
 }
 
 }  // namespace
-
-Position get_cell_center(Cell cell) {
-  return {static_cast<std::int32_t>((2 * cell.column + cell.row) * half_pitch_cm),
-          static_cast<std::int32_t>(cell.row * row_height_cm)};
-}
 
 Cell find_nearest_cell(Position position) {
   return find_nearest_cell(position.east_cm, position.north_cm);

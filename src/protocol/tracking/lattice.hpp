@@ -9,6 +9,9 @@
 
 namespace ridgeline::core {
 
+inline constexpr std::int64_t half_pitch_cm = 345;
+inline constexpr std::int64_t row_height_cm = 597;
+
 /// No point is farther than this from the nearest cell center.
 inline constexpr std::uint32_t max_rounding_cm = 399;
 /// Mean length of a displacement per ring, over all directions.
@@ -42,7 +45,10 @@ inline std::int64_t estimate_length(std::int64_t east, std::int64_t north) {
   return std::max(major, (7 * major + 4 * minor) / 8);
 }
 
-Position get_cell_center(Cell cell);
+constexpr Position get_cell_center(Cell cell) {
+  return {static_cast<std::int32_t>((2 * cell.column + cell.row) * half_pitch_cm),
+          static_cast<std::int32_t>(cell.row * row_height_cm)};
+}
 Cell find_nearest_cell(Position position);
 /// Returns the cell nearest to `cell * numerator / denominator`.
 Cell scale_cell(Cell cell, std::int64_t numerator, std::int64_t denominator);

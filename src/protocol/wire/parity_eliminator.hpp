@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <vector>
@@ -35,17 +36,26 @@ class ParityEliminator {
 
   /// Starts a zero matrix. The right-hand side is column `column_count`.
   void reset(int row_count, int column_count);
-  /// Sets `row_count` zero rows of `column` to the low bits of `bits`. `row_count` is from 1 to 64.
-  void set_rows(int column, unsigned first_row, int row_count, RowWord bits) {
-    bits &= ~RowWord{0} >> (row_word_bits - row_count);
+  /// Sets `row_count` zero rows of the column `first_column + k` to the low bits of `bits` rotated
+  /// left by `k`, for each `k` below `column_count`. `row_count` is from 1 to 64.
+  void set_rows(unsigned first_column, unsigned column_count, unsigned first_row, int row_count,
+                RowWord bits) {
+    const RowWord mask = ~RowWord{0} >> (row_word_bits - row_count);
     const unsigned shift = first_row % word_bits;
-    std::size_t index = get_group_index(column, first_row / word_bits);
-    const unsigned lane = static_cast<unsigned>(column) % lane_count;
-    groups_[index].lanes[lane] |= static_cast<Word>(bits << shift);
-    bits >>= word_bits - shift;
-    for (row_count -= word_bits - static_cast<int>(shift); row_count > 0; row_count -= word_bits) {
-      groups_[++index].lanes[lane] |= static_cast<Word>(bits);
-      bits >>= word_bits;
+    const unsigned end_bit = shift + row_count;
+    for (unsigned column = first_column; column < first_column + column_count; ++column) {
+      Group* const groups = &groups_[get_group_index(column, first_row / word_bits)];
+      const unsigned lane = column % lane_count;
+      const RowWord rows = bits & mask;
+      groups[0].lanes[lane] |= static_cast<Word>(rows << shift);
+      if (end_bit > word_bits) {
+        const RowWord rest = rows >> (word_bits - shift);
+        groups[1].lanes[lane] |= static_cast<Word>(rest);
+        if (end_bit > 2 * word_bits) {
+          groups[2].lanes[lane] |= static_cast<Word>(rest >> word_bits);
+        }
+      }
+      bits = std::rotl(bits, 1);
     }
   }
 
@@ -55,10 +65,17 @@ class ParityEliminator {
   Status eliminate_columns(int& budget, int word_cost);
   [[nodiscard]] int get_word_count() const { return word_count_; }
 
-  /// Returns whether `column` is part of the sum that equals the right-hand side.
-  [[nodiscard]] bool get_coefficient(int column) const {
-    const unsigned row = pivots_[column];
-    return (get_word(column_count_, row / word_bits) >> row % word_bits & 1U) != 0;
+  /// Bit `k` of the result is set if the column `first_column + k` is part of the sum that equals
+  /// the right-hand side. `column_count` is at most 32.
+  [[nodiscard]] std::uint32_t get_solution(int first_column, int column_count) const {
+    const Group* const groups = &groups_[get_group_index(column_count_, 0)];
+    const unsigned lane = static_cast<unsigned>(column_count_) % lane_count;
+    std::uint32_t bits = 0;
+    for (int column = first_column + column_count; column-- > first_column;) {
+      const unsigned row = pivots_[column];
+      bits = 2 * bits + (groups[row / word_bits].lanes[lane] >> row % word_bits & 1U);
+    }
+    return bits;
   }
 
  private:

@@ -370,7 +370,7 @@ void ParitySolver::start_elimination() {
   budget_ -= reset_cost * eliminator_.get_word_count() * column_count;
   visit_frames(subset_mask_, [&](int frame) {
     visit_row_words(frames_[frame], [&](int word, int first_row, int word_row_count) {
-      eliminator_.set_rows(column_count, first_row, word_row_count,
+      eliminator_.set_rows(column_count, 1, first_row, word_row_count,
                            frames_[frame].block.rows[layer_][word]);
       budget_ -= 2 * hash_cost;
     });
@@ -389,10 +389,8 @@ void ParitySolver::fill_matrix() {
     visit_frames(unknown.frame_mask & locked_mask_, [&](int frame) {
       const ReportHash hash = get_hash(frame, unknown);
       visit_row_words(frames_[frame], [&](int word, int first_row, int row_count) {
-        RowWord bits = std::rotl(hash.get_coefficients(word), layer_offsets[layer_]);
-        for (int bit = 0; bit < width; ++bit, bits = std::rotl(bits, 1)) {
-          eliminator_.set_rows(first_column + bit, first_row, row_count, bits);
-        }
+        eliminator_.set_rows(first_column, width, first_row, row_count,
+                             std::rotl(hash.get_coefficients(word), layer_offsets[layer_]));
         budget_ -= 2 * hash_cost * (width + 2);
       });
     });
@@ -419,10 +417,8 @@ void ParitySolver::assign_solution() {
     if (!is_selected(unknown)) {
       return;
     }
-    Codeword bits = 0;
-    for (int bit = 0; bit < unknown.layer_width; ++bit) {
-      bits |= Codeword{eliminator_.get_coefficient(next_column_++)} << bit;
-    }
+    Codeword bits = eliminator_.get_solution(next_column_, unknown.layer_width);
+    next_column_ += unknown.layer_width;
     budget_ -= hash_cost * (unknown.layer_width + 3);
     bits <<= layer_offsets[layer_];
     toggle_bits(unknown, bits);

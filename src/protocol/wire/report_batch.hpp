@@ -26,7 +26,8 @@ struct ReportBatch {
     for (std::size_t position = offsets.size(); position-- > 0;) {
       const ReportIndex index = indexes[position] = first_index + offsets[position];
       const Codeword* found = store.find_codeword(index);
-      const Codeword codeword = codewords[position] = *(found != nullptr ? found : &absent_codeword);
+      const Codeword codeword = codewords[position] =
+          *(found != nullptr ? found : &absent_codeword);
       missing = 2 * missing + (found == nullptr ? 1 : 0);
       nonzero = 2 * nonzero + (codeword != 0 ? 1 : 0);
     }
