@@ -77,9 +77,13 @@ class ReleasedStateTest : public testing::TestWithParam<Release> {
   }
 
   [[nodiscard]] StateStore open_store(const Provisioning& provisioning) const {
-    const Protocol protocol(default_protocol_name);
-    return {directory.get_path() / std::to_string(provisioning.radio_id), provisioning,
-            protocol.get_name(), protocol.list_stored_parameters(provisioning), key_change};
+    const Protocol protocol(default_protocol_name, settings);
+    return {directory.get_path() / std::to_string(provisioning.radio_id),
+            provisioning,
+            protocol.get_name(),
+            protocol.list_stored_parameters(provisioning),
+            key_change,
+            protocol.get_settings()};
   }
 
   static harness::Bytes read_storage(const StateStore& store) {
@@ -96,7 +100,8 @@ class ReleasedStateTest : public testing::TestWithParam<Release> {
     harness::MemoryPlatform platform(1);
     platform.replace_storage(read_storage(store));
     platform.store_outdated_marker(store.get_outdated_marker_file().get_marker());
-    harness::NodeDriver driver(provisioning, platform, restart_s);
+    harness::NodeDriver driver(provisioning, platform, restart_s,
+                               Protocol(default_protocol_name, settings).get_settings());
     driver.run_until(view_time_s * microseconds_per_second);
     store.write(0, platform.get_durable_storage());
     EXPECT_FALSE(store.sync());
@@ -108,6 +113,7 @@ class ReleasedStateTest : public testing::TestWithParam<Release> {
   /// Replaces the key of the fixtures.
   std::optional<IncidentKey> key;
   std::optional<KeyChange> key_change;
+  std::vector<ProtocolSetting> settings;
   TemporaryDirectory directory;
   const std::filesystem::path first_path = directory.get_path() / "0" / StateStore::file_name;
 };
@@ -126,6 +132,17 @@ TEST_P(ReleasedStateTest, PositionsAndFlagsSurviveTheUpgradeAndTheNextRestart) {
     expect_last_known(view[2], GetParam().radio_2);
     EXPECT_FALSE(view[1].has_emergency);
     EXPECT_TRUE(view[2].has_emergency);
+  }
+}
+
+TEST_P(ReleasedStateTest, PositionsAndFlagsSurviveAnotherRoundAndErrorBound) {
+  settings = {{"cycle_s", 7, ""}, {"error_bound_m", 6, ""}};
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    const std::vector<MapEntry> view = restart_radio(0);
+    expect_last_known(view[1], GetParam().radio_1);
+    expect_last_known(view[2], GetParam().radio_2);
+    EXPECT_TRUE(view[2].has_emergency);
+    settings.clear();
   }
 }
 
