@@ -12,7 +12,7 @@
 - **Cost:** Small rosters on such channels send up to 2.8 times the bytes. With a time error above 3 ms, a forgery has
   three tries. With a lead of 400 ms, `slotted` is 0.1% less live among 15 radios or fewer.
 - **Open:** Over several hops, `slotted` still rebuilds late with such settings, and so does the default protocol with a time
-  error of 50 ms (`ExpectedFailureSlowChannelTest`).
+  error of 50 ms (both since deleted; coded gossip passes `MapsAreBuiltOverFourHopsAtALowBitRate`).
 - **Failed attempt:** The shortest cycle that holds the slots raised the live share of 15 radios at 50 ms from 69% to 94%, but
   broke `rebuild` in 20 of 20 runs instead of 8.
 

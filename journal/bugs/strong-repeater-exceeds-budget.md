@@ -7,4 +7,5 @@
 - **Failed attempt:** Frames for others left the energy of 1 s at full power to the radio's own frames, instead of 0.04% of the battery.
   On the test's scenario with seeds 1 to 20, `energy` at 44 dBm failed on 11 seeds instead of 20, and the live share fell by 4 points at 40 to 44 dBm.
   At 44 dBm one report per round already takes nearly all the spare power, so any repeat or flag exceeds the budget in time. No seed violates `energy` at 37 or at 40 to 43 dBm.
-- **Test:** `ExpectedFailureRepeaterTest`. `RepeaterEnergyTest` passes with 100 Wh.
+- **With coded gossip:** The budget holds, and so do the maps at 37 dBm. At 44 dBm they are live 59% of the time.
+- **Test:** `ExpectedFailureRepeaterTest` and `RepeaterEnergyTest`.

@@ -1,4 +1,5 @@
 // A repeater whose power is too high for its battery to cover more than its own reports.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "faults/suite_case.hpp"
@@ -9,7 +10,7 @@ namespace ridgeline {
 namespace {
 
 /// Simulates three people and a repeater of 44 dBm. All raise their flag after 1,000 s.
-std::uint64_t count_energy_violations(const std::string& battery_wh) {
+Report simulate_repeater(const std::string& battery_wh) {
   TemporaryDirectory directory;
   directory.write_file(
       "tracks.csv",
@@ -22,16 +23,22 @@ std::uint64_t count_energy_violations(const std::string& battery_wh) {
           battery_wh));
   SimulationOptions options;
   options.thread_count = 1;
-  return run_simulation(scenario, make_protocol(), options).violations.get_count(Check::energy);
+  return run_simulation(scenario, make_protocol(), options);
 }
 
 TEST(RepeaterEnergyTest, StrongRepeaterWithALargeBatteryKeepsItsBudget) {
-  EXPECT_EQ(count_energy_violations("100"), 0);
+  EXPECT_EQ(simulate_repeater("100").violations.get_count(Check::energy), 0);
 }
 
 TEST(RepeaterEnergyTest, StrongRepeaterWithAHandheldBatteryKeepsItsBudget) {
-  const std::uint64_t energy_count = count_energy_violations("4.4");
+  const std::uint64_t energy_count = simulate_repeater("4.4").violations.get_count(Check::energy);
   EXPECT_EQ(energy_count, 0);
+}
+
+TEST(ExpectedFailureRepeaterTest, StrongRepeaterWithAHandheldBatteryKeepsForwarding) {
+  ASSERT_GE(simulate_repeater("100").everyone.live_share, 0.99);
+  const double live_share = simulate_repeater("4.4").everyone.live_share;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(live_share, 0.99), "live_share");
 }
 
 }  // namespace

@@ -18,10 +18,14 @@ function(ridgeline_add_fuzzer name)
   target_link_libraries(${name} PRIVATE fuzz_support)
   target_link_options(${name} PRIVATE -fsanitize=fuzzer)
   add_custom_target(
-    run_${name} COMMAND ${name} -seed=1 -runs=${RIDGELINE_FUZZ_RUNS} -timeout=60
+    run_${name} COMMAND ${name} ${${name}_flags} -seed=1 -runs=${RIDGELINE_FUZZ_RUNS} -timeout=60
                         -verbosity=0 -print_funcs=0 -print_final_stats=1)
   add_dependencies(run_fuzzers run_${name})
 endfunction()
+
+# libFuzzer would otherwise try only inputs of a few bytes in a run of this length.
+set(node_fuzzer_flags -len_control=0 -max_len=256)
+set(plaintext_fuzzer_flags ${node_fuzzer_flags})
 
 ridgeline_add_fuzzer(frame_fuzzer frame_fuzzer.cpp)
 ridgeline_add_fuzzer(plaintext_fuzzer frame_fuzzer.cpp null_cipher.cpp)

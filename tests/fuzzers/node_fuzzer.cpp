@@ -11,7 +11,6 @@ namespace ridgeline::harness {
 namespace {
 
 constexpr int max_frame_count = 60;
-constexpr std::int64_t max_time_us = recording_duration_s * microseconds_per_second;
 
 /// Returns a frame in a slot after `time_us`.
 GossipFrame consume_frame(FuzzedDataProvider& input, const core::Context& context,
@@ -66,9 +65,10 @@ void check_transmission(GossipFrameCodec& codec, const Transmission& transmissio
 }
 
 void run_input(FuzzedDataProvider input) {
-  // The larger rosters have groups with short slots, and lanes.
+  // The larger rosters have groups with short slots, and lanes. A second of theirs costs most.
+  const bool is_large = input.ConsumeIntegralInRange(0, 3) == 3;
   const std::uint32_t radio_count =
-      input.PickValueInArray({fuzz_radio_count, fuzz_radio_count, 100U, 600U, 2000U});
+      is_large ? input.PickValueInArray({100U, 600U, 2000U}) : fuzz_radio_count;
   const Provisioning provisioning = make_provisioning(radio_count);
   GossipFrameCodec codec(provisioning);
   MemoryPlatform platform(1);
@@ -80,7 +80,10 @@ void run_input(FuzzedDataProvider input) {
     recorded_frames = get_recording().frames;
   }
 
-  std::int64_t time_us = input.ConsumeIntegralInRange(0, 100) * microseconds_per_second;
+  std::int64_t time_us =
+      input.ConsumeIntegralInRange(0, is_large ? 10 : 100) * microseconds_per_second;
+  const std::int64_t max_time_us = std::min(time_us + 30 * microseconds_per_second,
+                                            recording_duration_s * microseconds_per_second);
   for (int count = 0;
        count < max_frame_count && input.remaining_bytes() > 0 && time_us < max_time_us; ++count) {
     const GossipFrame frame = consume_frame(input, codec.get_context(), time_us);
@@ -95,7 +98,7 @@ void run_input(FuzzedDataProvider input) {
     checker.check_view(driver);
   }
   // The node now stores, forwards and ages whatever it accepted.
-  for (const int duration_s : {2, 15, 50}) {
+  for (const int duration_s : {2, 15, is_large ? 0 : 50}) {
     driver.run_until(driver.get_time_us() + duration_s * microseconds_per_second);
     checker.check_view(driver);
   }
