@@ -5,7 +5,7 @@
 #include <random>
 #include <vector>
 
-#include "protocol/gossip/parity_fixture.hpp"
+#include "protocol/dissemination/parity_fixture.hpp"
 
 namespace ridgeline::core::parity_fixture {
 namespace {

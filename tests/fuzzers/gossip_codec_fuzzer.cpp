@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "fuzzers/fuzz_support.hpp"
-#include "protocol/gossip/payload_planner.hpp"
+#include "protocol/dissemination/payload_planner.hpp"
 #include "protocol/harness/gossip_frame_codec.hpp"
 
 namespace ridgeline::harness {

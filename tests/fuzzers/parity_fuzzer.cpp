@@ -6,7 +6,7 @@
 #include <numeric>
 
 #include "fuzzers/fuzz_support.hpp"
-#include "protocol/gossip/parity_fixture.hpp"
+#include "protocol/dissemination/parity_fixture.hpp"
 
 namespace ridgeline::core::parity_fixture {
 namespace {

@@ -12,5 +12,5 @@ ridgeline_add_tests(protocol ridgeline_harness rapidcheck)
 target_link_options(protocol_tests PRIVATE LINKER:--wrap=mbedtls_ccm_encrypt_and_tag)
 
 add_subdirectory(allocation)
-add_subdirectory(gossip)
+add_subdirectory(dissemination)
 add_subdirectory(reconciliation)

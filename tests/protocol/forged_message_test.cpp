@@ -5,8 +5,8 @@
 
 #include <random>
 
-#include "protocol/gossip/payload_planner.hpp"
-#include "protocol/gossip/report_window.hpp"
+#include "protocol/dissemination/payload_planner.hpp"
+#include "protocol/dissemination/report_window.hpp"
 #include "protocol/harness/gossip_frame_codec.hpp"
 #include "protocol/reconciliation/random_notice.hpp"
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "protocol/gossip/disseminator.hpp"
+#include "protocol/dissemination/disseminator.hpp"
 #include "protocol/node/radio_state.hpp"
 #include "protocol/reconciliation/reconciler.hpp"
 #include "protocol/tracking/sample_history.hpp"

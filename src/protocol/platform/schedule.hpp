@@ -10,14 +10,15 @@ namespace ridgeline::core {
 
 /// GNSS time in microseconds since the start of the incident.
 using IncidentTimeUs = std::int64_t;
-using Cycle = std::int32_t;
 
-enum class SlotKind : std::uint8_t { uplink, relay };
+/// Only its owner sends in an `owned` slot. Any radio may send an `extra` frame.
+enum class SlotKind : std::uint8_t { owned, extra };
 
 /// See `SlotLayout`.
 struct Slot {
-  Cycle cycle = 0;
-  SlotKind kind = SlotKind::uplink;
+  std::int32_t round = 0;
+  SlotKind kind = SlotKind::owned;
+  /// The period within the round.
   int index = 0;
   IncidentTimeUs start_us = 0;
   std::int64_t length_us = 0;

@@ -111,7 +111,7 @@ std::optional<ReportIndex> SlotLayout::find_report(RadioId subject, IncidentTime
 }
 
 Slot SlotLayout::get_owned_slot(Period period, int position) const {
-  return {.cycle = static_cast<Cycle>(period / period_count_),
+  return {.round = static_cast<std::int32_t>(period / period_count_),
           .index = static_cast<int>(period % period_count_),
           .start_us = get_period_start_us(period) + position * short_slot_us_,
           .length_us = position < get_short_slot_count() ? short_slot_us_ : get_long_slot_us()};
@@ -130,7 +130,7 @@ Slot SlotLayout::get_report_slot(ReportIndex index) const {
 
 Slot SlotLayout::get_extra_slot(Period period) const {
   Slot slot = get_owned_slot(period, get_short_slot_count());
-  slot.kind = SlotKind::relay;
+  slot.kind = SlotKind::extra;
   slot.delay_us = min_extra_delay_us_;
   return slot;
 }
@@ -152,12 +152,12 @@ std::optional<RadioId> SlotLayout::find_owner(const Slot& slot, int lane) const 
       static_cast<int>((slot.start_us - get_period_start_us(get_period(slot))) / short_slot_us_);
   int rank = group_size_ - 1;
   if (position < short_count) {
-    const int shift = lane * (slot.cycle % short_count) % short_count;
+    const int shift = lane * (slot.round % short_count) % short_count;
     rank = lane * short_count + (position + short_count - shift) % short_count;
   }
   const bool has_rank = position < short_count ? rank < group_size_ - 1 : lane == 0;
   const int owner = slot.index / period_stride_ * group_size_ +
-                    (rank + group_size_ - slot.cycle % group_size_) % group_size_;
+                    (rank + group_size_ - slot.round % group_size_) % group_size_;
   return has_rank && slot.index % period_stride_ == 0 && owner < radio_count_
              ? std::optional(static_cast<RadioId>(owner))
              : std::nullopt;

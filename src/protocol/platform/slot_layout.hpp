@@ -17,8 +17,6 @@ using Period = std::int64_t;
 /// rotates. Up to about 500 radios, a group is one radio. In a small roster, most periods have no
 /// owner. In a large one, several *lanes* share the short slots: a receiver captures the nearest
 /// sender, and parity repairs a collision like any other loss.
-///
-/// In a `Slot`, `cycle` is the round and `index` the period within it.
 class SlotLayout {
  public:
   SlotLayout(const Provisioning& provisioning, const Schedule& schedule);
@@ -37,7 +35,7 @@ class SlotLayout {
   /// Returns the period in progress at `time_us`, or 0 before the first.
   [[nodiscard]] Period find_period(IncidentTimeUs time_us) const;
   [[nodiscard]] Period get_period(const Slot& slot) const {
-    return Period{slot.cycle} * period_count_ + slot.index;
+    return Period{slot.round} * period_count_ + slot.index;
   }
   /// Returns the index after the last report whose slot is in `period` or earlier.
   [[nodiscard]] ReportIndex get_end_index(Period period) const;

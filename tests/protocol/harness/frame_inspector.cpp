@@ -4,7 +4,7 @@
 
 #include <stdexcept>
 
-#include "protocol/gossip/report_window.hpp"
+#include "protocol/dissemination/report_window.hpp"
 #include "protocol/wire/exchange_frame.hpp"
 #include "protocol/wire/frame_link.hpp"
 #include "protocol/wire/gossip_codec.hpp"
@@ -74,7 +74,7 @@ FrameContent FrameInspector::inspect_frame(const AirFrame& frame) {
     return content;
   }
   const std::optional<core::Slot> slot = state_->find_slot(frame);
-  FrameContent content{.is_in_own_slot = slot && slot->kind == core::SlotKind::uplink};
+  FrameContent content{.is_in_own_slot = slot && slot->kind == core::SlotKind::owned};
   const auto sealed =
       std::span(frame.payload).subspan(content.is_in_own_slot ? 0 : core::sender_bytes);
   Bytes body(std::max(sealed.size(), core::tag_bytes) - core::tag_bytes);

@@ -38,7 +38,7 @@ Bytes GossipFrameCodec::seal_frame(const GossipFrame& frame) {
 }
 
 core::ReportIndex GossipFrameCodec::get_report_index(const GossipFrame& frame) const {
-  return core::ReportIndex{frame.slot.cycle} * context_.provisioning.radio_count + frame.sender;
+  return core::ReportIndex{frame.slot.round} * context_.provisioning.radio_count + frame.sender;
 }
 
 core::Codeword GossipFrameCodec::get_own_codeword(const GossipFrame& frame) const {

@@ -11,7 +11,7 @@ namespace ridgeline::harness {
 
 /// A frame of coded gossip in the clear.
 struct GossipFrame {
-  [[nodiscard]] bool is_owned() const { return slot.kind == core::SlotKind::uplink; }
+  [[nodiscard]] bool is_owned() const { return slot.kind == core::SlotKind::owned; }
 
   RadioId sender = 0;
   core::Slot slot;

@@ -1,0 +1,104 @@
+#include "protocol/dissemination/anchor_exchange.hpp"
+
+#include <algorithm>
+
+namespace ridgeline::core::gossip {
+namespace {
+
+constexpr float anchor_demand_weight = 30;
+/// What an anchor in demand adds to the backlog.
+constexpr float anchor_backlog_bits = 30;
+/// The responder is a strong and recent holder. A higher margin adds no reliability.
+constexpr float max_responder_margin_db = 20;
+constexpr float responder_decay_db_per_s = 5;
+
+}  // namespace
+
+AnchorExchange::AnchorExchange(const GossipContext& context, const SubjectTable& table,
+                               const ReportWindow& window, const SiteTable& sites)
+    : context_(context),
+      table_(table),
+      window_(window),
+      sites_(sites),
+      demands_(static_cast<std::size_t>(context.radio_count)),
+      arrivals_cs_(demands_.size(), long_ago_cs) {
+  subjects_.reserve(demands_.size());
+}
+
+void AnchorExchange::clear() {
+  std::ranges::fill(demands_, Demand{});
+  std::ranges::fill(arrivals_cs_, long_ago_cs);
+  subjects_.clear();
+  responder_.reset();
+  responder_cs_ = long_ago_cs;
+}
+
+void AnchorExchange::add_demand(RadioId subject, ColumnMask columns, TimeCs due_cs,
+                                bool is_urgent) {
+  Demand& demand = demands_[subject];
+  if (!demand.is_listed) {
+    subjects_.push_back(subject);
+  }
+  demand = demand.columns == 0 ? Demand{columns, due_cs, is_urgent, true}
+                               : Demand{demand.columns | columns, std::min(demand.due_cs, due_cs),
+                                        demand.is_urgent || is_urgent, true};
+}
+
+void AnchorExchange::record_overheard(RadioId subject, ColumnMask unreached, bool is_new) {
+  Demand& demand = demands_[subject];
+  demand.columns &= unreached;
+  demand.due_cs = std::max(demand.due_cs, context_.now_cs);
+  arrivals_cs_[subject] = is_new ? context_.now_cs : arrivals_cs_[subject];
+  latest_arrival_cs_ = std::max(latest_arrival_cs_, arrivals_cs_[subject]);
+}
+
+void AnchorExchange::record_holder(RadioId sender) {
+  const float margin_db = std::min(sites_.get_margin_db(sender), max_responder_margin_db);
+  if (margin_db >
+      responder_margin_db_ - responder_decay_db_per_s * context_.get_elapsed_s(responder_cs_)) {
+    responder_ = sender;
+    responder_margin_db_ = margin_db;
+    responder_cs_ = context_.now_cs;
+  }
+}
+
+void AnchorExchange::add_backlog(TimeCs time_cs, Backlog& backlog) {
+  bool is_answer_due = false;
+  std::erase_if(subjects_, [&](RadioId subject) {
+    Demand& demand = demands_[subject];
+    // A track that another clock has timed is no base for its receiver.
+    if (demand.columns == 0 || window_.needs_anchor(subject) ||
+        table_[subject].track.attributes.time_error_level > 0) {
+      demand = {};
+      return true;
+    }
+    if (const float wait_s = to_seconds(time_cs - demand.due_cs); wait_s >= 0) {
+      backlog.weighted_wait += wait_s * (anchor_demand_weight + sites_.get_weight(demand.columns));
+      backlog.max_anchor_wait_s = std::max(backlog.max_anchor_wait_s, wait_s);
+      backlog.bit_count += anchor_backlog_bits;
+      is_answer_due |= demand.is_urgent;
+    }
+    return false;
+  });
+  backlog.due_share += is_answer_due ? 1 : 0;
+}
+
+void AnchorExchange::list_anchors(Digest& digest) {
+  std::ranges::sort(subjects_);
+  const auto first = std::ranges::min_element(
+      subjects_, {}, [this](RadioId subject) { return demands_[subject].due_cs; });
+  std::rotate(subjects_.begin(), first, subjects_.end());
+  for (const RadioId subject : subjects_) {
+    const Track& track = table_[subject].track;
+    // The format counts both times in rounds, back from a report of the digest's window.
+    const std::optional<ReportIndex> index =
+        context_.layout.find_report(subject, track.confirmed_time_s);
+    if (index && *index < digest.end_index &&
+        (track.confirmed_time_s - track.fix_time_s) % context_.round_s == 0 &&
+        !digest.anchors.append({subject, track})) {
+      return;
+    }
+  }
+}
+
+}  // namespace ridgeline::core::gossip

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "protocol/dissemination/site_table.hpp"
+
+namespace ridgeline::core::gossip {
+
+/// Estimates how many radios contend with this one for extra frames. Collisions hide those frames,
+/// so it samples the owners' frames, which state whether their sender was waiting to send one.
+class ContentionEstimator {
+ public:
+  ContentionEstimator(const GossipContext& context, const SiteTable& sites)
+      : context_(context), sites_(sites) {}
+
+  /// Call once a second.
+  void decay_counts();
+  /// A neighbor's frame with report `index` has arrived; see `Digest::is_contending`.
+  void record_owner_frame(ReportIndex index, bool is_contending);
+
+  /// Includes the radios beyond the neighbors, as far as they destroy the owners' frames.
+  [[nodiscard]] float get_contender_count() const;
+
+ private:
+  const GossipContext& context_;
+  const SiteTable& sites_;
+  /// Decaying counts of the frames from long slots, which alone can have a digest.
+  float frame_count_ = 0;
+  float contending_count_ = 0;
+};
+
+}  // namespace ridgeline::core::gossip

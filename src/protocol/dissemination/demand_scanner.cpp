@@ -1,0 +1,132 @@
+#include "protocol/dissemination/demand_scanner.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace ridgeline::core::gossip {
+namespace {
+
+/// This weighted wait justifies an extra frame.
+constexpr float extra_frame_wait = 60000;
+/// So do this wait of one anchor or of one site, and this backlog.
+constexpr float max_anchor_wait_s = 4;
+constexpr float max_site_wait_s = 24;
+constexpr float full_backlog_bits = 800;
+
+/// An old report weighs more, by the square of its age in this unit.
+constexpr float age_scale_s = 6;
+constexpr float max_scaled_age = 2.5;
+constexpr float weight_per_bit = 0.4;
+constexpr float request_weight = 14;
+constexpr float anchor_request_weight = 30;
+constexpr float fresh_anchor_weight = 20;
+/// A small roster has few slots for a digest to ride on, and an idle channel.
+constexpr float small_roster_exponent = 1.6;
+constexpr float large_roster_exponent = 0.5;
+/// A radio with few neighbors has few other senders whose slots it could wait for.
+constexpr float sparse_neighbor_count = 60;
+
+/// A radio with a low battery answers only the requests that its substitute has left for this long.
+constexpr float low_battery_delay_s = 8;
+
+/// A step's bits count less than a keyframe's.
+constexpr float step_backlog_share = 0.6;
+/// For each own request for an anchor that has waited for the next constant.
+constexpr float anchor_request_backlog_bits = 14;
+constexpr float min_backlog_anchor_wait_s = 1.5;
+
+float square(float value) { return value * value; }
+
+}  // namespace
+
+float DemandScanner::scan_demand(TimeCs time_cs) {
+  Backlog backlog;
+  items_.clear();
+  weighted_demand_ = 0;
+  window_.visit_active_reports(window_.get_end(), [&](ReportIndex index) {
+    const ReportStatus status = window_.get_status(index);
+    if (status == ReportStatus::held ? add_held_report(index, time_cs, backlog)
+                                     : add_request(index, status, time_cs, backlog)) {
+      items_.append(index);
+    }
+  });
+  anchors_.add_backlog(time_cs, backlog);
+  startup_.add_backlog(time_cs, backlog);
+  conflicts_.add_backlog(backlog);
+  notices_.add_backlog(time_cs, backlog);
+  return get_urgency(backlog);
+}
+
+inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog) {
+  Report& report = window_[index];
+  report.is_requested = false;
+  const bool has_substitute =
+      context_.now_cs < context_.substitute_end_cs && report.subject != context_.own_id;
+  report.demand &= has_substitute ? ~site_columns : ~ColumnMask{0};
+  const float excess_s =
+      to_seconds(time_cs - report.since_cs) - (has_substitute ? low_battery_delay_s : 0);
+  if (report.demand == 0 || (has_substitute && excess_s < 0)) {
+    return false;
+  }
+  const float wait_s = std::max(0.0F, excess_s);
+  const float age = std::min(max_scaled_age, static_cast<float>(window_.get_end() - index) *
+                                                 (reference_round_s / age_scale_s) /
+                                                 static_cast<float>(context_.radio_count));
+  const auto width = static_cast<float>(report.width);
+  if (std::exchange(weighted_demand_, report.demand) != report.demand) {
+    demand_weight_ = sites_.get_weight(report.demand);
+  }
+  backlog.weighted_wait += wait_s * (demand_weight_ * (1 + square(age)) +
+                                     weight_per_bit * width / context_.active_scale +
+                                     (anchors_.is_fresh(report.subject) ? fresh_anchor_weight : 0));
+  if ((report.demand & site_columns) != 0) {
+    backlog.max_site_wait_s = std::max(backlog.max_site_wait_s, wait_s);
+  }
+  backlog.bit_count += width * (report.is_keyframe ? 1 : step_backlog_share);
+  return true;
+}
+
+inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, TimeCs time_cs,
+                                       Backlog& backlog) {
+  Report& report = window_[index];
+  const ReportIndex successor = index + context_.radio_count;
+  const bool has_successor = successor < window_.get_end();
+  const bool is_obsolete =
+      status == ReportStatus::baseless
+          ? has_successor && window_[successor].has_codeword
+          : index < window_.get_next_index(report.subject) ||
+                (has_successor && !report.is_offered && window_.needs_anchor(report.subject));
+  report.is_requested = report.is_requested && !is_obsolete;
+  const float wait_s = to_seconds(time_cs - report.since_cs);
+  if (!report.is_requested || wait_s < 0) {
+    return false;
+  }
+  if (status == ReportStatus::baseless) {
+    backlog.weighted_wait += wait_s * anchor_request_weight;
+    backlog.max_anchor_wait_s = std::max(backlog.max_anchor_wait_s, wait_s);
+    backlog.bit_count += wait_s > min_backlog_anchor_wait_s ? anchor_request_backlog_bits : 0;
+  } else {
+    backlog.weighted_wait += wait_s * request_weight / context_.active_scale;
+  }
+  return true;
+}
+
+float DemandScanner::get_urgency(const Backlog& backlog) const {
+  const float scale = context_.active_scale;
+  const float rate_factor =
+      std::pow(scale, scale < 1 ? -small_roster_exponent : -large_roster_exponent);
+  // On a longer path, more hops share the same latency budget.
+  const float weighted_share = backlog.weighted_wait / extra_frame_wait * rate_factor *
+                               load_.get_path_factor() / context_.wait_scale / load_.get_price();
+  const float wait_share = (square(backlog.max_anchor_wait_s / max_anchor_wait_s) +
+                            square(backlog.max_site_wait_s / max_site_wait_s)) /
+                           square(context_.wait_scale);
+  const float sparse_factor =
+      1 + sparse_neighbor_count / static_cast<float>(sites_.get_neighbor_count() + 1);
+  // Waiting and the price serve to fill frames. Beyond a full frame they only limit throughput.
+  return (weighted_share + wait_share) * sparse_factor + backlog.due_share +
+         square(square(backlog.bit_count / full_backlog_bits));
+}
+
+}  // namespace ridgeline::core::gossip

@@ -1,0 +1,144 @@
+#include "protocol/dissemination/digest_builder.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cassert>
+
+namespace ridgeline::core::gossip {
+namespace {
+
+/// The largest shares of the remaining bits, in the order in which the parts are fitted.
+constexpr float max_notice_share = 0.7;
+constexpr float max_missing_share = 0.9;
+constexpr float max_anchor_share = 0.8;
+/// Holds a payload that names no report.
+constexpr float min_payload_bits = 24;
+/// The plan is an estimate, so a body that exceeds its capacity is built again.
+constexpr int max_build_count = 4;
+/// A request is repeated after this time, or after this share of the report's age.
+constexpr float min_retry_s = 1.5;
+constexpr float retry_age_share = 0.2;
+
+}  // namespace
+
+bool DigestBuilder::build_body(Period period, std::optional<Codeword> own_codeword,
+                               std::size_t capacity_bytes, Body& body,
+                               std::uint32_t table_summary) {
+  assert(state_.context.layout.get_end_index(period) == state_.window.get_end());
+  auto capacity_bits = static_cast<float>(8 * capacity_bytes) -
+                       static_cast<float>(own_codeword ? state_.context.get_width(*own_codeword) +
+                                                             std::bit_width(table_summary)
+                                                       : 0);
+  for (int count = 0; count < max_build_count && capacity_bits > min_payload_bits; ++count) {
+    fill_digest(period, capacity_bits);
+    digest_.table_summary = table_summary;
+    digest_.is_contending = own_codeword && state_.is_contending;
+    state_.codec.encode_digest(own_codeword, digest_, body);
+    if (body.size <= capacity_bytes) {
+      body.is_relayed = !digest_.is_plain || !digest_.codewords.empty() ||
+                        !digest_.anchors.empty() || !digest_.notices.empty();
+      return true;
+    }
+    capacity_bits -= static_cast<float>(8 * (body.size - capacity_bytes) + (4U << (2 * count)));
+  }
+  return false;
+}
+
+bool DigestBuilder::has_baseless_report() const {
+  const ReportWindow& window = state_.window;
+  const auto is_baseless = [&](ReportIndex index) {
+    return window.get_status(index) == ReportStatus::baseless;
+  };
+  for (ReportIndex index =
+           std::max(window.get_begin(), window.get_end() - state_.context.radio_count);
+       index < window.get_end(); ++index) {
+    if (is_baseless(index)) {
+      return true;
+    }
+  }
+  return std::ranges::any_of(items_, is_baseless);
+}
+
+void DigestBuilder::fill_digest(Period period, float capacity_bits) {
+  const MessageCodec& codec = state_.codec;
+  digest_.reset(state_.window.get_end());
+  digest_.reach_levels = state_.sites.get_reach_levels();
+  digest_.is_hub = state_.sites.is_hub();
+  digest_.is_battery_low = state_.context.is_battery_low;
+  digest_.has_baseless = has_baseless_report();
+  digest_.responder = digest_.has_baseless ? state_.anchors.get_responder() : std::nullopt;
+  state_.startup.fill_digest(digest_);
+  state_.conflicts.list_conflicts(digest_);
+  state_.notices.list_notices(digest_);
+  state_.anchors.list_anchors(digest_);
+
+  float free_bits = capacity_bits - codec.count_header_bits(digest_) - 1;
+  const auto get_limit = [&](float share) {
+    return std::min(share * free_bits, free_bits - min_payload_bits);
+  };
+  free_bits -= codec.fit_notices(digest_, get_limit(max_notice_share));
+  if (digest_.missing_span > 0) {
+    free_bits -= codec.fit_missing_set(digest_, get_limit(max_missing_share));
+  }
+  const float anchor_bits = std::min(codec.fit_anchors(digest_, free_bits - min_payload_bits),
+                                     get_limit(max_anchor_share));
+  const PayloadPlan plan =
+      planner_.plan_payload(free_bits - anchor_bits, digest_.has_baseless, state_.lagging_columns);
+  fill_payload(period, plan);
+  codec.fit_anchors(digest_, std::max(anchor_bits, free_bits - plan.bit_count));
+}
+
+void DigestBuilder::fill_payload(Period period, const PayloadPlan& plan) {
+  digest_.is_plain = plan.is_plain;
+  digest_.bitmap_depth = static_cast<int>(digest_.end_index - plan.end);
+  digest_.bitmap_size = static_cast<int>(plan.end - plan.begin);
+  digest_.parity = {.row_counts = plan.row_counts};
+  const ParitySeed seed = make_parity_seed(period, state_.context.own_id);
+  const auto add_entry = [&](ReportIndex index) {
+    DigestEntry entry = planner_.make_entry(index, plan.is_plain);
+    entry.status = make_status(entry.status == ReportStatus::held,
+                               entry.status == ReportStatus::baseless && digest_.has_baseless);
+    [[maybe_unused]] bool has_room = digest_.entries.append(entry);
+    if (entry.is_carried) {
+      has_room &= digest_.codewords.append(state_.window[index].codeword);
+    } else if (entry.status == ReportStatus::held && !plan.is_plain) {
+      digest_.parity.toggle_report(seed, index, state_.window[index].codeword);
+    }
+    assert(has_room && "a plan fits the lists of a digest");
+  };
+  for (ReportIndex index = plan.end - 1; index >= plan.begin; --index) {
+    add_entry(index);
+  }
+  for (std::size_t item = plan.item_count; item-- > 0;) {
+    if (items_[item] < plan.begin) {
+      add_entry(items_[item]);
+    }
+  }
+}
+
+void DigestBuilder::record_sent(const Digest& digest) {
+  const GossipContext& context = state_.context;
+  ReportWindow& window = state_.window;
+  for (const DigestEntry& entry : digest.entries) {
+    const ReportIndex index = digest.get_index(entry);
+    if (!window.contains(index)) {
+      continue;
+    }
+    if (entry.status == ReportStatus::held) {
+      window[index].demand = 0;
+    } else if (window[index].is_requested && window.get_status(index) != ReportStatus::held) {
+      const float age_s = static_cast<float>(entry.depth * context.round_s) /
+                          static_cast<float>(context.radio_count);
+      window[index].since_cs =
+          context.now_cs + to_centiseconds(std::max(min_retry_s, retry_age_share * age_s));
+    }
+  }
+  for (const AnchorEntry& anchor : digest.anchors) {
+    state_.anchors.restrict_demand(anchor.subject, 0);
+  }
+  state_.startup.record_sent(digest);
+  state_.conflicts.record_sent(digest);
+  state_.notices.record_sent(digest);
+}
+
+}  // namespace ridgeline::core::gossip

@@ -1,0 +1,238 @@
+#include "protocol/dissemination/disseminator.hpp"
+
+#include <algorithm>
+#include <cassert>
+#include <cmath>
+#include <utility>
+
+#include "protocol/wire/decoding_cache.hpp"
+
+namespace ridgeline::core::gossip {
+namespace {
+
+/// A digest in the own slot needs no frame of its own, so this urgency justifies it.
+constexpr float min_slot_urgency = 0.022;
+/// Frames that arrive until the horizon add to the demand.
+constexpr float min_projected_urgency = 0.8;
+/// A radio is cut off if it hears nothing in this many slots after its own.
+constexpr float silence_slot_count = 14;
+constexpr float min_silence_s = 0.5;
+/// A subject counts as reporting for this long. With a shorter time, a backlog would lower the
+/// count, and so add traffic.
+constexpr IncidentTimeS max_active_age_s = 600;
+constexpr IncidentTimeS active_count_interval_s = 4;
+/// Few radios send few bitmaps, so a lost report is requested once it is this late.
+constexpr float min_overdue_s = 6;
+constexpr float overdue_s_per_radio = 0.15;
+
+constexpr TimeCs to_time_cs(IncidentTimeUs time_us) {
+  return static_cast<TimeCs>(time_us / 10'000);
+}
+
+}  // namespace
+
+Disseminator::Disseminator(const Context& context, SubjectTable& table, OwnEmergency& own)
+    : state_(context, table, own),
+      digest_(context.provisioning.radio_count, get_max_entry_count(state_.context.radio_count)),
+      scanner_(state_),
+      builder_(state_, scanner_.get_items(), digest_),
+      receiver_(state_, get_max_entry_count(state_.context.radio_count)),
+      access_(state_.context, state_.sites, state_.load, state_.contention) {}
+
+void Disseminator::advance_time(IncidentTimeUs time_us, Period period) {
+  const SlotLayout& layout = state_.context.layout;
+  state_.context.now_cs = to_time_cs(time_us);
+  state_.window.advance(layout.get_end_index(std::max(period, layout.find_period(time_us))),
+                        state_.sites.get_sites());
+}
+
+void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
+  state_.context.start_cs = to_time_cs(time_us);
+  state_.window.clear();
+  state_.sites.clear();
+  state_.anchors.clear();
+  state_.startup.clear();
+  state_.notices.clear();
+  state_.conflicts.clear();
+  state_.lagging_columns = 0;
+  state_.context.substitute_end_cs = long_ago_cs;
+  state_.echoed_index = sent_index_ = audible_index_ = -1;
+  receiver_.clear();
+  advance_time(time_us);
+}
+
+void Disseminator::update_active_count() {
+  GossipContext& context = state_.context;
+  const IncidentTimeS min_time_s = std::max<TimeCs>(0, context.now_cs / 100 - max_active_age_s);
+  float count = 0;
+  for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
+    const bool is_active =
+        subject == context.own_id || state_.table[subject].track.confirmed_time_s >= min_time_s;
+    count += is_active ? 1 : 0;
+  }
+  // Before the first keyframes have spread, the count omits most radios that report.
+  const float share =
+      state_.startup.is_in_first_round() ? 1 : count / static_cast<float>(context.radio_count);
+  context.active_scale = share * context.roster_scale;
+  context.wait_scale = std::min(context.time_scale, 1 + share * (context.time_scale - 1));
+  // After a round, the subject's next report reveals the loss.
+  if (const float delay_s = min_overdue_s + overdue_s_per_radio * count;
+      delay_s < static_cast<float>(context.round_s)) {
+    state_.window.request_overdue_reports(delay_s);
+  }
+}
+
+void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
+  advance_time(time_us);
+  state_.context.is_battery_low = is_battery_low;
+  ReportWindow& window = state_.window;
+  // The first site in a direction has no other source for the keyframes from before its discovery.
+  if (const ColumnMask first_sites = state_.sites.update_sites(); first_sites != 0) {
+    for (ReportIndex index = window.get_begin(); index < window.get_end(); ++index) {
+      if (window[index].is_keyframe &&
+          index + state_.context.radio_count >= window.get_next_index(window[index].subject)) {
+        window.add_demand(index, first_sites);
+      }
+    }
+  }
+  if (time_us / microseconds_per_second % active_count_interval_s == 0) {
+    update_active_count();
+  }
+  state_.load.update_means();
+  state_.contention.decay_counts();
+  access_.decay_activity();
+}
+
+bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame, float margin_db,
+                                std::uint32_t& table_summary) {
+  const GossipContext& context = state_.context;
+  const Period period = context.layout.get_period(frame.slot);
+  advance_time(time_us, period);
+  state_.sites.record_frame(frame.sender, margin_db);
+  const float silence_s = std::max(min_silence_s, silence_slot_count * context.round_s /
+                                                      static_cast<float>(context.radio_count));
+  audible_index_ = context.get_elapsed_s(sent_cs_) < silence_s ? sent_index_ : audible_index_;
+  if (frame.is_beacon) {
+    return true;
+  }
+  const ReportIndex index = get_report_index(frame.slot, frame.sender);
+  const bool is_owned = frame.slot.kind == SlotKind::owned;
+  if (is_owned && frame.body.size() <= max_bare_report_bytes) {
+    const Codeword codeword = state_.codec.decode_bare_report(frame.body, &table_summary);
+    state_.contention.record_owner_frame(index, false);
+    receiver_.receive_frame(period, frame.sender, std::pair(index, codeword), nullptr);
+    return true;
+  }
+  std::optional<Codeword> codeword = is_owned ? std::optional<Codeword>(0) : std::nullopt;
+  const Digest* digest = decode_digest(period, frame.body, codeword);
+  if (digest == nullptr) {
+    return false;
+  }
+  table_summary = digest->table_summary;
+  state_.load.record_digest(frame.body.size());
+  if (is_owned) {
+    state_.contention.record_owner_frame(index, digest->is_contending);
+  }
+  receiver_.receive_frame(period, frame.sender,
+                          codeword ? std::optional(std::pair(index, *codeword)) : std::nullopt,
+                          digest);
+  return true;
+}
+
+const Digest* Disseminator::decode_digest(Period period, std::span<const std::uint8_t> bytes,
+                                          std::optional<Codeword>& own_codeword) {
+  digest_.reset(state_.context.layout.get_end_index(period));
+  if (DecodingCache* cache = state_.context.node.platform.get_decoding_cache()) {
+    return cache->decode_digest(state_.codec, bytes, own_codeword, digest_);
+  }
+  return state_.codec.decode_digest(bytes, own_codeword, digest_) ? &digest_ : nullptr;
+}
+
+ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {
+  // If no neighbor has echoed the previous report, a keyframe supersedes it and all earlier ones. A
+  // backlog also delays echoes, and keyframes would add to it, so that takes silence too.
+  // A keyframe also repairs the tracks to which a wrong variant of an own report was applied.
+  const ReportIndex previous_index = index - state_.context.radio_count;
+  return {state_.load.get_slack_level(false), state_.load.get_slack_level(true),
+          std::max(state_.echoed_index, audible_index_) < previous_index ||
+              state_.window.has_own_conflict(index)};
+}
+
+void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, Codeword codeword) {
+  const SlotLayout& layout = state_.context.layout;
+  advance_time(time_us, layout.get_period(layout.get_report_slot(index)));
+  state_.window.store_own_report(index, codeword, state_.sites.get_sites());
+  state_.startup.record_track(state_.context.own_id);
+}
+
+float Disseminator::get_urgency(TimeCs time_cs) {
+  state_.notices.queue_changes();
+  const float urgency = scanner_.scan_demand(time_cs);
+  state_.is_contending = urgency >= 1;
+  return urgency;
+}
+
+void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,
+                                      std::uint32_t table_summary, std::size_t capacity_bytes,
+                                      std::size_t digest_capacity_bytes, Body& body) {
+  const SlotLayout& layout = state_.context.layout;
+  const Period period = layout.get_period(layout.get_report_slot(index));
+  if (layout.has_long_slot(index) && digest_capacity_bytes > max_bare_report_bytes &&
+      layout.get_end_index(period) == state_.window.get_end()) {
+    // The frame itself serves the demand for its report.
+    const ColumnMask demand = std::exchange(state_.window[index].demand, 0);
+    const bool has_digest =
+        get_urgency(state_.context.now_cs) >=
+            min_slot_urgency / std::sqrt(static_cast<float>(layout.get_group_size())) &&
+        builder_.build_body(period, codeword, digest_capacity_bytes, body, table_summary);
+    state_.window.add_demand(index, demand);
+    if (has_digest) {
+      return;
+    }
+  }
+  state_.codec.encode_bare_report(codeword, body, table_summary, capacity_bytes);
+}
+
+bool Disseminator::may_need_extra_frame(IncidentTimeUs time_us, std::int64_t horizon_us) {
+  advance_time(time_us);
+  return get_urgency(to_time_cs(time_us + horizon_us)) >= min_projected_urgency;
+}
+
+std::optional<Slot> Disseminator::build_extra_frame(IncidentTimeUs time_us, const Slot& slot,
+                                                    std::size_t capacity_bytes, Body& body) {
+  const SlotLayout& layout = state_.context.layout;
+  const Period period = layout.get_period(slot);
+  advance_time(time_us, period);
+  if (layout.get_end_index(period) != state_.window.get_end() ||
+      get_urgency(state_.context.now_cs) < 1 ||
+      !builder_.build_body(period, std::nullopt, capacity_bytes, body)) {
+    return std::nullopt;
+  }
+  return access_.align_frame(slot, body.size);
+}
+
+void Disseminator::handle_sent_frame(const Slot& slot, const Body& body) {
+  const GossipContext& context = state_.context;
+  const bool is_owned = slot.kind == SlotKind::owned;
+  if (is_owned) {
+    sent_index_ = get_report_index(slot, context.own_id);
+    sent_cs_ = to_time_cs(slot.start_us);
+    // A report in a shared slot may reach nobody, so its demand remains until a neighbor echoes it.
+    if (context.layout.get_lane_count() == 1 || context.layout.has_long_slot(sent_index_)) {
+      state_.window[sent_index_].demand = 0;
+    }
+  } else {
+    access_.record_extra_frame();
+  }
+  if (is_owned && body.size <= max_bare_report_bytes) {
+    return;
+  }
+  // Other frames may have used `digest_` since this one was built.
+  std::optional<Codeword> codeword = is_owned ? std::optional<Codeword>(0) : std::nullopt;
+  const Digest* digest = decode_digest(context.layout.get_period(slot), body.get_bytes(), codeword);
+  assert(digest != nullptr && "an own digest decodes");
+  state_.load.record_digest(body.size);
+  builder_.record_sent(*digest);
+}
+
+}  // namespace ridgeline::core::gossip

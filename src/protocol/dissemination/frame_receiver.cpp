@@ -1,0 +1,238 @@
+#include "protocol/dissemination/frame_receiver.hpp"
+
+#include <algorithm>
+
+namespace ridgeline::core::gossip {
+namespace {
+
+/// A neighbor with this margin reaches most of the same sites.
+constexpr float min_substitute_margin_db = 15;
+constexpr int substitute_round_count = 4;
+constexpr float near_distance_m = 300;
+/// See `clear_omitted_demand`.
+constexpr float min_omitted_wait_s = 5;
+/// A nearby radio's request postpones the same own request by this.
+constexpr float request_suppression_s = 3;
+/// A requested report counts as having waited this long.
+constexpr float request_wait_s = 3;
+/// A sender is lagging if it lacks this many held reports that are older than half a round.
+constexpr int min_lagging_report_count = 32;
+
+}  // namespace
+
+void FrameReceiver::record_event(ReportIndex index, ReportEvent event) const {
+  state_.context.node.platform.record_report_event(
+      state_.window[index].subject, state_.context.layout.get_report_time_s(index), event);
+}
+
+void FrameReceiver::store_codeword(ReportIndex index, Codeword codeword, ReportEvent event) {
+  if (!state_.window.contains(index)) {
+    return;
+  }
+  record_event(index, event);
+  const RadioId subject = state_.window[index].subject;
+  if (state_.window.store_report(index, codeword)) {
+    state_.load.record_report(index, state_.sites.find_distance_m(subject).value_or(0));
+  }
+  state_.startup.record_track(subject);
+}
+
+void FrameReceiver::run_slice() {
+  if (const std::optional<ReportIndex> index = decoder_.run_slice(*this).conflict_index) {
+    state_.conflicts.record_conflict(*index);
+  }
+}
+
+void FrameReceiver::receive_frame(Period period, RadioId sender_id,
+                                  std::optional<std::pair<ReportIndex, Codeword>> own_report,
+                                  const Digest* digest) {
+  SiteTable& sites = state_.sites;
+  if (own_report) {
+    store_codeword(own_report->first, own_report->second, ReportEvent::received);
+  }
+  Sender sender{.id = sender_id, .site = sites.get_site(sender_id)};
+  if (digest != nullptr) {
+    sender.column = sites.record_requester(sender_id);
+    sender.unreached = sites.find_unreached(sender_id, ~ColumnMask{0}, digest->reach_levels);
+  } else {
+    sender.unreached = sites.find_unreached(sender_id, site_columns, std::nullopt);
+  }
+  if (own_report && state_.window.contains(own_report->first)) {
+    state_.window[own_report->first].demand &= sender.unreached;
+  }
+  if (digest == nullptr) {
+    return;
+  }
+  if (digest->is_hub) {
+    sites.record_hub();
+  }
+  if (GossipContext& context = state_.context;
+      context.is_battery_low && !digest->is_battery_low &&
+      sites.get_margin_db(sender_id) >= min_substitute_margin_db) {
+    context.substitute_end_cs = context.now_cs + 100 * substitute_round_count * context.round_s;
+    sender.unreached = 0;
+  }
+  sender.is_near = sites.find_distance_m(sender_id).value_or(near_distance_m) < near_distance_m;
+  state_.conflicts.record_received(*digest);
+  state_.notices.record_received(*digest, sender.unreached);
+  read_anchors(*digest, sender);
+  if (sender.is_near) {
+    clear_omitted_demand(*digest);
+  }
+  read_entries(*digest, sender);
+  read_payload(period, *digest, sender_id);
+  if (has_pending_work()) {
+    run_slice();
+  }
+  state_.startup.record_received(*digest, sender.column, sender.is_near);
+}
+
+void FrameReceiver::read_anchors(const Digest& digest, const Sender& sender) {
+  for (const auto& [subject, track] : digest.anchors) {
+    const bool was_missing = state_.window.needs_anchor(subject);
+    const bool is_new = state_.window.merge_anchor(subject, track);
+    state_.startup.record_track(subject);
+    // After a merge or a common boot, the sites that this frame did not reach probably lack it too.
+    if (was_missing && is_new) {
+      const bool is_common_boot = digest.seen_count && state_.startup.is_starting();
+      state_.anchors.add_demand(
+          subject, is_common_boot ? state_.sites.get_sites() : state_.sites.get_established_sites(),
+          state_.context.now_cs, false);
+    }
+    state_.anchors.record_overheard(subject, sender.unreached, is_new);
+  }
+}
+
+/// A frame names its sender's demand oldest first. A nearby sender has almost the same neighbors,
+/// so the demand for an older report that it omits is the residue of a frame that was lost here.
+void FrameReceiver::clear_omitted_demand(const Digest& digest) {
+  const GossipContext& context = state_.context;
+  ReportWindow& window = state_.window;
+  std::size_t entry_count = digest.entries.size();
+  const TimeCs latest_cs = context.now_cs - to_centiseconds(min_omitted_wait_s);
+  window.visit_active_reports(digest.get_bitmap_begin(), [&](ReportIndex index) {
+    Report& report = window[index];
+    if (report.demand == 0 || !report.has_codeword || report.since_cs > latest_cs ||
+        (report.subject == context.own_id && index > state_.echoed_index)) {
+      return;
+    }
+    while (entry_count > 0 && digest.get_index(digest.entries[entry_count - 1]) < index) {
+      --entry_count;
+    }
+    if (entry_count == 0 || digest.get_index(digest.entries[entry_count - 1]) != index) {
+      report.demand = 0;
+    }
+  });
+}
+
+void FrameReceiver::read_entries(const Digest& digest, const Sender& sender) {
+  const ReportWindow& window = state_.window;
+  int lagging_count = 0;
+  bool offers_missing_base = false;
+  for (const DigestEntry& entry : digest.entries) {
+    const ReportIndex index = digest.get_index(entry);
+    if (index < window.get_begin()) {
+      break;
+    }
+    if (entry.status == ReportStatus::held) {
+      read_offer(digest, entry, sender);
+      offers_missing_base = offers_missing_base || window.is_baseless(index);
+      continue;
+    }
+    read_request(digest, entry, sender);
+    lagging_count += static_cast<int>(entry.status == ReportStatus::lacking &&
+                                      2 * entry.depth > state_.context.radio_count &&
+                                      window.get_status(index) == ReportStatus::held);
+  }
+  state_.lagging_columns &= ~sender.column;
+  if (sender.is_near && lagging_count >= min_lagging_report_count) {
+    state_.lagging_columns |= sender.column;
+  }
+  if (offers_missing_base) {
+    state_.anchors.record_holder(sender.id);
+  }
+}
+
+inline void FrameReceiver::read_request(const Digest& digest, const DigestEntry& entry,
+                                        const Sender& sender) {
+  const GossipContext& context = state_.context;
+  ReportWindow& window = state_.window;
+  const ReportIndex index = digest.get_index(entry);
+  Report& report = window[index];
+  const ReportStatus own_status = window.get_status(index);
+  if (sender.is_near && report.is_requested && own_status == entry.status) {
+    report.since_cs =
+        std::max(report.since_cs, context.now_cs + to_centiseconds(request_suppression_s));
+  }
+  if (entry.status == ReportStatus::lacking) {
+    if (report.demand == 0 && own_status == ReportStatus::held) {
+      report.since_cs = std::max(report.since_cs, context.now_cs - to_centiseconds(request_wait_s));
+    }
+    window.add_demand(index, sender.column);
+    return;
+  }
+  report.demand &= ~sender.column;
+  const bool is_responder = digest.responder.value_or(context.own_id) == context.own_id;
+  if ((is_responder || report.subject == context.own_id) && !window.needs_anchor(report.subject)) {
+    state_.anchors.add_demand(report.subject, sender.column, context.now_cs, false);
+  }
+}
+
+inline void FrameReceiver::read_offer(const Digest& digest, const DigestEntry& entry,
+                                      const Sender& sender) {
+  const ReportIndex index = digest.get_index(entry);
+  Report& report = state_.window[index];
+  // A plain payload serves only the reports that it carries; see also `clear_omitted_demand`.
+  report.demand &=
+      !digest.is_plain || entry.is_carried || sender.is_near ? sender.unreached : ~sender.column;
+  if (report.subject == state_.context.own_id) {
+    state_.echoed_index = std::max(state_.echoed_index, index);
+  }
+  state_.anchors.restrict_demand(report.subject, ~(sender.column | sender.site));
+  if (report.has_codeword) {
+    return;
+  }
+  state_.table.prefetch(report.subject);
+  if (!digest.is_plain) {
+    record_event(index, ReportEvent::named);
+  }
+  if (!report.is_offered && !report.is_requested) {
+    state_.sites.record_supply(sender.id);
+  }
+  report.is_offered = true;
+  state_.window.request_report(index);
+}
+
+void FrameReceiver::read_payload(Period period, const Digest& digest, RadioId sender) {
+  if (digest.entries.empty()) {
+    return;
+  }
+  if (!digest.is_plain) {
+    const DigestEntry oldest = digest.entries[digest.entries.size() - 1];
+    std::size_t count = 0;
+    for (std::size_t position = digest.entries.size(); position-- > 0;) {
+      const DigestEntry entry = digest.entries[position];
+      named_offsets_[count] = static_cast<std::uint16_t>(oldest.depth - entry.depth);
+      count += entry.status == ReportStatus::held ? 1 : 0;
+    }
+    decoder_.add_frame(make_parity_seed(period, sender), digest.parity,
+                       {digest.get_index(oldest), std::span(named_offsets_).first(count)}, *this);
+    return;
+  }
+  std::size_t codeword_count = digest.codewords.size();
+  for (std::size_t position = digest.entries.size(); position-- > 0;) {
+    const DigestEntry& entry = digest.entries[position];
+    const ReportIndex index = digest.get_index(entry);
+    if (entry.is_carried) {
+      const Codeword codeword = digest.codewords[--codeword_count];
+      if (const Codeword* held = find_codeword(index); held != nullptr && *held != codeword) {
+        state_.conflicts.record_conflict(index);
+      } else if (held == nullptr) {
+        store_codeword(index, codeword, ReportEvent::received);
+        decoder_.notify_stored_codeword(index);
+      }
+    }
+  }
+}
+
+}  // namespace ridgeline::core::gossip

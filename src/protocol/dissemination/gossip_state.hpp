@@ -1,0 +1,43 @@
+#pragma once
+
+#include "protocol/dissemination/conflict_forwarder.hpp"
+#include "protocol/dissemination/load_control.hpp"
+#include "protocol/dissemination/notice_forwarder.hpp"
+#include "protocol/dissemination/startup_exchange.hpp"
+#include "protocol/wire/gossip_codec.hpp"
+
+namespace ridgeline::core::gossip {
+
+/// The components that both the sending and the receiving side use.
+struct GossipState {
+  GossipState(const Context& node_context, SubjectTable& subject_table, OwnEmergency& own)
+      : context(node_context),
+        table(subject_table),
+        window(context, table),
+        codec(node_context, context.code.get_layer_widths(), window.get_size()),
+        sites(context, table),
+        load(context),
+        anchors(context, table, window, sites),
+        startup(context, table, window, sites, load, contention, anchors),
+        notices(context, table, own, sites) {}
+
+  GossipContext context;
+  SubjectTable& table;
+  ReportWindow window;
+  MessageCodec codec;
+  SiteTable sites;
+  LoadControl load;
+  ContentionEstimator contention{context, sites};
+  AnchorExchange anchors;
+  StartupExchange startup;
+  NoticeForwarder notices;
+  ConflictForwarder conflicts{window};
+  /// The request columns of nearby radios that lack more old reports than parity could serve.
+  ColumnMask lagging_columns = 0;
+  /// True if the last scan of the demand justified an extra frame.
+  bool is_contending = false;
+  /// The last own report that a neighbor has named as held.
+  ReportIndex echoed_index = -1;
+};
+
+}  // namespace ridgeline::core::gossip

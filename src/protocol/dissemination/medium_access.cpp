@@ -1,0 +1,82 @@
+#include "protocol/dissemination/medium_access.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "protocol/wire/frame_link.hpp"
+
+namespace ridgeline::core::gossip {
+namespace {
+
+constexpr float mean_period_count = 5;
+/// Among many contenders, the mean wait grows by this per contender, which bounds their total rate.
+constexpr float period_count_per_contender = 0.25;
+constexpr float max_extension_count = 2;
+/// Among more, extended frames would destroy most of the owners' frames.
+constexpr float max_extension_contender_count = 5;
+constexpr float activity_decay_s = 15;
+/// The backoff range is this share of the long slot, or more if carrier sense is slow.
+constexpr float backoff_share = 0.15;
+constexpr float max_backoff_share = 0.33;
+constexpr float backoff_sense_count = 6;
+
+}  // namespace
+
+void MediumAccess::decay_activity() { activity_ -= activity_ / activity_decay_s; }
+
+Slot MediumAccess::draw_slot(IncidentTimeUs time_us) const {
+  const float mean_count = std::max(
+      mean_period_count * std::sqrt(std::max(1.0F, context_.roster_scale)) / get_access_gain(),
+      period_count_per_contender * contention_.get_contender_count());
+  return context_.layout.get_extra_slot(
+      context_.layout.find_period(time_us) + 1 +
+      context_.node.draw_index(std::max(2, static_cast<int>(2 * mean_count))));
+}
+
+std::int64_t MediumAccess::get_max_backoff_us() const {
+  const RadioParameters& radio = context_.node.provisioning.radio;
+  const auto length_us = static_cast<double>(context_.layout.get_long_slot_us());
+  return static_cast<std::int64_t>(
+      std::min(std::max(backoff_sense_count * (1000 * radio.turnaround_ms + radio.carrier_sense_us),
+                        backoff_share * length_us),
+               max_backoff_share * length_us));
+}
+
+Slot MediumAccess::draw_backoff(Slot slot) const {
+  slot.delay_us += context_.node.draw_index(static_cast<int>(get_max_backoff_us()) + 1);
+  return slot;
+}
+
+Slot MediumAccess::extend_slot(Slot slot) const {
+  const SlotLayout& layout = context_.layout;
+  if (layout.get_group_size() > 1 ||
+      contention_.get_contender_count() > max_extension_contender_count) {
+    return slot;
+  }
+  const Period period = layout.get_period(slot);
+  for (int count = 1; count <= max_extension_count; ++count) {
+    const ReportIndex index = layout.get_end_index(period + count - 1);
+    const auto owner = static_cast<RadioId>(index % context_.radio_count);
+    const bool is_owned = layout.get_end_index(period + count) > index;
+    if (is_owned &&
+        (owner == context_.own_id || sites_.is_neighbor(owner) || sites_.has_hub_neighbor())) {
+      break;
+    }
+    slot.length_us += layout.get_period_us();
+  }
+  return slot;
+}
+
+Slot MediumAccess::align_frame(Slot slot, std::size_t body_bytes) const {
+  const Schedule& schedule = context_.node.schedule;
+  const std::int64_t backoff_us =
+      slot.delay_us - context_.layout.get_extra_slot(context_.layout.get_period(slot)).delay_us;
+  const std::int64_t latest_delay_us =
+      context_.layout.get_long_slot_us() - schedule.get_turnaround_us() -
+      2 * schedule.get_guard_us() -
+      get_airtime_us(context_.node.provisioning.radio, sender_bytes + body_bytes + tag_bytes);
+  slot.delay_us = std::max(slot.delay_us, latest_delay_us - get_max_backoff_us() + backoff_us);
+  return slot;
+}
+
+}  // namespace ridgeline::core::gossip

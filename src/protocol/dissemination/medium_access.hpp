@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/dissemination/contention_estimator.hpp"
+#include "protocol/dissemination/load_control.hpp"
+#include "protocol/dissemination/site_table.hpp"
+
+namespace ridgeline::core::gossip {
+
+/// Decides in which long slots a radio with urgent demand contends, and when its frame starts.
+class MediumAccess {
+ public:
+  MediumAccess(const GossipContext& context, const SiteTable& sites, const LoadControl& load,
+               const ContentionEstimator& contention)
+      : context_(context), sites_(sites), load_(load), contention_(contention) {}
+
+  /// Call once a second.
+  void decay_activity();
+  void record_extra_frame() { activity_ += 1; }
+  /// True if the radio has recently sent extra frames.
+  [[nodiscard]] bool is_active() const { return activity_ > 0.5F; }
+
+  /// Returns the next slot to contend in, after `time_us`.
+  [[nodiscard]] Slot draw_slot(IncidentTimeUs time_us) const;
+  /// Returns `slot` with a random backoff. That comes before the frame is built and limits its
+  /// size, so that full frames start at different times too.
+  [[nodiscard]] Slot draw_backoff(Slot slot) const;
+  /// Extends `slot` over the following slots that no neighbor owns. Few of the receivers
+  /// hear those, and a longer frame spends less on framing and naming.
+  [[nodiscard]] Slot extend_slot(Slot slot) const;
+  /// Delays a frame with `body_bytes` toward the slot's end. So all frames of a slot
+  /// overlap, and carrier sense lets the longest one win.
+  [[nodiscard]] Slot align_frame(Slot slot, std::size_t body_bytes) const;
+
+ private:
+  /// A radio that often wins extra frames is usually the only one that can send them, such as a
+  /// bridge over a ridge. At the common access rate, its backlog would grow on an idle channel.
+  [[nodiscard]] float get_access_gain() const {
+    return 1 + activity_ * (1 - load_.get_busy_share());
+  }
+  [[nodiscard]] std::int64_t get_max_backoff_us() const;
+
+  const GossipContext& context_;
+  const SiteTable& sites_;
+  const LoadControl& load_;
+  const ContentionEstimator& contention_;
+  /// A decaying count of the own extra frames.
+  float activity_ = 0;
+};
+
+}  // namespace ridgeline::core::gossip

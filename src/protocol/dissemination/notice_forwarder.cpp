@@ -1,0 +1,114 @@
+#include "protocol/dissemination/notice_forwarder.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace ridgeline::core::gossip {
+namespace {
+
+/// The owners of the slots in this time can forward a notice without an extra frame.
+constexpr float max_notice_wait_s = 0.4;
+/// The neighbors of a radio that catches up on an older notice hold it already.
+constexpr IncidentTimeS max_notice_age_s = 120;
+
+}  // namespace
+
+NoticeForwarder::NoticeForwarder(const GossipContext& context, SubjectTable& table,
+                                 OwnEmergency& own, const SiteTable& sites)
+    : context_(context),
+      table_(table),
+      own_(own),
+      sites_(sites),
+      states_(static_cast<std::size_t>(context.radio_count)) {}
+
+void NoticeForwarder::clear() {
+  for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
+    states_[subject] = {.hash = static_cast<std::uint32_t>(table_.hash_notice(subject))};
+  }
+  table_hash_ = table_.get_notices_hash();
+  pending_count_ = 0;
+}
+
+void NoticeForwarder::queue_changes() {
+  if (std::exchange(table_hash_, table_.get_notices_hash()) == table_.get_notices_hash()) {
+    return;
+  }
+  // A notice from a radio without GNSS time looks old, so only a starting radio judges the age.
+  const IncidentTimeS min_time_s =
+      context_.get_elapsed_s(context_.start_cs) < static_cast<float>(max_notice_age_s)
+          ? context_.now_cs / 100 - max_notice_age_s
+          : 0;
+  since_cs_ = has_demand() ? since_cs_ : context_.now_cs;
+  for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
+    State& state = states_[subject];
+    const auto hash = static_cast<std::uint32_t>(table_.hash_notice(subject));
+    if (std::exchange(state.hash, hash) != hash &&
+        table_.get_notice(subject).notice.time_s >= min_time_s) {
+      pending_count_ -= state.demands[0] != 0 ? 1 : 0;
+      state.demands.fill(static_cast<std::uint32_t>(sites_.get_sites()));
+      pending_count_ += state.demands[0] != 0 ? 1 : 0;
+    }
+  }
+}
+
+void NoticeForwarder::record_copy(RadioId subject, ColumnMask unreached) {
+  auto& demands = states_[subject].demands;
+  if (demands[0] == 0) {
+    return;
+  }
+  for (std::size_t index = 0; index < copy_count; ++index) {
+    demands[index] &=
+        static_cast<std::uint32_t>(unreached) | (index + 1 < copy_count ? demands[index + 1] : 0);
+  }
+  pending_count_ -= demands[0] == 0 ? 1 : 0;
+  since_cs_ = (demands[0] & unreached) == 0 ? context_.now_cs : since_cs_;
+}
+
+void NoticeForwarder::record_received(const Digest& digest, ColumnMask unreached) {
+  for (const NoticeEntry& entry : digest.notices) {
+    if (entry.subject == context_.own_id) {
+      own_.receive_notice(entry.notice, true);
+    } else {
+      table_.merge_notice(entry.subject, entry.notice);
+    }
+  }
+  queue_changes();
+  for (const NoticeEntry& entry : digest.notices) {
+    if (entry.notice == table_.get_notice(entry.subject).notice) {
+      record_copy(entry.subject, unreached);
+    }
+  }
+}
+
+void NoticeForwarder::record_sent(const Digest& digest) {
+  for (const NoticeEntry& entry : digest.notices) {
+    next_subject_ = entry.subject + 1;
+    if (entry.notice != table_.get_notice(entry.subject).notice) {
+      continue;
+    }
+    record_copy(entry.subject, 0);
+    if (entry.subject == context_.own_id) {
+      own_.record_transmission();
+    }
+  }
+}
+
+void NoticeForwarder::add_backlog(TimeCs time_cs, Backlog& backlog) const {
+  if (has_demand()) {
+    backlog.due_share += 0.5F + 0.5F * to_seconds(time_cs - since_cs_) / max_notice_wait_s;
+  }
+}
+
+void NoticeForwarder::list_notices(Digest& digest) const {
+  for (const bool is_raised : {true, false}) {
+    for (int offset = 0; has_demand() && offset < context_.radio_count; ++offset) {
+      const auto subject = static_cast<RadioId>((next_subject_ + offset) % context_.radio_count);
+      const Notice& notice = table_.get_notice(subject).notice;
+      if (states_[subject].demands[0] != 0 && notice.is_raised == is_raised) {
+        digest.notices.append({subject, notice});
+      }
+    }
+  }
+}
+
+}  // namespace ridgeline::core::gossip

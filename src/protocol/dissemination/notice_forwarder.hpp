@@ -1,0 +1,56 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "protocol/dissemination/anchor_exchange.hpp"
+#include "protocol/state/own_emergency.hpp"
+
+namespace ridgeline::core::gossip {
+
+/// Floods each new emergency notice in the digests, ahead of all reports, until a few frames have
+/// probably reached each site. Reconciliation repairs what this misses.
+class NoticeForwarder {
+ public:
+  NoticeForwarder(const GossipContext& context, SubjectTable& table, OwnEmergency& own,
+                  const SiteTable& sites);
+
+  /// Treats the table's notices as known to all neighbors.
+  void clear();
+  /// Queues the notices that have changed in the table, by whatever path they came.
+  void queue_changes();
+  /// The frame has reached all sites but `unreached`.
+  void record_received(const Digest& digest, ColumnMask unreached);
+  void record_sent(const Digest& digest);
+
+  [[nodiscard]] bool has_demand() const { return pending_count_ > 0; }
+  void add_backlog(TimeCs time_cs, Backlog& backlog) const;
+  /// Lists the raises in demand, and then the clears.
+  void list_notices(Digest& digest) const;
+
+ private:
+  /// At 15% loss, three copies miss one listener in 300.
+  static constexpr std::size_t copy_count = 3;
+  struct State {
+    /// Entry `k` has the sites that more than `k` further frames are to reach.
+    std::array<std::uint32_t, copy_count> demands{};
+    /// Of `SubjectTable::hash_notice`.
+    std::uint32_t hash = 0;
+  };
+
+  void record_copy(RadioId subject, ColumnMask unreached);
+
+  const GossipContext& context_;
+  SubjectTable& table_;
+  OwnEmergency& own_;
+  const SiteTable& sites_;
+  /// Indexed by subject.
+  std::vector<State> states_;
+  std::uint64_t table_hash_ = 0;
+  int pending_count_ = 0;
+  /// The last time at which a frame carried a notice in demand, or the demand began.
+  TimeCs since_cs_ = 0;
+  int next_subject_ = 0;
+};
+
+}  // namespace ridgeline::core::gossip

@@ -1,0 +1,156 @@
+#include "protocol/dissemination/payload_planner.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+
+#include "protocol/wire/frame_cipher.hpp"
+
+namespace ridgeline::core::gossip {
+namespace {
+
+/// A bitmap may reach this far beyond the oldest item, since it is also the only feedback.
+constexpr float bitmap_depth_s = 0.5;
+/// The value of one more index of feedback. That of a plain payload also covers the flag that marks
+/// a carried report.
+constexpr float bitmap_value_bits = 0.33;
+constexpr float plain_bitmap_value_bits = 1;
+/// Over ridges, plain payloads cause losses that need more of them. With grouped slots, favoring
+/// parity costs more than it gains.
+constexpr float plain_efficiency_factor = 0.8;
+constexpr int min_lagging_item_count = 32;
+
+/// Estimates the code length of a count or a gap.
+float estimate_number_bits(ReportIndex value) {
+  return 1.5F + 1.4F * std::log2(static_cast<float>(value + 1));
+}
+
+}  // namespace
+
+PayloadPlanner::PayloadPlanner(const GossipContext& context, const ReportWindow& window,
+                               const BoundedList<ReportIndex>& items)
+    : context_(context), window_(window), items_(items), costs_(max_item_count + 1) {}
+
+DigestEntry PayloadPlanner::make_entry(ReportIndex index, bool is_plain) const {
+  const ReportStatus status = window_.get_status(index);
+  return {static_cast<std::uint16_t>(window_.get_end() - 1 - index), status,
+          is_plain && status == ReportStatus::held && window_[index].demand != 0};
+}
+
+/// The parity is as long as the largest lack of one column. A shorter one would serve nobody there.
+void PayloadPlanner::update_prefix_costs() {
+  const LayerWidths& widths = context_.code.get_layer_widths();
+  std::array<std::array<std::uint16_t, column_count>, layer_count> deficits{};
+  std::array<int, layer_count> max_deficits{};
+  for (std::size_t item = 0; item < items_.size(); ++item) {
+    const Report& report = window_[items_[item]];
+    PrefixCost& cost = costs_[item + 1] = costs_[item];
+    constexpr float status_bits = 0.8;
+    cost.list_bits +=
+        status_bits + (item > 0 ? estimate_number_bits(items_[item] - items_[item - 1] - 1) : 0);
+    if (window_.get_status(items_[item]) != ReportStatus::held) {
+      continue;
+    }
+    for (std::size_t layer = 0; layer < layer_count; ++layer) {
+      const int width = widths.get_width(report.codeword, static_cast<int>(layer));
+      visit_columns(width > 0 ? report.demand : 0, [&](std::size_t column) {
+        max_deficits[layer] = std::max<int>(max_deficits[layer], deficits[layer][column] += width);
+      });
+    }
+    cost.plain_bits += report.width;
+    cost.row_counts = get_row_counts(max_deficits);
+  }
+}
+
+bool PayloadPlanner::plan_naming(PayloadPlan& plan, Limits limits) const {
+  const float free_bits = limits.capacity_bits - plan.bit_count;
+  const float value_bits = plan.is_plain ? plain_bitmap_value_bits : bitmap_value_bits;
+  const ReportIndex oldest =
+      (items_.empty() ? plan.end : items_[0]) -
+      static_cast<int>(bitmap_depth_s * context_.radio_count / context_.round_s);
+  BitmapModel model(limits.has_baseless, plan.is_plain);
+  BitCounter bitmap;
+  std::size_t list_count = plan.item_count;
+  std::optional<float> best_score;
+  float best_bits = 0;
+  for (ReportIndex begin = plan.end;; begin -= bitmap_unit) {
+    while (list_count > 0 && items_[list_count - 1] >= begin) {
+      --list_count;
+    }
+    const auto size = static_cast<std::size_t>(plan.end - begin);
+    if (size + list_count > get_max_entry_count(context_.radio_count)) {
+      break;
+    }
+    constexpr float size_bits = 6;
+    const float bits =
+        size_bits + bitmap.get_bit_count() + estimate_number_bits(list_count) +
+        costs_[list_count].list_bits +
+        (list_count > 0 ? estimate_number_bits(begin - items_[list_count - 1] - 1) : 0);
+    const float score = bits - value_bits * static_cast<float>(size);
+    if (bits <= free_bits && (!best_score || score < *best_score)) {
+      best_score = score;
+      best_bits = bits;
+      plan.begin = begin;
+    }
+    if (begin - bitmap_unit < window_.get_begin() || begin < oldest ||
+        bitmap.get_bit_count() > free_bits) {
+      break;
+    }
+    for (ReportIndex index = begin - 1; index >= begin - bitmap_unit; --index) {
+      DigestEntry entry = make_entry(index, plan.is_plain);
+      model.code_entry(bitmap, entry);
+    }
+  }
+  plan.bit_count += best_bits;
+  return best_score.has_value();
+}
+
+PayloadPlan PayloadPlanner::plan_longest_prefix(bool is_plain, Limits limits) const {
+  // A full list of items omits newer ones, which a plain payload must not carry unplanned.
+  std::size_t count = items_.size() - (items_.get_free_count() == 0 ? 1 : 0);
+  count = is_plain ? std::min(count, max_codeword_count) : count;
+  for (;; --count) {
+    PayloadPlan plan{.is_plain = is_plain,
+                     .end = count < items_.size() ? items_[count] : window_.get_end(),
+                     .item_count = count,
+                     .row_counts = costs_[count].row_counts};
+    plan.begin = plan.end;
+    constexpr float truncation_bits = 12;
+    plan.bit_count = plan.end < window_.get_end() ? truncation_bits : 0;
+    const bool has_rows = is_plain || std::ranges::max(plan.row_counts) <= max_row_count;
+    if (has_rows) {
+      plan.bit_count += static_cast<float>(is_plain ? costs_[count].plain_bits
+                                                    : count_parity_bits(plan.row_counts));
+    }
+    const bool has_room = has_rows && plan.bit_count < limits.capacity_bits;
+    if ((has_room && plan_naming(plan, limits)) || count == 0) {
+      return plan;
+    }
+    // Each attempt to name the reports takes time in proportion to their number.
+    count -= has_room ? count / 32 : 0;
+  }
+}
+
+PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, bool has_baseless,
+                                         ColumnMask lagging_columns) {
+  update_prefix_costs();
+  const Limits limits{capacity_bits, has_baseless};
+  const PayloadPlan plain = plan_longest_prefix(true, limits);
+  const auto lagging_count = std::ranges::count_if(items_, [&](ReportIndex index) {
+    return (window_[index].demand & lagging_columns) != 0 &&
+           window_.get_status(index) == ReportStatus::held;
+  });
+  if (lagging_count >= min_lagging_item_count) {
+    return plain;
+  }
+  const PayloadPlan coded = plan_longest_prefix(false, limits);
+  const auto framing_bits =
+      static_cast<float>(8 * (context_.node.provisioning.radio.overhead_bytes + tag_bytes));
+  const auto get_efficiency = [&](const PayloadPlan& plan) {
+    return static_cast<float>(costs_[plan.item_count].plain_bits) / (plan.bit_count + framing_bits);
+  };
+  const float plain_factor = context_.layout.get_group_size() == 1 ? plain_efficiency_factor : 1;
+  return get_efficiency(coded) > plain_factor * get_efficiency(plain) ? coded : plain;
+}
+
+}  // namespace ridgeline::core::gossip

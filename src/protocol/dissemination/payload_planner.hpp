@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/dissemination/demand_scanner.hpp"
+
+namespace ridgeline::core::gossip {
+
+/// Names the first `item_count` items: by a list below `begin`, and by a bitmap from there to
+/// `end`.
+struct PayloadPlan {
+  bool is_plain = false;
+  ReportIndex begin = 0;
+  ReportIndex end = 0;
+  std::size_t item_count = 0;
+  RowCounts row_counts{};
+  /// An estimate.
+  float bit_count = 0;
+};
+
+/// Selects the reports that a digest names, where its list ends, and the kind of its payload.
+class PayloadPlanner {
+ public:
+  PayloadPlanner(const GossipContext& context, const ReportWindow& window,
+                 const BoundedList<ReportIndex>& items);
+
+  /// Returns the plan that serves the most bits of demanded codewords per bit on air. It is plain
+  /// if many items are for `lagging_columns`, which lack too much to decode parity.
+  PayloadPlan plan_payload(float capacity_bits, bool has_baseless, ColumnMask lagging_columns);
+  /// Returns the entry of a bitmap. A plain payload carries the held reports that are in demand.
+  [[nodiscard]] DigestEntry make_entry(ReportIndex index, bool is_plain) const;
+
+ private:
+  /// The cost of the items up to one.
+  struct PrefixCost {
+    float list_bits = 0;
+    std::uint16_t plain_bits = 0;
+    RowCounts row_counts{};
+  };
+  struct Limits {
+    float capacity_bits = 0;
+    bool has_baseless = false;
+  };
+
+  void update_prefix_costs();
+  [[nodiscard]] PayloadPlan plan_longest_prefix(bool is_plain, Limits limits) const;
+  /// Sets `begin` and adds the bits that name the reports. Returns false if they cannot fit.
+  [[nodiscard]] bool plan_naming(PayloadPlan& plan, Limits limits) const;
+
+  const GossipContext& context_;
+  const ReportWindow& window_;
+  const BoundedList<ReportIndex>& items_;
+  std::vector<PrefixCost> costs_;
+};
+
+/// Returns the capacity of `Digest::entries`.
+constexpr std::size_t get_max_entry_count(int radio_count) {
+  return max_item_count + static_cast<std::size_t>(radio_count) / 2;
+}
+
+}  // namespace ridgeline::core::gossip

@@ -1,0 +1,166 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <vector>
+
+#include "protocol/dissemination/gossip_context.hpp"
+#include "protocol/platform/index_ring.hpp"
+#include "protocol/state/subject_table.hpp"
+#include "protocol/wire/conflict_quarantine.hpp"
+#include "protocol/wire/gossip_message.hpp"
+
+namespace ridgeline::core::gossip {
+
+struct Report {
+  Codeword codeword = 0;
+  /// The columns that may lack it.
+  ColumnMask demand = 0;
+  /// The start of the wait that adds to the urgency. A later time postpones a request.
+  TimeCs since_cs = 0;
+  RadioId subject = 0;
+  bool has_codeword : 1 = false;
+  bool is_keyframe : 1 = false;
+  /// A neighbor has named it as held.
+  bool is_offered : 1 = false;
+  /// This radio lacks it or its base, and asks for that.
+  bool is_requested : 1 = false;
+  /// It was excluded. Unlike the quarantine, this cannot overflow, so a flood of conflicts ends.
+  bool has_conflict : 1 = false;
+  /// Of its codeword.
+  std::uint8_t width = 0;
+};
+
+/// The codewords of the recent rounds, by index. It applies each to the subject table as soon as
+/// its base is there, and marks the gaps as requested.
+class ReportWindow {
+ public:
+  ReportWindow(const GossipContext& context, SubjectTable& table);
+
+  /// Forgets all reports. After a clock step, an index may stand for another report than before.
+  void clear();
+  /// Makes room for the reports before `end_index`, with the given initial demand.
+  void advance(ReportIndex end_index, ColumnMask demand);
+  /// Follows the changes that other components have made to the subject's track.
+  void apply_reports(RadioId subject);
+
+  /// The number of reports that a digest can name.
+  [[nodiscard]] int get_size() const { return size_; }
+  [[nodiscard]] ReportIndex get_begin() const { return begin_index_; }
+  [[nodiscard]] ReportIndex get_end() const { return end_index_; }
+  [[nodiscard]] bool contains(ReportIndex index) const {
+    return index >= begin_index_ && index < end_index_;
+  }
+  /// Requires `contains(index)`.
+  Report& operator[](ReportIndex index) { return reports_[get_position(index)]; }
+  const Report& operator[](ReportIndex index) const { return reports_[get_position(index)]; }
+  [[nodiscard]] const Codeword* find_codeword(ReportIndex index) const {
+    if (!contains(index)) {
+      return nullptr;
+    }
+    const Report& report = (*this)[index];
+    return report.has_codeword ? &report.codeword : nullptr;
+  }
+
+  /// Returns the first report of `subject` that is not applied, or -1 if its track is no base.
+  [[nodiscard]] ReportIndex get_next_index(RadioId subject) const { return next_indexes_[subject]; }
+  /// True if no report that can still arrive applies to the subject's track.
+  [[nodiscard]] bool needs_anchor(RadioId subject) const {
+    const ReportIndex next_index = next_indexes_[subject];
+    return next_index < begin_index_ ||
+           (next_index < end_index_ && (*this)[next_index].has_codeword);
+  }
+  /// True if the report takes an anchor. A gap that has lasted for two rounds may never close: the
+  /// neighbors can have skipped that report by an anchor.
+  [[nodiscard]] bool is_baseless(ReportIndex index) const {
+    const RadioId subject = (*this)[index].subject;
+    return needs_anchor(subject) || index - next_indexes_[subject] >= 2 * context_.radio_count;
+  }
+  /// Only an applied step counts as held. Otherwise a step after a gap would spread, and every
+  /// receiver would request the gap from neighbors that lack it too.
+  [[nodiscard]] ReportStatus get_status(ReportIndex index) const {
+    const Report& report = (*this)[index];
+    if (!report.has_codeword) {
+      return ReportStatus::lacking;
+    }
+    if (index < next_indexes_[report.subject] || report.subject == context_.own_id) {
+      return ReportStatus::held;
+    }
+    return is_baseless(index) ? ReportStatus::baseless : ReportStatus::lacking;
+  }
+
+  /// Returns true if the report is new, and is now the last one applied to its subject's track.
+  bool store_report(ReportIndex index, Codeword codeword);
+  /// Replaces whatever another radio with this number has reported.
+  void store_own_report(ReportIndex index, Codeword codeword, ColumnMask demand);
+  /// Forgets a report of which neighbors hold another variant; see `ConflictQuarantine`. Returns
+  /// false if it is outside the window, or was excluded before.
+  bool exclude_report(ReportIndex index);
+  [[nodiscard]] bool has_lasting_conflict(RadioId subject) const {
+    return quarantine_.has_lasting_conflict(end_index_ - end_index_ % context_.radio_count +
+                                            subject);
+  }
+  /// True if radios may have applied another variant of an own report that precedes `index`, and no
+  /// keyframe has followed that they accept.
+  [[nodiscard]] bool has_own_conflict(ReportIndex index) const {
+    const ReportIndex previous_index = index - context_.radio_count;
+    return previous_index < own_conflict_end_index_ || quarantine_.is_excluded(previous_index);
+  }
+  /// Merges an anchor that came in plain. Returns true if it is newer than the held track.
+  bool merge_anchor(RadioId subject, const Track& track);
+  void request_report(ReportIndex index);
+  /// Requests the next report of each subject if its sample is older than `delay_s`.
+  void request_overdue_reports(float delay_s);
+  void add_demand(ReportIndex index, ColumnMask columns) {
+    (*this)[index].demand |= columns;
+    active_.insert(index);
+  }
+
+  /// Hides the cache misses on the reports that most digests name, and on those that come next.
+  void prefetch_recent_reports() const;
+  /// Calls `visit(index)` for each *active* report before `end_index`, oldest first: one that is
+  /// requested, or has a codeword and is in demand. `visit` must not activate another report.
+  template <typename Visit>
+  void visit_active_reports(ReportIndex end_index, Visit visit) {
+    end_index = std::min(end_index, end_index_);
+    active_.visit_indexes(begin_index_, end_index, [this](ReportIndex index) {
+      __builtin_prefetch(&(*this)[index].subject);
+      return true;
+    });
+    active_.visit_indexes(begin_index_, end_index, [&](ReportIndex index) {
+      const Report& report = (*this)[index];
+      const bool is_active = report.is_requested || (report.has_codeword && report.demand != 0);
+      if (is_active) {
+        visit(index);
+      }
+      return is_active;
+    });
+  }
+
+ private:
+  [[nodiscard]] std::size_t get_position(ReportIndex index) const {
+    const ReportIndex position = index - lap_begin_;
+    return static_cast<std::size_t>(position >= 0 ? position : position + size_);
+  }
+  [[nodiscard]] ReportIndex find_next_index(RadioId subject) const;
+  void set_codeword(ReportIndex index, Codeword codeword);
+  bool merge_track(RadioId subject, const Track& track, bool is_keyframe);
+  void request_gaps(ReportIndex index);
+
+  const GossipContext& context_;
+  SubjectTable& table_;
+  int size_;
+  /// A ring, in which `lap_begin_` is at position 0.
+  std::vector<Report> reports_;
+  /// A superset of the active reports.
+  IndexRing active_;
+  std::vector<ReportIndex> next_indexes_;
+  ConflictQuarantine quarantine_;
+  /// The window's end when this radio last learned of a conflict in an own report.
+  ReportIndex own_conflict_end_index_ = -1;
+  ReportIndex lap_begin_ = 0;
+  ReportIndex begin_index_ = 0;
+  ReportIndex end_index_ = 0;
+};
+
+}  // namespace ridgeline::core::gossip

@@ -1,1 +1,0 @@
-ridgeline_add_tests(protocol_gossip ridgeline_harness rapidcheck)
