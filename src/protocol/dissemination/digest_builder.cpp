@@ -10,7 +10,7 @@ namespace {
 /// The largest shares of the remaining bits, in the order in which the parts are fitted.
 constexpr float max_notice_share = 0.7;
 constexpr float max_missing_share = 0.9;
-constexpr float max_anchor_share = 0.8;
+constexpr float max_anchor_share = 0.95;
 /// Holds a payload that names no report.
 constexpr float min_payload_bits = 24;
 /// The plan is an estimate, so a body that exceeds its capacity is built again.
@@ -83,7 +83,8 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits) {
   const float anchor_bits = std::min(codec.fit_anchors(digest_, free_bits - min_payload_bits),
                                      get_limit(max_anchor_share));
   const PayloadPlan plan =
-      planner_.plan_payload(free_bits - anchor_bits, digest_.has_baseless, state_.lagging_columns);
+      planner_.plan_payload(free_bits - anchor_bits, digest_.has_baseless, state_.lagging_columns,
+                            state_.contention.get_contender_count());
   fill_payload(period, plan);
   codec.fit_anchors(digest_, std::max(anchor_bits, free_bits - plan.bit_count));
 }

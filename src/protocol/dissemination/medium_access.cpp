@@ -13,7 +13,7 @@ constexpr float mean_period_count = 5;
 constexpr float period_count_per_contender = 0.25;
 constexpr float max_extension_count = 2;
 /// Among more, extended frames would destroy most of the owners' frames.
-constexpr float max_extension_contender_count = 5;
+constexpr float max_extension_contender_count = 25;
 constexpr float activity_decay_s = 15;
 /// The backoff range is this share of the long slot, or more if carrier sense is slow.
 constexpr float backoff_share = 0.15;

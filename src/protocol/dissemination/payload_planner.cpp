@@ -18,6 +18,9 @@ constexpr float plain_bitmap_value_bits = 1;
 /// Over ridges, plain payloads cause losses that need more of them. With grouped slots, favoring
 /// parity costs more than it gains.
 constexpr float plain_efficiency_factor = 0.8;
+/// This many contenders double that factor. On a saturated channel, most receivers lack more than
+/// the sender knows, and parity that is too short gives them nothing.
+constexpr float plain_contender_count = 25;
 constexpr int min_lagging_item_count = 32;
 
 /// Estimates the code length of a count or a gap.
@@ -132,7 +135,7 @@ PayloadPlan PayloadPlanner::plan_longest_prefix(bool is_plain, Limits limits) co
 }
 
 PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, bool has_baseless,
-                                         ColumnMask lagging_columns) {
+                                         ColumnMask lagging_columns, float contender_count) {
   update_prefix_costs();
   const Limits limits{capacity_bits, has_baseless};
   const PayloadPlan plain = plan_longest_prefix(true, limits);
@@ -149,7 +152,10 @@ PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, bool has_baseless,
   const auto get_efficiency = [&](const PayloadPlan& plan) {
     return static_cast<float>(costs_[plan.item_count].plain_bits) / (plan.bit_count + framing_bits);
   };
-  const float plain_factor = context_.layout.get_group_size() == 1 ? plain_efficiency_factor : 1;
+  const float plain_factor =
+      context_.layout.get_group_size() == 1
+          ? plain_efficiency_factor * (1 + contender_count / plain_contender_count)
+          : 1;
   return get_efficiency(coded) > plain_factor * get_efficiency(plain) ? coded : plain;
 }
 

@@ -27,7 +27,8 @@ class PayloadPlanner {
 
   /// Returns the plan that serves the most bits of demanded codewords per bit on air. It is plain
   /// if many items are for `lagging_columns`, which lack too much to decode parity.
-  PayloadPlan plan_payload(float capacity_bits, bool has_baseless, ColumnMask lagging_columns);
+  PayloadPlan plan_payload(float capacity_bits, bool has_baseless, ColumnMask lagging_columns,
+                           float contender_count);
   /// Returns the entry of a bitmap. A plain payload carries the held reports that are in demand.
   [[nodiscard]] DigestEntry make_entry(ReportIndex index, bool is_plain) const;
 
