@@ -8,6 +8,8 @@
 #include <chrono>
 #include <csignal>
 
+#include "cluster/peer_link.hpp"
+#include "cluster/radio_sender.hpp"
 #include "cluster/real_time_channel.hpp"
 #include "link/datagram.hpp"
 #include "scenario/input_error.hpp"
@@ -63,6 +65,7 @@ class MediumService final : public MediumIo {
         radio_codec_(deployment.key),
         peer_codec_(deployment.key, deployment.get_label("peer link")),
         time_sync_(deployment.host_index, deployment.get_host_count(), scenario.gnss.drift_ppm),
+        peer_link_(deployment.get_host_count()),
         radio_endpoints_(scenario.get_radio_count()),
         carrier_endpoints_(scenario.get_radio_count()) {
     bind_socket(radio_socket_, {asio::ip::address_v4::loopback(), settings.radio_port});
@@ -84,7 +87,7 @@ class MediumService final : public MediumIo {
     signals.async_wait([this](std::error_code, int) { context_.stop(); });
     process_events();
     context_.run();
-    total_counters_.add_counters(counters_);
+    take_counters();
     return total_counters_;
   }
 
@@ -92,17 +95,17 @@ class MediumService final : public MediumIo {
   const Timebase& get_timebase() override { return *time_sync_.get_timebase(); }
 
   void send_to_radio(RadioId radio, LinkMessage message) override {
-    const udp::endpoint& destination = std::holds_alternative<CarrierReply>(message)
-                                           ? carrier_endpoints_[radio]
-                                           : radio_endpoints_[radio];
-    send_datagram(radio_socket_, radio_codec_.encode(std::move(message)), destination);
-  }
-
-  void send_to_peers(const PeerPayload& payload) override {
-    for (HostIndex index = 0; index < deployment_.get_host_count(); ++index) {
-      send_to_peer(index, payload);
+    if (std::holds_alternative<CarrierReply>(message)) {
+      // The radio waits for it, on a socket of its own.
+      send_datagram(radio_socket_, radio_codec_.encode(std::move(message)),
+                    carrier_endpoints_[radio]);
+    } else {
+      radio_sender_.add_message(radio_endpoints_[radio], std::move(message));
     }
   }
+
+  void end_delivery(HostTimeUs end_us) override { radio_sender_.add_delivery_end(end_us); }
+  void send_to_peers(const PeerPayload& payload) override { peer_link_.add_payload(payload); }
 
   void emit_record(Record record) override {
     if (auto* second = std::get_if<HostSecond>(&record)) {
@@ -111,8 +114,7 @@ class MediumService final : public MediumIo {
       }
       second->largest_clock_difference_us = time_sync_.get_largest_difference_us(read_clock());
       update_checkpoints(checkpoints_, *second);
-      total_counters_.add_counters(counters_);
-      second->counters = std::exchange(counters_, {});
+      second->counters = take_counters();
     } else if (const auto* selection = std::get_if<FaultSelection>(&record)) {
       fault_selections_[selection->fault_index].insert(selection->radio_ids.begin(),
                                                        selection->radio_ids.end());
@@ -121,6 +123,13 @@ class MediumService final : public MediumIo {
   }
 
  private:
+  /// Returns the counts since the last call, and adds them to the total.
+  MediumCounters take_counters() {
+    counters_.delivery_latency = radio_sender_.take_delivery_latency();
+    total_counters_.add_counters(counters_);
+    return std::exchange(counters_, {});
+  }
+
   PeerState get_peer_state(HostIndex index) {
     return index == deployment_.host_index ? PeerState::agreeing
                                            : time_sync_.get_peer_state(index, read_clock());
@@ -135,12 +144,12 @@ class MediumService final : public MediumIo {
     return timebase.origin_us + (scenario_.duration_s + 1) * microseconds_per_second;
   }
 
-  void send_to_peer(HostIndex index, PeerPayload payload) {
+  void send_to_peer(HostIndex index, PeerContent content) {
     if (index != deployment_.host_index) {
       const std::int64_t run_id = channel_ ? get_timebase().incident_start_unix_s : 0;
       send_datagram(peer_socket_,
                     peer_codec_.encode<PeerMessage>(
-                        {deployment_.host_index, index, run_id, std::move(payload)}),
+                        {deployment_.host_index, index, run_id, std::move(content)}),
                     peer_endpoints_[index]);
     }
   }
@@ -152,6 +161,47 @@ class MediumService final : public MediumIo {
     });
   }
 
+  /// Returns the host time up to which all running hosts have forwarded their frames.
+  HostTimeUs get_safe_time(HostTimeUs now_us) {
+    const HostTimeUs origin_us = get_origin_us();
+    HostTimeUs safe_us = now_us;
+    for (HostIndex index = 0; index < deployment_.get_host_count(); ++index) {
+      if (index != deployment_.host_index && get_peer_state(index) == PeerState::agreeing) {
+        safe_us =
+            std::min(safe_us, origin_us + peer_link_.get_safe_time_us(index, now_us - origin_us));
+      }
+    }
+    return safe_us;
+  }
+
+  void flush_peer_link(TrueTimeUs time_us) {
+    for (const PeerBatch& batch : peer_link_.take_batches(time_us)) {
+      for (HostIndex index = 0; index < deployment_.get_host_count(); ++index) {
+        send_to_peer(index, batch);
+      }
+    }
+    if (deployment_.get_host_count() > 1) {
+      channel_->set_horizon(time_us);
+    }
+  }
+
+  /// Returns the host time of the next call, unless a datagram arrives first.
+  HostTimeUs advance_channel(HostTimeUs now_us) {
+    const HostTimeUs origin_us = get_origin_us();
+    if (channel_->get_next_event_time() <= now_us) {
+      peer_link_.request_horizon();
+    }
+    // A radio waits only briefly for the reply to a carrier query, so that cannot wait for a peer.
+    channel_->advance_to(
+        std::clamp(channel_->get_last_query_time(), get_safe_time(now_us), now_us));
+    if (peer_link_.get_flush_time_us() <= now_us - origin_us || channel_->has_ended()) {
+      flush_peer_link(now_us - origin_us);
+    }
+    const HostTimeUs event_us = channel_->get_next_event_time();
+    return std::min(event_us > now_us ? event_us : now_us + min_flush_interval_us,
+                    origin_us + peer_link_.get_flush_time_us());
+  }
+
   void process_events() {
     // Read first: every frame that was submitted by `now_us` is then queued before it is due.
     const HostTimeUs now_us = read_clock();
@@ -160,12 +210,13 @@ class MediumService final : public MediumIo {
     if (now_us >= next_heartbeat_us_) {
       next_heartbeat_us_ = now_us + heartbeat_period_us;
       update_timebase(now_us);
+      peer_link_.request_horizon();
     }
     HostTimeUs next_time_us = next_heartbeat_us_;
     if (channel_) {
-      channel_->advance_to(now_us);
-      next_time_us = std::min(next_time_us, channel_->get_next_event_time());
+      next_time_us = std::min(next_time_us, advance_channel(now_us));
     }
+    radio_sender_.flush_messages();
     if (channel_ ? channel_->has_ended() : end_time_us_ && now_us > *end_time_us_) {
       sink_(RunEnd{});
       context_.stop();
@@ -236,25 +287,38 @@ class MediumService final : public MediumIo {
       counters_.count_drop(TransportDrop::invalid_datagram);
       return;
     }
-    const bool is_same_run = channel_ && message.run_id == get_timebase().incident_start_unix_s;
-    if (const auto* heartbeat = std::get_if<Heartbeat>(&message.payload)) {
+    if (const auto* heartbeat = std::get_if<Heartbeat>(&message.content)) {
       time_sync_.handle_heartbeat(sender, *heartbeat, read_clock());
-    } else if (const auto* entry = std::get_if<ReportLogEntry>(&message.payload)) {
+      return;
+    }
+    const bool is_same_run = channel_ && message.run_id == get_timebase().incident_start_unix_s;
+    const bool is_synchronized = is_same_run && get_peer_state(sender) == PeerState::agreeing;
+    auto& batch = std::get<PeerBatch>(message.content);
+    for (PeerPayload& payload : batch.payloads) {
+      handle_payload(std::move(payload), is_same_run, is_synchronized);
+    }
+    if (is_synchronized) {
+      peer_link_.handle_horizon(sender, batch.horizon_us);
+    }
+  }
+
+  void handle_payload(PeerPayload payload, bool is_same_run, bool is_synchronized) {
+    if (const auto* entry = std::get_if<ReportLogEntry>(&payload)) {
       if (is_same_run) {
         sink_(*entry);
       }
-    } else if (const auto* emergency = std::get_if<EmergencyLogEntry>(&message.payload)) {
+    } else if (const auto* emergency = std::get_if<EmergencyLogEntry>(&payload)) {
       if (is_same_run) {
         sink_(*emergency);
       }
-    } else if (!is_same_run || get_peer_state(sender) != PeerState::agreeing) {
+    } else if (!is_synchronized) {
       counters_.count_drop(TransportDrop::unsynchronized_peer);
-    } else if (auto* request = std::get_if<TransmitRequest>(&message.payload)) {
+    } else if (auto* request = std::get_if<TransmitRequest>(&payload)) {
       channel_->handle_peer_frame(std::move(*request));
-    } else if (auto* conditional = std::get_if<ConditionalRequest>(&message.payload)) {
+    } else if (auto* conditional = std::get_if<ConditionalRequest>(&payload)) {
       channel_->handle_peer_conditional_frame(std::move(*conditional));
     } else {
-      channel_->handle_peer_confirmation(std::get<TransmitConfirmation>(message.payload));
+      channel_->handle_peer_confirmation(std::get<TransmitConfirmation>(payload));
     }
   }
 
@@ -271,6 +335,7 @@ class MediumService final : public MediumIo {
       spdlog::error("this host's clock differs from the other hosts' by more than {} ms",
                     clock_tolerance_us / 1000);
       channel_.reset();
+      peer_link_ = PeerLink(deployment_.get_host_count());
       sink_(ClockDisagreement{});
     } else if (!end_time_us_ && to_seconds(now_us - start_time_us_) > settings_.join_timeout_s) {
       throw InputError(describe_join_failure());
@@ -317,6 +382,8 @@ class MediumService final : public MediumIo {
   udp::socket radio_socket_{context_};
   udp::socket peer_socket_{context_};
   asio::steady_timer timer_{context_};
+  RadioSender radio_sender_{radio_socket_, radio_codec_};
+  PeerLink peer_link_;
   std::vector<udp::endpoint> radio_endpoints_;
   std::vector<udp::endpoint> carrier_endpoints_;
   std::vector<udp::endpoint> peer_endpoints_;

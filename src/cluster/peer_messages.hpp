@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <tuple>
 #include <variant>
+#include <vector>
 
 #include "cluster/time_sync.hpp"
 #include "link/messages.hpp"
@@ -18,8 +19,17 @@ struct TransmitConfirmation {
 };
 
 /// Between media, `start_time_us` and `time_us` are in scenario time.
-using PeerPayload = std::variant<Heartbeat, TransmitRequest, ReportLogEntry, ConditionalRequest,
+using PeerPayload = std::variant<TransmitRequest, ReportLogEntry, ConditionalRequest,
                                  TransmitConfirmation, EmergencyLogEntry>;
+
+struct PeerBatch {
+  /// The sender has forwarded all frames that start before this scenario time.
+  std::int64_t horizon_us = 0;
+  std::vector<PeerPayload> payloads;
+
+  auto get_fields() { return std::tie(horizon_us, payloads); }
+};
+using PeerContent = std::variant<Heartbeat, PeerBatch>;
 
 /// Medium to medium.
 struct PeerMessage {
@@ -27,9 +37,9 @@ struct PeerMessage {
   HostIndex receiver_index = 0;
   /// The sender's `Timebase::incident_start_unix_s`, so that another run's frames are refused.
   std::int64_t run_id = 0;
-  PeerPayload payload;
+  PeerContent content;
 
-  auto get_fields() { return std::tie(sender_index, receiver_index, run_id, payload); }
+  auto get_fields() { return std::tie(sender_index, receiver_index, run_id, content); }
 };
 
 }  // namespace ridgeline

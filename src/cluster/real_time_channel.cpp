@@ -128,11 +128,12 @@ bool RealTimeChannel::is_valid_frame(const TransmitRequest& request) {
          !conditional_frames_.contains(get_key(request));
 }
 
-bool RealTimeChannel::check_deadline(const TransmitRequest& request, LatencyHistogram& latencies,
-                                     TransportDrop late_reason) {
+bool RealTimeChannel::check_deadline(const TransmitRequest& request, TrueTimeUs earliest_start_us,
+                                     LatencyHistogram& latencies, TransportDrop late_reason) {
   const std::int64_t lateness_us = get_scenario_time() - request.start_time_us;
   latencies.add_latency(lateness_us + submission_lead_us_);
-  const bool is_late = request.start_time_us < decided_us_ || lateness_us > delivery_deadline_us;
+  const bool is_late =
+      request.start_time_us < earliest_start_us || lateness_us > delivery_deadline_us;
   if (is_late) {
     counters_.count_drop(late_reason);
   }
@@ -147,8 +148,8 @@ bool RealTimeChannel::accept_local_frame(const TransmitRequest& request) {
     return false;
   }
   return timeline_.get_condition(request.radio_id).is_running() &&
-         check_deadline(request, counters_.local_submission_latency,
-                        TransportDrop::missed_local_deadline);
+         check_deadline(request, std::max(decided_us_, horizon_us_),
+                        counters_.local_submission_latency, TransportDrop::missed_local_deadline);
 }
 
 bool RealTimeChannel::accept_peer_frame(const TransmitRequest& request) {
@@ -156,7 +157,7 @@ bool RealTimeChannel::accept_peer_frame(const TransmitRequest& request) {
     counters_.count_drop(TransportDrop::invalid_datagram);
     return false;
   }
-  return check_deadline(request, counters_.peer_submission_latency,
+  return check_deadline(request, decided_us_, counters_.peer_submission_latency,
                         TransportDrop::missed_peer_deadline);
 }
 
@@ -195,15 +196,10 @@ void RealTimeChannel::handle_local_conditional_frame(ConditionalRequest request)
     io_.send_to_radio(request.radio_id, TransmitResult{request.radio_id, host_start_us, false});
     return;
   }
-  // Most contenders lose to an earlier turn, and their frames would congest the other media.
-  const bool is_announced = !expects_carrier(request);
-  if (is_announced) {
-    io_.send_to_peers(request);
-  }
+  io_.send_to_peers(request);
   reserve_transceiver(request);
   const FrameKey key = get_key(request);
-  conditional_frames_.emplace(key,
-                              ConditionalFrame{std::move(request), host_start_us, is_announced});
+  conditional_frames_.emplace(key, ConditionalFrame{std::move(request), host_start_us});
 }
 
 void RealTimeChannel::handle_peer_conditional_frame(ConditionalRequest request) {
@@ -223,23 +219,6 @@ void RealTimeChannel::handle_peer_confirmation(const TransmitConfirmation& confi
 TrueTimeUs RealTimeChannel::get_idle_from_us(const ConditionalRequest& request) const {
   return request.start_time_us -
          std::clamp(request.idle_lead_us, turnaround_us_, turnaround_us_ + max_submission_lead_us);
-}
-
-bool RealTimeChannel::expects_carrier(const ConditionalRequest& request) const {
-  const auto is_carrier = [&](const TransmitRequest& other) {
-    if (channel_.get_detection_us(other.start_time_us) > request.start_time_us - turnaround_us_ ||
-        get_end_us(other) <= get_idle_from_us(request)) {
-      return false;
-    }
-    const float margin_db = timeline_.get_links().get_margin_db(other.radio_id, request.radio_id);
-    return margin_db + scenario_.get_tx_power_dbm(other.radio_id, other.power_index) >=
-           scenario_.radio.tx_power_dbm[0];
-  };
-  return std::ranges::any_of(queued_frames_,
-                             [&](const auto& entry) { return is_carrier(entry.second); }) ||
-         std::ranges::any_of(conditional_frames_, [&](const auto& entry) {
-           return entry.second.is_announced && is_carrier(entry.second.request);
-         });
 }
 
 bool RealTimeChannel::has_carrier(const ConditionalRequest& request) {
@@ -262,12 +241,10 @@ void RealTimeChannel::decide_next_frame() {
     // A confirmation that has already arrived overrides this medium's own result.
     is_sent = is_sent || !unconfirmed_frames_.remove_frame(frame.key());
   } else {
-    if (!is_sent) {
-      radio->transceiver.cancel_transmission(start_us);
-    } else if (frame.mapped().is_announced) {
+    if (is_sent) {
       io_.send_to_peers(TransmitConfirmation{sender, start_us});
     } else {
-      io_.send_to_peers(static_cast<const TransmitRequest&>(frame.mapped().request));
+      radio->transceiver.cancel_transmission(start_us);
     }
     io_.send_to_radio(sender, TransmitResult{sender, frame.mapped().host_start_us, is_sent});
   }
@@ -408,7 +385,7 @@ void RealTimeChannel::deliver_next_frame() {
                                              }
                                            });
   }
-  counters_.delivery_latency.add_latency(get_scenario_time() - frame.end_us);
+  io_.end_delivery(frame.end_us + io_.get_origin_us());
   channel_.discard_frames(decided_us_ - history_us_);
 }
 

@@ -34,6 +34,8 @@ class MediumIo {
   virtual const Timebase& get_timebase() = 0;
   HostTimeUs get_origin_us() { return get_timebase().origin_us; }
   virtual void send_to_radio(RadioId radio, LinkMessage message) = 0;
+  /// Follows the messages for a frame that ended at `end_us`, to measure their latency.
+  virtual void end_delivery(HostTimeUs end_us) = 0;
   virtual void send_to_peers(const PeerPayload& payload) = 0;
   /// A `HostSecond` lacks the fields that describe the peers.
   virtual void emit_record(Record record) = 0;
@@ -66,6 +68,13 @@ class RealTimeChannel {
   /// replies, if the query is invalid.
   bool handle_carrier_query(const CarrierQuery& query);
 
+  /// From now on, a local frame that starts before the scenario time `horizon_us` is late.
+  void set_horizon(TrueTimeUs horizon_us) { horizon_us_ = horizon_us; }
+  /// Returns the host time up to which events must be decided to answer all carrier queries, or 0.
+  [[nodiscard]] HostTimeUs get_last_query_time() const {
+    return carrier_queries_.empty() ? 0 : carrier_queries_.rbegin()->first;
+  }
+
   /// Decides all events up to the host time `now_us`. Frames submitted by then are handled first.
   void advance_to(HostTimeUs now_us);
   /// Returns the host time of the next event.
@@ -87,8 +96,6 @@ class RealTimeChannel {
     ConditionalRequest request;
     /// For a local frame, the start as its radio stated it. The origin may have changed since.
     HostTimeUs host_start_us = 0;
-    /// False for a local frame that the other hosts get only if it is sent after all.
-    bool is_announced = true;
   };
 
   [[nodiscard]] LocalRadio* find_local_radio(RadioId radio);
@@ -98,17 +105,15 @@ class RealTimeChannel {
   [[nodiscard]] TrueTimeUs get_next_query_us();
   [[nodiscard]] TrueTimeUs get_end_us(const TransmitRequest& request) const;
   [[nodiscard]] bool is_valid_frame(const TransmitRequest& request);
-  /// Returns false, and counts `late_reason`, if the frame has missed its deadline.
-  bool check_deadline(const TransmitRequest& request, LatencyHistogram& latencies,
-                      TransportDrop late_reason);
+  /// Returns false, and counts `late_reason`, if the frame starts before `earliest_start_us`.
+  bool check_deadline(const TransmitRequest& request, TrueTimeUs earliest_start_us,
+                      LatencyHistogram& latencies, TransportDrop late_reason);
   /// These count the reason and return false if the frame is invalid or late.
   bool accept_local_frame(const TransmitRequest& request);
   bool accept_peer_frame(const TransmitRequest& request);
   void reserve_transceiver(const TransmitRequest& request);
   /// True if a frame that has started by now is a carrier in the interval that `request` senses.
   [[nodiscard]] bool has_carrier(const ConditionalRequest& request);
-  /// True if a frame that has yet to start will probably be such a carrier.
-  [[nodiscard]] bool expects_carrier(const ConditionalRequest& request) const;
   [[nodiscard]] TrueTimeUs get_idle_from_us(const ConditionalRequest& request) const;
   void decide_next_frame();
   void start_next_frame();
@@ -149,6 +154,7 @@ class RealTimeChannel {
   std::vector<TrueTimeUs> last_end_us_;
   /// Results up to this time are final. A frame that starts earlier is late.
   TrueTimeUs decided_us_ = 0;
+  TrueTimeUs horizon_us_ = 0;
 };
 
 }  // namespace ridgeline

@@ -22,6 +22,9 @@ class RealTimeChannelTest : public testing::Test, public MediumIo {
     radio_messages.push_back(std::move(message));
   }
   void send_to_peers(const PeerPayload& payload) override { peer_payloads.push_back(payload); }
+  void end_delivery(HostTimeUs end_us) override {
+    counters.delivery_latency.add_latency(read_clock() - end_us);
+  }
   void emit_record(Record record) override { records.push_back(std::move(record)); }
 
   void start_channel() {
@@ -327,19 +330,31 @@ TEST_F(RealTimeChannelTest, ConditionalFrameThatAlreadyHasACarrierIsNotForwarded
   EXPECT_TRUE(peer_payloads.empty());
 }
 
-TEST_F(RealTimeChannelTest, ExpectedLoserIsForwardedOnlyIfItIsSentAfterAll) {
+TEST_F(RealTimeChannelTest, ProbableLoserIsForwardedAtOnceAndConfirmedOnlyIfItIsSent) {
   scenario.faults = {make_fault(FaultKind::crash, {1}, 0.195, 1)};
   start_channel();
   for (const TrueTimeUs start_us : {100'000, 200'000}) {
     channel->handle_peer_frame(make_frame(1, start_us));
     channel->handle_local_conditional_frame(make_conditional_frame(0, origin_us + start_us + 1856));
   }
-  advance_to(199'000);
-  EXPECT_TRUE(peer_payloads.empty());
+  EXPECT_EQ(select_all<ConditionalRequest>(peer_payloads).size(), 2);
   advance_to(300'000);
   EXPECT_THAT(get_results(), ElementsAre(Pair(101'856, false), Pair(201'856, true)));
-  ASSERT_EQ(peer_payloads.size(), 1);
-  EXPECT_EQ(select_all<TransmitRequest>(peer_payloads).at(0).start_time_us, 201'856);
+  ASSERT_EQ(peer_payloads.size(), 3);
+  EXPECT_EQ(select_all<TransmitConfirmation>(peer_payloads).at(0).start_time_us, 201'856);
+}
+
+TEST_F(RealTimeChannelTest, OwnHorizonMakesOnlyLocalFramesLate) {
+  start_channel();
+  now_us = 150'000;
+  channel->set_horizon(100'001);
+  channel->handle_local_frame(make_frame(0, origin_us + 100'000));
+  channel->handle_peer_frame(make_frame(1, 100'000));
+  advance_to(150'000);
+  EXPECT_TRUE(peer_payloads.empty());
+  EXPECT_EQ(counters.get_drop_count(TransportDrop::missed_local_deadline), 1);
+  EXPECT_EQ(counters.get_drop_count(TransportDrop::missed_peer_deadline), 0);
+  EXPECT_EQ(get_deliveries().size(), 2);
 }
 
 TEST_F(RealTimeChannelTest, PeerFrameIsACarrierAtOnceAndIsDeliveredAfterItsConfirmation) {
