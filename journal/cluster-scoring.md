@@ -36,3 +36,24 @@ within 1 s where the plan fixed them. An outage never covers a second with a ser
 
 I expected 0.3 B from the first layout. But neighbors often hold different confirmations, and each such
 entry then costs bytes in eight columns. Grouped by subject, it is one match.
+
+## Scoring on each host
+
+Every host stored every host's views: 3.7 GiB each for 2,000 radios in seven minutes, however many hosts there were. Two things stand in the
+way of scoring locally. Which pairs are scored depends on outages, which are known only afterwards. And several checks compare observers: a restarted
+radio's map with its neighbors', flags, final positions, and who is cut off.
+
+| option | why not, or result |
+|---|---|
+| Each host runs a whole scorer, and the tallies are added | Not built. It loses the checks between observers, since neighbors are on other hosts, and a lost host takes its violations with it. |
+| The same during the run, with provisional results | Not built. Under a partition a host lacks reports and would report false violations, which nobody could withdraw after its loss. |
+| Shard by subject | Not built. The checks between observers become local, but every view still travels, and a lost host takes entries of all maps with it. |
+| Hosts verify entries, and send summaries (chosen) | Below. |
+
+The checks of an entry's numbers need no history, and they are monotonic: an entry that passes with some of a subject's reports passes with all of them. So a host
+never reports a violation. It drops the numbers of entries that pass, and sends the others whole, and the one scorer judges those with all records. Everything else needs
+only each entry's status and fix time, and the ages of flagged subjects. Only the histograms of accuracy need both the numbers and the scored pairs. Each host
+measures them after the run, by minute, with a digest of the scored pairs; a result with another digest is not used.
+
+A summary lists each subject's distinct states, and one bit per observer for each bit of the index. It is not a difference from the second before, so that a torn or
+late second affects no other. Its size still grows with the square of the roster where observers disagree, but at a fraction of a bit per entry.

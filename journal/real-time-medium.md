@@ -208,3 +208,52 @@ one pair of runs cannot show agreement within 5%.
 **Question for several machines:** with 250 radios on each of eight hosts, where does a frame from another host spend
 the 11 ms between its radio's timer and its start, and what brings the misses from 0.8% to under 0.01%? One machine
 cannot answer that: it has no network between the media, and builds and simulations keep its cores busy.
+
+All runs below have 2,000 radios on eight virtual machines of 4 cores, in a cold start and a departure of all radios. The hypervisor
+withheld 0 to 42% of a machine's CPU time (`vmstat`, steal), differently for each machine and run, so they are noisier than the run with 0.8%.
+
+### Where a late frame spent its time
+
+A temporary build logged each frame at every stage, with the kernel's receive timestamps. One run of 100 s for each column:
+
+| | one thread | deliveries on a second thread |
+|---|---|---|
+| Busy time of the deciding thread, by host | 8.8 to 30.9 s | 3.2 to 9.1 s |
+| Of that, authenticating and sending to radios, or handing over | 70 to 82% | 16 to 25% |
+| The radio submits, relative to the start: p50, p99, p99.9 | -11.0, -6.2, +5.4 ms | -11.0, -6.1, +6.9 ms |
+| Waiting in the sender's medium's socket: p50, p99, p99.9 | 0.07, 23, 70 ms | 0.06, 8.6, 31 ms |
+| Between the machines: p50, p99, p99.9 | 1.7, 20, 48 ms | 1.8, 27, 58 ms |
+| Frames from other hosts that missed their deadline | 3.9% | 2.7% |
+| By longest stage: sender's medium, network, radio, held back as a probable loser | 2,740, 686, 101, 49 | 637, 1,417, 98, 47 |
+
+I had expected the second thread to be the fix. It removes two thirds of the deciding thread's work, but the tail is that of the machines:
+a virtual CPU stops for up to 140 ms. The late radios alone, or the held-back frames alone, exceed 0.01% several times over. No speed meets a deadline of 11 ms there.
+
+### Options
+
+| option | result |
+|---|---|
+| A fixed delay of all decisions | Not built. It would have to be over 100 ms, for every frame. |
+| A longer transmit lead | Not built. It changes the protocol, and would have to be as long. |
+| Put a late frame on air anyway | Not built. Receptions that it overlaps are already delivered, so the channel would be easier than the model. |
+| Each medium announces a horizon, and waits for the others' (chosen) | Conservative synchronization: below. |
+
+Periodic horizons would add their period to every delivery. But all media know the same events, so each sends one when an event is due, and a calm
+cluster waits only for one datagram. A frame that is held back until its decision would break the horizon, so all conditional frames are forwarded again. That had
+congested the media before; now the messages of up to 2 ms share a datagram, and the deciding thread has the time. The horizon is the present, and no later: a promise of one lead
+ahead would save the wait, but refuse about 1% of the radios' frames. The wait ends after 0.3 s, under the delivery deadline, so a lost host stops nobody.
+
+Three runs of 80 s each, alternating on the same machines:
+
+| | before | horizons and the second thread |
+|---|---|---|
+| Frames from other hosts that missed their deadline | 1,208 of 56,301; 672 of 53,391; 2,631 of 59,103 | 0 of 200,228; 0 of 217,930; 0 of 224,125 |
+| Unconfirmed frames | 729; 404; 1,544 | 0; 0; 0 |
+| Local frames that missed their deadline, of about 51,000 | 9; 9; 15 | 68; 99; 118 |
+| Delivery: half within | 1; 1; 2 ms | 8; 8; 16 ms |
+| Delivery: 99% within | 32; 32; 64 ms | 64; 128; 128 ms |
+| The medium's share of a core | 8.1; 8.1; 8.3% | 12.0; 12.2; 12.7% |
+| Bytes per radio per minute (simulator: 282) | 269; 269; 282 | 266; 268; 269 |
+
+The gain has two costs. Every host now waits for the slowest. And a radio that submits its frame after the frame's start is refused by its own medium (0.2% of the
+submissions), where the frame used to go on air at that host alone and be missed at the seven others.
