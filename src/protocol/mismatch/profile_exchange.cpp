@@ -33,9 +33,6 @@ constexpr LocalTimeUs max_relay_interval_us = 60 * microseconds_per_second;
 constexpr int max_copy_weight = 3;
 constexpr double near_margin_db = 15;
 
-/// A frame waits for an idle channel this many times, and is then sent regardless.
-constexpr int max_deferral_count = 12;
-
 std::uint32_t get_uptime_s(LocalTimeUs now_us) {
   return static_cast<std::uint32_t>(now_us / microseconds_per_second);
 }
@@ -252,7 +249,8 @@ void ProfileExchange::finish_announcement(LocalTimeUs now_us) {
 }
 
 LocalTimeUs ProfileExchange::get_next_timeout() const {
-  return next_item_ > 0 ? retry_us_ : std::max(retry_us_, std::min(announcement_us_, relay_us_));
+  const LocalTimeUs retry_us = sender_.get_retry_time_us();
+  return next_item_ > 0 ? retry_us : std::max(retry_us, std::min(announcement_us_, relay_us_));
 }
 
 ProfileHeader ProfileExchange::make_header(LocalTimeUs now_us) {
@@ -267,12 +265,12 @@ ProfileHeader ProfileExchange::make_header(LocalTimeUs now_us) {
 
 void ProfileExchange::handle_timeout(LocalTimeUs now_us) {
   FrameLink& link = radio_.link;
-  pending_frame_.reset();
+  sender_.forget_pending_frame();
   if (next_item_ == 0) {
     is_relaying_ = announcement_us_ > now_us;
   }
   if (const LocalTimeUs wait_us = link.draw_unslotted_wait_us(now_us); wait_us > 0) {
-    retry_us_ = now_us + wait_us;
+    sender_.set_retry_time(now_us + wait_us);
     return;
   }
   const std::size_t capacity = link.request_unslotted_capacity(now_us, min_profile_frame_bytes);
@@ -288,34 +286,23 @@ void ProfileExchange::handle_timeout(LocalTimeUs now_us) {
     return;
   }
   std::array<std::uint8_t, max_profile_frame_bytes> buffer{};
-  const std::span<const std::uint8_t> payload = codec_.seal_message(message, buffer);
-  const std::optional<UnslottedFrame> frame =
-      link.send_unslotted(now_us, payload, deferral_count_ < max_deferral_count);
-  deferral_count_ = std::min(deferral_count_ + 1, max_deferral_count);
-  retry_us_ = (frame ? frame->start_us : now_us) + link.draw_deferral_us();
-  if (frame && frame->is_conditional) {
-    pending_frame_ = {frame->start_us, payload.size(), builder.get_next_item()};
-  } else if (frame) {
-    finish_frame(now_us, builder.get_next_item());
+  pending_next_item_ = builder.get_next_item();
+  if (sender_.send_frame(now_us, codec_.seal_message(message, buffer)) ==
+      UnslottedSender::Outcome::sent) {
+    finish_frame(now_us, pending_next_item_);
   }
 }
 
 void ProfileExchange::handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us,
                                              bool is_sent) {
-  if (!pending_frame_ || pending_frame_->start_us != start_us) {
-    return;
+  if (sender_.take_result(start_us, is_sent) && is_sent) {
+    finish_frame(now_us, pending_next_item_);
   }
-  if (is_sent) {
-    finish_frame(now_us, pending_frame_->next_item);
-  } else {
-    radio_.link.refund_unslotted(pending_frame_->size);
-  }
-  pending_frame_.reset();
 }
 
 void ProfileExchange::finish_frame(LocalTimeUs now_us, std::size_t next_item) {
   next_item_ = next_item;
-  deferral_count_ = 0;
+  sender_.reset_attempts();
   if (next_item_ > 0) {
     return;
   }

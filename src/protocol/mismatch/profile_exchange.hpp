@@ -10,6 +10,7 @@
 #include "protocol/mismatch/refusal_monitor.hpp"
 #include "protocol/node/radio_state.hpp"
 #include "protocol/wire/profile_frame.hpp"
+#include "protocol/wire/unslotted_sender.hpp"
 
 namespace ridgeline::core {
 
@@ -41,13 +42,6 @@ class ProfileExchange {
   [[nodiscard]] const MismatchTable& get_mismatches() const { return mismatches_; }
 
  private:
-  /// A frame that the host has yet to send or drop.
-  struct PendingFrame {
-    LocalTimeUs start_us = 0;
-    std::size_t size = 0;
-    std::size_t next_item = 0;
-  };
-
   [[nodiscard]] bool is_current_clock(LocalTimeUs now_us, std::uint32_t clock_s) const;
   [[nodiscard]] bool has_contact(LocalTimeUs now_us) const { return now_us < contact_end_us_; }
   void receive_own_announcement(LocalTimeUs now_us, ProfileMessage& message);
@@ -96,9 +90,9 @@ class ProfileExchange {
   /// If `next_item_` is not 0, the announcement or relay needs another frame.
   bool is_relaying_ = false;
   std::size_t next_item_ = 0;
-  LocalTimeUs retry_us_ = 0;
-  int deferral_count_ = 0;
-  std::optional<PendingFrame> pending_frame_;
+  /// The value of `next_item_` once the last submitted frame is sent.
+  std::size_t pending_next_item_ = 0;
+  UnslottedSender sender_{radio_.link};
 };
 
 }  // namespace ridgeline::core
