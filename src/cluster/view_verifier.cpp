@@ -15,7 +15,8 @@ namespace ridgeline {
 
 ViewVerifier::ViewVerifier(const Scenario& scenario, const ScoringSetup& setup,
                            std::filesystem::path record_directory)
-    : record_directory_(std::move(record_directory)),
+    : scenario_(scenario),
+      record_directory_(std::move(record_directory)),
       faults_(scenario),
       world_(setup),
       caches_(setup.radio_count),
@@ -34,9 +35,19 @@ void ViewVerifier::add_record(const Record& record) {
       world_.logs.at(report->radio_id).add_report({report->fix, report->confirmed_time_s});
     }
   } else if (const auto* emergency = std::get_if<EmergencyLogEntry>(&record)) {
-    if (emergency->radio_id < world_.get_radio_count()) {
-      set_bit(flagged_subjects_, emergency->radio_id);
+    add_flagged_subject(emergency->radio_id);
+  } else if (const auto* selection = std::get_if<FaultSelection>(&record);
+             selection != nullptr &&
+             scenario_.faults.at(selection->fault_index).kind == FaultKind::emergency) {
+    for (const RadioId radio : selection->radio_ids) {
+      add_flagged_subject(radio);
     }
+  }
+}
+
+void ViewVerifier::add_flagged_subject(RadioId subject) {
+  if (subject < world_.get_radio_count()) {
+    set_bit(flagged_subjects_, subject);
   }
 }
 
@@ -61,7 +72,12 @@ std::vector<RadioSet> ViewVerifier::select_complete_subjects(IncidentTimeS time_
   read_new_records();
   world_.time_s = time_s;
   while (faults_.get_next_time_us() <= world_.get_time_us()) {
-    faults_.apply_next_step();
+    // A host that rejoins has not seen the flags that its radios showed before.
+    for (const ConditionChange& change : faults_.apply_next_step().changes) {
+      if (change.after.has_emergency) {
+        add_flagged_subject(change.radio);
+      }
+    }
   }
   std::vector<RadioSet> selections;
   for (const ServedView& view : views) {

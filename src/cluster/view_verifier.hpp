@@ -31,7 +31,9 @@ class ViewVerifier {
  private:
   void read_new_records();
   void add_record(const Record& record);
+  void add_flagged_subject(RadioId subject);
 
+  const Scenario& scenario_;
   std::filesystem::path record_directory_;
   std::map<std::filesystem::path, std::int64_t> file_offsets_;
   std::set<ReportKey> report_keys_;

@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include <deque>
-#include <numeric>
 
 #include "cluster/run_replay.hpp"
 #include "cluster/summary_codec.hpp"
@@ -268,6 +267,35 @@ TEST(SummaryMerge, OnlyUnverifiedAndFlaggedEntriesStayComplete) {
   EXPECT_EQ(count_complete_entries(105), 0);
   EXPECT_THAT(count_complete_entries(100), Gt(0));
   EXPECT_EQ(count_complete_entries(185), 3);
+}
+
+/// Returns the complete subjects of an empty map, for a host that has just joined at `time_s`.
+std::uint64_t select_after_join(const Scenario& scenario, IncidentTimeS time_s, Record record) {
+  const TemporaryDirectory directory;
+  DurableFile(directory.get_path() / make_record_file_name(1))
+      .append_bytes(encode_record(std::move(record)));
+  ViewVerifier verifier(scenario, make_scoring_setup(scenario, "test", hold_position),
+                        directory.get_path());
+  const ServedView view{0, time_s * second_us, false, std::vector<MapEntry>(radio_count)};
+  return verifier.select_complete_subjects(time_s, {&view, 1}).at(0).at(0);
+}
+
+TEST(ViewVerifier, RejoiningHostKeepsTheEntriesOfEarlierFlags) {
+  Scenario scenario = make_scenario();
+  scenario.faults = {make_fault(FaultKind::emergency, {2}, 10, 5),
+                     make_fault(FaultKind::emergency, {}, 30, 5)};
+  EXPECT_EQ(select_after_join(scenario, 9, RunEnd{}), 0);
+  EXPECT_EQ(select_after_join(scenario, 20, RunEnd{}), 0b100);
+  EXPECT_EQ(select_after_join(scenario, 20, EmergencyLogEntry{3, 0, true}), 0b1100);
+  EXPECT_EQ(select_after_join(scenario, 40, FaultSelection{1, {4}}), 0b10100);
+}
+
+TEST(ViewVerifier, KeepsAllEntriesOnceTruePositionsDependOnOtherHosts) {
+  Scenario scenario = make_scenario();
+  scenario.faults = {make_fault(FaultKind::helicopter_lift, {}, 10, 100)};
+  scenario.faults[0].selection = RadioSelection::busiest;
+  EXPECT_EQ(select_after_join(scenario, 9, RunEnd{}), 0);
+  EXPECT_EQ(select_after_join(scenario, 10, RunEnd{}), (1U << radio_count) - 1);
 }
 
 TEST(SummaryCodec, KeepsMoreStatesOfOneSubjectThanOneByteCanNumber) {
