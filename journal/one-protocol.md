@@ -31,7 +31,7 @@ Deleted: the top level of `src/protocol` except its five public headers, the flo
 ## Tests
 
 Tests of deleted internals went with them. Their scenarios run as black-box tests: `CrewLineTest`, `RepairTest`, `ConvergenceTest`, `ChainTest`, `RecentStorageTest`, `LastKnownEvidenceTest`,
-`ForgedMessageTest` and `sole_holder_test.cpp`. Ten expected failures became ordinary tests.
+`ForgedMessageTest` and `sole_holder_test.cpp`. The expected failures that coded gossip does not have became ordinary tests.
 
 Four old assertions have no equal counterpart:
 

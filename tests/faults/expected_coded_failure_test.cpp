@@ -8,19 +8,23 @@
 namespace ridgeline {
 namespace {
 
-void expect_known_violation(const Scenario& scenario, Check check) {
+std::uint64_t count_violations(const Scenario& scenario, Check check) {
   SimulationOptions options;
   options.thread_count = 1;
-  const std::uint64_t violation_count =
-      run_simulation(scenario, Protocol(default_protocol_name), options).violations.get_count(check);
+  return run_simulation(scenario, Protocol(default_protocol_name), options)
+      .violations.get_count(check);
+}
+
+void expect_known_violation(const Scenario& scenario, Check check) {
+  const std::uint64_t violation_count = count_violations(scenario, check);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
 }
 
-// 100 radios at 30% loss need a margin of 14 dB to capture a frame, and most receptions collide.
-TEST(ExpectedFailureCodedTest, SmallRosterStartsWithoutACollisionCollapse) {
+// 100 radios at 30% loss need a margin of 14 dB to capture a frame.
+TEST(CollisionTest, SmallRosterStartsWithoutACollisionCollapse) {
   Scenario scenario = draw_scenario(31'000'186);
   scenario.duration_s = 130;
-  expect_known_violation(scenario, Check::rebuild);
+  EXPECT_EQ(count_violations(scenario, Check::rebuild), 0);
 }
 
 TEST(ExpectedFailureCodedTest, PositionsAreShownInTimeAfterARestart) {

@@ -36,10 +36,10 @@ TEST(ExpectedFailureMassFlagTest, AllMapsAreBuiltAfter400FlagsBeforeTheFirstFix)
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
 }
 
-TEST(ExpectedFailureMassFlagTest, ClearsOf400ProvisionalRaisesReachAllMapsWithin120Seconds) {
+TEST(MassClearTest, ClearsOf400ProvisionalRaisesReachAllMapsWithin120Seconds) {
   const std::uint64_t late_count =
       simulate_early_flags(275, 145).violations.get_count(Check::emergency);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late_count, 0), "late_count");
+  EXPECT_EQ(late_count, 0);
 }
 
 /// In both scenarios, over 350 radios raise their flags and then clear them together.
