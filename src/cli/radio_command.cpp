@@ -104,7 +104,9 @@ RadioConfiguration make_configuration(const RadioOptions& options, const RadioSo
                             .motion = scenario.motion,
                             .roster = scenario.roster,
                             .terrain = scenario.terrain.grid,
-                            .command_post = scenario.command_post};
+                            .command_post = scenario.command_post,
+                            .landmarks = scenario.landmarks};
+  configuration.zones = scenario.zones;
   configuration.state_directory = options.state_directory;
   if (options.previous_key_path) {
     configuration.key_change = {read_key_file(*options.previous_key_path)};

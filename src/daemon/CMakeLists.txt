@@ -10,6 +10,6 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(ridgeline_daemon STATIC ${sources})
 target_link_libraries(
   ridgeline_daemon
-  PUBLIC ridgeline_baselines ridgeline_link ridgeline_scenario Threads::Threads
+  PUBLIC ridgeline_baselines ridgeline_link ridgeline_scenario ridgeline_zones Threads::Threads
   PRIVATE ridgeline_web_assets date::date nlohmann_json::nlohmann_json ridgeline_xml
           spdlog::spdlog PkgConfig::httplib PkgConfig::libgps)

@@ -14,6 +14,7 @@ namespace {
 constexpr std::chrono::seconds client_timeout{30};
 constexpr std::chrono::seconds close_timeout{2};
 constexpr std::chrono::seconds chunk_interval{1};
+constexpr std::chrono::milliseconds poll_interval{5};
 constexpr std::chrono::milliseconds accept_retry_interval{100};
 /// The ages of requests are comparable only if this thread has read them without a stall.
 constexpr std::chrono::milliseconds max_sort_duration{1};
@@ -65,6 +66,7 @@ struct BoundedHttpServer::Connection {
     asio::error_code ignored_error;
     socket.close(ignored_error);
     timer.cancel();
+    response.poll_bytes = nullptr;
   }
 
   asio::ip::tcp::socket socket;
@@ -172,6 +174,10 @@ void BoundedHttpServer::serve_request(const ConnectionPointer& connection) {
       {connection->input, connection->number,
        std::ranges::count(connections_, Connection::State::streaming, &Connection::state)});
   connection->state = Connection::State::responding;
+  if (connection->response.poll_bytes) {
+    read_body(connection);
+    return;
+  }
   if (connection->response.get_next_chunk) {
     connection->state = Connection::State::streaming;
     connection->response.bytes += connection->response.get_next_chunk();
@@ -238,6 +244,43 @@ bool BoundedHttpServer::evict_connection() {
   (*oldest)->close_socket();
   connections_.erase(oldest);
   return true;
+}
+
+void BoundedHttpServer::read_body(const ConnectionPointer& connection) {
+  constexpr std::string_view head_end = "\n\r\n";
+  std::string& body = connection->input;
+  body.erase(0, body.find(head_end) + head_end.size());
+  const std::size_t received_count = body.size();
+  body.resize(connection->response.body_byte_count);
+  connection->timer.expires_after(client_timeout);
+  connection->timer.async_wait([connection](const asio::error_code& error) {
+    if (!error) {
+      connection->close_socket();
+    }
+  });
+  asio::async_read(connection->socket, asio::buffer(body) + received_count,
+                   [this, connection](const asio::error_code& error, std::size_t /*byte_count*/) {
+                     connection->timer.cancel();
+                     if (error) {
+                       connection->close_socket();
+                     }
+                     poll_response(connection);
+                   });
+}
+
+void BoundedHttpServer::poll_response(const ConnectionPointer& connection) {
+  if (connection->state == Connection::State::closed) {
+    return;
+  }
+  if (std::optional<std::string> bytes = connection->response.poll_bytes(connection->input)) {
+    connection->response = {};
+    connection->response.bytes = *std::move(bytes);
+    write_output(connection);
+    return;
+  }
+  connection->timer.expires_after(poll_interval);
+  connection->timer.async_wait(
+      [this, connection](const asio::error_code& /*error*/) { poll_response(connection); });
 }
 
 void BoundedHttpServer::write_output(const ConnectionPointer& connection) {

@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <thread>
@@ -33,6 +34,10 @@ class BoundedHttpServer {
     std::string bytes;
     /// If set, its result is sent after `bytes`, and then once a second.
     std::function<std::string()> get_next_chunk;
+    /// If set, `bytes` is ignored. Once a body of `body_byte_count` has arrived, this is called
+    /// with it until it returns the bytes.
+    std::function<std::optional<std::string>(std::string& body)> poll_bytes;
+    std::size_t body_byte_count = 0;
   };
   using Handler = std::function<Response(const Request&)>;
 
@@ -59,6 +64,8 @@ class BoundedHttpServer {
   bool accept_connections();
   /// Returns false if no connection waits for its client.
   bool evict_connection();
+  void read_body(const ConnectionPointer& connection);
+  void poll_response(const ConnectionPointer& connection);
   void write_output(const ConnectionPointer& connection);
   void finish_output(const ConnectionPointer& connection);
 

@@ -158,10 +158,12 @@ void serve_vehicle_signal(const httplib::Request& request, httplib::Response& re
 
 }  // namespace
 
-HttpServer::HttpServer(HttpOptions options, IncidentInfo incident, RadioService& radio)
+HttpServer::HttpServer(HttpOptions options, IncidentInfo incident, RadioService& radio,
+                       const ZoneEndpoints* zones)
     : options_(std::move(options)),
       incident_(std::move(incident)),
       radio_(radio),
+      zones_(zones),
       codec_(std::make_unique<HttpCodec>()) {
   options_.host_names.push_back(options_.address.host);
   codec_->set_error_handler(describe_parser_error).set_exception_handler(describe_exception);
@@ -169,7 +171,7 @@ HttpServer::HttpServer(HttpOptions options, IncidentInfo incident, RadioService&
                                {"Content-Security-Policy", content_security_policy},
                                {"Cross-Origin-Resource-Policy", "same-origin"},
                                {"X-Content-Type-Options", "nosniff"}});
-  // This hook runs before a request body is read, so no body is ever buffered.
+  // This hook runs before a request body is read, so the library buffers none.
   codec_->set_pre_routing_handler([this](const auto& request, auto& response) {
     handle_request(request, response);
     return httplib::Server::HandlerResponse::Handled;
@@ -209,9 +211,11 @@ void HttpServer::handle_request(const httplib::Request& request, httplib::Respon
     set_error(response, 403, fmt::format("host '{}' is not allowed; see --http-host", host));
   } else if (is_cross_origin(request)) {
     set_error(response, 403, "cross-origin requests are not allowed");
+  } else if (ZoneEndpoints::is_endpoint(request.path)) {
+    serve_zones(request, response);
   } else if (request.get_header_value<std::uint64_t>("Content-Length") >
              BoundedHttpServer::max_request_byte_count) {
-    set_error(response, 413, "Content-Length exceeds 32 KiB; no request needs a body");
+    set_error(response, 413, "Content-Length exceeds 32 KiB; only a zone needs a body");
   } else if (request.path == "/api/emergency") {
     serve_emergency(request, response);
   } else if (request.path == "/api/vehicle") {
@@ -232,9 +236,13 @@ void HttpServer::serve_resource(const httplib::Request& request, httplib::Respon
   } else if (path == "/api/view") {
     set_body(response, format_view_json(incident_, radio_.get_view()), json_type);
   } else if (path == "/api/view.geojson") {
-    set_body(response, format_view_geojson(incident_, radio_.get_view()), "application/geo+json");
+    const ZoneReport report = create_zone_report();
+    set_body(response, format_view_geojson(incident_, report.view, report.zones),
+             "application/geo+json");
   } else if (path == "/api/view.gpx") {
-    set_body(response, format_view_gpx(incident_, radio_.get_view()), "application/gpx+xml");
+    const ZoneReport report = create_zone_report();
+    set_body(response, format_view_gpx(incident_, report.view, report.zones),
+             "application/gpx+xml");
   } else if (path == "/api/incident") {
     set_body(response, format_incident_json(incident_), json_type);
   } else if (path == "/api/terrain" && incident_.terrain) {
@@ -274,6 +282,32 @@ void HttpServer::serve_events(const httplib::Request& request, httplib::Response
       const std::string event =
           "event: view\ndata: " + format_view_json(incident_, radio_.get_view()) + "\n\n";
       return is_chunked ? fmt::format("{:x}\r\n{}\r\n", event.size(), event) : event;
+    };
+  }
+}
+
+ZoneReport HttpServer::create_zone_report() const {
+  return zones_ != nullptr ? zones_->get_monitor().create_report() : ZoneReport{radio_.get_view()};
+}
+
+void HttpServer::serve_zones(const httplib::Request& request, httplib::Response& response) {
+  if (zones_ == nullptr) {
+    set_error(response, 503, "the radio has not read its state yet");
+  } else if (request.method == "GET" || request.method == "HEAD") {
+    JsonResponse result = zones_->read_resource(request.path, incident_);
+    set_body(response, std::move(result.body), json_type, result.status);
+  } else if (!ZoneEndpoints::is_write(request)) {
+    refuse_method(request, response,
+                  request.path.starts_with("/api/zones/") ? "GET, HEAD, PUT, DELETE" : "GET, HEAD");
+  } else if (const auto result = zone_write_result_ ? std::exchange(zone_write_result_, {})
+                                                    : zones_->find_refusal(request)) {
+    set_body(response, result->body, json_type, result->status);
+  } else {
+    current_response_.body_byte_count = request.get_header_value<std::uint64_t>("Content-Length");
+    current_response_.poll_bytes = [this, poll_result = zones_->start_write(request),
+                                    head = std::string(current_request_.head)](std::string& body) {
+      zone_write_result_ = poll_result(body);
+      return zone_write_result_ ? std::optional(codec_->create_response(head)) : std::nullopt;
     };
   }
 }

@@ -9,6 +9,7 @@
 #include "daemon/incident_info.hpp"
 #include "daemon/network_address.hpp"
 #include "daemon/radio_service.hpp"
+#include "daemon/zone_endpoints.hpp"
 
 namespace httplib {
 struct Request;
@@ -31,8 +32,10 @@ class HttpServer {
  public:
   static constexpr int max_event_stream_count = 4;
 
-  /// `radio` must outlive the server. Throws `InputError` if the bind fails.
-  HttpServer(HttpOptions options, IncidentInfo incident, RadioService& radio);
+  /// `radio` and `zones` must outlive the server. `zones` is null while the radio cannot read
+  /// its state. Throws `InputError` if the bind fails.
+  HttpServer(HttpOptions options, IncidentInfo incident, RadioService& radio,
+             const ZoneEndpoints* zones = nullptr);
   ~HttpServer();
 
   /// Returns the address with the port that was bound.
@@ -43,16 +46,21 @@ class HttpServer {
   void handle_request(const httplib::Request& request, httplib::Response& response);
   void serve_resource(const httplib::Request& request, httplib::Response& response);
   void serve_events(const httplib::Request& request, httplib::Response& response);
+  void serve_zones(const httplib::Request& request, httplib::Response& response);
+  [[nodiscard]] ZoneReport create_zone_report() const;
   void serve_health(httplib::Response& response);
   void serve_emergency(const httplib::Request& request, httplib::Response& response);
 
   HttpOptions options_;
   IncidentInfo incident_;
   RadioService& radio_;
+  const ZoneEndpoints* zones_;
   std::unique_ptr<HttpCodec> codec_;
   /// The request that `codec_` is processing, and its response.
   BoundedHttpServer::Request current_request_;
   BoundedHttpServer::Response current_response_;
+  /// Set while `codec_` processes a write to a zone again, to give it this result.
+  std::optional<JsonResponse> zone_write_result_;
   /// The highest `connection_number` of an applied raise.
   std::uint64_t raise_connection_number_ = 0;
   /// Its thread uses the other members, so it is the last one.

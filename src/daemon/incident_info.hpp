@@ -8,6 +8,7 @@
 
 #include "daemon/roster_feed.hpp"
 #include "protocol/provisioning.hpp"
+#include "scenario/feature_protocol.hpp"
 #include "scenario/geodesy.hpp"
 #include "scenario/roster.hpp"
 #include "scenario/terrain.hpp"
@@ -27,6 +28,7 @@ struct IncidentInfo {
   /// Null without terrain.
   std::shared_ptr<const ElevationGrid> terrain;
   std::optional<RadioId> command_post{};
+  std::vector<Feature> landmarks{};
   /// These are empty unless the radio runs from a bundle. See also `RosterUpdate`.
   std::string fingerprint{};
   std::string roster_id{};

@@ -16,6 +16,7 @@
 #include "daemon/node_host.hpp"
 #include "daemon/radio_lock.hpp"
 #include "daemon/state_store.hpp"
+#include "daemon/zone_endpoints.hpp"
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {
@@ -156,9 +157,14 @@ void run_radio(const RadioConfiguration& configuration) {
   // On a working disk, the first view already includes the result of the boot's sync.
   host.wait_for_sync(max_sync_wait);
   io_context.poll();
+  ZoneMonitor zone_monitor(
+      std::make_shared<ZoneStore>(configuration.state_directory / "zones",
+                                  configuration.incident.origin, configuration.zones),
+      provisioning.motion, host);
+  const ZoneEndpoints zones(zone_monitor);
   const HttpServer server(
       {state.http_address.value_or(configuration.http.address), configuration.http.host_names},
-      configuration.incident, host);
+      configuration.incident, host, &zones);
   const std::optional<GpsdClient> gpsd = start_gpsd_client(configuration, provisioning, host);
   std::optional<CotSender> cot_sender;
   if (configuration.cot) {

@@ -12,6 +12,7 @@
 #include "daemon/network_address.hpp"
 #include "daemon/roster_reloader.hpp"
 #include "daemon/state_store.hpp"
+#include "scenario/zone.hpp"
 
 namespace ridgeline {
 
@@ -29,6 +30,8 @@ struct RadioConfiguration {
   IncidentInfo incident;
   /// If set, its results go to `incident.roster_feed`.
   RosterReloader::Poll poll_roster;
+  /// Those of the scenario.
+  std::vector<Zone> zones;
   std::filesystem::path state_directory;
   std::optional<KeyChange> key_change;
   /// See `NodeHost::Options`.

@@ -7,6 +7,7 @@
 #include <iterator>
 #include <nlohmann/json.hpp>
 
+#include "daemon/zone_formats.hpp"
 #include "protocol/state/notice.hpp"
 #include "xml/xml.hpp"
 
@@ -16,9 +17,6 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 constexpr int api_version = 1;
-
-/// Rounds to seven decimals, about 1 cm.
-double round_degrees(double degrees) { return std::round(degrees * 1e7) / 1e7; }
 
 /// A recovered entry shows its last sample, which can be older than its last confirmation.
 std::string format_position_time(const IncidentInfo& incident, const MapEntry& entry) {
@@ -322,13 +320,17 @@ std::string format_view_json(const IncidentInfo& incident, const ViewSnapshot& v
   return json;
 }
 
-std::string format_view_geojson(const IncidentInfo& incident, const ViewSnapshot& view) {
+std::string format_view_geojson(const IncidentInfo& incident, const ViewSnapshot& view,
+                                std::span<const ZoneStatus> zones) {
   const Json object = {{"type", "FeatureCollection"},
                        {"version", api_version},
                        {"observer", view.observer},
                        {"time", format_view_time(incident, view)}};
   const std::vector<std::size_t> radio_ids = list_exported_radios(incident, view);
-  return dump_with_array(object, "features", radio_ids.size(), [&](std::size_t index) {
+  return dump_with_array(object, "features", radio_ids.size() + zones.size(), [&](std::size_t index) {
+ if (index >= radio_ids.size()) {
+ return make_zone_feature(incident, zones[index - radio_ids.size()]);
+}
     const std::size_t radio_id = radio_ids[index];
     Json feature = make_feature(incident, radio_id, view.entries[radio_id]);
     if (view.withheld_positions.contains(radio_id)) {
@@ -338,7 +340,8 @@ std::string format_view_geojson(const IncidentInfo& incident, const ViewSnapshot
   });
 }
 
-std::string format_view_gpx(const IncidentInfo& incident, const ViewSnapshot& view) {
+std::string format_view_gpx(const IncidentInfo& incident, const ViewSnapshot& view,
+                            std::span<const ZoneStatus> zones) {
   pugi::xml_document document;
   const pugi::xml_node gpx = append_gpx_root(document);
   const pugi::xml_node metadata = append_element(gpx, "metadata");
@@ -350,6 +353,9 @@ std::string format_view_gpx(const IncidentInfo& incident, const ViewSnapshot& vi
       append_waypoint(gpx, incident, radio_id, view.entries[radio_id]);
     }
     append_surveyed_waypoint(gpx, incident, radio_id);
+  }
+  for (const ZoneStatus& zone : zones) {
+    append_zone_track(gpx, incident, zone);
   }
   return serialize_xml(document, pugi::format_indent);
 }

@@ -6,6 +6,7 @@
 
 #include "daemon/incident_info.hpp"
 #include "daemon/view_snapshot.hpp"
+#include "daemon/zone_monitor.hpp"
 
 /// The text formats of the HTTP API, as specified in docs/radio.md.
 namespace ridgeline {
@@ -23,7 +24,9 @@ std::string describe_entry(const MapEntry& entry);
 
 std::string format_incident_json(const IncidentInfo& incident);
 std::string format_view_json(const IncidentInfo& incident, const ViewSnapshot& view);
-std::string format_view_geojson(const IncidentInfo& incident, const ViewSnapshot& view);
-std::string format_view_gpx(const IncidentInfo& incident, const ViewSnapshot& view);
+std::string format_view_geojson(const IncidentInfo& incident, const ViewSnapshot& view,
+                                std::span<const ZoneStatus> zones = {});
+std::string format_view_gpx(const IncidentInfo& incident, const ViewSnapshot& view,
+                            std::span<const ZoneStatus> zones = {});
 
 }  // namespace ridgeline

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <ogrsf_frmts.h>
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <memory>
@@ -18,6 +19,9 @@ namespace {
 
 /// Bounds the response, which takes about 65 bytes per vertex.
 constexpr std::size_t max_vertex_count = 2'000'000;
+constexpr double max_projected_edge_m = 1000;
+/// For each curve.
+constexpr double max_added_vertex_count = 10'000;
 
 GDALDatasetUniquePtr open_dataset(const std::string& name) {
   constexpr std::array<const char*, 9> driver_names = {"GeoJSON", "ESRIJSON",       "LIBKML",
@@ -121,23 +125,49 @@ class FeatureCollector : public OGRDefaultConstGeometryVisitor {
   void visit(const OGRPolygon* polygon) override {
     OGRPolygon closed_polygon(*polygon);
     closed_polygon.closeRings();
-    append_curve(GeometryKind::polygon, closed_polygon.getExteriorRing());
+    if (!append_curve(GeometryKind::polygon, closed_polygon.getExteriorRing())) {
+      return;
+    }
+    for (int index = 0; index < closed_polygon.getNumInteriorRings(); ++index) {
+      if (const OGRLinearRing* ring = closed_polygon.getInteriorRing(index); ring->IsEmpty() == 0) {
+        features.back().holes.push_back(convert_curve(*ring));
+      }
+    }
   }
 
   std::vector<Feature> features;
 
  private:
-  void append_curve(GeometryKind kind, const OGRSimpleCurve* curve) {
+  /// Returns false for an empty curve.
+  bool append_curve(GeometryKind kind, const OGRSimpleCurve* curve) {
     if (curve == nullptr || curve->IsEmpty() != 0) {
-      return;
+      return false;
     }
-    features.push_back({kind, layer_->GetName(), name_, {}, parent_layers_});
-    for (const OGRPoint& point : *curve) {
-      features.back().vertices.push_back(to_geodetic(point));
+    features.push_back({kind, layer_->GetName(), name_, convert_curve(*curve), parent_layers_});
+    return true;
+  }
+
+  std::vector<GeodeticPosition> convert_curve(const OGRSimpleCurve& curve) {
+    if (!transformation_) {
+      create_transformation();
     }
+    const std::unique_ptr<OGRSimpleCurve> divided_curve(curve.clone());
+    // An edge that is straight in a projection is curved in longitude and latitude.
+    if (const OGRSpatialReference* crs = transformation_->GetSourceCS(); crs->IsProjected() != 0) {
+      divided_curve->segmentize(std::max(max_projected_edge_m / crs->GetLinearUnits(),
+                                         curve.get_Length() / max_added_vertex_count));
+    }
+    std::vector<GeodeticPosition> vertices;
+    for (const OGRPoint& point : *divided_curve) {
+      vertices.push_back(to_geodetic(point));
+    }
+    return vertices;
   }
 
   [[noreturn]] void throw_crs_error(std::string_view cause) const {
+    if (request_.crs_key.empty()) {
+      throw InputError(std::string(cause));
+    }
     throw InputError(fmt::format(R"({}; set {} to the file's code, such as "EPSG:32610")", cause,
                                  request_.crs_key));
   }

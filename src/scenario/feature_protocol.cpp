@@ -5,7 +5,7 @@
 namespace ridgeline {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GeodeticPosition, latitude_deg, longitude_deg)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Feature, kind, layer, name, vertices, parent_layers)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Feature, kind, layer, name, vertices, parent_layers, holes)
 
 std::vector<std::string> format_feature_request(const FeatureRequest& request) {
   return {request.path, request.crs, request.crs_key, request.name_field};

@@ -18,7 +18,7 @@ struct FeatureRequest {
   std::filesystem::path path;
   /// Replaces the file's coordinate system unless empty.
   std::string crs;
-  /// The scenario key of `crs`, for error messages.
+  /// The scenario key of `crs`, for error messages. Empty if the caller has none.
   std::string crs_key;
   /// The attribute that holds a feature's name, or empty for the usual ones.
   std::string name_field;
@@ -36,6 +36,8 @@ struct Feature {
   std::vector<GeodeticPosition> vertices;
   /// The KML folders that contain the `layer` of a line or polygon.
   std::vector<std::string> parent_layers{};
+  /// The closed inner rings of a polygon.
+  std::vector<std::vector<GeodeticPosition>> holes{};
 };
 
 std::vector<std::string> format_feature_request(const FeatureRequest& request);

@@ -7,6 +7,8 @@
 
 namespace ridgeline {
 
+/// Rounds to seven decimals, about 1 cm.
+inline double round_degrees(double degrees) { return std::round(degrees * 1e7) / 1e7; }
 double get_geodesic_distance_m(GeodeticPosition first, GeodeticPosition second);
 /// Converts Earth-centered, Earth-fixed coordinates.
 GeodeticPosition convert_geocentric_position(double x_m, double y_m, double z_m);

@@ -13,12 +13,14 @@
 
 #include "protocol/provisioning.hpp"
 #include "scenario/fault.hpp"
+#include "scenario/feature_protocol.hpp"
 #include "scenario/geodesy.hpp"
 #include "scenario/output_file.hpp"
 #include "scenario/repeater.hpp"
 #include "scenario/roster.hpp"
 #include "scenario/terrain.hpp"
 #include "scenario/tracks.hpp"
+#include "scenario/zone.hpp"
 #include "scoring/contract.hpp"
 
 namespace ridgeline {
@@ -132,6 +134,9 @@ struct Scenario {
   std::vector<Repeater> repeaters;
   /// The radio at the command post.
   std::optional<RadioId> command_post;
+  std::vector<Zone> zones;
+  /// The lines and named points that the map shows, such as the perimeter.
+  std::vector<Feature> landmarks;
 
   [[nodiscard]] std::uint32_t get_radio_count() const {
     return static_cast<std::uint32_t>(tracks->size());

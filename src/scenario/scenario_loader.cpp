@@ -12,6 +12,7 @@
 #include "scenario/hardware_keys.hpp"
 #include "scenario/incident/incident_movement.hpp"
 #include "scenario/input_path.hpp"
+#include "scenario/landmarks.hpp"
 #include "scenario/link_budget.hpp"
 #include "scenario/number_keys.hpp"
 #include "scenario/repeater_table.hpp"
@@ -19,6 +20,7 @@
 #include "scenario/scenario_copy.hpp"
 #include "scenario/table_reader.hpp"
 #include "scenario/terrain_table.hpp"
+#include "scenario/zone_table.hpp"
 
 namespace ridgeline {
 namespace {
@@ -161,8 +163,8 @@ Scenario read_settings(TableReader& root, const std::filesystem::path& path) {
   if (auto table = root.find_table("protocol")) {
     scenario.protocol_settings = read_protocol_settings(*table);
   }
-  for (const std::string_view key :
-       {"tracks", "generator", "incident", "roster", "fault", "repeater", "command_post"}) {
+  for (const std::string_view key : {"tracks", "generator", "incident", "roster", "fault",
+                                     "repeater", "command_post", "zone", "landmarks"}) {
     root.find_node(key);
   }
   root.reject_unknown_keys();
@@ -197,7 +199,11 @@ Scenario load_scenario_without_tracks(const std::filesystem::path& path,
   if (auto table = root.find_table("incident"); table && !has_origin(root)) {
     // The default origin depends on the incident's files.
     read_incident(*table, false, scenario);
+  } else if (table) {
+    read_incident_landmarks(*table, scenario);
   }
+  read_landmarks(root, scenario);
+  read_zones(root, scenario);
   const std::vector<Repeater> repeaters = read_repeaters(root, scenario);
   if (!repeaters.empty() && repeaters.size() >= radio_count) {
     root.throw_key_error("repeater", fmt::format("the radio count {} must include the people and "
@@ -258,6 +264,8 @@ Scenario load_scenario(const std::filesystem::path& path,
   TableReader root(document, "");
   Scenario scenario = read_settings(root, path);
   read_movement(root, scenario);
+  read_landmarks(root, scenario);
+  read_zones(root, scenario);
   read_roster_file(root, scenario);
   append_repeaters(scenario, read_repeaters(root, scenario));
   read_command_post(root, scenario);

@@ -7,11 +7,13 @@
 #include "scenario/contract_table.hpp"
 #include "scenario/fault_table.hpp"
 #include "scenario/input_error.hpp"
+#include "scenario/landmarks.hpp"
 #include "scenario/link_budget.hpp"
 #include "scenario/number_keys.hpp"
 #include "scenario/output_file.hpp"
 #include "scenario/radio_profile.hpp"
 #include "scenario/scenario.hpp"
+#include "scenario/zone_table.hpp"
 
 namespace ridgeline {
 namespace {
@@ -124,8 +126,10 @@ std::filesystem::path stage_scenario(const Scenario& scenario,
     });
   }
   std::filesystem::path path = output_directory / "scenario.toml";
-  transaction.stage_file(
-      path, [&](std::ostream& stream) { stream << format_scenario(scenario, has_roster); });
+  std::string text = stage_landmarks(scenario, output_directory, transaction);
+  text += format_scenario(scenario, has_roster);
+  text += stage_zones(scenario, output_directory, transaction);
+  transaction.stage_file(path, [&](std::ostream& stream) { stream << text; });
   return path;
 }
 

@@ -12,6 +12,8 @@
 #include <type_traits>
 #include <vector>
 
+#include "scenario/input_error.hpp"
+
 namespace ridgeline {
 
 /// Inclusive bounds of a numeric key.
@@ -44,6 +46,16 @@ class TableReader {
   void read_choice(std::string_view key, Enum& value, std::span<const std::string_view> names) {
     if (find_node(key) != nullptr) {
       value = static_cast<Enum>(get_choice_index(key, names));
+    }
+  }
+
+  /// Returns the result of `read`, and reports its `InputError` as an error of `key`.
+  template <typename Read>
+  auto read_for_key(std::string_view key, Read read) const {
+    try {
+      return read();
+    } catch (const InputError& error) {
+      throw_key_error(key, error.what());
     }
   }
 

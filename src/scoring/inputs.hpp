@@ -13,6 +13,7 @@
 #include "protocol/types.hpp"
 #include "scoring/bit_matrix.hpp"
 #include "scoring/contract.hpp"
+#include "zones/plane_polygon.hpp"
 
 /// What a host tells the scorer. All times are true scenario times; `IncidentTimeS` 0 is time 0.
 namespace ridgeline {
@@ -28,6 +29,11 @@ struct CrewSetup {
 struct DivisionSetup {
   std::string name;
   std::vector<CrewSetup> crews;
+};
+
+struct ZoneSetup {
+  std::string id;
+  std::vector<PlanePolygon> polygons_m;
 };
 
 struct ScoringSetup {
@@ -51,6 +57,9 @@ struct ScoringSetup {
   bool has_terrain = false;
   /// One for each repeater. Repeaters are the last radios.
   std::vector<Budget> repeater_budgets;
+  std::vector<ZoneSetup> zones;
+  /// Only for the classification of `zones`.
+  MotionLimits motion;
 
   [[nodiscard]] std::uint32_t get_person_count() const {
     return radio_count - static_cast<std::uint32_t>(repeater_budgets.size());

@@ -233,6 +233,7 @@ Report build_report(const ScoringSetup& setup, const Tally& tally) {
   report.radio_names = setup.radio_names;
   report.everyone = build_visibility(tally);
   report.blackouts = tally.blackouts;
+  report.zones = tally.zones;
   if (setup.command_post) {
     report.command_post = build_command_post_report(setup, tally.command_post);
   }

@@ -129,6 +129,7 @@ struct Report {
   Visibility everyone;
   std::vector<Blackout> blackouts;
   std::optional<CommandPostReport> command_post;
+  std::vector<ZoneTally> zones;
   std::string protocol_name;
   std::uint64_t seed = 0;
   std::uint32_t radio_count = 0;

@@ -23,6 +23,7 @@
 #include "scoring/view_checker.hpp"
 #include "scoring/visibility_tracker.hpp"
 #include "scoring/world.hpp"
+#include "scoring/zone_checker.hpp"
 
 namespace ridgeline {
 namespace {
@@ -92,6 +93,9 @@ struct Scorer::State {
     if (setup.command_post) {
       command_post.emplace(world);
     }
+    if (!setup.zones.empty()) {
+      zones.emplace(world);
+    }
   }
 
   /// The instant at which the run ends belongs to the last minute.
@@ -159,6 +163,7 @@ struct Scorer::State {
   BlackoutTracker blackouts{world};
   FlagReachTracker flag_reach;
   std::optional<CommandPostTracker> command_post;
+  std::optional<ZoneChecker> zones;
   std::optional<Recorder> recorder;
   tbb::enumerable_thread_specific<ThreadTally> thread_tallies;
   Tally total;
@@ -229,6 +234,9 @@ void Scorer::begin_second(GroundTruth truth) {
   const std::optional<LinksInRange> links_in_range = std::move(truth.links_in_range);
   state.world.begin_second(std::move(truth));
   state.final_positions.update_silent_subjects();
+  if (state.zones) {
+    state.zones->begin_second(state.total);
+  }
   if (state.command_post) {
     state.command_post->begin_second(battery_shares, links_in_range);
   }
@@ -262,6 +270,9 @@ void Scorer::check_view(const ObserverView& view) {
   }
   state.emergencies.check_view(view, scored_subjects, thread.tally);
   state.flags.check_view(view, scored_subjects, thread.tally);
+  if (state.zones && !view.is_summary()) {
+    state.zones->check_view(view, thread.tally);
+  }
   if (state.recorder && !view.is_summary()) {
     state.recorder->buffer_view(view, scored_subjects);
   }
@@ -319,6 +330,9 @@ Tally Scorer::get_tally() {
   state.emergencies.tally_pending_deliveries(tally);
   state.flag_reach.fill_tally(tally);
   state.visibility.fill_tally(tally);
+  if (state.zones) {
+    state.zones->fill_tally(tally);
+  }
   tally.blackouts = state.blackouts.list_blackouts();
   if (state.command_post) {
     tally.command_post = state.command_post->get_tally();

@@ -121,6 +121,10 @@ std::string format_promises(const Report& report) {
       "  {}\n  recovered regressions {}, vanished entries {}, wrong emergency flags {}\n",
       fmt::join(counts, ", "), report.recovered_regressions, violations.get_count(Check::vanished),
       violations.get_count(Check::emergency));
+  if (!report.zones.empty()) {
+    text += fmt::format("  zones {}, wrong certainties {}\n", report.zones.size(),
+                        violations.get_count(Check::zone));
+  }
   for (const std::vector<Violation>& examples : violations.examples) {
     for (const Violation& violation : examples) {
       text += fmt::format("  {}\n", format_violation(violation, report.seed));

@@ -15,6 +15,7 @@
 #include "scoring/command_post_tally.hpp"
 #include "scoring/histogram.hpp"
 #include "scoring/violation.hpp"
+#include "scoring/zone_tally.hpp"
 
 namespace ridgeline {
 
@@ -178,6 +179,7 @@ struct Tally {
   std::vector<LiveCount> everyone_minutes;
   std::vector<Blackout> blackouts;
   CommandPostTally command_post;
+  std::vector<ZoneTally> zones;
 
   // Filled by the host, by reason. Merging adds the counts.
   std::map<std::string, std::uint64_t> dropped_frames;

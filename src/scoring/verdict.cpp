@@ -29,7 +29,8 @@ constexpr std::array<std::string_view, check_names.size()> failure_texts = {
     "a radio transmitted more than its airtime budget",
     "a radio drained its battery too fast to last the shift",
     "a last known position was missing after a restart",
-    "an emergency flag was missing or false"};
+    "an emergency flag was missing or false",
+    "a map placed a person on the wrong side of a zone's boundary with certainty"};
 
 std::string_view get_default_headline(FindingTopic topic) {
   switch (topic) {

@@ -11,9 +11,10 @@
 
 namespace ridgeline {
 
-/// The promises, then two checks that are reported apart from them. `vanished`: a restarted
+/// The promises, then the checks that are reported apart from them. `vanished`: a restarted
 /// observer lacks a last known position that its own storage or a connected neighbor held.
 /// `emergency`: a scored entry lost or never got a raised flag, or any entry has a false one.
+/// `zone`: "certainly inside" or "certainly outside" was wrong.
 enum class Check : std::uint8_t {
   radius,
   authenticity,
@@ -23,11 +24,12 @@ enum class Check : std::uint8_t {
   airtime,
   energy,
   vanished,
-  emergency
+  emergency,
+  zone
 };
-inline constexpr std::array<std::string_view, 9> check_names = {
+inline constexpr std::array<std::string_view, 10> check_names = {
     "radius",  "authenticity", "ordering", "staleness", "rebuild",
-    "airtime", "energy",       "vanished", "emergency"};
+    "airtime", "energy",       "vanished", "emergency", "zone"};
 inline constexpr std::size_t promise_count = 7;
 
 /// For a check of one radio's own log or budget, `observer` equals `subject`.

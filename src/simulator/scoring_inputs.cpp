@@ -84,6 +84,10 @@ ScoringSetup make_scoring_setup(const Scenario& scenario, std::string protocol_n
   for (const RosterEntry& person : scenario.roster) {
     setup.radio_names.push_back(to_single_line(person.name));
   }
+  for (const Zone& zone : scenario.zones) {
+    setup.zones.push_back({zone.id, project_polygons(zone.polygons, scenario.origin)});
+  }
+  setup.motion = scenario.motion;
   setup.has_terrain = scenario.terrain.grid != nullptr;
   setup.command_post = scenario.command_post;
   if (scenario.command_post) {

@@ -12,3 +12,4 @@ target_link_options(daemon_tests PRIVATE LINKER:--wrap=read LINKER:--wrap=fdatas
 target_link_options(daemon_tests PRIVATE LINKER:--wrap=accept LINKER:--wrap=getaddrinfo)
 # request_order_test.cpp delays this call.
 target_link_options(daemon_tests PRIVATE LINKER:--wrap=getsockopt)
+ridgeline_add_process_tests(daemon zones)

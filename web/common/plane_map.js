@@ -49,6 +49,8 @@ export class PlaneMap {
   #handleFollowChange;
   /** @type {{radios?: Set<number>} | undefined} The last fit, until anything else sets the view. */
   #fit;
+  /** @type {((point: L.LatLng) => void) | undefined} */
+  #handleCapturedClick;
 
   /**
    * @param {HTMLElement} container
@@ -81,9 +83,9 @@ export class PlaneMap {
     this.#map.on("move zoom", () => this.#transformCanvas());
     this.#map.on("moveend", () => this.#scheduleDraw());
     this.#map.on("click", (event) => {
-      handleSelection(
-        this.#findRadio(convertToPosition(/** @type {L.LeafletMouseEvent} */ (event).latlng)),
-      );
+      const point = /** @type {L.LeafletMouseEvent} */ (event).latlng;
+      if (this.#handleCapturedClick) this.#handleCapturedClick(point);
+      else handleSelection(this.#findRadio(convertToPosition(point)));
     });
     this.#map.on("dragstart boxzoomstart", () => this.followRadio(undefined));
     this.#map.on("zoomend", () => this.#centerFollowedMarker());
@@ -115,6 +117,33 @@ export class PlaneMap {
   setOverlay(drawOverlay) {
     this.#drawOverlay = drawOverlay;
     this.#scheduleDraw();
+  }
+
+  /**
+   * Until the next call, clicks go to `handleClick` and select nobody, and only the user moves the map.
+   * @param {((point: L.LatLng) => void) | undefined} handleClick
+   */
+  captureClicks(handleClick) {
+    this.#handleCapturedClick = handleClick;
+    this.#map.doubleClickZoom[handleClick ? "disable" : "enable"]();
+    if (handleClick) this.#holdView();
+  }
+
+  /** @param {L.Layer} layer */
+  addLayer(layer) {
+    this.#map.addLayer(layer);
+  }
+
+  /** @param {PlanePosition[]} positions */
+  fitPositions(positions) {
+    this.#holdView();
+    this.#fitPoints(positions.map(convertToPoint));
+  }
+
+  #holdView() {
+    this.hasUserMoved = true;
+    this.#fit = undefined;
+    this.followRadio(undefined);
   }
 
   /** @param {Marker[]} markers */
@@ -172,7 +201,11 @@ export class PlaneMap {
 
   /** @param {Set<number>} [radios] */
   #fitBounds(radios) {
-    const points = this.#listPoints(radios);
+    this.#fitPoints(this.#listPoints(radios));
+  }
+
+  /** @param {L.LatLng[]} points */
+  #fitPoints(points) {
     if (points.length === 0) return;
     this.#map.invalidateSize({ animate: false });
     this.#map.fitBounds(L.latLngBounds(points), {
@@ -201,7 +234,7 @@ export class PlaneMap {
    * @param {HTMLElement} element
    * @param {L.ControlPosition} position
    */
-  #addControl(element, position) {
+  addControl(element, position) {
     L.DomEvent.disableClickPropagation(element);
     Object.assign(new L.Control({ position }), { onAdd: () => element }).addTo(this.#map);
   }
@@ -210,7 +243,7 @@ export class PlaneMap {
     const button = createElement("button", "fit-button", "All");
     button.title = "Show everyone";
     button.addEventListener("click", () => this.fitMarkers());
-    this.#addControl(button, "topright");
+    this.addControl(button, "topright");
   }
 
   /**
@@ -230,7 +263,7 @@ export class PlaneMap {
       showPoint("Pointer", /** @type {L.LeafletMouseEvent} */ (event).latlng),
     );
     showCenter();
-    this.#addControl(readout, "bottomleft");
+    this.addControl(readout, "bottomleft");
   }
 
   #getFollowedPoint() {

@@ -89,7 +89,7 @@ async function sendRequest(method, path, timeoutMs = REQUEST_TIMEOUT_MS) {
   throw response.status === 409 ? new ConflictError(message) : new Error(message);
 }
 
-/** @param {"incident" | "view" | "terrain"} name */
+/** @param {"incident" | "view" | "terrain" | "zones" | "zone-status" | "landmarks"} name */
 export async function fetchDocument(name) {
   const body = await (await sendRequest("GET", `api/${name}`)).json();
   if (body.version !== API_VERSION) {

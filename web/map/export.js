@@ -6,6 +6,7 @@ import { isExpected, isInUse } from "./duty.js";
  * page can hold more than its radio, which may have restarted or died.
  * @typedef {import("./view_store.js").MapEntry} MapEntry
  * @typedef {import("./api.js").Incident} Incident
+ * @typedef {import("../zones/zone_store.js").ShownZone} ShownZone
  */
 
 const GPX_NAMESPACE = "http://www.topografix.com/GPX/1/1";
@@ -49,13 +50,20 @@ function createFeature(entry) {
   };
 }
 
+/** @param {ShownZone} zone */
+function createZoneFeature({ id, name, kind, geometry, inside, possibly_inside, outside }) {
+  const properties = { zone: id, name, kind, inside, possibly_inside, outside };
+  return { type: "Feature", properties, geometry };
+}
+
 /**
  * @param {Incident} incident
  * @param {MapEntry[]} entries
+ * @param {ShownZone[]} zones
  */
-function formatGeoJson({ observer }, entries) {
+function formatGeoJson({ observer }, entries, zones) {
   const time = formatTime(getPresentUnixS(entries));
-  const features = entries.filter(isInUse).map(createFeature);
+  const features = [...entries.filter(isInUse).map(createFeature), ...zones.map(createZoneFeature)];
   return JSON.stringify({ type: "FeatureCollection", version: 1, observer, time, features });
 }
 
@@ -91,10 +99,46 @@ function describeUnknownEntries(entries) {
 }
 
 /**
+ * @param {Element} point
+ * @param {number} latitudeDeg
+ * @param {number} longitudeDeg
+ */
+function setCoordinates(point, latitudeDeg, longitudeDeg) {
+  point.setAttribute("lat", latitudeDeg.toFixed(7));
+  // GPX excludes a longitude of 180.
+  point.setAttribute("lon", (longitudeDeg === 180 ? -180 : longitudeDeg).toFixed(7));
+}
+
+/**
+ * @param {Element} gpx
+ * @param {Incident["roster"]} roster
+ * @param {ShownZone} zone
+ */
+function appendZoneTrack(gpx, roster, zone) {
+  const [inside, possiblyInside] = [zone.inside, zone.possibly_inside].map(
+    (radios) =>
+      radios.map((radio) => `${roster[radio].name} (radio ${radio})`).join("; ") || "nobody",
+  );
+  const track = appendRecord(gpx, "trk", {
+    name: zone.name,
+    cmt: zone.id,
+    desc: `Certainly inside: ${inside}. Possibly inside: ${possiblyInside}. Certainly outside: ${zone.outside.length}.`,
+    type: `${zone.kind} zone`,
+  });
+  for (const ring of zone.geometry.coordinates.flat()) {
+    const segment = appendRecord(track, "trkseg", {});
+    for (const [longitudeDeg, latitudeDeg] of ring) {
+      setCoordinates(appendRecord(segment, "trkpt", {}), latitudeDeg, longitudeDeg);
+    }
+  }
+}
+
+/**
  * @param {Incident} incident
  * @param {MapEntry[]} entries
+ * @param {ShownZone[]} zones
  */
-function formatGpx({ observer }, entries) {
+function formatGpx({ observer, roster }, entries, zones) {
   const gpx = document.implementation.createDocument(GPX_NAMESPACE, "gpx").documentElement;
   gpx.setAttribute("version", "1.1");
   gpx.setAttribute("creator", "Ridgeline");
@@ -116,20 +160,19 @@ function formatGpx({ observer }, entries) {
         `radius ${entry.isLowerBound ? "at least " : ""}${Math.ceil(entry.radiusM)} m`,
       type: status,
     });
-    waypoint.setAttribute("lat", coordinates.latitude_deg.toFixed(7));
-    // GPX excludes a longitude of 180.
-    const longitudeDeg = coordinates.longitude_deg;
-    waypoint.setAttribute("lon", (longitudeDeg === 180 ? -180 : longitudeDeg).toFixed(7));
+    setCoordinates(waypoint, coordinates.latitude_deg, coordinates.longitude_deg);
   }
+  for (const zone of zones) appendZoneTrack(gpx, roster, zone);
   return `<?xml version="1.0" encoding="UTF-8"?>\n${new XMLSerializer().serializeToString(gpx)}\n`;
 }
 
 /**
- * Makes each export link download the result of `getEntries` at the time of its click.
+ * Makes each export link download the results of `getEntries` and `getZones` at the time of its click.
  * @param {Incident} incident
  * @param {() => MapEntry[]} getEntries
+ * @param {() => ShownZone[]} getZones
  */
-export function connectExportLinks(incident, getEntries) {
+export function connectExportLinks(incident, getEntries, getZones) {
   const formats = [
     { id: "geojson-link", type: "application/geo+json", formatEntries: formatGeoJson },
     { id: "gpx-link", type: "application/gpx+xml", formatEntries: formatGpx },
@@ -138,7 +181,8 @@ export function connectExportLinks(incident, getEntries) {
     const link = getTypedElement(id, HTMLAnchorElement);
     link.addEventListener("click", () => {
       URL.revokeObjectURL(link.href);
-      link.href = URL.createObjectURL(new Blob([formatEntries(incident, getEntries())], { type }));
+      const text = formatEntries(incident, getEntries(), getZones());
+      link.href = URL.createObjectURL(new Blob([text], { type }));
     });
   }
 }

@@ -1,6 +1,7 @@
 import { getElement, setText } from "../common/dom.js";
 import { createEntryMarkers } from "../common/entry_marker.js";
 import { PlaneMap } from "../common/plane_map.js";
+import { ZonePage } from "../zones/zone_page.js";
 import { showDetails, showScrollIndicator } from "./details_card.js";
 import { DirectoryPanel } from "./directory_panel.js";
 import { isActive } from "./duty.js";
@@ -17,6 +18,7 @@ export class MapPage {
   #observer;
   #directory;
   #emergencies;
+  #zones;
   /** @type {MapEntry[]} */
   #entries = [];
   /** @type {number | undefined} */
@@ -42,6 +44,7 @@ export class MapPage {
       handleSubmit: () => this.#showMatches(),
     });
     this.#emergencies = new EmergencyPanel(incident, handleSelection);
+    this.#zones = new ZonePage(incident.roster, this.map, handleSelection);
     getElement("details-close").addEventListener("click", () => this.#closeCard());
     getElement("details").addEventListener("scroll", showScrollIndicator);
     document.addEventListener("keydown", ({ key, target }) => {
@@ -51,7 +54,11 @@ export class MapPage {
         (target instanceof HTMLInputElement && target.value !== "");
       if (key === "Escape" && !hasOtherEffect && this.#selected !== undefined) this.#closeCard();
     });
-    connectExportLinks(incident, () => this.#entries);
+    connectExportLinks(
+      incident,
+      () => this.#entries,
+      () => this.#zones.getZones(),
+    );
     getElement("details-follow").addEventListener("click", () => this.#toggleFollowing());
     ignoreRepeatedRowTaps();
     this.setRoster(incident.roster);
@@ -146,6 +153,7 @@ export class MapPage {
     );
     this.#directory.showEntries(entries, selected);
     this.#emergencies.showEntries(entries);
+    this.#zones.showEntries(entries);
     showPositionNotice(entries, this.#ownStatus);
     showDetails(selected === undefined ? undefined : entries[selected], entries[this.#observer]);
     for (const status of ["live", "stale", "recovered", "unknown"]) {

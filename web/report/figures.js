@@ -95,6 +95,7 @@ export const PROMISE_TEXTS = {
   energy: "Each battery lasts the shift",
   vanished: "A restart loses no last known position",
   emergency: "Connected maps show the right emergency flags",
+  zone: "“Certainly inside” and “certainly outside” a zone are right",
 };
 
 /**
@@ -106,5 +107,6 @@ export function listViolationCounts(report) {
     ...report.violations,
     vanished: report.vanished_entries,
     emergency: report.emergency.wrong_flag_count,
+    ...(report.zones && { zone: report.zones.wrong_count }),
   });
 }

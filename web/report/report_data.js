@@ -17,6 +17,7 @@ import { getElement } from "../common/dom.js";
  * @property {Record<string, number>} violations
  * @property {Violation[]} violation_examples
  * @property {number} vanished_entries
+ * @property {{wrong_count: number}} [zones]
  * @property {Record<string, number | null>} accuracy
  * @property {Record<string, {minimum?: number, maximum?: number, is_met: boolean}>} contract
  * @property {Record<string, number>} bytes_by_purpose

@@ -9,20 +9,11 @@
 #include "scenario/incident/perimeter.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/input_path.hpp"
+#include "scenario/landmarks.hpp"
 #include "scenario/text_file.hpp"
 
 namespace ridgeline {
 namespace {
-
-/// Returns the result of `read`, and reports its `InputError` as an error of `key`.
-template <typename Read>
-auto read_for_key(const TableReader& table, std::string_view key, Read read) {
-  try {
-    return read();
-  } catch (const InputError& error) {
-    table.throw_key_error(key, error.what());
-  }
-}
 
 /// Returns no features for an absent key.
 std::vector<Feature> read_feature_file(TableReader& table, const std::string& key,
@@ -34,8 +25,7 @@ std::vector<Feature> read_feature_file(TableReader& table, const std::string& ke
   if (request.path.empty()) {
     return {};
   }
-  return read_for_key(table, key,
-                      [&] { return run_feature_reader(request, scenario.input_paths); });
+  return table.read_for_key(key, [&] { return run_feature_reader(request, scenario.input_paths); });
 }
 
 std::vector<Feature> read_perimeter(TableReader& table, Scenario& scenario) {
@@ -47,7 +37,7 @@ std::vector<Feature> read_perimeter(TableReader& table, Scenario& scenario) {
         table.get_location("perimeter_name"), quote_text(name), fmt::join(layers, ", ")));
   }
   features =
-      read_for_key(table, "perimeter", [&] { return select_perimeter(std::move(features), name); });
+      table.read_for_key("perimeter", [&] { return select_perimeter(std::move(features), name); });
   const bool has_several_layers = std::ranges::adjacent_find(features, std::not_equal_to<>(),
                                                              &Feature::layer) != features.end();
   const auto line_names = list_feature_names(extract_unused_lines(features));
@@ -63,7 +53,21 @@ std::vector<Feature> read_perimeter(TableReader& table, Scenario& scenario) {
   return features;
 }
 
+std::vector<Feature> read_points(TableReader& table, Scenario& scenario) {
+  std::vector<Feature> features = read_feature_file(table, "points", scenario);
+  std::erase_if(features,
+                [](const Feature& feature) { return feature.kind != GeometryKind::point; });
+  return features;
+}
+
 }  // namespace
+
+void read_incident_landmarks(TableReader& table, Scenario& scenario) try {
+  append_landmarks(read_perimeter(table, scenario), scenario.landmarks);
+  append_landmarks(read_points(table, scenario), scenario.landmarks);
+} catch (const std::runtime_error& error) {
+  scenario.warnings.push_back(fmt::format("{}; the map omits this file", error.what()));
+}
 
 Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario,
                        CrewColumns columns) {
@@ -80,14 +84,17 @@ Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario,
   if (!has_origin) {
     scenario.origin = get_perimeter_center(perimeter);
   }
-  const Locator locator(scenario.origin, read_feature_file(table, "points", scenario));
+  const std::vector<Feature> points = read_points(table, scenario);
+  append_landmarks(perimeter, scenario.landmarks);
+  append_landmarks(points, scenario.landmarks);
+  const Locator locator(scenario.origin, points);
   const std::string command_post = table.find_string("command_post").value_or("");
   Incident incident;
   table.read_boolean("confine_movement", incident.confines_movement);
   incident.perimeter_m =
-      read_for_key(table, "perimeter", [&] { return sample_perimeter_m(perimeter, locator); });
+      table.read_for_key("perimeter", [&] { return sample_perimeter_m(perimeter, locator); });
   incident.command_post_m =
-      read_for_key(table, "command_post", [&] { return locator.locate_m(command_post); });
+      table.read_for_key("command_post", [&] { return locator.locate_m(command_post); });
   incident.crews = read_crew_table(find_input_path(table, "crews", scenario), locator,
                                    incident.command_post_m, scenario.warnings, columns);
   return incident;

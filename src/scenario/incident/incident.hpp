@@ -18,9 +18,11 @@ struct Incident {
 };
 
 /// Reads the `[incident]` table. Unless `has_origin`, sets `scenario.origin` to the center of the
-/// perimeter. Appends to `scenario.input_paths` and `scenario.warnings`. Throws `InputError`.
+/// perimeter. Appends to its `landmarks`, `input_paths` and `warnings`. Throws `InputError`.
 Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario,
                        CrewColumns columns = CrewColumns::simulation);
+/// Reads only the landmarks. A radio runs without them, so an error becomes a warning.
+void read_incident_landmarks(TableReader& table, Scenario& scenario);
 
 /// Loads a scenario with an `[incident]` table for `provision`. Sets `scenario` to its settings,
 /// repeaters and map grid, without tracks or a roster. Without `[origin]`, it takes

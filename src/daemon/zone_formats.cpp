@@ -1,0 +1,186 @@
+#include "daemon/zone_formats.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "xml/xml.hpp"
+
+namespace ridgeline {
+namespace {
+
+using Json = nlohmann::ordered_json;
+/// Indexed by `ZoneRelation`.
+using RadioLists = std::array<std::vector<std::size_t>, zone_relation_names.size()>;
+
+constexpr int api_version = 1;
+
+/// Returns east and north of each vertex in turn, rounded to 0.1 m.
+Json convert_vertices(std::span<const Vector2> vertices_m) {
+  Json numbers = Json::array();
+  for (const Vector2 vertex_m : vertices_m) {
+    numbers.push_back(std::round(vertex_m.east * 10) / 10);
+    numbers.push_back(std::round(vertex_m.north * 10) / 10);
+  }
+  return numbers;
+}
+
+Json describe_zone(const Zone& zone) {
+  return {{"id", zone.id}, {"name", zone.name}, {"kind", get_kind_name(zone.kind)}};
+}
+
+RadioLists list_radios(const IncidentInfo& /*incident*/, const ZoneStatus& status) {
+  RadioLists lists;
+  for (std::size_t radio_id = 0; radio_id < status.classifications.size(); ++radio_id) {
+    lists.at(static_cast<std::size_t>(status.classifications[radio_id].relation))
+        .push_back(radio_id);
+  }
+  return lists;
+}
+
+void add_radio_lists(const RadioLists& lists, Json& object) {
+  for (std::size_t index = 0; index < lists.size(); ++index) {
+    object[std::string(zone_relation_names.at(index))] = lists.at(index);
+  }
+}
+
+Json convert_status(const IncidentInfo& incident, const ZoneStatus& status, LocalTimeUs uptime_us) {
+  Json object = describe_zone(status.projected->zone);
+  add_radio_lists(list_radios(incident, status), object);
+  Json& durations_s = object["certain_for_s"] = Json::array();
+  for (const ZoneClassification& classification : status.classifications) {
+    durations_s.push_back(classification.certain_for_ms / 1000.0);
+  }
+  Json& alerts = object["alerts"] = Json::array();
+  for (const ZoneAlert& alert : status.alerts) {
+    alerts.push_back({{"radio", alert.subject},
+                      {"cause", zone_alert_cause_names.at(static_cast<std::size_t>(alert.cause))},
+                      {"uptime_ms", alert.raise_time_us / 1000},
+                      {"is_active", alert.last_exposure_us == uptime_us}});
+  }
+  return object;
+}
+
+Json convert_shape(const ZoneStatus& status) {
+  const ProjectedZone& projected = *status.projected;
+  Json object = describe_zone(projected.zone);
+  object["is_provisioned"] = projected.is_provisioned;
+  object["geometry"] = std::move(convert_to_feature(projected.zone)["geometry"]);
+  Json& polygons_m = object["polygons_m"];
+  for (const PlanePolygon& polygon_m : projected.polygons_m) {
+    Json& rings_m = polygons_m.emplace_back(Json::array());
+    std::ranges::transform(polygon_m, std::back_inserter(rings_m), convert_vertices);
+  }
+  return object;
+}
+
+/// Only one zone's tree exists at a time, because it takes many times the memory of its text.
+std::string format_document(const ZoneReport& report,
+                            const std::function<Json(const ZoneStatus&)>& convert_zone) {
+  std::string json = dump_json({{"version", api_version},
+                                {"boot_id", fmt::format("{:016x}", report.view.boot_id)},
+                                {"uptime_ms", report.view.uptime_us / 1000},
+                                {"revision", report.revision},
+                                {"problems", report.problems}});
+  json.pop_back();
+  std::vector<std::string> zones;
+  zones.reserve(report.zones.size());
+  for (const ZoneStatus& status : report.zones) {
+    zones.push_back(convert_zone(status).dump());
+  }
+  return fmt::format(R"({},"zones":[{}]}})", json, fmt::join(zones, ","));
+}
+
+std::string format_names(const IncidentInfo& incident, std::span<const std::size_t> radio_ids) {
+  std::vector<std::string> names;
+  for (const std::size_t radio_id : radio_ids) {
+    names.push_back(fmt::format("{} (radio {})", incident.get_name(radio_id), radio_id));
+  }
+  return names.empty() ? "nobody" : fmt::format("{}", fmt::join(names, "; "));
+}
+
+}  // namespace
+
+std::string dump_json(const Json& json) {
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string format_zones_json(const ZoneReport& report) {
+  return format_document(report, convert_shape);
+}
+
+std::string format_zone_status_json(const IncidentInfo& incident, const ZoneReport& report) {
+  return format_document(report, [&](const ZoneStatus& status) {
+    return convert_status(incident, status, report.view.uptime_us);
+  });
+}
+
+std::string format_zone_people_json(const IncidentInfo& incident, const ZoneStatus& status) {
+  std::map<std::string, std::map<std::string, RadioLists>> groups;
+  const RadioLists lists = list_radios(incident, status);
+  for (std::size_t index = 0; index < lists.size(); ++index) {
+    for (const std::size_t radio_id : lists.at(index)) {
+      const RosterEntry& person = incident.roster.at(radio_id);
+      groups[person.division][person.crew].at(index).push_back(radio_id);
+    }
+  }
+  Json object = describe_zone(status.projected->zone);
+  object["version"] = api_version;
+  Json& divisions = object["divisions"] = Json::array();
+  for (const auto& [division, crews] : groups) {
+    Json& crew_array = divisions.emplace_back(Json{{"division", division}})["crews"];
+    for (const auto& [crew, crew_lists] : crews) {
+      add_radio_lists(crew_lists, crew_array.emplace_back(Json{{"crew", crew}}));
+    }
+  }
+  return object.dump();
+}
+
+std::string format_landmarks_json(const IncidentInfo& incident) {
+  const LocalProjection projection(incident.origin);
+  Json lines = Json::array();
+  Json points = Json::array();
+  for (const Feature& landmark : incident.landmarks) {
+    std::vector<Vector2> vertices_m;
+    vertices_m.reserve(landmark.vertices.size());
+    for (const GeodeticPosition vertex : landmark.vertices) {
+      vertices_m.push_back(projection.to_local(vertex));
+    }
+    (landmark.kind == GeometryKind::point ? points : lines)
+        .push_back({{"name", landmark.name}, {"vertices_m", convert_vertices(vertices_m)}});
+  }
+  return dump_json(
+      {{"version", api_version}, {"lines", std::move(lines)}, {"points", std::move(points)}});
+}
+
+Json make_zone_feature(const IncidentInfo& incident, const ZoneStatus& status) {
+  Json feature = convert_to_feature(status.projected->zone);
+  // GDAL would merge the ID `7` with that of radio 7.
+  feature.erase("id");
+  add_radio_lists(list_radios(incident, status), feature["properties"]);
+  return feature;
+}
+
+void append_zone_track(pugi::xml_node gpx, const IncidentInfo& incident, const ZoneStatus& status) {
+  const Zone& zone = status.projected->zone;
+  const auto [inside, possibly_inside, outside] = list_radios(incident, status);
+  const pugi::xml_node track = append_element(gpx, "trk");
+  append_element(track, "name", {}, zone.name);
+  append_element(track, "cmt", {}, zone.id);
+  append_element(track, "desc", {},
+                 fmt::format("Certainly inside: {}. Possibly inside: {}. Certainly outside: {}.",
+                             format_names(incident, inside),
+                             format_names(incident, possibly_inside), outside.size()));
+  append_element(track, "type", {}, fmt::format("{} zone", get_kind_name(zone.kind)));
+  for (const GeodeticPolygon& polygon : zone.polygons) {
+    for (const std::vector<GeodeticPosition>& ring : polygon) {
+      const pugi::xml_node segment = append_element(track, "trkseg");
+      for (const GeodeticPosition vertex : ring) {
+        append_gpx_waypoint(segment, vertex).set_name("trkpt");
+      }
+    }
+  }
+}
+
+}  // namespace ridgeline

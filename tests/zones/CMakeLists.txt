@@ -1,0 +1,1 @@
+ridgeline_add_tests(zones ridgeline_zones ridgeline_scoring ridgeline_scenario)
