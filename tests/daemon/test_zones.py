@@ -256,7 +256,7 @@ def test_bad_writes_name_the_cause_and_change_nothing(incident: Incident) -> Non
 def test_scenario_supplies_landmarks_and_fixed_zones(incident: Incident, origin: str) -> None:
     directory = incident.directory
     (directory / "fire.geojson").write_bytes(format_geojson(Fire=POLYGONS[:1]))
-    (directory / "crews.csv").write_text("crew,head_count,location\nE-1,2,DP-1\n")
+    (directory / "crews.csv").write_text("crew,head_count,division,location\nE-1,2,A,DP-1\n")
     (directory / "points.gpx").write_text(
         '<gpx version="1.1"><wpt lat="39.5" lon="-121"><name>DP-1</name></wpt></gpx>')
     (directory / "incident.toml").write_text(

@@ -10,6 +10,8 @@ const POINT_COLOR = "#16202b";
 const DRAFT_COLOR = "#1259b5";
 const FONT = '600 12px -apple-system, "Segoe UI", Roboto, Arial, sans-serif';
 const LABEL_HEIGHT = 14;
+/** Clears the markers of a crew that works at a named point. */
+const LABEL_OFFSET = 14;
 const MAX_LABEL_COUNT = 100;
 const SIMPLIFY_TOLERANCE_PX = 0.4;
 
@@ -89,8 +91,8 @@ function drawNames(context, viewport, labels) {
     );
     if (overlaps) continue;
     context.fillStyle = color;
-    context.strokeText(label, x, y - 7);
-    context.fillText(label, x, y - 7);
+    context.strokeText(label, x, y - LABEL_OFFSET);
+    context.fillText(label, x, y - LABEL_OFFSET);
     if (boxes.push({ x, y, width }) === MAX_LABEL_COUNT) return;
   }
 }

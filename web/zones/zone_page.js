@@ -54,7 +54,7 @@ export class ZonePage {
       handleFinish: () => this.#saveDrawing(),
     });
     this.#button.ariaExpanded = "false";
-    map.addControl(this.#button, "topleft");
+    map.addControl(this.#button, "topright");
     this.#connectControls();
     this.#pollStatus();
   }
