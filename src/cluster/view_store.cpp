@@ -27,7 +27,8 @@ ViewStore::ViewStore(const Scenario& scenario, const ScoringSetup& setup, HostIn
   if (setup.command_post) {
     shared_observers_.insert(*setup.command_post);
   }
-  if (host_count > 1) {
+  // The check of the zones needs the position and the radius of every entry.
+  if (host_count > 1 && setup.zones.empty()) {
     verifier_.emplace(scenario, setup, record_path.parent_path());
     view_file_.emplace(get_view_file_path(record_path));
   }

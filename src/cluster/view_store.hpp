@@ -27,7 +27,7 @@ class ViewStore {
   DurableFile& record_file_;
   std::set<RadioId> shared_observers_;
   std::mutex mutex_;
-  // Empty for a single host.
+  // Empty for a single host, and for a scenario with zones.
   std::optional<ViewVerifier> verifier_;
   std::optional<DurableFile> view_file_;
 };

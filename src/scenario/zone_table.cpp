@@ -14,16 +14,16 @@ namespace ridgeline {
 namespace {
 
 std::vector<Vector2> parse_corners_m(const toml::node& node) {
-  const InputError error("expected an array of [east_m, north_m] pairs");
+  constexpr const char* cause = "expected an array of [east_m, north_m] pairs";
   if (!node.is_array()) {
-    throw error;
+    throw InputError(cause);
   }
   std::vector<Vector2> corners_m;
   for (const toml::node& element : *node.as_array()) {
     const toml::array* pair = element.as_array();
     if (pair == nullptr || pair->size() != 2 || !(*pair)[0].is_number() ||
         !(*pair)[1].is_number()) {
-      throw error;
+      throw InputError(cause);
     }
     corners_m.push_back({(*pair)[0].value_or(0.0), (*pair)[1].value_or(0.0)});
   }

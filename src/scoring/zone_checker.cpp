@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <tbb/enumerable_thread_specific.h>
 
+#include <tuple>
+
 #include "scoring/zone_truth.hpp"
 #include "zones/zone_classifier.hpp"
 
@@ -15,7 +17,12 @@ struct Claim {
   /// The earliest time at which the entry can have been confirmed.
   std::int64_t confirmed_us = 0;
   RadioId observer = 0;
-  friend auto operator<=>(const Claim&, const Claim&) = default;
+
+  /// The order is total, so that the result does not depend on the threads.
+  friend bool operator<(const Claim& first, const Claim& second) {
+    return std::tie(first.end_us, first.confirmed_us, first.observer) <
+           std::tie(second.end_us, second.confirmed_us, second.observer);
+  }
 };
 
 /// One thread's state for one zone.

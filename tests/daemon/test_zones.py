@@ -153,7 +153,8 @@ def test_each_format_gives_the_same_holes_and_parts(incident: Incident) -> None:
     files = {"geojson": format_geojson(Fire=POLYGONS), "kml": format_kml(),
              "kmz": create_zip({"doc.kml": format_kml()}), "zip": create_shapefile()}
     for name, content in files.items():
-        assert write_zone(radio, name, content, format=name) == (200, {"id": name, "is_stored": True})
+        result = write_zone(radio, name, content, format=name)
+        assert result == (200, {"id": name, "is_stored": True})
     zones = radio.get_json("/api/zones")["zones"]
     assert [zone["name"] for zone in zones] == ["Fire", "Fire", "Fire", "zip"]
     assert all(zone["geometry"]["coordinates"] == POLYGONS for zone in zones)
@@ -209,7 +210,7 @@ def test_hanging_disk_and_slow_uploads_delay_no_emergency(incident: Incident) ->
     assert "does not respond" in radio.get_json("/api/zone-status")["problems"][0]
     uploads = [socket.create_connection(("127.0.0.1", radio.port)) for _ in range(4)]
     for upload in uploads:
-        upload.sendall(b"PUT /api/zones/b HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n[")
+        upload.sendall(b"PUT /api/zones/b HTTP/1.0\r\nContent-Length: 9\r\n\r\n[")
     assert write_zone(radio, "c", method="DELETE")[0] == 503
     assert radio.send_request("/api/emergency", "PUT")[0] == 202
     for upload in uploads:
