@@ -160,7 +160,7 @@ void run_radio(const RadioConfiguration& configuration) {
   ZoneMonitor zone_monitor(
       std::make_shared<ZoneStore>(configuration.state_directory / "zones",
                                   configuration.incident.origin, configuration.zones),
-      provisioning.motion, host);
+      configuration.incident, host);
   const ZoneEndpoints zones(zone_monitor);
   const HttpServer server(
       {state.http_address.value_or(configuration.http.address), configuration.http.host_names},

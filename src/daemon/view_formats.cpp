@@ -327,17 +327,18 @@ std::string format_view_geojson(const IncidentInfo& incident, const ViewSnapshot
                        {"observer", view.observer},
                        {"time", format_view_time(incident, view)}};
   const std::vector<std::size_t> radio_ids = list_exported_radios(incident, view);
-  return dump_with_array(object, "features", radio_ids.size() + zones.size(), [&](std::size_t index) {
- if (index >= radio_ids.size()) {
- return make_zone_feature(incident, zones[index - radio_ids.size()]);
-}
-    const std::size_t radio_id = radio_ids[index];
-    Json feature = make_feature(incident, radio_id, view.entries[radio_id]);
-    if (view.withheld_positions.contains(radio_id)) {
-      feature["properties"]["is_position_withheld"] = true;
-    }
-    return feature;
-  });
+  return dump_with_array(object, "features", radio_ids.size() + zones.size(),
+                         [&](std::size_t index) {
+                           if (index >= radio_ids.size()) {
+                             return make_zone_feature(zones[index - radio_ids.size()]);
+                           }
+                           const std::size_t radio_id = radio_ids[index];
+                           Json feature = make_feature(incident, radio_id, view.entries[radio_id]);
+                           if (view.withheld_positions.contains(radio_id)) {
+                             feature["properties"]["is_position_withheld"] = true;
+                           }
+                           return feature;
+                         });
 }
 
 std::string format_view_gpx(const IncidentInfo& incident, const ViewSnapshot& view,

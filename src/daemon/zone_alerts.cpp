@@ -1,43 +1,49 @@
 #include "daemon/zone_alerts.hpp"
 
+#include <algorithm>
+
 namespace ridgeline {
 namespace {
 
-ZoneAlertCause get_cause(const MapEntry& entry, ZoneRelation relation) {
+ZoneAlertCause get_cause(EntryStatus status, ZoneRelation relation) {
   if (relation == ZoneRelation::inside) {
     return ZoneAlertCause::inside;
   }
-  if (entry.status == EntryStatus::unknown) {
+  if (status == EntryStatus::unknown) {
     return ZoneAlertCause::no_position;
   }
-  return entry.status == EntryStatus::live ? ZoneAlertCause::near : ZoneAlertCause::silent;
+  return status == EntryStatus::live ? ZoneAlertCause::near : ZoneAlertCause::silent;
 }
 
 }  // namespace
 
-std::vector<RadioId> ZoneAlerts::apply_view(const ViewSnapshot& view,
-                                            std::span<const ZoneClassification> classifications) {
-  alerts_.resize(classifications.size());
-  std::vector<RadioId> alerted_subjects;
-  for (std::size_t subject = 0; subject < alerts_.size(); ++subject) {
-    std::optional<ZoneAlert>& alert = alerts_[subject];
-    const ZoneRelation relation = classifications[subject].relation;
-    const LocalTimeUs outside_us = alert ? view.uptime_us - alert->last_exposure_us : 0;
-    if (relation == ZoneRelation::outside) {
-      // After each start of this radio, everyone lacks a position for a moment.
-      if (alert && (alert->cause == ZoneAlertCause::no_position || outside_us >= retention_us)) {
-        alert.reset();
-      }
-      continue;
+bool ZoneAlerts::apply_entry(RadioId subject, EntryStatus status, ZoneRelation relation,
+                             LocalTimeUs uptime_us) {
+  alerts_.resize(std::max<std::size_t>(alerts_.size(), subject + 1));
+  std::optional<ZoneAlert>& alert = alerts_[subject];
+  const LocalTimeUs outside_us = alert ? uptime_us - alert->last_exposure_us : 0;
+  if (relation == ZoneRelation::outside) {
+    // After each start of this radio, everyone lacks a position for a moment.
+    if (!alert || alert->cause == ZoneAlertCause::no_position || outside_us >= retention_us) {
+      alert.reset();
+    } else {
+      alert->is_active = false;
     }
-    const ZoneAlertCause cause = get_cause(view.entries[subject], relation);
-    if (!alert || cause > alert->cause || outside_us >= rearm_duration_us) {
-      alert = {static_cast<RadioId>(subject), cause, view.uptime_us};
-      alerted_subjects.push_back(alert->subject);
-    }
-    alert->last_exposure_us = view.uptime_us;
+    return false;
   }
-  return alerted_subjects;
+  const ZoneAlertCause cause = get_cause(status, relation);
+  if (!alert || cause > alert->cause || (!alert->is_active && outside_us >= rearm_duration_us)) {
+    alert = {subject, cause, uptime_us, uptime_us};
+    return true;
+  }
+  alert->last_exposure_us = uptime_us;
+  alert->is_active = true;
+  return false;
+}
+
+bool ZoneAlerts::was_last_seen_near(RadioId subject) const {
+  const std::optional<ZoneAlert> alert = subject < alerts_.size() ? alerts_[subject] : std::nullopt;
+  return alert && alert->is_active && alert->cause >= ZoneAlertCause::near;
 }
 
 std::vector<ZoneAlert> ZoneAlerts::list_alerts() const {

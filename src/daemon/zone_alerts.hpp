@@ -2,11 +2,10 @@
 
 #include <array>
 #include <optional>
-#include <span>
 #include <string_view>
 #include <vector>
 
-#include "daemon/view_snapshot.hpp"
+#include "protocol/types.hpp"
 #include "zones/zone_classifier.hpp"
 
 namespace ridgeline {
@@ -23,6 +22,8 @@ struct ZoneAlert {
   LocalTimeUs raise_time_us = 0;
   /// The uptime of the last view in which the subject was not certainly outside.
   LocalTimeUs last_exposure_us = 0;
+  /// True if that is the newest view.
+  bool is_active = true;
 };
 
 /// The newest alert of each person for one danger zone.
@@ -34,9 +35,11 @@ class ZoneAlerts {
   /// An alert stays listed for this long after the exposure, for a page that was closed or asleep.
   static constexpr LocalTimeUs retention_us = 600'000'000;
 
-  /// `classifications` are those of `view`. Returns the subjects with a new alert.
-  std::vector<RadioId> apply_view(const ViewSnapshot& view,
-                                  std::span<const ZoneClassification> classifications);
+  /// Applies each view's entry of `subject`. Returns true if that raises an alert.
+  bool apply_entry(RadioId subject, EntryStatus status, ZoneRelation relation,
+                   LocalTimeUs uptime_us);
+  /// True if `subject` was live at or in the zone, and has not been certainly outside since.
+  [[nodiscard]] bool was_last_seen_near(RadioId subject) const;
   [[nodiscard]] std::vector<ZoneAlert> list_alerts() const;
 
  private:

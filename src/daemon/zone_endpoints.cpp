@@ -40,7 +40,7 @@ JsonResponse ZoneEndpoints::read_resource(const std::string& path,
     return {200, format_zones_json(report)};
   }
   if (path == "/api/zone-status") {
-    return {200, format_zone_status_json(incident, report)};
+    return {200, format_zone_status_json(report)};
   }
   const std::string id = path.substr(zone_prefix.size());
   for (const ZoneStatus& status : report.zones) {

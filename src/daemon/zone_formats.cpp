@@ -11,8 +11,6 @@ namespace ridgeline {
 namespace {
 
 using Json = nlohmann::ordered_json;
-/// Indexed by `ZoneRelation`.
-using RadioLists = std::array<std::vector<std::size_t>, zone_relation_names.size()>;
 
 constexpr int api_version = 1;
 
@@ -30,34 +28,26 @@ Json describe_zone(const Zone& zone) {
   return {{"id", zone.id}, {"name", zone.name}, {"kind", get_kind_name(zone.kind)}};
 }
 
-RadioLists list_radios(const IncidentInfo& /*incident*/, const ZoneStatus& status) {
-  RadioLists lists;
-  for (std::size_t radio_id = 0; radio_id < status.classifications.size(); ++radio_id) {
-    lists.at(static_cast<std::size_t>(status.classifications[radio_id].relation))
-        .push_back(radio_id);
-  }
-  return lists;
-}
-
 void add_radio_lists(const RadioLists& lists, Json& object) {
   for (std::size_t index = 0; index < lists.size(); ++index) {
     object[std::string(zone_relation_names.at(index))] = lists.at(index);
   }
 }
 
-Json convert_status(const IncidentInfo& incident, const ZoneStatus& status, LocalTimeUs uptime_us) {
+Json convert_status(const ZoneStatus& status) {
   Json object = describe_zone(status.projected->zone);
-  add_radio_lists(list_radios(incident, status), object);
+  add_radio_lists(status.radios, object);
+  object["off_duty"] = status.off_duty;
   Json& durations_s = object["certain_for_s"] = Json::array();
-  for (const ZoneClassification& classification : status.classifications) {
-    durations_s.push_back(classification.certain_for_ms / 1000.0);
+  for (const std::uint32_t duration_ms : status.certain_for_ms) {
+    durations_s.push_back(duration_ms / 1000.0);
   }
   Json& alerts = object["alerts"] = Json::array();
   for (const ZoneAlert& alert : status.alerts) {
     alerts.push_back({{"radio", alert.subject},
                       {"cause", zone_alert_cause_names.at(static_cast<std::size_t>(alert.cause))},
                       {"uptime_ms", alert.raise_time_us / 1000},
-                      {"is_active", alert.last_exposure_us == uptime_us}});
+                      {"is_active", alert.is_active}});
   }
   return object;
 }
@@ -92,9 +82,9 @@ std::string format_document(const ZoneReport& report,
   return fmt::format(R"({},"zones":[{}]}})", json, fmt::join(zones, ","));
 }
 
-std::string format_names(const IncidentInfo& incident, std::span<const std::size_t> radio_ids) {
+std::string format_names(const IncidentInfo& incident, std::span<const RadioId> radio_ids) {
   std::vector<std::string> names;
-  for (const std::size_t radio_id : radio_ids) {
+  for (const RadioId radio_id : radio_ids) {
     names.push_back(fmt::format("{} (radio {})", incident.get_name(radio_id), radio_id));
   }
   return names.empty() ? "nobody" : fmt::format("{}", fmt::join(names, "; "));
@@ -110,23 +100,22 @@ std::string format_zones_json(const ZoneReport& report) {
   return format_document(report, convert_shape);
 }
 
-std::string format_zone_status_json(const IncidentInfo& incident, const ZoneReport& report) {
-  return format_document(report, [&](const ZoneStatus& status) {
-    return convert_status(incident, status, report.view.uptime_us);
-  });
+std::string format_zone_status_json(const ZoneReport& report) {
+  return format_document(report, convert_status);
 }
 
 std::string format_zone_people_json(const IncidentInfo& incident, const ZoneStatus& status) {
   std::map<std::string, std::map<std::string, RadioLists>> groups;
-  const RadioLists lists = list_radios(incident, status);
+  const RadioLists& lists = status.radios;
   for (std::size_t index = 0; index < lists.size(); ++index) {
-    for (const std::size_t radio_id : lists.at(index)) {
+    for (const RadioId radio_id : lists.at(index)) {
       const RosterEntry& person = incident.roster.at(radio_id);
       groups[person.division][person.crew].at(index).push_back(radio_id);
     }
   }
   Json object = describe_zone(status.projected->zone);
   object["version"] = api_version;
+  object["off_duty"] = status.off_duty;
   Json& divisions = object["divisions"] = Json::array();
   for (const auto& [division, crews] : groups) {
     Json& crew_array = divisions.emplace_back(Json{{"division", division}})["crews"];
@@ -154,17 +143,17 @@ std::string format_landmarks_json(const IncidentInfo& incident) {
       {{"version", api_version}, {"lines", std::move(lines)}, {"points", std::move(points)}});
 }
 
-Json make_zone_feature(const IncidentInfo& incident, const ZoneStatus& status) {
+Json make_zone_feature(const ZoneStatus& status) {
   Json feature = convert_to_feature(status.projected->zone);
   // GDAL would merge the ID `7` with that of radio 7.
   feature.erase("id");
-  add_radio_lists(list_radios(incident, status), feature["properties"]);
+  add_radio_lists(status.radios, feature["properties"]);
   return feature;
 }
 
 void append_zone_track(pugi::xml_node gpx, const IncidentInfo& incident, const ZoneStatus& status) {
   const Zone& zone = status.projected->zone;
-  const auto [inside, possibly_inside, outside] = list_radios(incident, status);
+  const auto& [inside, possibly_inside, outside] = status.radios;
   const pugi::xml_node track = append_element(gpx, "trk");
   append_element(track, "name", {}, zone.name);
   append_element(track, "cmt", {}, zone.id);

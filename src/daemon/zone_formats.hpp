@@ -14,12 +14,12 @@ namespace ridgeline {
 std::string dump_json(const nlohmann::ordered_json& json);
 
 std::string format_zones_json(const ZoneReport& report);
-std::string format_zone_status_json(const IncidentInfo& incident, const ZoneReport& report);
+std::string format_zone_status_json(const ZoneReport& report);
 /// Returns the zone's people by division and crew.
 std::string format_zone_people_json(const IncidentInfo& incident, const ZoneStatus& status);
 std::string format_landmarks_json(const IncidentInfo& incident);
 
-nlohmann::ordered_json make_zone_feature(const IncidentInfo& incident, const ZoneStatus& status);
+nlohmann::ordered_json make_zone_feature(const ZoneStatus& status);
 void append_zone_track(pugi::xml_node gpx, const IncidentInfo& incident, const ZoneStatus& status);
 
 }  // namespace ridgeline

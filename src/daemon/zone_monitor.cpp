@@ -22,9 +22,9 @@ void log_alerts(const std::string& zone_id, std::span<const RadioId> subjects) {
 
 }  // namespace
 
-ZoneMonitor::ZoneMonitor(std::shared_ptr<ZoneStore> store, const MotionLimits& motion,
+ZoneMonitor::ZoneMonitor(std::shared_ptr<ZoneStore> store, const IncidentInfo& incident,
                          RadioService& radio)
-    : store_(std::move(store)), motion_(motion), radio_(radio) {
+    : store_(std::move(store)), initial_incident_(incident), radio_(radio) {
   store_->sync_zones(max_read_wait);
   thread_ = std::thread(&ZoneMonitor::run_checks, this, stop_request_.get_future());
 }
@@ -42,27 +42,50 @@ ZoneReport ZoneMonitor::create_report() {
     const auto zone = list.zones.find(pair.first);
     return zone == list.zones.end() || zone->second->shape != pair.second.shape;
   });
+  if (list.zones.empty()) {
+    return report;
+  }
+  IncidentInfo& incident = incident_ ? *incident_ : incident_.emplace(initial_incident_);
+  incident.refresh_roster();
   for (const auto& [id, projected] : list.zones) {
-    report.zones.push_back(update_zone(projected, report.view));
+    report.zones.push_back(update_zone(projected, incident, report.view));
   }
   return report;
 }
 
-ZoneStatus ZoneMonitor::update_zone(const ZonePointer& projected, const ViewSnapshot& view) {
-  ZoneState& state =
-      states_
-          .try_emplace(projected->zone.id, ZoneState{projected->shape, {projected->shape, motion_}})
-          .first->second;
-  std::vector<ZoneClassification> classifications(view.entries.size());
-  for (std::size_t subject = 0; subject < view.entries.size(); ++subject) {
-    classifications[subject] = state.classifier.classify_entry(subject, view.entries[subject]);
-  }
-  if (projected->zone.kind == ZoneKind::danger) {
-    log_alerts(projected->zone.id, state.alerts.apply_view(view, classifications));
-  } else {
+ZoneStatus ZoneMonitor::update_zone(const ZonePointer& projected, const IncidentInfo& incident,
+                                    const ViewSnapshot& view) {
+  const ZoneState new_state{projected->shape, {projected->shape, incident.motion}};
+  ZoneState& state = states_.try_emplace(projected->zone.id, new_state).first->second;
+  const bool is_danger = projected->zone.kind == ZoneKind::danger;
+  if (!is_danger) {
     state.alerts = {};
   }
-  return {projected, std::move(classifications), state.alerts.list_alerts()};
+  ZoneStatus status{projected};
+  std::vector<RadioId> alerted_subjects;
+  for (std::size_t index = 0; index < view.entries.size(); ++index) {
+    const auto subject = static_cast<RadioId>(index);
+    const MapEntry& entry = view.entries[subject];
+    const auto [relation, certain_for_ms] = state.classifier.classify_entry(subject, entry);
+    status.certain_for_ms.push_back(certain_for_ms);
+    // A radio that is switched off after its shift would be possibly inside every zone for good.
+    const bool is_listed = entry.status == EntryStatus::live ||
+                           incident.is_expected(subject, entry) ||
+                           state.alerts.was_last_seen_near(subject);
+    if (is_listed) {
+      status.radios.at(static_cast<std::size_t>(relation)).push_back(subject);
+    } else if (!incident.is_unused_spare(subject, entry)) {
+      status.off_duty.push_back(subject);
+    }
+    if (is_danger &&
+        state.alerts.apply_entry(subject, entry.status,
+                                 is_listed ? relation : ZoneRelation::outside, view.uptime_us)) {
+      alerted_subjects.push_back(subject);
+    }
+  }
+  log_alerts(projected->zone.id, alerted_subjects);
+  status.alerts = state.alerts.list_alerts();
+  return status;
 }
 
 void ZoneMonitor::run_checks(const std::future<void>& stop_request) {

@@ -3,18 +3,26 @@
 #include <future>
 #include <thread>
 
+#include "daemon/incident_info.hpp"
 #include "daemon/radio_service.hpp"
 #include "daemon/zone_alerts.hpp"
 #include "daemon/zone_store.hpp"
 
 namespace ridgeline {
 
+/// Indexed by `ZoneRelation`.
+using RadioLists = std::array<std::vector<RadioId>, zone_relation_names.size()>;
+
 struct ZoneStatus {
   ZonePointer projected;
+  /// Everyone but `off_duty` and the unused spare numbers.
+  RadioLists radios{};
+  /// Those who are silent while off duty.
+  std::vector<RadioId> off_duty{};
   /// By subject.
-  std::vector<ZoneClassification> classifications;
+  std::vector<std::uint32_t> certain_for_ms{};
   /// Empty unless it is a danger zone.
-  std::vector<ZoneAlert> alerts;
+  std::vector<ZoneAlert> alerts{};
 };
 
 /// One view, and where it places everyone.
@@ -30,8 +38,8 @@ struct ZoneReport {
 /// that alerts need no open page. That thread also repeats a failed sync of the store.
 class ZoneMonitor {
  public:
-  /// Waits up to 2 s for the stored zones. `radio` must outlive the monitor.
-  ZoneMonitor(std::shared_ptr<ZoneStore> store, const MotionLimits& motion, RadioService& radio);
+  /// Waits up to 2 s for the stored zones. `incident` and `radio` must outlive the monitor.
+  ZoneMonitor(std::shared_ptr<ZoneStore> store, const IncidentInfo& incident, RadioService& radio);
   ~ZoneMonitor();
 
   [[nodiscard]] const std::shared_ptr<ZoneStore>& get_store() const { return store_; }
@@ -45,13 +53,16 @@ class ZoneMonitor {
     ZoneAlerts alerts{};
   };
 
-  ZoneStatus update_zone(const ZonePointer& projected, const ViewSnapshot& view);
+  ZoneStatus update_zone(const ZonePointer& projected, const IncidentInfo& incident,
+                         const ViewSnapshot& view);
   void run_checks(const std::future<void>& stop_request);
 
   const std::shared_ptr<ZoneStore> store_;
-  const MotionLimits motion_;
+  const IncidentInfo& initial_incident_;
   RadioService& radio_;
   std::mutex mutex_;
+  /// A copy with the newest roster, from the first zone on.
+  std::optional<IncidentInfo> incident_;
   /// By ID.
   std::map<std::string, ZoneState> states_;
   std::promise<void> stop_request_;

@@ -10,17 +10,15 @@ class ZoneAlertsTest : public testing::Test {
   /// Applies one view a second for one person, and returns the number of new alerts.
   std::size_t run_for(int duration_s, ZoneRelation relation,
                       EntryStatus status = EntryStatus::live) {
-    view.entries.resize(1);
-    view.entries[0].status = status;
     std::size_t alert_count = 0;
     for (int second = 0; second < duration_s; ++second) {
-      view.uptime_us += microseconds_per_second;
-      alert_count += alerts.apply_view(view, std::array{ZoneClassification{relation}}).size();
+      uptime_us += microseconds_per_second;
+      alert_count += alerts.apply_entry(0, status, relation, uptime_us) ? 1 : 0;
     }
     return alert_count;
   }
 
-  ViewSnapshot view;
+  LocalTimeUs uptime_us = 0;
   ZoneAlerts alerts;
 };
 

@@ -44,7 +44,7 @@ export class MapPage {
       handleSubmit: () => this.#showMatches(),
     });
     this.#emergencies = new EmergencyPanel(incident, handleSelection);
-    this.#zones = new ZonePage(incident.roster, this.map, handleSelection);
+    this.#zones = new ZonePage(this.map, handleSelection);
     getElement("details-close").addEventListener("click", () => this.#closeCard());
     getElement("details").addEventListener("scroll", showScrollIndicator);
     document.addEventListener("keydown", ({ key, target }) => {
@@ -67,6 +67,7 @@ export class MapPage {
   /** @param {import("../common/roster.js").Person[]} roster */
   setRoster(roster) {
     this.#directory.setRoster(roster);
+    this.#zones.setRoster(roster);
     setText(getElement("observer"), roster[this.#observer].name);
   }
 

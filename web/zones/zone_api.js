@@ -17,7 +17,7 @@
  * @property {number} uptime_ms
  * @property {boolean} is_active
  *
- * @typedef {Record<Relation, number[]> & {id: string, certain_for_s: number[], alerts: Alert[]}} ZoneStatus
+ * @typedef {Record<Relation, number[]> & {id: string, off_duty: number[], certain_for_s: number[], alerts: Alert[]}} ZoneStatus
  * @typedef {{boot_id: string, uptime_ms: number, revision: number, problems: string[], zones: ZoneStatus[]}} StatusDocument
  * @typedef {{name: string, vertices_m: number[]}} Landmark
  * @typedef {{lines: Landmark[], points: Landmark[]}} Landmarks

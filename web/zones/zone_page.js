@@ -14,7 +14,8 @@ const REFRESH_INTERVAL_MS = 1000;
 
 /** Connects the zones of the radio to the map, the panel, the banner and the editor. */
 export class ZonePage {
-  #roster;
+  /** @type {import("../common/roster.js").Person[]} */
+  #roster = [];
   #map;
   #store = new ZoneStore();
   #panel;
@@ -37,14 +38,12 @@ export class ZonePage {
   #endSleep = () => {};
 
   /**
-   * @param {import("../common/roster.js").Person[]} roster
    * @param {import("../common/plane_map.js").PlaneMap} map
    * @param {(radio: number) => void} handleSelection
    */
-  constructor(roster, map, handleSelection) {
-    this.#roster = roster;
+  constructor(map, handleSelection) {
     this.#map = map;
-    this.#panel = new ZonePanel(roster, {
+    this.#panel = new ZonePanel({
       handleSelection,
       handleChange: () => this.#render(),
       handleZoneSelection: (id) => this.#openPanel(id),
@@ -57,6 +56,12 @@ export class ZonePage {
     map.addControl(this.#button, "topright");
     this.#connectControls();
     this.#pollStatus();
+  }
+
+  /** @param {import("../common/roster.js").Person[]} roster */
+  setRoster(roster) {
+    this.#roster = roster;
+    this.#panel.people.setRoster(roster);
   }
 
   /** Returns the zones as they stand until the next refresh. */

@@ -15,7 +15,6 @@ export function formatZoneCounts(zone) {
 
 /** The list of zones, or the people of the selected one. It takes the place of the directory. */
 export class ZonePanel {
-  #people;
   #handleZoneSelection;
   /** @type {Map<string, HTMLElement>} By zone ID. */
   #rows = new Map();
@@ -25,12 +24,11 @@ export class ZonePanel {
   #relation = "inside";
 
   /**
-   * @param {import("../common/roster.js").Person[]} roster
    * @param {{handleSelection: (radio: number) => void, handleChange: () => void,
    *     handleZoneSelection: (id: string) => void}} handlers
    */
-  constructor(roster, handlers) {
-    this.#people = new ZonePeople(getElement("zone-people"), roster, handlers);
+  constructor(handlers) {
+    this.people = new ZonePeople(getElement("zone-people"), handlers);
     this.#handleZoneSelection = handlers.handleZoneSelection;
     for (const relation of RELATIONS) {
       getElement(`${relation}-tab`).addEventListener("click", () => {
@@ -61,7 +59,7 @@ export class ZonePanel {
   /** @param {Relation} relation */
   #selectRelation(relation) {
     this.#relation = relation;
-    this.#people.resetGroups();
+    this.people.resetGroups();
     getElement("zones-scroll").scrollTop = 0;
   }
 
@@ -74,8 +72,10 @@ export class ZonePanel {
       getElement(`${relation}-tab`).ariaPressed = String(relation === this.#relation);
       setText(getElement(`${relation}-count`), String(zone[relation].length));
     }
-    this.#people.showPeople(zone[this.#relation], entries);
+    this.people.showPeople(zone[this.#relation], entries);
     getElement("no-zone-people").hidden = zone[this.#relation].length > 0;
+    const count = zone.off_duty.length;
+    showText("zone-off-duty", count ? `Not listed: ${count} off duty and silent.` : "");
     getElement("zone-actions").hidden = zone.is_provisioned;
     getElement("zone-provisioned").hidden = !zone.is_provisioned;
   }

@@ -65,12 +65,17 @@ export class ZonePeople {
 
   /**
    * @param {HTMLElement} container
-   * @param {import("../common/roster.js").Person[]} roster
    * @param {{handleSelection: (radio: number) => void, handleChange: () => void}} handlers
    */
-  constructor(container, roster, handlers) {
+  constructor(container, handlers) {
     this.#container = container;
     this.#handlers = handlers;
+  }
+
+  /** @param {import("../common/roster.js").Person[]} roster */
+  setRoster(roster) {
+    this.#divisions.clear();
+    this.resetGroups();
     const { compare } = new Intl.Collator(undefined, { numeric: true });
     const people = sortRoster(roster).sort((first, second) =>
       compare(first.division ?? "", second.division ?? ""),

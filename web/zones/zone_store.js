@@ -2,7 +2,7 @@
 /**
  * A zone as it stands at one time.
  * @typedef {import("./zone_api.js").Zone & Record<Relation, number[]> &
- *     {alerts: import("./zone_api.js").Alert[]}} ShownZone
+ *     {off_duty: number[], alerts: import("./zone_api.js").Alert[]}} ShownZone
  *     `alerts` are those that the user has not acknowledged.
  */
 
@@ -84,6 +84,7 @@ export class ZoneStore {
           (first, second) => first - second,
         ),
         outside: status.outside.filter(isCertain),
+        off_duty: status.off_duty,
         alerts: status.alerts.filter((alert) => alert.uptime_ms > this.#acknowledgedUptimeMs),
       };
     });
