@@ -103,7 +103,7 @@ class Forger {
   core::gossip::GossipContext gossip_context_{context_};
   core::SubjectTable table_{context_};
   core::gossip::MessageCodec messages_{
-      context_, codec_.get_widths(),
+      context_, gossip_context_.code,
       core::gossip::ReportWindow(gossip_context_, table_).get_size()};
   std::mt19937_64 random_;
 };

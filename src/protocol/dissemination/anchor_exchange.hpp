@@ -14,6 +14,8 @@ struct Backlog {
   float weighted_wait = 0;
   float max_anchor_wait_s = 0;
   float max_site_wait_s = 0;
+  /// Of the own requests for steps.
+  float max_request_wait_s = 0;
   float bit_count = 0;
   /// Each unit justifies an extra frame by itself.
   float due_share = 0;

@@ -20,10 +20,10 @@ void ContentionEstimator::decay_counts() {
   contending_count_ *= decay;
 }
 
-void ContentionEstimator::record_owner_frame(ReportIndex index, bool is_contending) {
+void ContentionEstimator::record_owner_frame(ReportIndex index, Priority priority) {
   if (context_.layout.has_long_slot(index)) {
     frame_count_ += 1;
-    contending_count_ += is_contending ? 1 : 0;
+    contending_count_ += get_access_weight(priority);
   }
 }
 

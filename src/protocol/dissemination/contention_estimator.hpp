@@ -4,6 +4,11 @@
 
 namespace ridgeline::core::gossip {
 
+/// Returns a contender's share of the attempts, relative to one of the lowest priority.
+constexpr float get_access_weight(Priority priority) {
+  return static_cast<float>(1U << (2U * priority) >> 2U);
+}
+
 /// Estimates how many radios contend with this one for extra frames. Collisions hide those frames,
 /// so it samples the owners' frames, which state whether their sender was waiting to send one.
 class ContentionEstimator {
@@ -13,10 +18,11 @@ class ContentionEstimator {
 
   /// Call once a second.
   void decay_counts();
-  /// A neighbor's frame with report `index` has arrived; see `Digest::is_contending`.
-  void record_owner_frame(ReportIndex index, bool is_contending);
+  /// A neighbor's frame with report `index` has arrived; see `Digest::priority`.
+  void record_owner_frame(ReportIndex index, Priority priority);
 
-  /// Includes the radios beyond the neighbors, as far as they destroy the owners' frames.
+  /// Counts each contender with its `get_access_weight`. Includes the radios beyond the neighbors,
+  /// as far as they destroy the owners' frames.
   [[nodiscard]] float get_contender_count() const;
 
  private:

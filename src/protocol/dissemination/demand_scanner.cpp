@@ -9,8 +9,9 @@ namespace {
 
 /// This weighted wait justifies an extra frame.
 constexpr float extra_frame_wait = 60000;
-/// So do this wait of one anchor or of one site, and this backlog.
+/// So do this wait of one anchor, one own request or one site, and this backlog.
 constexpr float max_anchor_wait_s = 4;
+constexpr float max_request_wait_s = 12;
 constexpr float max_site_wait_s = 24;
 constexpr float full_backlog_bits = 800;
 
@@ -35,6 +36,13 @@ constexpr float step_backlog_share = 0.6;
 /// For each own request for an anchor that has waited for the next constant.
 constexpr float anchor_request_backlog_bits = 14;
 constexpr float min_backlog_anchor_wait_s = 1.5;
+/// The same for a step. A radio that lacks more than the parity of its site cannot decode until it
+/// has asked.
+constexpr float request_backlog_bits = 5;
+constexpr float min_backlog_request_wait_s = 3;
+
+/// The priority rises by one for each such wait of an own request or an anchor.
+constexpr float priority_wait_s = 4;
 
 float square(float value) { return value * value; }
 
@@ -55,7 +63,12 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
   startup_.add_backlog(time_cs, backlog);
   conflicts_.add_backlog(backlog);
   notices_.add_backlog(time_cs, backlog);
-  return get_urgency(backlog);
+  const float urgency = get_urgency(backlog);
+  // Any neighbor can forward a report, but nobody else makes this radio's request.
+  const float own_wait_s = std::max(backlog.max_request_wait_s, backlog.max_anchor_wait_s);
+  priority_ =
+      static_cast<Priority>(std::min<float>(1 + own_wait_s / priority_wait_s, max_priority));
+  return urgency;
 }
 
 inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog) {
@@ -108,6 +121,8 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
     backlog.bit_count += wait_s > min_backlog_anchor_wait_s ? anchor_request_backlog_bits : 0;
   } else {
     backlog.weighted_wait += wait_s * request_weight / context_.active_scale;
+    backlog.bit_count += wait_s > min_backlog_request_wait_s ? request_backlog_bits : 0;
+    backlog.max_request_wait_s = std::max(backlog.max_request_wait_s, wait_s);
   }
   return true;
 }
@@ -120,6 +135,7 @@ float DemandScanner::get_urgency(const Backlog& backlog) const {
   const float weighted_share = backlog.weighted_wait / extra_frame_wait * rate_factor *
                                load_.get_path_factor() / context_.wait_scale / load_.get_price();
   const float wait_share = (square(backlog.max_anchor_wait_s / max_anchor_wait_s) +
+                            square(backlog.max_request_wait_s / max_request_wait_s) +
                             square(backlog.max_site_wait_s / max_site_wait_s)) /
                            square(context_.wait_scale);
   const float sparse_factor =

@@ -4,8 +4,10 @@
 
 namespace ridgeline::core::gossip {
 
-/// A digest names at most this many items.
-inline constexpr std::size_t max_item_count = 512;
+/// Returns the most items that a digest names.
+constexpr std::size_t get_max_item_count(int radio_count) {
+  return 2 * static_cast<std::size_t>(get_row_limit(radio_count));
+}
 
 /// Lists the *items*, the reports that the next digest must name, and decides how urgent it is.
 class DemandScanner {
@@ -25,6 +27,8 @@ class DemandScanner {
   float scan_demand(TimeCs time_cs);
   /// Returns the items of the last scan, oldest first.
   [[nodiscard]] const BoundedList<ReportIndex>& get_items() const { return items_; }
+  /// Returns the priority with which the demand of the last scan contends for extra frames.
+  [[nodiscard]] Priority get_priority() const { return priority_; }
 
  private:
   /// These return true if the report is an item.
@@ -40,10 +44,11 @@ class DemandScanner {
   const StartupExchange& startup_;
   const NoticeForwarder& notices_;
   const ConflictForwarder& conflicts_;
-  BoundedList<ReportIndex> items_{max_item_count};
+  BoundedList<ReportIndex> items_{get_max_item_count(context_.radio_count)};
   /// The last demand that this scan has weighed, which consecutive reports mostly share.
   ColumnMask weighted_demand_ = 0;
   float demand_weight_ = 0;
+  Priority priority_ = 1;
 };
 
 }  // namespace ridgeline::core::gossip

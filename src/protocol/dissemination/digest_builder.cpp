@@ -32,7 +32,7 @@ bool DigestBuilder::build_body(Period period, std::optional<Codeword> own_codewo
   for (int count = 0; count < max_build_count && capacity_bits > min_payload_bits; ++count) {
     fill_digest(period, capacity_bits);
     digest_.table_summary = table_summary;
-    digest_.is_contending = own_codeword && state_.is_contending;
+    digest_.priority = own_codeword ? state_.priority : 0;
     state_.codec.encode_digest(own_codeword, digest_, body);
     if (body.size <= capacity_bytes) {
       body.is_relayed = !digest_.is_plain || !digest_.codewords.empty() ||

@@ -119,7 +119,7 @@ bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame
   const bool is_owned = frame.slot.kind == SlotKind::owned;
   if (is_owned && frame.body.size() <= max_bare_report_bytes) {
     const Codeword codeword = state_.codec.decode_bare_report(frame.body, &table_summary);
-    state_.contention.record_owner_frame(index, false);
+    state_.contention.record_owner_frame(index, 0);
     receiver_.receive_frame(period, frame.sender, std::pair(index, codeword), nullptr);
     return true;
   }
@@ -131,7 +131,7 @@ bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame
   table_summary = digest->table_summary;
   state_.load.record_digest(frame.body.size());
   if (is_owned) {
-    state_.contention.record_owner_frame(index, digest->is_contending);
+    state_.contention.record_owner_frame(index, digest->priority);
   }
   receiver_.receive_frame(period, frame.sender,
                           codeword ? std::optional(std::pair(index, *codeword)) : std::nullopt,
@@ -168,7 +168,7 @@ void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, 
 float Disseminator::get_urgency(TimeCs time_cs) {
   state_.notices.queue_changes();
   const float urgency = scanner_.scan_demand(time_cs);
-  state_.is_contending = urgency >= 1;
+  state_.priority = urgency >= 1 ? scanner_.get_priority() : 0;
   return urgency;
 }
 
@@ -195,7 +195,8 @@ void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,
 
 bool Disseminator::may_need_extra_frame(IncidentTimeUs time_us, std::int64_t horizon_us) {
   advance_time(time_us);
-  return get_urgency(to_time_cs(time_us + horizon_us)) >= min_projected_urgency;
+  return get_urgency(to_time_cs(time_us + horizon_us)) >= min_projected_urgency &&
+         access_.draw_attempt(scanner_.get_priority(), horizon_us);
 }
 
 std::optional<Slot> Disseminator::build_extra_frame(IncidentTimeUs time_us, const Slot& slot,

@@ -39,7 +39,8 @@ class Disseminator {
                           std::size_t capacity_bytes, std::size_t digest_capacity_bytes,
                           Body& body);
 
-  /// True if an extra frame may become due within `horizon_us`.
+  /// True if an extra frame may become due within `horizon_us`, and the radio is to contend for it.
+  /// Otherwise, call it again after that time.
   bool may_need_extra_frame(IncidentTimeUs time_us, std::int64_t horizon_us);
   /// Returns the next slot in which to call `build_extra_frame`, with its backoff.
   [[nodiscard]] Slot draw_extra_slot(IncidentTimeUs time_us) const {

@@ -14,7 +14,7 @@ struct GossipState {
       : context(node_context),
         table(subject_table),
         window(context, table),
-        codec(node_context, context.code.get_layer_widths(), window.get_size()),
+        codec(node_context, context.code, window.get_size()),
         sites(context, table),
         load(context),
         anchors(context, table, window, sites),
@@ -34,8 +34,8 @@ struct GossipState {
   ConflictForwarder conflicts{window};
   /// The request columns of nearby radios that lack more old reports than parity could serve.
   ColumnMask lagging_columns = 0;
-  /// True if the last scan of the demand justified an extra frame.
-  bool is_contending = false;
+  /// With which the last scan of the demand has asked for an extra frame.
+  Priority priority = 0;
   /// The last own report that a neighbor has named as held.
   ReportIndex echoed_index = -1;
 };

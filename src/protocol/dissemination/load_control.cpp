@@ -32,6 +32,12 @@ constexpr float path_latency_s_per_m = 0.001;
 constexpr float slack_gain = 3;
 constexpr float max_slack_m = 1500;
 
+/// A mesh forwards codewords at up to about 3.5% of the bit rate. Above this share, the slack
+/// aboard widens by the next constant per unit, before a backlog forms.
+constexpr float free_stream_share = 0.021;
+constexpr float stream_slack_m = 50000;
+constexpr float max_stream_slack_m = 600;
+
 }  // namespace
 
 void LoadControl::update_means() {
@@ -45,7 +51,7 @@ void LoadControl::update_means() {
   price_ = std::pow(1 - busy_share_ * busy_share_, -price_exponent);
 
   const float decay = 1 - 1 / (latency_filter_round_count * static_cast<float>(context_.round_s));
-  for (float* sum : {&latency_sum_s_, &distance_sum_m_, &sample_count_}) {
+  for (float* sum : {&latency_sum_s_, &distance_sum_m_, &width_sum_bits_, &sample_count_}) {
     *sum *= decay;
   }
 }
@@ -54,7 +60,7 @@ void LoadControl::record_digest(std::size_t body_bytes) {
   digest_airtime_us_ += get_airtime_us(context_.node.provisioning.radio, body_bytes + tag_bytes);
 }
 
-void LoadControl::record_report(ReportIndex index, float distance_m) {
+void LoadControl::record_report(ReportIndex index, int width_bits, float distance_m) {
   const TimeCs report_cs = 100 * context_.layout.get_report_time_s(index);
   if (to_seconds(report_cs - context_.start_cs) < latency_sample_delay_s) {
     return;
@@ -62,6 +68,7 @@ void LoadControl::record_report(ReportIndex index, float distance_m) {
   // A slot is half a second after its sample on average.
   latency_sum_s_ += std::min(max_latency_sample_s, context_.get_elapsed_s(report_cs) - 0.5F);
   distance_sum_m_ += distance_m;
+  width_sum_bits_ += static_cast<float>(width_bits);
   sample_count_ += 1;
 }
 
@@ -69,6 +76,14 @@ float LoadControl::get_mean(float sum) const { return sum / (sample_count_ + pri
 
 float LoadControl::get_path_factor() const {
   return std::max(1.0F, get_mean(distance_sum_m_) / reference_distance_m);
+}
+
+float LoadControl::get_stream_slack_m() const {
+  const float report_count = context_.active_scale * reference_radio_count;
+  const auto round_bits =
+      static_cast<float>(context_.round_s * context_.node.provisioning.radio.bitrate_bps);
+  const float stream_share = get_mean(width_sum_bits_) * report_count / round_bits;
+  return std::clamp(stream_slack_m * (stream_share - free_stream_share), 0.0F, max_stream_slack_m);
 }
 
 /// The slack is proportional to the class's speed limit, and to the mean latency above a target.
@@ -80,8 +95,8 @@ std::uint8_t LoadControl::get_slack_level(bool is_aboard) const {
       is_aboard ? provisioning.motion.vehicle_speed_mps : provisioning.motion.foot_speed_mps;
   const float target_s =
       target_latency_s + idle_latency_s * std::max(0.0F, 1 - busy_share_ / congested_busy_share);
-  const double slack_m =
-      std::clamp<double>(slack_gain * (latency_s - target_s) * speed_mps, 0, max_slack_m);
+  const double slack_m = std::clamp<double>(slack_gain * (latency_s - target_s) * speed_mps,
+                                            is_aboard ? get_stream_slack_m() : 0, max_slack_m);
   const double base_m = context_.node.settings.error_bound_m + provisioning.gnss.accuracy_m;
   // Two levels double the slack.
   return static_cast<std::uint8_t>(

@@ -5,7 +5,7 @@
 namespace ridgeline::core::gossip {
 
 /// Measures the load, and derives two continuous responses from it: a price for frames that rises
-/// with the channel's busy share, and a slack that rises with the latency of reports.
+/// with the channel's busy share, and a slack that rises with the latency and the size of reports.
 class LoadControl {
  public:
   explicit LoadControl(const GossipContext& context) : context_(context) {}
@@ -14,8 +14,8 @@ class LoadControl {
   void update_means();
   /// A frame with a digest and this body was sent or received.
   void record_digest(std::size_t body_bytes);
-  /// A subject's newest report has arrived from `distance_m` away.
-  void record_report(ReportIndex index, float distance_m);
+  /// A subject's newest report, of `width_bits`, has arrived from `distance_m` away.
+  void record_report(ReportIndex index, int width_bits, float distance_m);
 
   /// Returns the share of the long slots' time in which this radio receives a digest. It stays
   /// below about 0.4, because a saturated channel loses most frames to collisions.
@@ -30,6 +30,8 @@ class LoadControl {
  private:
   /// Returns the mean of a decaying sum, which starts from 0.
   [[nodiscard]] float get_mean(float sum) const;
+  /// Returns the least slack aboard, which rises with the bits per second of all codewords.
+  [[nodiscard]] float get_stream_slack_m() const;
 
   const GossipContext& context_;
   std::int64_t digest_airtime_us_ = 0;
@@ -37,6 +39,7 @@ class LoadControl {
   float price_ = 1;
   float latency_sum_s_ = 0;
   float distance_sum_m_ = 0;
+  float width_sum_bits_ = 0;
   float sample_count_ = 0;
 };
 

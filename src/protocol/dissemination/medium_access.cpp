@@ -9,8 +9,11 @@ namespace ridgeline::core::gossip {
 namespace {
 
 constexpr float mean_period_count = 5;
-/// Among many contenders, the mean wait grows by this per contender, which bounds their total rate.
-constexpr float period_count_per_contender = 0.25;
+/// Among many contenders, all together attempt a slot this often per sense time of its backoff
+/// range.
+constexpr float attempts_per_sense_time = 0.67;
+constexpr float min_attempt_count = 4;
+constexpr std::int64_t min_sense_us = 1400;
 constexpr float max_extension_count = 2;
 /// Among more, extended frames would destroy most of the owners' frames.
 constexpr float max_extension_contender_count = 25;
@@ -24,26 +27,52 @@ constexpr float backoff_sense_count = 6;
 
 void MediumAccess::decay_activity() { activity_ -= activity_ / activity_decay_s; }
 
+float MediumAccess::get_min_wait_count() const {
+  return mean_period_count * std::sqrt(std::max(1.0F, context_.roster_scale)) / get_access_gain();
+}
+
+std::int64_t MediumAccess::get_sense_us() const {
+  const RadioParameters& radio = context_.node.provisioning.radio;
+  return std::llround(1000 * radio.turnaround_ms + radio.carrier_sense_us);
+}
+
+float MediumAccess::get_max_attempt_count() const {
+  return std::max(min_attempt_count,
+                  attempts_per_sense_time * static_cast<float>(get_max_backoff_us()) /
+                      static_cast<float>(std::max<std::int64_t>(min_sense_us, get_sense_us())));
+}
+
+bool MediumAccess::draw_attempt(Priority priority, std::int64_t interval_us) const {
+  const float extra_wait_count =
+      contention_.get_contender_count() / get_access_weight(priority) / get_max_attempt_count() -
+      get_min_wait_count();
+  const float interval_count =
+      static_cast<float>(interval_us) / static_cast<float>(context_.layout.get_period_us());
+  return extra_wait_count <= 0 ||
+         context_.node.draw_share() * (extra_wait_count + interval_count) < interval_count;
+}
+
 Slot MediumAccess::draw_slot(IncidentTimeUs time_us) const {
-  const float mean_count = std::max(
-      mean_period_count * std::sqrt(std::max(1.0F, context_.roster_scale)) / get_access_gain(),
-      period_count_per_contender * contention_.get_contender_count());
   return context_.layout.get_extra_slot(
       context_.layout.find_period(time_us) + 1 +
-      context_.node.draw_index(std::max(2, static_cast<int>(2 * mean_count))));
+      context_.node.draw_index(std::max(2, static_cast<int>(2 * get_min_wait_count()))));
 }
 
 std::int64_t MediumAccess::get_max_backoff_us() const {
-  const RadioParameters& radio = context_.node.provisioning.radio;
   const auto length_us = static_cast<double>(context_.layout.get_long_slot_us());
   return static_cast<std::int64_t>(
-      std::min(std::max(backoff_sense_count * (1000 * radio.turnaround_ms + radio.carrier_sense_us),
+      std::min(std::max(backoff_sense_count * static_cast<double>(get_sense_us()),
                         backoff_share * length_us),
                max_backoff_share * length_us));
 }
 
 Slot MediumAccess::draw_backoff(Slot slot) const {
-  slot.delay_us += context_.node.draw_index(static_cast<int>(get_max_backoff_us()) + 1);
+  // The density grows exponentially by the number of attempts, so that the first has a lead.
+  const float attempt_count = std::clamp(contention_.get_contender_count() / get_min_wait_count(),
+                                         1.1F, get_max_attempt_count());
+  const float share =
+      std::log1p(context_.node.draw_share() * (attempt_count - 1)) / std::log(attempt_count);
+  slot.delay_us += std::llround(share * static_cast<float>(get_max_backoff_us()));
   return slot;
 }
 

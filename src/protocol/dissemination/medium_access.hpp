@@ -21,6 +21,9 @@ class MediumAccess {
   /// True if the radio has recently sent extra frames.
   [[nodiscard]] bool is_active() const { return activity_ > 0.5F; }
 
+  /// Returns whether a radio with urgent demand contends now. If not, it draws again after
+  /// `interval_us`. This bounds the total rate of many contenders, and divides it by priority.
+  [[nodiscard]] bool draw_attempt(Priority priority, std::int64_t interval_us) const;
   /// Returns the next slot to contend in, after `time_us`.
   [[nodiscard]] Slot draw_slot(IncidentTimeUs time_us) const;
   /// Returns `slot` with a random backoff. That comes before the frame is built and limits its
@@ -39,6 +42,12 @@ class MediumAccess {
   [[nodiscard]] float get_access_gain() const {
     return 1 + activity_ * (1 - load_.get_busy_share());
   }
+  /// Returns the mean number of periods between the attempts of a sole contender.
+  [[nodiscard]] float get_min_wait_count() const;
+  /// Returns the attempts per slot that carrier sense can resolve.
+  [[nodiscard]] float get_max_attempt_count() const;
+  /// Returns the time for which a frame that has begun goes unnoticed.
+  [[nodiscard]] std::int64_t get_sense_us() const;
   [[nodiscard]] std::int64_t get_max_backoff_us() const;
 
   const GossipContext& context_;

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "protocol/wire/frame_cipher.hpp"
+#include "protocol/wire/plain_model.hpp"
 
 namespace ridgeline::core::gossip {
 namespace {
@@ -32,7 +33,10 @@ float estimate_number_bits(ReportIndex value) {
 
 PayloadPlanner::PayloadPlanner(const GossipContext& context, const ReportWindow& window,
                                const BoundedList<ReportIndex>& items)
-    : context_(context), window_(window), items_(items), costs_(max_item_count + 1) {}
+    : context_(context),
+      window_(window),
+      items_(items),
+      costs_(get_max_item_count(context.radio_count) + 1) {}
 
 DigestEntry PayloadPlanner::make_entry(ReportIndex index, bool is_plain) const {
   const ReportStatus status = window_.get_status(index);
@@ -45,6 +49,8 @@ void PayloadPlanner::update_prefix_costs() {
   const LayerWidths& widths = context_.code.get_layer_widths();
   std::array<std::array<std::uint16_t, column_count>, layer_count> deficits{};
   std::array<int, layer_count> max_deficits{};
+  PlainModel model(context_.code);
+  RangeEncoder encoder({});
   for (std::size_t item = 0; item < items_.size(); ++item) {
     const Report& report = window_[items_[item]];
     PrefixCost& cost = costs_[item + 1] = costs_[item];
@@ -60,7 +66,11 @@ void PayloadPlanner::update_prefix_costs() {
         max_deficits[layer] = std::max<int>(max_deficits[layer], deficits[layer][column] += width);
       });
     }
-    cost.plain_bits += report.width;
+    cost.codeword_bits += report.width;
+    if (Codeword codeword = report.codeword; cost.plain_bits <= 8 * max_frame_payload_bytes) {
+      model.code_report(encoder, codeword);
+      cost.plain_bits = static_cast<std::uint16_t>(encoder.get_bit_count() + 1);
+    }
     cost.row_counts = get_row_counts(max_deficits);
   }
 }
@@ -108,30 +118,42 @@ bool PayloadPlanner::plan_naming(PayloadPlan& plan, Limits limits) const {
   return best_score.has_value();
 }
 
+bool PayloadPlanner::plan_prefix(std::size_t item_count, Limits limits, PayloadPlan& plan) const {
+  const ReportIndex end = item_count < items_.size() ? items_[item_count] : window_.get_end();
+  constexpr float truncation_bits = 12;
+  plan = {.is_plain = plan.is_plain,
+          .begin = end,
+          .end = end,
+          .item_count = item_count,
+          .row_counts = costs_[item_count].row_counts,
+          .bit_count = end < window_.get_end() ? truncation_bits : 0};
+  if (!plan.is_plain && std::ranges::max(plan.row_counts) > get_row_limit(context_.radio_count)) {
+    return false;
+  }
+  plan.bit_count += static_cast<float>(plan.is_plain ? costs_[item_count].plain_bits
+                                                     : count_parity_bits(plan.row_counts));
+  return plan.bit_count < limits.capacity_bits && plan_naming(plan, limits);
+}
+
 PayloadPlan PayloadPlanner::plan_longest_prefix(bool is_plain, Limits limits) const {
   // A full list of items omits newer ones, which a plain payload must not carry unplanned.
-  std::size_t count = items_.size() - (items_.get_free_count() == 0 ? 1 : 0);
-  count = is_plain ? std::min(count, max_codeword_count) : count;
-  for (;; --count) {
-    PayloadPlan plan{.is_plain = is_plain,
-                     .end = count < items_.size() ? items_[count] : window_.get_end(),
-                     .item_count = count,
-                     .row_counts = costs_[count].row_counts};
-    plan.begin = plan.end;
-    constexpr float truncation_bits = 12;
-    plan.bit_count = plan.end < window_.get_end() ? truncation_bits : 0;
-    const bool has_rows = is_plain || std::ranges::max(plan.row_counts) <= max_row_count;
-    if (has_rows) {
-      plan.bit_count += static_cast<float>(is_plain ? costs_[count].plain_bits
-                                                    : count_parity_bits(plan.row_counts));
-    }
-    const bool has_room = has_rows && plan.bit_count < limits.capacity_bits;
-    if ((has_room && plan_naming(plan, limits)) || count == 0) {
-      return plan;
-    }
-    // Each attempt to name the reports takes time in proportion to their number.
-    count -= has_room ? count / 32 : 0;
+  std::size_t max_count = items_.size() - (items_.get_free_count() == 0 ? 1 : 0);
+  max_count = is_plain ? std::min(max_count, max_codeword_count) : max_count;
+  PayloadPlan best{.is_plain = is_plain};
+  if (plan_prefix(max_count, limits, best)) {
+    return best;
   }
+  plan_prefix(0, limits, best);
+  // Bisects between a count that fits and one that does not.
+  for (PayloadPlan plan = best; best.item_count + 1 < max_count;) {
+    if (const std::size_t count = (best.item_count + max_count) / 2;
+        plan_prefix(count, limits, plan)) {
+      best = plan;
+    } else {
+      max_count = count;
+    }
+  }
+  return best;
 }
 
 PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, bool has_baseless,
@@ -150,7 +172,8 @@ PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, bool has_baseless,
   const auto framing_bits =
       static_cast<float>(8 * (context_.node.provisioning.radio.overhead_bytes + tag_bytes));
   const auto get_efficiency = [&](const PayloadPlan& plan) {
-    return static_cast<float>(costs_[plan.item_count].plain_bits) / (plan.bit_count + framing_bits);
+    return static_cast<float>(costs_[plan.item_count].codeword_bits) /
+           (plan.bit_count + framing_bits);
   };
   const float plain_factor =
       context_.layout.get_group_size() == 1

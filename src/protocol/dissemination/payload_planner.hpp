@@ -36,6 +36,8 @@ class PayloadPlanner {
   /// The cost of the items up to one.
   struct PrefixCost {
     float list_bits = 0;
+    /// The widths of the held items, and their size in a plain payload.
+    std::uint16_t codeword_bits = 0;
     std::uint16_t plain_bits = 0;
     RowCounts row_counts{};
   };
@@ -46,6 +48,9 @@ class PayloadPlanner {
 
   void update_prefix_costs();
   [[nodiscard]] PayloadPlan plan_longest_prefix(bool is_plain, Limits limits) const;
+  /// Plans the first `item_count` items in the kind of payload that `plan` has. Returns false if
+  /// they do not fit.
+  bool plan_prefix(std::size_t item_count, Limits limits, PayloadPlan& plan) const;
   /// Sets `begin` and adds the bits that name the reports. Returns false if they cannot fit.
   [[nodiscard]] bool plan_naming(PayloadPlan& plan, Limits limits) const;
 
@@ -57,7 +62,7 @@ class PayloadPlanner {
 
 /// Returns the capacity of `Digest::entries`.
 constexpr std::size_t get_max_entry_count(int radio_count) {
-  return max_item_count + static_cast<std::size_t>(radio_count) / 2;
+  return get_max_item_count(radio_count) + static_cast<std::size_t>(radio_count) / 2;
 }
 
 }  // namespace ridgeline::core::gossip

@@ -19,6 +19,9 @@ constexpr float missing_interval_s = 1.7;
 /// A set can fill a frame, so among more contenders the interval grows with their number. The
 /// frames would otherwise have no room for the answers.
 constexpr float max_eager_contender_count = 10;
+/// Each newly seen subject postpones the missing set, whose answers would duplicate the keyframes
+/// and anchors that are still arriving.
+constexpr float progress_delay_s = 0.15;
 constexpr float max_answer_delay_s = 1.5;
 
 }  // namespace
@@ -39,6 +42,13 @@ StartupExchange::StartupExchange(const GossipContext& context, const SubjectTabl
 void StartupExchange::clear() {
   is_seen_.assign(is_seen_.size(), false);
   seen_count_ = target_count_ = 0;
+}
+
+void StartupExchange::record_first_track(RadioId subject) {
+  is_seen_[subject] = true;
+  ++seen_count_;
+  missing_since_cs_ =
+      std::min(context_.now_cs, missing_since_cs_ + to_centiseconds(progress_delay_s));
 }
 
 bool StartupExchange::is_starting() const {
@@ -67,8 +77,11 @@ float StartupExchange::get_wait_share(TimeCs time_cs) const {
   if (!is_behind()) {
     return 0;
   }
+  // The size of the set grows with the smaller of its two parts.
+  const auto size = static_cast<float>(std::min(seen_count_, context_.radio_count - seen_count_));
   const float load_factor =
-      std::max(load_.get_price(), contention_.get_contender_count() / max_eager_contender_count);
+      std::max(load_.get_price(),
+               std::min(contention_.get_contender_count(), size) / max_eager_contender_count);
   return to_seconds(time_cs - missing_since_cs_) /
          (missing_interval_s * context_.time_scale * load_factor);
 }
@@ -76,6 +89,8 @@ float StartupExchange::get_wait_share(TimeCs time_cs) const {
 void StartupExchange::add_backlog(TimeCs time_cs, Backlog& backlog) const {
   const float wait_share = get_wait_share(time_cs);
   backlog.due_share += wait_share * wait_share;
+  backlog.max_request_wait_s = std::max(
+      backlog.max_request_wait_s, (wait_share - 1) * missing_interval_s * context_.time_scale);
 }
 
 void StartupExchange::fill_digest(Digest& digest) const {

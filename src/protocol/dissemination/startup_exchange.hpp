@@ -21,8 +21,7 @@ class StartupExchange {
   /// Call when the subject's track may have changed.
   void record_track(RadioId subject) {
     if (!is_seen_[subject] && is_live(subject)) {
-      is_seen_[subject] = true;
-      ++seen_count_;
+      record_first_track(subject);
     }
   }
   /// Call after the digest's reports are stored. `requester` is the sender's column.
@@ -38,6 +37,7 @@ class StartupExchange {
   void fill_digest(Digest& digest) const;
 
  private:
+  void record_first_track(RadioId subject);
   [[nodiscard]] bool is_live(RadioId subject) const;
   [[nodiscard]] bool is_comparing() const;
   [[nodiscard]] bool is_behind() const;

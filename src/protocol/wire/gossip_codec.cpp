@@ -6,6 +6,7 @@
 
 #include "protocol/platform/byte_order.hpp"
 #include "protocol/wire/notice_codec.hpp"
+#include "protocol/wire/plain_model.hpp"
 #include "protocol/wire/report_model.hpp"
 
 namespace ridgeline::core::gossip {
@@ -31,7 +32,7 @@ class DigestCoder {
         radio_count_(context.schedule.get_radio_count()),
         digest_(digest) {}
 
-  void code_digest(const LayerWidths& widths, int window_size) {
+  void code_digest(const ReportCode& code, int window_size) {
     const auto fits = [](std::size_t /*count*/) { return true; };
     code_header();
     coder_.account(Purpose::header);
@@ -43,7 +44,7 @@ class DigestCoder {
       return;
     }
     coder_.account(Purpose::control);
-    code_payload(widths);
+    code_payload(code);
     coder_.account(Purpose::delta);
     code_notices(fits);
     coder_.account(Purpose::header);
@@ -59,7 +60,14 @@ class DigestCoder {
     }
     coder_.code_flag(2, digest_.is_hub);
     coder_.code_flag(16, digest_.is_battery_low);
-    coder_.code_flag(16, digest_.is_contending);
+    for (Priority priority = 0; priority < max_priority; ++priority) {
+      bool is_higher = digest_.priority > priority;
+      coder_.code_flag(priority == 0 ? 16 : 3, is_higher);
+      if (!is_higher) {
+        break;
+      }
+      digest_.priority = std::max<Priority>(digest_.priority, priority + 1);
+    }
     coder_.code_flag(4, digest_.is_plain);
     coder_.code_flag(6, digest_.has_baseless);
     if (digest_.has_baseless) {
@@ -254,16 +262,18 @@ class DigestCoder {
     return true;
   }
 
-  void code_payload(const LayerWidths& widths) {
+  void code_payload(const ReportCode& code) {
     if (!digest_.is_plain) {
       code_parity_block(coder_, digest_.parity);
       return;
     }
-    std::size_t count = 0;
     for (const DigestEntry& entry : digest_.entries) {
-      if (entry.is_carried && (Coder::is_encoder || require(coder_, digest_.codewords.append(0)))) {
-        code_codeword(coder_, widths, digest_.codewords[count++]);
-      }
+      require(coder_, Coder::is_encoder || !entry.is_carried || digest_.codewords.append(0));
+    }
+    // Oldest first, so that the planner knows the cost of each prefix of its items.
+    PlainModel model(code);
+    for (std::size_t index = digest_.codewords.size(); index-- > 0;) {
+      model.code_report(coder_, digest_.codewords[index]);
     }
   }
 
@@ -348,7 +358,7 @@ void MessageCodec::encode_digest(std::optional<Codeword> own_codeword, Digest& d
     code_table_summary(encoder, digest.table_summary);
     encoder.account(Purpose::control);
   }
-  DigestCoder(encoder, context_, digest).code_digest(widths_, window_size_);
+  DigestCoder(encoder, context_, digest).code_digest(code_, window_size_);
   body.purpose_bytes = encoder.get_purpose_bytes();
   body.size = std::max(encoder.finish(), own_codeword ? max_bare_report_bytes + 1 : 0);
 }
@@ -360,7 +370,7 @@ bool MessageCodec::decode_digest(std::span<const std::uint8_t> bytes,
     code_codeword(decoder, widths_, *own_codeword);
     code_table_summary(decoder, digest.table_summary);
   }
-  DigestCoder(decoder, context_, digest).code_digest(widths_, window_size_);
+  DigestCoder(decoder, context_, digest).code_digest(code_, window_size_);
   return decoder.is_valid();
 }
 

@@ -8,6 +8,7 @@
 #include "protocol/tracking/context.hpp"
 #include "protocol/wire/body.hpp"
 #include "protocol/wire/gossip_message.hpp"
+#include "protocol/wire/report_code.hpp"
 
 namespace ridgeline::core::gossip {
 
@@ -20,8 +21,11 @@ inline constexpr std::size_t max_bare_report_bytes = sizeof(Codeword);
 class MessageCodec {
  public:
   /// A digest names only the last `window_size` reports.
-  MessageCodec(const Context& context, const LayerWidths& widths, int window_size)
-      : context_(context), widths_(widths), window_size_(window_size) {}
+  MessageCodec(const Context& context, const ReportCode& code, int window_size)
+      : context_(context),
+        code_(code),
+        widths_(code.get_layer_widths()),
+        window_size_(window_size) {}
 
   /// Omits `table_summary` if the body would exceed `capacity_bytes`.
   void encode_bare_report(Codeword codeword, Body& body, std::uint32_t table_summary = 0,
@@ -46,6 +50,7 @@ class MessageCodec {
 
  private:
   const Context& context_;
+  const ReportCode& code_;
   const LayerWidths& widths_;
   int window_size_;
 };

@@ -49,9 +49,13 @@ inline constexpr std::uint8_t reach_level_count = 9;
 /// The distance of the sender's farthest neighbor in each quadrant; see `SiteTable`.
 using ReachLevels = std::array<std::uint8_t, quadrant_count>;
 
+/// A radio contends for extra frames with a priority from 1 to `max_priority`. 0 does not contend.
+using Priority = std::uint8_t;
+inline constexpr Priority max_priority = 4;
+
 /// A bitmap has a multiple of this many entries.
 inline constexpr int bitmap_unit = 8;
-inline constexpr std::size_t max_codeword_count = 384;
+inline constexpr std::size_t max_codeword_count = 512;
 inline constexpr std::size_t max_anchor_count = 80;
 inline constexpr std::size_t max_conflict_count = 6;
 inline constexpr std::size_t max_notice_count = 48;
@@ -66,11 +70,12 @@ struct Digest {
   void reset(ReportIndex index) {
     end_index = index;
     table_summary = 0;
+    priority = 0;
     reach_levels.reset();
     seen_count.reset();
     responder.reset();
     missing_begin = missing_span = bitmap_depth = bitmap_size = 0;
-    is_hub = is_battery_low = is_contending = has_baseless = is_plain = false;
+    is_hub = is_battery_low = has_baseless = is_plain = false;
     entries.clear();
     codewords.clear();
     anchors.clear();
@@ -101,8 +106,8 @@ struct Digest {
   /// The sender hears so many radios that it would lose a frame that runs over their slots.
   bool is_hub = false;
   bool is_battery_low = false;
-  /// In an owner's frame: the sender was waiting to send an extra frame.
-  bool is_contending = false;
+  /// In an owner's frame, the priority with which its sender was waiting to send an extra frame.
+  Priority priority = 0;
 
   /// During its startup, the number of subjects that the sender has seen live since its boot.
   std::optional<std::uint16_t> seen_count;

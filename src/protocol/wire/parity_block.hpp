@@ -18,7 +18,12 @@ namespace ridgeline::core {
 
 /// The parity bits of each layer. On the wire, each is a multiple of `row_count_step`.
 using RowCounts = std::array<std::uint16_t, layer_count>;
-inline constexpr int max_row_count = 256;
+inline constexpr int max_row_count = 768;
+/// Returns the most rows that a sender gives one layer. The reports between two frames grow with
+/// the roster, and so does the memory of the decoder.
+constexpr int get_row_limit(int radio_count) {
+  return std::clamp(radio_count / 2, 256, max_row_count);
+}
 inline constexpr int row_count_step = 4;
 
 /// Selects a frame's coefficients and checksum function. It is not transmitted.

@@ -15,7 +15,7 @@ constexpr int max_group_size = 32;
 
 /// Among 400 radios over ridges, one linear system in 30,000 needs more than 320 columns.
 int get_column_capacity(int radio_count) {
-  return std::clamp(radio_count * 4 / 5, max_row_count, ParityEliminator::max_column_count);
+  return std::clamp(radio_count * 4 / 5, get_row_limit(0), ParityEliminator::max_column_count);
 }
 
 bool is_ascending(std::span<const std::uint16_t> offsets) {

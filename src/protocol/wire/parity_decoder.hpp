@@ -26,7 +26,7 @@ struct SliceResult {
 class ParityDecoder {
  public:
   /// `widths` must outlive the decoder. Report `index` belongs to subject `index % radio_count`.
-  /// The memory grows with `radio_count`: 31 KiB for 400 radios, and at most 59 KiB.
+  /// The memory grows with `radio_count`: 34 KiB for 400 radios, and at most 259 KiB.
   ParityDecoder(const LayerWidths& widths, int radio_count);
 
   /// Cancels the reports that `store` holds, and stores the remainder. `named` has the

@@ -16,7 +16,7 @@ namespace ridgeline::core {
 /// that pivot's column. The right-hand side is the last column, and so ends as the solution.
 class ParityEliminator {
  public:
-  static constexpr int max_column_count = 512;
+  static constexpr int max_column_count = 1280;
 
   using Word = std::uint32_t;
   /// The Cortex-M4 keeps the masks of this many columns in registers.

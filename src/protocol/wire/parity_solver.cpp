@@ -296,7 +296,6 @@ void ParitySolver::substitute_codewords(const CodewordStore& store) {
 
 /// Fills `bit_counts_` and `row_sums_` for the subsets of `candidate_mask_`.
 void ParitySolver::count_bits() {
-  static_assert(2 * ParityEliminator::max_column_count * (row_word_bits - 1) <= UINT16_MAX);
   const FrameMask all_mask = candidate_mask_;
   bit_counts_[0] = row_sums_[0] = 0;
   for (FrameMask mask = 0; (mask = get_next_subset(mask, all_mask)) != 0;) {

@@ -157,7 +157,7 @@ class ParitySolver {
   std::array<Frame, max_frame_count> frames_{};
   /// `bit_counts_[mask]` counts the unknown bits of `layer_` that no candidate outside `mask`
   /// names.
-  std::array<std::uint16_t, 1U << max_frame_count> bit_counts_{};
+  std::array<std::uint32_t, 1U << max_frame_count> bit_counts_{};
   std::array<std::uint16_t, 1U << max_frame_count> row_sums_{};
   /// The first `unknown_count_` are in use, ascending by `offset`.
   std::vector<Unknown> unknowns_;

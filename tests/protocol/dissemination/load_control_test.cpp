@@ -10,14 +10,14 @@ namespace {
 class LoadControlTest : public testing::Test {
  protected:
   /// In each second, the radio hears `digest_count` digests, and reports of `latency_s`.
-  void run_seconds(int duration_s, int digest_count, int latency_s) {
+  void run_seconds(int duration_s, int digest_count, int latency_s, int width_bits = 4) {
     const ReportIndex index = radio.state.window.get_end() - 1 - latency_s * 400 / 15;
     for (int second = 0; second < duration_s; ++second) {
       for (int count = 0; count < digest_count; ++count) {
         load.record_digest(60);
       }
       for (int count = 0; count < 20; ++count) {
-        load.record_report(index, 3000);
+        load.record_report(index, width_bits, 3000);
       }
       load.update_means();
     }
@@ -42,6 +42,16 @@ TEST_F(LoadControlTest, SameLatencyWidensTheSlackOnlyOnABusyChannel) {
   EXPECT_EQ(load.get_slack_level(true), 0);
   run_seconds(120, 15, 12);
   EXPECT_GT(load.get_slack_level(true), 0);
+}
+
+TEST_F(LoadControlTest, LongCodewordsWidenOnlyTheSlackAboardBeforeAnyLatency) {
+  run_seconds(120, 1, 2, /*width_bits=*/14);
+  EXPECT_EQ(load.get_slack_level(true), 0);
+  run_seconds(120, 1, 2, /*width_bits=*/24);
+  EXPECT_GT(load.get_slack_level(true), 0);
+  EXPECT_EQ(load.get_slack_level(false), 0);
+  run_seconds(120, 1, 2);
+  EXPECT_EQ(load.get_slack_level(true), 0);
 }
 
 TEST_F(LoadControlTest, ColdStartLeavesTheSlackUnchanged) {

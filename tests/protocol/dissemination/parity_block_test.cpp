@@ -23,7 +23,7 @@ ParityBlock make_random_block(std::mt19937_64& random) {
 }
 
 Bytes encode_blocks(std::vector<ParityBlock> blocks) {
-  Bytes bytes(200 * blocks.size());
+  Bytes bytes(sizeof(ParityBlock) * blocks.size());
   RangeEncoder encoder(bytes);
   for (ParityBlock& block : blocks) {
     code_parity_block(encoder, block);

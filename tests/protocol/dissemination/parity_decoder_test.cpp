@@ -207,7 +207,7 @@ TEST(ParityDecoder, SolvesFrameFarFromTheStoredOnes) {
 }
 
 TEST(ParityDecoder, CapacityGrowsWithRoster) {
-  for (const auto& [roster_size, capacity] : {std::pair{2, 256}, {400, 320}, {8192, 512}}) {
+  for (const auto& [roster_size, capacity] : {std::pair{2, 256}, {400, 320}, {8192, 1280}}) {
     for (const int missing_count : {capacity, capacity + 1}) {
       CodewordMap reports;
       for (int offset = 0; offset < missing_count; ++offset) {

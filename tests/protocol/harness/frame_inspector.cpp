@@ -42,8 +42,7 @@ struct FrameInspector::State {
     core::gossip::Digest digest(context.provisioning.radio_count, window_size);
     digest.reset(context.layout.get_end_index(context.layout.get_period(slot)));
     auto codeword = content.is_in_own_slot ? std::optional<core::Codeword>(0) : std::nullopt;
-    const core::gossip::MessageCodec codec(context, gossip_context.code.get_layer_widths(),
-                                           window_size);
+    const core::gossip::MessageCodec codec(context, gossip_context.code, window_size);
     const bool is_valid = codec.decode_digest(body, codeword, digest);
     list_subjects(digest, content);
     return is_valid;

@@ -8,7 +8,7 @@ namespace ridgeline::harness {
 GossipFrameCodec::GossipFrameCodec(const Provisioning& provisioning)
     : context_(provisioning, core::resolve_settings(provisioning, {}), platform_),
       code_(context_.settings),
-      codec_(context_, code_.get_layer_widths(), UINT16_MAX),
+      codec_(context_, code_, UINT16_MAX),
       cipher_(provisioning.key, core::hash_configuration(provisioning, context_.settings)) {}
 
 std::optional<GossipFrame> GossipFrameCodec::open_frame(const AirFrame& frame, int clock_error_s) {
