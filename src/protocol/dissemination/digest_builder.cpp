@@ -13,6 +13,8 @@ constexpr float max_missing_share = 0.9;
 constexpr float max_anchor_share = 0.95;
 /// Holds a payload that names no report.
 constexpr float min_payload_bits = 24;
+/// A smaller digest has no `TrackChecksum`, which could displace its largest report.
+constexpr float min_checksum_capacity_bits = 200;
 /// The plan is an estimate, so a body that exceeds its capacity is built again.
 constexpr int max_build_count = 4;
 /// A request is repeated after this time, or after this share of the report's age.
@@ -69,6 +71,10 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits) {
   digest_.responder = digest_.has_baseless ? state_.anchors.get_responder() : std::nullopt;
   state_.startup.fill_digest(digest_);
   state_.conflicts.list_conflicts(digest_);
+  // The checksum depends on the payload, so this only reserves its bits.
+  if (state_.comparator.is_due() && capacity_bits >= min_checksum_capacity_bits) {
+    digest_.track_checksum.emplace();
+  }
   state_.notices.list_notices(digest_);
   state_.anchors.list_anchors(digest_);
 
@@ -83,9 +89,12 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits) {
   const float anchor_bits = std::min(codec.fit_anchors(digest_, free_bits - min_payload_bits),
                                      get_limit(max_anchor_share));
   const PayloadPlan plan =
-      planner_.plan_payload(free_bits - anchor_bits, digest_.has_baseless, state_.lagging_columns,
+      planner_.plan_payload(free_bits - anchor_bits, digest_, state_.lagging_columns,
                             state_.contention.get_contender_count());
   fill_payload(period, plan);
+  if (digest_.track_checksum) {
+    digest_.track_checksum = state_.comparator.make_checksum(digest_);
+  }
   codec.fit_anchors(digest_, std::max(anchor_bits, free_bits - plan.bit_count));
 }
 
@@ -139,6 +148,10 @@ void DigestBuilder::record_sent(const Digest& digest) {
   }
   state_.startup.record_sent(digest);
   state_.conflicts.record_sent(digest);
+  // A digest that had no room for a checksum counts too, or each own slot would get one.
+  if (state_.comparator.is_due()) {
+    state_.comparator.postpone_checksum();
+  }
   state_.notices.record_sent(digest);
 }
 

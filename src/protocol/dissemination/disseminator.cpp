@@ -59,6 +59,7 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.echoed_index = sent_index_ = audible_index_ = -1;
   receiver_.clear();
   advance_time(time_us);
+  state_.comparator.postpone_checksum();
 }
 
 void Disseminator::update_active_count() {
@@ -182,8 +183,9 @@ void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,
     // The frame itself serves the demand for its report.
     const ColumnMask demand = std::exchange(state_.window[index].demand, 0);
     const bool has_digest =
-        get_urgency(state_.context.now_cs) >=
-            min_slot_urgency / std::sqrt(static_cast<float>(layout.get_group_size())) &&
+        (get_urgency(state_.context.now_cs) >=
+             min_slot_urgency / std::sqrt(static_cast<float>(layout.get_group_size())) ||
+         (state_.comparator.is_due() && state_.sites.get_neighbor_count() > 0)) &&
         builder_.build_body(period, codeword, digest_capacity_bytes, body, table_summary);
     state_.window.add_demand(index, demand);
     if (has_digest) {

@@ -85,6 +85,12 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   if (has_pending_work()) {
     run_slice();
   }
+  if (digest->track_checksum) {
+    state_.comparator.postpone_checksum();
+  }
+  if (const std::optional<ReportIndex> index = state_.comparator.find_conflict(*digest)) {
+    state_.conflicts.record_conflict(*index);
+  }
   state_.startup.record_received(*digest, sender.column, sender.is_near);
 }
 

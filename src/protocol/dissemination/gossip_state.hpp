@@ -4,6 +4,7 @@
 #include "protocol/dissemination/load_control.hpp"
 #include "protocol/dissemination/notice_forwarder.hpp"
 #include "protocol/dissemination/startup_exchange.hpp"
+#include "protocol/dissemination/track_comparator.hpp"
 #include "protocol/wire/gossip_codec.hpp"
 
 namespace ridgeline::core::gossip {
@@ -32,6 +33,7 @@ struct GossipState {
   StartupExchange startup;
   NoticeForwarder notices;
   ConflictForwarder conflicts{window};
+  TrackComparator comparator{context, table, window};
   /// The request columns of nearby radios that lack more old reports than parity could serve.
   ColumnMask lagging_columns = 0;
   /// With which the last scan of the demand has asked for an extra frame.

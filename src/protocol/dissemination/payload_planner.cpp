@@ -22,6 +22,8 @@ constexpr float plain_efficiency_factor = 0.8;
 /// This many contenders double that factor. On a saturated channel, most receivers lack more than
 /// the sender knows, and parity that is too short gives them nothing.
 constexpr float plain_contender_count = 25;
+/// A `TrackChecksum` covers the subjects of the bitmap.
+constexpr int max_checked_bitmap_size = 64;
 constexpr int min_lagging_item_count = 32;
 
 /// Estimates the code length of a count or a gap.
@@ -100,12 +102,14 @@ bool PayloadPlanner::plan_naming(PayloadPlan& plan, Limits limits) const {
         costs_[list_count].list_bits +
         (list_count > 0 ? estimate_number_bits(begin - items_[list_count - 1] - 1) : 0);
     const float score = bits - value_bits * static_cast<float>(size);
-    if (bits <= free_bits && (!best_score || score < *best_score)) {
+    if (bits <= free_bits &&
+        (!best_score || score < *best_score || plan.end - plan.begin < limits.min_bitmap_size)) {
       best_score = score;
       best_bits = bits;
       plan.begin = begin;
     }
-    if (begin - bitmap_unit < window_.get_begin() || begin < oldest ||
+    if (begin - bitmap_unit < window_.get_begin() ||
+        (begin < oldest && plan.end - begin >= limits.min_bitmap_size) ||
         bitmap.get_bit_count() > free_bits) {
       break;
     }
@@ -156,10 +160,12 @@ PayloadPlan PayloadPlanner::plan_longest_prefix(bool is_plain, Limits limits) co
   return best;
 }
 
-PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, bool has_baseless,
+PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, const Digest& digest,
                                          ColumnMask lagging_columns, float contender_count) {
   update_prefix_costs();
-  const Limits limits{capacity_bits, has_baseless};
+  const Limits limits{
+      capacity_bits, digest.has_baseless,
+      digest.track_checksum ? std::min(context_.radio_count, max_checked_bitmap_size) : 0};
   const PayloadPlan plain = plan_longest_prefix(true, limits);
   const auto lagging_count = std::ranges::count_if(items_, [&](ReportIndex index) {
     return (window_[index].demand & lagging_columns) != 0 &&

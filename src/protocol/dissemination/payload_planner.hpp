@@ -26,8 +26,9 @@ class PayloadPlanner {
                  const BoundedList<ReportIndex>& items);
 
   /// Returns the plan that serves the most bits of demanded codewords per bit on air. It is plain
-  /// if many items are for `lagging_columns`, which lack too much to decode parity.
-  PayloadPlan plan_payload(float capacity_bits, bool has_baseless, ColumnMask lagging_columns,
+  /// if many items are for `lagging_columns`, which lack too much to decode parity. `digest` has
+  /// its header.
+  PayloadPlan plan_payload(float capacity_bits, const Digest& digest, ColumnMask lagging_columns,
                            float contender_count);
   /// Returns the entry of a bitmap. A plain payload carries the held reports that are in demand.
   [[nodiscard]] DigestEntry make_entry(ReportIndex index, bool is_plain) const;
@@ -44,6 +45,8 @@ class PayloadPlanner {
   struct Limits {
     float capacity_bits = 0;
     bool has_baseless = false;
+    /// The bitmap has this many entries if they fit.
+    int min_bitmap_size = 0;
   };
 
   void update_prefix_costs();

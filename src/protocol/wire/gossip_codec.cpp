@@ -83,6 +83,10 @@ class DigestCoder {
          code_continuation(index == 0 ? 64 : 2, digest_.conflict_depths, index); ++index) {
       code_index(coder_, UINT16_MAX, digest_.conflict_depths[index]);
     }
+    if (code_presence(coder_, 16, digest_.track_checksum)) {
+      code_index(coder_, TrackChecksum::modulus, digest_.track_checksum->sum);
+      code_index(coder_, TrackChecksum::modulus, digest_.track_checksum->weighted_sum);
+    }
     if (code_presence(coder_, 16, digest_.seen_count)) {
       code_index(coder_, radio_count_ + 1, *digest_.seen_count);
     }

@@ -44,6 +44,15 @@ struct AnchorEntry {
   friend bool operator==(const AnchorEntry&, const AnchorEntry&) = default;
 };
 
+/// Sums over the hashes of tracks, modulo a prime. The second weighs each by its report's depth
+/// plus 1, so the differences of both locate one track that differs; see `TrackComparator`.
+struct TrackChecksum {
+  static constexpr std::uint32_t modulus = 65521;
+
+  std::uint16_t sum = 0;
+  std::uint16_t weighted_sum = 0;
+};
+
 inline constexpr std::size_t quadrant_count = 4;
 inline constexpr std::uint8_t reach_level_count = 9;
 /// The distance of the sender's farthest neighbor in each quadrant; see `SiteTable`.
@@ -74,6 +83,7 @@ struct Digest {
     reach_levels.reset();
     seen_count.reset();
     responder.reset();
+    track_checksum.reset();
     missing_begin = missing_span = bitmap_depth = bitmap_size = 0;
     is_hub = is_battery_low = has_baseless = is_plain = false;
     entries.clear();
@@ -138,6 +148,7 @@ struct Digest {
   BoundedList<NoticeEntry> notices{max_notice_count};
   /// Reports that exist in two variants; see `DigestEntry::depth`.
   BoundedList<std::uint16_t> conflict_depths{max_conflict_count};
+  std::optional<TrackChecksum> track_checksum;
 };
 
 /// The entropy code of the entries of one bitmap.

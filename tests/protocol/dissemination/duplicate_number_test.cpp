@@ -50,13 +50,17 @@ int run_with_spare_device(TestMesh& mesh) {
   return wrong_map_count;
 }
 
+void expect_live_entries(const TestMesh& mesh) {
+  for (RadioId observer = 1; observer < spare_device; ++observer) {
+    EXPECT_EQ(mesh.get_entry(observer, 0).status, EntryStatus::live) << "observer=" << observer;
+  }
+}
+
 TEST(DuplicateNumberTest, MapsRecoverAfterTheSpareDeviceStops) {
   TestMesh mesh(make_provisioning(radio_count), spacing_m);
   ASSERT_GT(run_with_spare_device(mesh), 0);
   mesh.run_until(duration_s, [&] { ASSERT_EQ(count_wrong_maps(mesh), 0); });
-  for (RadioId observer = 1; observer < spare_device; ++observer) {
-    EXPECT_EQ(mesh.get_entry(observer, 0).status, EntryStatus::live) << "observer=" << observer;
-  }
+  expect_live_entries(mesh);
 }
 
 TEST(ExpectedFailureDuplicateNumberTest, NoMapShowsTheSpareDeviceAsLive) {
@@ -65,18 +69,21 @@ TEST(ExpectedFailureDuplicateNumberTest, NoMapShowsTheSpareDeviceAsLive) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_map_count, 0), "wrong_map_count");
 }
 
-// The devices move alike, so their recent steps are equal and the merge reveals no conflict.
-TEST(ExpectedFailureDuplicateNumberTest, MapsRecoverIfTheGroupsMergeAfterTheSpareDeviceStops) {
-  constexpr int merge_s = spare_stop_s + 20;
-  TestMesh mesh(make_provisioning(radio_count), spacing_m);
-  mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
-    return mesh.get_time_s() > merge_s ||
-           (frame.sender < radio_count / 2) == (receiver < radio_count / 2);
-  };
-  ASSERT_GT(run_with_spare_device(mesh), 0);
-  mesh.run_until(duration_s);
-  const int wrong_map_count = count_wrong_maps(mesh);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong_map_count, 0), "wrong_map_count");
+// The devices move alike, so their recent steps are equal and only the tracks differ.
+TEST(DuplicateNumberTest, MapsRecoverIfTheGroupsMergeAfterTheSpareDeviceStops) {
+  constexpr int max_recovery_s = 120;
+  for (int merge_s = spare_stop_s - 30; merge_s <= spare_stop_s + 60; merge_s += 5) {
+    SCOPED_TRACE(testing::Message() << "merge_s=" << merge_s);
+    TestMesh mesh(make_provisioning(radio_count), spacing_m, merge_s);
+    mesh.filter_frame = [&](const AirFrame& frame, RadioId receiver) {
+      return mesh.get_time_s() > merge_s ||
+             (frame.sender < radio_count / 2) == (receiver < radio_count / 2);
+    };
+    ASSERT_GT(run_with_spare_device(mesh), 0);
+    mesh.run_until(merge_s + max_recovery_s);
+    mesh.run_until(duration_s, [&] { ASSERT_EQ(count_wrong_maps(mesh), 0); });
+    expect_live_entries(mesh);
+  }
 }
 
 }  // namespace
