@@ -27,15 +27,11 @@ TEST(CollisionTest, SmallRosterStartsWithoutACollisionCollapse) {
   EXPECT_EQ(count_violations(scenario, Check::rebuild), 0);
 }
 
-TEST(ExpectedFailureCodedTest, PositionsAreShownInTimeAfterARestart) {
-  expect_known_violation(draw_scenario(31'000'275), Check::vanished);
-}
-
-TEST(ExpectedFailureCodedTest, NoPositionMovesBackInASparsePartition) {
-  expect_known_violation(
-      load_scenario(std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY) / "overlapping.toml",
-                    {"seed=5008", "duration_s=601"}),
-      Check::ordering);
+// All 171 radios raise their flags, and restart 45 s later.
+TEST(ExpectedFailureCodedTest, FlagsArriveInTimeAfterAMassRestart) {
+  Scenario scenario = draw_scenario(31'000'225);
+  scenario.duration_s = 340;
+  expect_known_violation(scenario, Check::emergency);
 }
 
 }  // namespace

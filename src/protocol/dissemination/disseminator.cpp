@@ -83,6 +83,14 @@ void Disseminator::update_active_count() {
   }
 }
 
+void Disseminator::refresh_tracks() {
+  for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
+    if (state_.window.merge_anchor(subject, state_.table[subject].track)) {
+      state_.startup.record_track(subject);
+    }
+  }
+}
+
 void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
   advance_time(time_us);
   state_.context.is_battery_low = is_battery_low;

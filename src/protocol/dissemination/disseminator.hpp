@@ -20,6 +20,8 @@ class Disseminator {
 
   /// The clock has been set or has stepped. Must precede all other calls.
   void handle_discontinuity(IncidentTimeUs time_us);
+  /// Applies the held reports to the tracks that the table has got from elsewhere.
+  void refresh_tracks();
   /// Call once a second. A radio whose battery is low leaves forwarding to others.
   void handle_second(IncidentTimeUs time_us, bool is_battery_low);
   /// Returns false for a malformed frame. Sets `table_summary` if the frame has one.

@@ -42,6 +42,9 @@ void SlotSender::handle_tick(LocalTimeUs now_us, bool was_paused) {
   if (was_paused) {
     reconciler_.handle_discontinuity(now_us);
   }
+  if (reconciler_.take_has_merged_track()) {
+    disseminator_.refresh_tracks();
+  }
   disseminator_.handle_second(get_time_us(now_us), radio_.budget.get_energy().is_low());
   reconciler_.set_price(disseminator_.get_price());
 }

@@ -5,6 +5,7 @@
 
 #include "protocol/platform/hash.hpp"
 #include "protocol/reconciliation/delays.hpp"
+#include "protocol/reconciliation/link_power.hpp"
 
 namespace ridgeline::core {
 namespace {
@@ -18,21 +19,18 @@ struct Pacing {
   /// Each frame postpones new comparisons by this many airtimes, up to `max_quiet_us`.
   int spacing;
   LocalTimeUs max_quiet_us;
-  float max_price;
 };
-constexpr Pacing urgent_pacing{3'000'000, 20'000'000, 40, 4'000'000, 12};
-constexpr Pacing track_pacing{15'000'000, 300'000'000, 150, 30'000'000, 12};
-/// For the tracks of a radio that has restarted.
-constexpr Pacing recovery_pacing{8'000'000, 25'000'000, 24, 8'000'000, 4};
+constexpr Pacing urgent_pacing{3'000'000, 20'000'000, 40, 4'000'000};
+constexpr Pacing track_pacing{15'000'000, 300'000'000, 150, 30'000'000};
+constexpr float max_price = 12;
 
 /// The number of attempts for a radio's own need, and for a neighbor's.
 constexpr int own_attempt_count = 5;
 constexpr int other_attempt_count = 2;
 constexpr LocalTimeUs attempt_interval_us = 1'500'000;
-/// The pause after a failed comparison doubles up to this many times, and less often after a boot.
+/// The pause after a failed comparison doubles up to this many times.
 constexpr LocalTimeUs failure_pause_us = 2 * microseconds_per_second;
 constexpr int max_failure_count = 4;
-constexpr int max_recovery_failure_count = 2;
 /// Each frame postpones its sender's next one by this many airtimes.
 constexpr int reply_spacing = 4;
 constexpr unsigned max_busy_level = 6;
@@ -41,17 +39,14 @@ constexpr unsigned max_busy_level = 6;
 constexpr float resumption_decay = 0.85F;
 constexpr float max_resumption_level = 8;
 
-constexpr int max_live_request_count = 4;
+/// A restarted radio releases its tracks within this time of a query.
+constexpr LocalTimeUs subscription_time_us = 100 * microseconds_per_second;
+
 /// Up to this many versions are no longer than the frames that buckets would add.
 constexpr RadioId max_unbucketed_size = 24;
-/// A lower power than the full one must leave the peer this margin.
-constexpr double power_margin_db = 12;
 
-const Pacing& get_pacing(EntryKind kind, bool is_recovering) {
-  if (kind != EntryKind::track) {
-    return urgent_pacing;
-  }
-  return is_recovering ? recovery_pacing : track_pacing;
+const Pacing& get_pacing(EntryKind kind) {
+  return kind == EntryKind::track ? track_pacing : urgent_pacing;
 }
 
 }  // namespace
@@ -65,8 +60,7 @@ AntiEntropy::AntiEntropy(const Context& context, ReplicatedTable& table, EntryKi
       is_entry_due_(size_),
       is_lacked_(size_) {}
 
-bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_recovering) {
-  is_recovering_ = is_recovering;
+bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots) {
   const bool is_new = std::exchange(last_hash_, table_.get_hash(kind_)) != table_.get_hash(kind_);
   // Neighbors agree at once on a subject that falls silent.
   const std::size_t resumption_count =
@@ -77,10 +71,8 @@ bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_reco
     if (comparison_ && comparison_->attempt_count == 0 && !comparison_->is_own_need) {
       end_comparison();
     }
-    const Pacing& pacing = get_pacing(kind_, is_recovering_);
-    // A restarted radio waits only for the tracks that follow its first fix.
-    if (now_us >= settled_us_ &&
-        (kind_ != EntryKind::track || !is_recovering_ || settled_us_ == 0)) {
+    const Pacing& pacing = get_pacing(kind_);
+    if (now_us >= settled_us_) {
       latest_settled_us_ = now_us + pacing.max_settling_us;
     }
     settled_us_ = now_us + pacing.settling_us;
@@ -90,9 +82,7 @@ bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_reco
 
 bool AntiEntropy::is_mass_resumption() const { return resumption_level_ > max_resumption_level; }
 
-void AntiEntropy::set_price(float price) {
-  price_ = std::min(price, get_pacing(kind_, is_recovering_).max_price);
-}
+void AntiEntropy::set_price(float price) { price_ = std::min(price, max_price); }
 
 bool AntiEntropy::is_settled(LocalTimeUs now_us) const {
   return now_us >= std::min(settled_us_, latest_settled_us_) &&
@@ -104,35 +94,22 @@ Summary AntiEntropy::make_summary(std::uint32_t hash_count, std::uint64_t salt) 
   return {hash_count, static_cast<std::uint32_t>(hash % hash_count)};
 }
 
-void AntiEntropy::schedule_comparison(LocalTimeUs now_us, const Statement& statement,
-                                      bool is_forced) {
+void AntiEntropy::schedule_comparison(LocalTimeUs now_us, const Statement& statement) {
   if (!comparison_) {
-    comparison_ = Comparison{statement, is_forced};
+    comparison_ = Comparison{statement};
     comparison_us_ =
         std::max(now_us, quiet_until_us_) + stretch_delay_us(draw_contention_delay_us(context_));
   }
-  comparison_->is_own_need |= is_forced || statement.sender != comparison_->statement.sender;
+  comparison_->is_own_need |= statement.sender != comparison_->statement.sender;
   // After a failure, the strongest neighbor may be one that does not hear this radio.
   if (comparison_->attempt_count == 0 && failure_count_ == 0 &&
       statement.rssi_dbm > comparison_->statement.rssi_dbm) {
     comparison_->statement = statement;
-    comparison_->is_forced = is_forced;
   }
-}
-
-std::uint8_t AntiEntropy::find_power_index(float rssi_dbm) const {
-  const RadioParameters& radio = context_.provisioning.radio;
-  const double spare_db = rssi_dbm - radio.sensitivity_dbm - power_margin_db;
-  std::uint8_t index = 0;
-  while (index + 1U < radio.power_level_count &&
-         radio.tx_power_dbm[0] - radio.tx_power_dbm.at(index + 1) <= spare_db) {
-    ++index;
-  }
-  return index;
 }
 
 void AntiEntropy::postpone_comparisons(LocalTimeUs now_us, std::int64_t airtime_us) {
-  const Pacing& pacing = get_pacing(kind_, is_recovering_);
+  const Pacing& pacing = get_pacing(kind_);
   const LocalTimeUs spaced_us = std::max(quiet_until_us_, now_us) + pacing.spacing * airtime_us;
   quiet_until_us_ = std::max(quiet_until_us_, std::clamp(spaced_us, now_us + 3 * min_reply_delay_us,
                                                          now_us + pacing.max_quiet_us));
@@ -169,22 +146,12 @@ void AntiEntropy::answer_buckets(const ExchangeMessage& message) {
 
 void AntiEntropy::answer_versions(LocalTimeUs now_us, const ExchangeMessage& message,
                                   const Statement& statement) {
-  // Digests deliver live tracks. Without airtime or charge they may not, so a restarted radio asks
-  // for the last few.
-  const bool needs_live_tracks =
-      is_recovering_ && is_settled(now_us) &&
-      std::ranges::count_if(message.versions, [&](const IndexedVersion& entry) {
-        return entry.version == live_version &&
-               table_.get_version(kind_, entry.index, 0) != live_version;
-      }) <= max_live_request_count;
   bool has_lack = false;
   const bool is_ordered = has_ordered_versions(kind_);
   for (const auto [index, version] : message.versions) {
     const Version own_version = table_.get_version(kind_, index, message.nonce);
-    const bool is_live = std::max(own_version, version) == live_version;
-    if (own_version == version ||
-        (is_live &&
-         !(version == live_version ? needs_live_tracks : message.step == ExchangeStep::request))) {
+    // Digests deliver live tracks.
+    if (own_version == version || std::max(own_version, version) == live_version) {
       continue;
     }
     // Without an order, the peer answers an entry with its own one if that is newer.
@@ -196,7 +163,7 @@ void AntiEntropy::answer_versions(LocalTimeUs now_us, const ExchangeMessage& mes
   }
   if (has_lack) {
     // The next attempts repeat only the request.
-    comparison_ = Comparison{statement, false, 1, true};
+    comparison_ = Comparison{statement, 1, true};
     comparison_us_ = now_us + context_.draw_delay_us(attempt_interval_us);
   } else if (comparison_ && comparison_->statement.sender == message.sender &&
              message.end_index == size_ && !has_lacks() &&
@@ -207,6 +174,34 @@ void AntiEntropy::answer_versions(LocalTimeUs now_us, const ExchangeMessage& mes
   }
 }
 
+void AntiEntropy::schedule_volunteering(LocalTimeUs due_us, RadioId peer,
+                                        std::uint8_t power_index) {
+  if (reply_us_ == no_timeout) {
+    reply_us_ = due_us + draw_contention_delay_us(context_);
+    peer_ = peer;
+    power_index_ = power_index;
+  }
+  power_index_ = std::min(power_index_, power_index);
+}
+
+void AntiEntropy::receive_query(LocalTimeUs now_us, const ExchangeMessage& query) {
+  if (query.peer == context_.get_own_id()) {
+    subscription_ = {query.sender, query.power_index, now_us + subscription_time_us};
+    return;
+  }
+  if (!query.is_open_query || reply_us_ != no_timeout) {
+    return;
+  }
+  for (const auto [subject, version] : query.versions) {
+    const Version own_version = table_.get_version(kind_, subject, 0);
+    if (own_version > version && own_version != live_version) {
+      is_entry_due_[subject] = true;
+      // The named neighbor answers first.
+      schedule_volunteering(now_us + 2 * min_reply_delay_us, query.sender, query.power_index);
+    }
+  }
+}
+
 void AntiEntropy::end_comparison() {
   comparison_.reset();
   comparison_us_ = no_timeout;
@@ -214,8 +209,7 @@ void AntiEntropy::end_comparison() {
 }
 
 void AntiEntropy::fail_comparison(LocalTimeUs now_us) {
-  failure_count_ =
-      std::min(failure_count_ + 1, is_recovering_ ? max_recovery_failure_count : max_failure_count);
+  failure_count_ = std::min(failure_count_ + 1, max_failure_count);
   quiet_until_us_ = std::max(
       quiet_until_us_,
       now_us + stretch_delay_us(failure_pause_us << static_cast<unsigned>(failure_count_)));
@@ -241,14 +235,23 @@ void AntiEntropy::update_comparison(const ExchangeMessage& message, const Statem
 
 void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& message,
                                   const Statement& statement, std::int64_t airtime_us) {
-  const bool is_named =
-      message.step != ExchangeStep::summary && message.peer == context_.get_own_id();
+  const bool is_named = message.step != ExchangeStep::summary &&
+                        message.step != ExchangeStep::query && !message.is_answer() &&
+                        message.peer == context_.get_own_id();
   const std::uint64_t previous_hash = table_.get_hash(kind_);
+  const bool has_subscriber = now_us < subscription_.end_us && message.peer != subscription_.peer &&
+                              message.sender != subscription_.peer;
   for (const IndexedEntry& entry : message.entries) {
+    const std::uint64_t entry_hash = table_.hash_entry(kind_, entry.index);
     const bool is_own_newer = table_.merge_entry(entry);
     is_entry_due_[entry.index] = is_own_newer && (is_named || is_entry_due_[entry.index]);
     is_version_due_[entry.index] = is_version_due_[entry.index] && offer_index_;
     is_lacked_[entry.index] = false;
+    if (const std::uint64_t new_hash = table_.hash_entry(kind_, entry.index);
+        has_subscriber && new_hash != 0 && new_hash != entry_hash) {
+      is_entry_due_[entry.index] = true;
+      schedule_volunteering(now_us, subscription_.peer, subscription_.power_index);
+    }
   }
   if (kind_ == EntryKind::track) {
     table_.update_track_hash();
@@ -267,6 +270,9 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
     return;
   }
   postpone_comparisons(now_us, airtime_us);
+  if (message.step == ExchangeStep::query) {
+    receive_query(now_us, message);
+  }
   // An offer is valid for one peer. Another one repeats its frame.
   if (!is_named || is_mass_resumption() || (offer_index_ && peer_ != message.sender)) {
     return;
@@ -278,7 +284,8 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
   peer_ = message.sender;
   const bool is_idle = reply_us_ == no_timeout;
   const std::uint8_t power_index =
-      message.needs_full_power ? 0 : find_power_index(statement.rssi_dbm);
+      message.needs_full_power ? 0
+                               : find_power_index(context_.provisioning.radio, statement.rssi_dbm);
   power_index_ = is_idle ? power_index : std::min(power_index, power_index_);
   reply_us_ = is_idle ? now_us + context_.draw_delay_us(min_reply_delay_us) : reply_us_;
 }
@@ -321,7 +328,7 @@ bool AntiEntropy::fill_reply(ExchangeMessage& message) {
 
 bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) {
   const Comparison comparison = comparison_.value_or(Comparison{});
-  if (!comparison.is_forced && is_equal(comparison.statement)) {
+  if (is_equal(comparison.statement)) {
     failure_count_ = 0;
     end_comparison();
     return false;
@@ -331,29 +338,20 @@ bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) 
     fail_comparison(now_us);
     return false;
   }
-  // A restarted radio has a deadline, and its peer has the entries ready.
-  const bool is_continuing = is_recovering_ && has_lacks() && busy_level_ < max_busy_level;
-  if (is_mass_resumption() || (now_us < quiet_until_us_ && !is_continuing) ||
-      reply_us_ != no_timeout || (comparison.attempt_count == 0 && !is_settled(now_us))) {
-    comparison_us_ = std::max(now_us, is_continuing ? 0 : quiet_until_us_) +
-                     stretch_delay_us(draw_contention_delay_us(context_));
+  if (is_mass_resumption() || now_us < quiet_until_us_ || reply_us_ != no_timeout ||
+      (comparison.attempt_count == 0 && !is_settled(now_us))) {
+    comparison_us_ =
+        std::max(now_us, quiet_until_us_) + stretch_delay_us(draw_contention_delay_us(context_));
     return false;
   }
   message.peer = comparison.statement.sender;
   message.needs_full_power = comparison.attempt_count >= 2 || failure_count_ > 0;
   // All who have heard the same summary must hear that this radio answers it.
-  message.power_index = comparison.is_own_need && !message.needs_full_power
-                            ? find_power_index(comparison.statement.rssi_dbm)
-                            : 0;
+  message.power_index =
+      comparison.is_own_need && !message.needs_full_power
+          ? find_power_index(context_.provisioning.radio, comparison.statement.rssi_dbm)
+          : 0;
   fill_versions(is_lacked_, message);
-  // The versions of a small table get their entries one round trip sooner. Only buckets get an
-  // answer if nothing is newer, so the two alternate.
-  if (is_recovering_ && kind_ == EntryKind::track && size_ <= max_unbucketed_size && !has_lacks() &&
-      comparison.attempt_count % 2 == 0) {
-    for (RadioId index = 0; index < size_; ++index) {
-      message.versions.append({index, table_.get_version(kind_, index, message.nonce)});
-    }
-  }
   message.step = message.versions.size() > 0 ? ExchangeStep::request : ExchangeStep::buckets;
   if (message.step == ExchangeStep::buckets) {
     fill_buckets(size_ <= max_unbucketed_size ? 1 : decltype(message.bucket_hashes)::capacity,
@@ -380,7 +378,7 @@ void AntiEntropy::record_busy_channel(LocalTimeUs now_us) {
   // A congested channel also hides the frames that would postpone this comparison.
   busy_level_ = std::min(busy_level_ + 1, max_busy_level);
   const LocalTimeUs pause_us =
-      std::min(min_reply_delay_us << busy_level_, get_pacing(kind_, is_recovering_).max_quiet_us);
+      std::min(min_reply_delay_us << busy_level_, get_pacing(kind_).max_quiet_us);
   quiet_until_us_ = std::max(quiet_until_us_, now_us + pause_us);
   comparison_us_ = comparison_ ? now_us + pause_us : no_timeout;
   if (comparison_ && !comparison_->is_own_need && busy_level_ > 1) {
@@ -396,8 +394,7 @@ void AntiEntropy::record_sent(LocalTimeUs now_us, const ExchangeMessage& message
     if (comparison_) {
       ++comparison_->attempt_count;
       // While the table keeps changing, each comparison waits for the longest time again.
-      latest_settled_us_ =
-          is_recovering_ ? latest_settled_us_ : now_us + get_pacing(kind_, false).max_settling_us;
+      latest_settled_us_ = now_us + get_pacing(kind_).max_settling_us;
       busy_level_ -= busy_level_ > 0 ? 1 : 0;
       comparison_us_ = now_us + stretch_delay_us(context_.draw_delay_us(attempt_interval_us));
     }

@@ -20,7 +20,7 @@ class AntiEntropy {
 
   /// Returns true if the entries have changed since the last call. Call once a second.
   /// `has_slots` means that dissemination is about to spread such a change.
-  bool detect_change(LocalTimeUs now_us, bool has_slots, bool is_recovering);
+  bool detect_change(LocalTimeUs now_us, bool has_slots);
   /// `price` is at least 1, and rises with the load of the channel. It stretches the delays of
   /// comparisons, whose frames would otherwise add to the congestion that causes the differences.
   void set_price(float price);
@@ -43,8 +43,8 @@ class AntiEntropy {
     return make_summary(statement.summary.hash_count, statement.salt) == statement.summary;
   }
   /// Schedules a comparison with the sender, unless one with another neighbor takes precedence.
-  /// Without `is_forced`, it is dropped once the summary is equal.
-  void schedule_comparison(LocalTimeUs now_us, const Statement& statement, bool is_forced);
+  /// It is dropped once the summary is equal.
+  void schedule_comparison(LocalTimeUs now_us, const Statement& statement);
   /// `statement` is the summary of `message`, and `airtime_us` the length of its frame.
   void receive_message(LocalTimeUs now_us, const ExchangeMessage& message,
                        const Statement& statement, std::int64_t airtime_us);
@@ -63,13 +63,11 @@ class AntiEntropy {
  private:
   struct Comparison {
     Statement statement;
-    bool is_forced = false;
     int attempt_count = 0;
     /// This radio is probably the one that is behind, so no other one does the comparison for it.
     bool is_own_need = false;
   };
 
-  [[nodiscard]] std::uint8_t find_power_index(float rssi_dbm) const;
   [[nodiscard]] LocalTimeUs stretch_delay_us(LocalTimeUs delay_us) const {
     return static_cast<LocalTimeUs>(price_ * static_cast<float>(delay_us));
   }
@@ -78,6 +76,9 @@ class AntiEntropy {
   void answer_buckets(const ExchangeMessage& message);
   void answer_versions(LocalTimeUs now_us, const ExchangeMessage& message,
                        const Statement& statement);
+  void receive_query(LocalTimeUs now_us, const ExchangeMessage& query);
+  /// Sends the due entries after a delay in which another neighbor may do so.
+  void schedule_volunteering(LocalTimeUs due_us, RadioId peer, std::uint8_t power_index);
   void end_comparison();
   void fail_comparison(LocalTimeUs now_us);
   [[nodiscard]] bool has_lacks() const {
@@ -97,7 +98,6 @@ class AntiEntropy {
   float price_ = 1;
   /// A decaying count of the subjects that have resumed.
   float resumption_level_ = 0;
-  bool is_recovering_ = false;
   bool has_merged_change_ = false;
   /// The table counts as settled from the first time on, and despite changes from the second.
   LocalTimeUs settled_us_ = 0;
@@ -122,6 +122,15 @@ class AntiEntropy {
   RadioId peer_ = 0;
   std::uint8_t power_index_ = 0;
   LocalTimeUs reply_us_ = no_timeout;
+
+  /// The last radio that has queried this one relies on the answer, so until `end_us` it gets each
+  /// silent track that arrives.
+  struct Subscription {
+    RadioId peer = 0;
+    std::uint8_t power_index = 0;
+    LocalTimeUs end_us = 0;
+  };
+  Subscription subscription_;
 };
 
 }  // namespace ridgeline::core

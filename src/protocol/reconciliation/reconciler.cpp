@@ -12,6 +12,8 @@ constexpr int max_deferral_count = 12;
 /// A frame that needs a whole slot starts within this time, in which carrier sense separates them.
 constexpr int backoff_window_us = 3000;
 constexpr std::size_t max_frame_bytes = 160;
+/// A frame may extend over this many slots whose owners are silent.
+constexpr int max_vacant_slot_count = 2;
 /// A radio at its airtime budget waits for a frame of this size, rather than send mostly framing.
 constexpr std::size_t min_budget_bytes = 128;
 /// Notices may use this share of the spare power at any charge and without GNSS time, and borrow
@@ -46,16 +48,6 @@ LocalTimeUs get_repayment_us(const Context& context, std::int64_t airtime_us,
                                   allowed_mw);
 }
 
-/// Returns the largest payload that fits between two owners' reports.
-std::size_t find_slot_capacity(const Context& context) {
-  const Slot slot = context.layout.get_extra_slot(0);
-  const RadioParameters& radio = context.provisioning.radio;
-  const double bytes = static_cast<double>(slot.length_us - slot.delay_us - backoff_window_us) *
-                           radio.bitrate_bps / 8e6 -
-                       radio.overhead_bytes;
-  return static_cast<std::size_t>(std::clamp<double>(bytes, flag_frame_bytes, max_frame_bytes));
-}
-
 template <typename List>
 void shorten_list(std::size_t kept_count, std::size_t total_count, List& list) {
   list.resize(
@@ -75,10 +67,18 @@ Reconciler::Reconciler(RadioState& radio)
                  AntiEntropy(context_, table_, EntryKind::track),
                  AntiEntropy(context_, table_, EntryKind::time_error)},
       summary_timer_(context_),
-      release_(radio, table_) {}
+      responder_(context_, table_),
+      fetcher_(radio, table_, demand_),
+      release_(radio, table_, fetcher_, demand_) {}
+
+void Reconciler::handle_discontinuity(LocalTimeUs now_us) {
+  release_.restart_timers(now_us);
+  fetcher_.restart(now_us);
+}
 
 void Reconciler::update_timeout() {
-  LocalTimeUs due_us = std::min(announcer_.get_due_us(), summary_timer_.get_due_us());
+  LocalTimeUs due_us = std::min({announcer_.get_due_us(), summary_timer_.get_due_us(),
+                                 responder_.get_due_us(), fetcher_.get_due_us()});
   for (const AntiEntropy& exchange : exchanges_) {
     due_us = std::min(due_us, exchange.get_due_us());
   }
@@ -102,11 +102,10 @@ void Reconciler::update_timers(LocalTimeUs now_us) {
   table_.update_track_hash();
   announcer_.update_announcement(now_us);
   for (const EntryKind kind : entry_kinds) {
-    if (!get_exchange(kind).detect_change(now_us, radio_.link.has_slots(now_us),
-                                          release_.is_recovering())) {
+    if (!get_exchange(kind).detect_change(now_us, radio_.link.has_slots(now_us))) {
       continue;
     }
-    frequent_summary_end_us_ = now_us + frequent_summary_round_count * get_round_us();
+    frequent_summary_end_us_ = now_us + frequent_summary_round_count * get_round_us(context_);
     if (kind == EntryKind::notice) {
       summary_timer_.restart(now_us);
     } else {
@@ -115,13 +114,14 @@ void Reconciler::update_timers(LocalTimeUs now_us) {
   }
   if (radio_.clock.has_time()) {
     release_.update_view(now_us);
+    fetcher_.update_timers(now_us);
   }
   update_timeout();
 }
 
 std::uint32_t Reconciler::make_slot_summary(LocalTimeUs now_us, const Slot& slot) {
   table_.update_cutoff(now_us);
-  slot_summary_expiry_us_ = now_us + 2 * get_round_us();
+  slot_summary_expiry_us_ = now_us + 2 * get_round_us(context_);
   const bool is_frequent = now_us < frequent_summary_end_us_ || release_.is_recovering();
   if (!is_frequent && now_us < periodic_summary_us_) {
     return 0;
@@ -136,7 +136,9 @@ std::uint32_t Reconciler::make_slot_summary(LocalTimeUs now_us, const Slot& slot
     // A radio without entries learns of the difference from its neighbors' summaries.
     const bool is_stated =
         table_.is_comparable(kind) &&
-        (exchange.is_settled(now_us) || (kind == EntryKind::track && !release_.is_recovering())) &&
+        (exchange.is_settled(now_us) ||
+         (kind == EntryKind::track &&
+          (!release_.is_recovering() || fetcher_.has_completed_pass()))) &&
         (table_.get_hash(kind) != 0 || (release_.is_recovering() && kind != EntryKind::time_error));
     summary +=
         is_stated ? digit_weight * (1 + exchange.make_summary(slot_hash_count, salt).hash) : 0;
@@ -148,7 +150,10 @@ std::uint32_t Reconciler::make_slot_summary(LocalTimeUs now_us, const Slot& slot
 void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm,
                                       std::uint32_t summary) {
   release_.record_neighbor(now_us, rssi_dbm);
-  if (summary == 0 && !release_.needs_comparison()) {
+  if (!radio_.view.is_first_run()) {
+    fetcher_.record_slotted_frame(now_us, frame, rssi_dbm, false);
+  }
+  if (summary == 0) {
     return;
   }
   table_.update_cutoff(now_us);
@@ -164,13 +169,14 @@ void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
     const bool is_equal = get_exchange(kind).is_equal(statement);
     if (kind == EntryKind::track && digit > 0) {
       release_.record_summary(now_us, is_equal, slot_hash_count);
+      fetcher_.record_slotted_frame(now_us, frame, rssi_dbm, !is_equal);
     }
-    const bool is_forced = kind == EntryKind::track && release_.needs_comparison();
     // In a cold start, a subject is silent only because the first reports are still on their way.
-    const bool is_cold_start =
-        kind == EntryKind::track && radio_.view.is_first_run() && now_us < cold_start_us;
-    if ((!is_equal || is_forced) && !is_cold_start && get_exchange(kind).is_settled(now_us)) {
-      get_exchange(kind).schedule_comparison(now_us, statement, is_forced);
+    const bool is_deferred =
+        kind == EntryKind::track &&
+        (release_.is_recovering() || (radio_.view.is_first_run() && now_us < cold_start_us));
+    if (!is_equal && !is_deferred && get_exchange(kind).is_settled(now_us)) {
+      get_exchange(kind).schedule_comparison(now_us, statement);
       update_timeout();
     }
   }
@@ -188,8 +194,9 @@ bool Reconciler::is_acceptable(const ExchangeMessage& message, LocalTimeUs start
          message.power_index < context_.provisioning.radio.power_level_count &&
          std::ranges::all_of(message.versions, is_in_range) &&
          std::ranges::all_of(message.entries, is_in_range) &&
-         (message.kind != EntryKind::track ||
-          std::abs(std::int64_t{message.time} - get_message_time(start_us)) <= 1);
+         (message.kind == EntryKind::track
+              ? std::abs(std::int64_t{message.time} - get_message_time(start_us)) <= 1
+              : message.step != ExchangeStep::query && !message.is_answer());
 }
 
 bool Reconciler::receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
@@ -206,10 +213,16 @@ bool Reconciler::receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame&
                                          {frame_hash_count, message->hash},
                                          message->nonce};
   const std::int64_t airtime_us = get_airtime_us(radio, frame.payload.size());
+  release_.record_neighbor(now_us, statement.rssi_dbm);
   AntiEntropy& exchange = get_exchange(message->kind);
   exchange.receive_message(now_us, *message, statement, airtime_us);
   if (message->kind == EntryKind::track) {
-    release_.record_message(now_us, *message, exchange.is_equal(statement));
+    const bool is_equal = exchange.is_equal(statement);
+    release_.record_message(now_us, *message, is_equal);
+    fetcher_.receive_message(now_us, *message, statement.rssi_dbm, is_equal, airtime_us);
+    if (message->step == ExchangeStep::query && message->peer == context_.get_own_id()) {
+      responder_.receive_query(now_us, *message);
+    }
   }
   if (message->step == ExchangeStep::summary) {
     summary_timer_.record_summary(now_us, airtime_us, exchange.is_equal(statement));
@@ -221,7 +234,7 @@ bool Reconciler::receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame&
     if (exchange.is_equal(statement)) {
       unslotted_summary_us_ = now_us + unslotted_summary_interval_us;
     } else {
-      exchange.schedule_comparison(now_us, statement, false);
+      exchange.schedule_comparison(now_us, statement);
     }
   }
   return true;
@@ -245,7 +258,7 @@ bool Reconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
 
 bool Reconciler::is_in_mesh(LocalTimeUs now_us) const {
   return now_us < slot_summary_expiry_us_ && radio_.link.has_slots(now_us) &&
-         radio_.clock.has_frame_since(now_us - 2 * get_round_us());
+         radio_.clock.has_frame_since(now_us - 2 * get_round_us(context_));
 }
 
 bool Reconciler::should_send_summary(LocalTimeUs now_us) const {
@@ -279,6 +292,11 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
     return message;
   };
   for (const EntryKind kind : entry_kinds) {
+    if (kind == EntryKind::track &&
+        ((now_us >= responder_.get_due_us() && responder_.fill_message(start_message(kind))) ||
+         (now_us >= fetcher_.get_due_us() && fetcher_.fill_message(now_us, start_message(kind))))) {
+      return true;
+    }
     AntiEntropy& exchange = get_exchange(kind);
     if (now_us >= exchange.get_due_us() && exchange.fill_message(now_us, start_message(kind))) {
       return true;
@@ -300,7 +318,7 @@ std::size_t Reconciler::get_capacity(LocalTimeUs now_us, const ExchangeMessage& 
   const bool disturbs_slots = message.power_index == 0 && radio_.link.has_slots(now_us);
   const std::size_t max_bytes =
       std::min<std::size_t>(provisioning.radio.max_payload_bytes,
-                            disturbs_slots ? find_slot_capacity(context_) : max_frame_bytes);
+                            disturbs_slots ? find_slot_capacity(now_us) : max_frame_bytes);
   const std::size_t min_bytes =
       has_scarce_airtime(provisioning) ? flag_frame_bytes : std::min(min_budget_bytes, max_bytes);
   std::size_t allowed_bytes = radio_.budget.get_allowed_bytes(now_us, false, true);
@@ -318,10 +336,13 @@ std::size_t Reconciler::seal_message(ExchangeMessage& message, std::span<std::ui
   while (size > buffer.size() &&
          message.bucket_hashes.size() + message.versions.size() + message.entries.size() > 1) {
     const std::size_t version_count = message.versions.size();
+    const std::size_t entry_count = message.entries.size();
     shorten_list(buffer.size(), size, message.entries);
     shorten_list(buffer.size(), size, message.versions);
-    if (message.step == ExchangeStep::offer && message.versions.size() < version_count) {
+    if (message.end_index > 0 && message.versions.size() < version_count) {
       message.end_index = message.versions[message.versions.size()].index;
+    } else if (message.end_index > 0 && message.entries.size() < entry_count) {
+      message.end_index = message.entries[message.entries.size()].index;
     }
     get_exchange(message.kind).fill_buckets(message.bucket_hashes.size() / 2, message);
     size = codec_.seal_message(message, buffer);
@@ -339,21 +360,49 @@ std::size_t Reconciler::seal_message(ExchangeMessage& message, std::span<std::ui
   return size;
 }
 
+IncidentTimeUs Reconciler::get_start_time_us(LocalTimeUs now_us) const {
+  return radio_.clock.get_slot_time_us(now_us) + context_.schedule.get_turnaround_us() +
+         2 * context_.provisioning.transmit_lead_us;
+}
+
+std::int64_t Reconciler::find_free_length_us(Period period) const {
+  const SlotLayout& layout = context_.layout;
+  std::int64_t length_us = layout.get_long_slot_us();
+  for (int count = 0; count < max_vacant_slot_count && layout.get_group_size() == 1; ++count) {
+    const ReportIndex index = layout.get_end_index(period + count);
+    const auto owner = static_cast<RadioId>(index % radio_.table.get_size());
+    if (layout.get_end_index(period + count + 1) > index &&
+        (owner == context_.get_own_id() || table_.hash_entry(EntryKind::track, owner) == 0)) {
+      break;
+    }
+    length_us += layout.get_period_us();
+  }
+  return length_us;
+}
+
+std::size_t Reconciler::find_slot_capacity(LocalTimeUs now_us) const {
+  const Period period = context_.layout.find_period(get_start_time_us(now_us));
+  const std::int64_t airtime_us = find_free_length_us(period) -
+                                  context_.layout.get_extra_slot(period).delay_us -
+                                  backoff_window_us;
+  return std::clamp(
+      get_payload_capacity(context_.provisioning.radio, static_cast<double>(airtime_us) / 1e6),
+      flag_frame_bytes, max_frame_bytes);
+}
+
 LocalTimeUs Reconciler::draw_slot_wait_us(LocalTimeUs now_us, std::size_t payload_bytes) const {
   if (!radio_.link.has_slots(now_us)) {
     return 0;
   }
   const SlotLayout& layout = context_.layout;
-  const IncidentTimeUs start_us = radio_.clock.get_slot_time_us(now_us) +
-                                  context_.schedule.get_turnaround_us() +
-                                  2 * context_.provisioning.transmit_lead_us;
+  const IncidentTimeUs start_us = get_start_time_us(now_us);
   const Period period = layout.find_period(start_us);
   Slot slot = layout.get_extra_slot(period);
   const std::int64_t offset_us = start_us - slot.start_us;
   // A late timer must not miss every slot.
-  const std::int64_t last_offset_us =
-      std::max(slot.length_us - get_airtime_us(context_.provisioning.radio, payload_bytes),
-               slot.delay_us + backoff_window_us + context_.provisioning.transmit_lead_us);
+  const std::int64_t last_offset_us = std::max(
+      find_free_length_us(period) - get_airtime_us(context_.provisioning.radio, payload_bytes),
+      slot.delay_us + backoff_window_us + context_.provisioning.transmit_lead_us);
   if (offset_us >= slot.delay_us && offset_us <= last_offset_us) {
     return 0;
   }
@@ -391,7 +440,8 @@ void Reconciler::send_message(LocalTimeUs now_us) {
                       buffer.begin());
   }
   // At full power, a frame that overlaps a report destroys it in the whole neighborhood.
-  if (const LocalTimeUs wait_us = draw_slot_wait_us(now_us, power_index == 0 ? size : 0);
+  if (const LocalTimeUs wait_us = draw_slot_wait_us(
+          now_us, power_index == 0 && deferral_count_ == 0 ? size : max_frame_payload_bytes);
       wait_us > 0) {
     retry_us_ = now_us + wait_us;
     return;
@@ -436,7 +486,7 @@ void Reconciler::handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us
 }
 
 void Reconciler::record_sent(LocalTimeUs now_us, std::size_t payload_bytes) {
-  deferral_count_ = 0;
+  const bool was_deferred = std::exchange(deferral_count_, 0) > 1;
   const auto* message = std::get_if<ExchangeMessage>(&message_);
   if (message == nullptr) {
     announcer_.record_sent(now_us, *std::get_if<FlagMessage>(&message_));
@@ -451,10 +501,15 @@ void Reconciler::record_sent(LocalTimeUs now_us, std::size_t payload_bytes) {
     summary_timer_.start_next_interval(now_us);
     mesh_summary_us_ = now_us;
     unslotted_summary_us_ = now_us + unslotted_summary_interval_us;
+  } else if (message->step == ExchangeStep::query) {
+    fetcher_.record_sent(now_us, *message, airtime_us, was_deferred);
+  } else if (message->is_answer()) {
+    responder_.record_sent(now_us, *message, airtime_us);
   } else {
     get_exchange(message->kind).record_sent(now_us, *message, airtime_us);
     // The next summaries reveal an exchange that has failed.
-    frequent_summary_end_us_ = std::max(frequent_summary_end_us_, now_us + 2 * get_round_us());
+    frequent_summary_end_us_ =
+        std::max(frequent_summary_end_us_, now_us + 2 * get_round_us(context_));
   }
 }
 

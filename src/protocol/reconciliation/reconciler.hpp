@@ -8,6 +8,8 @@
 #include "protocol/reconciliation/anti_entropy.hpp"
 #include "protocol/reconciliation/release_policy.hpp"
 #include "protocol/reconciliation/summary_timer.hpp"
+#include "protocol/reconciliation/track_fetcher.hpp"
+#include "protocol/reconciliation/track_responder.hpp"
 
 namespace ridgeline::core {
 
@@ -32,7 +34,9 @@ class Reconciler {
   [[nodiscard]] static LocalTimeUs get_min_delay_us() { return min_reply_delay_us; }
 
   /// The clock has been set or has stepped, or a pause has ended.
-  void handle_discontinuity(LocalTimeUs now_us) { release_.restart_timers(now_us); }
+  void handle_discontinuity(LocalTimeUs now_us);
+  /// See `ReplicatedTable::take_has_merged_track`.
+  bool take_has_merged_track() { return table_.take_has_merged_track(); }
   /// See `AntiEntropy::set_price`.
   void set_price(float price);
   /// Returns the summary for the frame in the own `slot`, or 0 if none is due.
@@ -51,9 +55,6 @@ class Reconciler {
   AntiEntropy& get_exchange(EntryKind kind) {
     return exchanges_.at(static_cast<std::size_t>(kind));
   }
-  [[nodiscard]] LocalTimeUs get_round_us() const {
-    return context_.schedule.get_round_s() * microseconds_per_second;
-  }
   [[nodiscard]] std::uint32_t get_message_time(LocalTimeUs local_us) const;
   [[nodiscard]] bool is_acceptable(const ExchangeMessage& message, LocalTimeUs start_us) const;
   bool receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame& frame);
@@ -69,8 +70,13 @@ class Reconciler {
   std::size_t get_capacity(LocalTimeUs now_us, const ExchangeMessage& message);
   /// Shortens `message` until it fits `buffer`, and returns the size of its frame.
   std::size_t seal_message(ExchangeMessage& message, std::span<std::uint8_t> buffer);
+  [[nodiscard]] IncidentTimeUs get_start_time_us(LocalTimeUs now_us) const;
+  /// Returns the largest payload that starts now and ends before the next report.
+  [[nodiscard]] std::size_t find_slot_capacity(LocalTimeUs now_us) const;
   /// Returns 0 if a frame that is sent now lies between two owners' reports.
   [[nodiscard]] LocalTimeUs draw_slot_wait_us(LocalTimeUs now_us, std::size_t payload_bytes) const;
+  /// Returns the length of the long slot of `period`, and of the vacant slots that follow it.
+  [[nodiscard]] std::int64_t find_free_length_us(Period period) const;
   void record_busy_channel(LocalTimeUs now_us);
   void send_message(LocalTimeUs now_us);
   void record_sent(LocalTimeUs now_us, std::size_t payload_bytes);
@@ -84,6 +90,9 @@ class Reconciler {
   Announcer announcer_;
   std::array<AntiEntropy, entry_kinds.size()> exchanges_;
   SummaryTimer summary_timer_;
+  TrackResponder responder_;
+  TrackDemand demand_;
+  TrackFetcher fetcher_;
   ReleasePolicy release_;
 
   bool has_heard_frame_ = false;

@@ -12,14 +12,16 @@ constexpr LocalTimeUs boot_release_us = 116 * microseconds_per_second;
 constexpr LocalTimeUs rebuild_deadline_us = 120 * microseconds_per_second;
 /// The time for comparisons after a late first fix, a pause or the arrival of a first track.
 constexpr LocalTimeUs comparison_time_us = 40 * microseconds_per_second;
+/// A radio that has missed the deadline anyway takes as long as one with a fix after 30 s.
+constexpr LocalTimeUs late_comparison_time_us = 86 * microseconds_per_second;
 /// The time in which an offer is delivered, and in which a neighbor disputes a summary.
 constexpr LocalTimeUs response_time_us = 20 * microseconds_per_second;
 /// A radio that cannot get evidence must not hide a missing person for good.
 constexpr LocalTimeUs max_withholding_us = 500 * microseconds_per_second;
 /// A neighbor that is heard with less margin may never hear this radio, so its silence does not
 /// delay the release. The second value applies if storage is probably old.
-constexpr double strong_margin_db = 8;
-constexpr double cautious_margin_db = 3;
+constexpr float strong_margin_db = 8;
+constexpr float cautious_margin_db = 3;
 /// Equal summaries with this many bits in total are evidence for all tracks.
 constexpr int min_equal_bit_count = 16;
 /// The weight of a summary in `different_share_`, and the share up to which neighbors agree.
@@ -30,17 +32,25 @@ constexpr int agreement_round_count = 3;
 
 }  // namespace
 
-ReleasePolicy::ReleasePolicy(RadioState& radio, const ReplicatedTable& table)
+ReleasePolicy::ReleasePolicy(RadioState& radio, const ReplicatedTable& table,
+                             const TrackFetcher& fetcher, TrackDemand& demand)
     : radio_(radio),
       table_(table),
+      fetcher_(fetcher),
+      demand_(demand),
       evidence_(radio.table.get_size(), Evidence::none),
-      offered_times_s_(radio.table.get_size(), no_time) {}
+      offered_times_s_(radio.table.get_size(), no_time),
+      is_disputed_(radio.table.get_size()) {
+  demand_.lacks_evidence.resize(radio.table.get_size());
+}
 
 void ReleasePolicy::restart_timers(LocalTimeUs now_us) {
   equal_bit_count_ = 0;
   agreement_start_us_ = now_us;
   if (!is_complete_) {
-    release_us_ = std::max(boot_release_us, now_us + comparison_time_us);
+    release_us_ = now_us + comparison_time_us < rebuild_deadline_us
+                      ? std::max(boot_release_us, now_us + comparison_time_us)
+                      : now_us + late_comparison_time_us;
     late_release_us_ = now_us + boot_release_us;
     std::ranges::fill(evidence_, Evidence::none);
     std::ranges::fill(offered_times_s_, no_time);
@@ -62,17 +72,36 @@ void ReleasePolicy::add_evidence(RadioId begin_index, RadioId end_index, Evidenc
   }
 }
 
-ReleasePolicy::Evidence ReleasePolicy::get_evidence(RadioId subject) const {
-  return radio_.table[subject].track.confirmed_time_s < offered_times_s_[subject]
-             ? Evidence::disputed
-             : evidence_[subject];
+ReleasePolicy::Evidence ReleasePolicy::get_evidence(LocalTimeUs now_us, RadioId subject) const {
+  // Reports that arrive without their base prove that the held track is not the last one.
+  const bool is_outdated = (has_newer_offer(subject) && is_disputed_[subject]) ||
+                           fetcher_.get_peers().is_reporting(now_us, subject);
+  return is_outdated && radio_.view.may_have_lost_positions() ? Evidence::disputed
+                                                              : evidence_[subject];
+}
+
+void ReleasePolicy::record_offer(LocalTimeUs now_us, RadioId subject, Version version) {
+  // No earlier boot has shown a later report, and a holder that speaks only long after the first
+  // pass was probably out of contact before the boot. Neither invalidates a confirmation.
+  const bool is_confirmed = evidence_[subject] == Evidence::confirmed;
+  if (is_confirmed && version > round_up_to_seconds(radio_.clock.get_time_us(0))) {
+    return;
+  }
+  is_disputed_[subject] = (is_disputed_[subject] && has_newer_offer(subject)) || !is_confirmed ||
+                          now_us - response_time_us < fetcher_.get_first_pass_end_us();
+  offered_times_s_[subject] =
+      std::max(offered_times_s_[subject], std::min(version - 1, table_.get_cutoff_s()));
 }
 
 void ReleasePolicy::record_neighbor(LocalTimeUs now_us, float rssi_dbm) {
-  const double margin_db =
+  const float margin_db =
       radio_.view.may_have_lost_positions() ? cautious_margin_db : strong_margin_db;
   if (rssi_dbm >= radio_.context.provisioning.radio.sensitivity_dbm + margin_db) {
     frame_times_us_ = {now_us, frame_times_us_[0], frame_times_us_[1]};
+    // A neighbor with scarce airtime skips most of its slots.
+    if (has_scarce_airtime(radio_.context.provisioning)) {
+      frame_times_us_.fill(now_us);
+    }
   }
 }
 
@@ -92,22 +121,20 @@ void ReleasePolicy::record_message(LocalTimeUs now_us, const ExchangeMessage& me
                                    bool is_equal) {
   record_summary(now_us, is_equal, frame_hash_count);
   const Evidence evidence = message.may_be_outdated ? Evidence::shared : Evidence::confirmed;
-  const bool is_own_offer =
-      message.step == ExchangeStep::offer && message.peer == radio_.context.get_own_id();
-  has_answer_ |= is_equal || is_own_offer;
+  const bool is_named = message.peer == radio_.context.get_own_id();
   if (is_equal && !is_complete_) {
     add_evidence(0, radio_.table.get_size(), evidence);
-  } else if (is_own_offer) {
-    // The versions dispute those that are newer.
-    add_evidence(message.begin_index, message.end_index, evidence);
+  }
+  for (RadioId subject = message.begin_index;
+       is_named && message.is_answer() && subject < message.end_index; ++subject) {
+    if (fetcher_.is_queried(subject)) {
+      evidence_[subject] = std::max(evidence_[subject], evidence);
+    }
   }
   for (const auto [subject, version] : message.versions) {
     if (version > table_.get_version(EntryKind::track, subject, 0)) {
-      offered_times_s_[subject] =
-          std::max(offered_times_s_[subject], std::min(version - 1, table_.get_cutoff_s()));
-      evidence_[subject] = Evidence::none;
-      last_offer_us_ = now_us;
-    } else if (version != absent_version) {
+      record_offer(now_us, subject, version);
+    } else if (version != absent_version && version <= table_.get_held_version(subject)) {
       add_evidence(subject, subject + 1, evidence);
     }
   }
@@ -121,9 +148,10 @@ void ReleasePolicy::record_message(LocalTimeUs now_us, const ExchangeMessage& me
   }
 }
 
-ReleasePolicy::Evidence ReleasePolicy::get_expected_evidence() const {
-  // If all neighbors have restarted and agree, none of them has anything better.
-  return radio_.view.may_have_lost_positions() && different_share_ > max_different_share
+ReleasePolicy::Evidence ReleasePolicy::get_expected_evidence(LocalTimeUs now_us) const {
+  // If all neighbors have restarted too, none of them has anything better.
+  return radio_.view.may_have_lost_positions() && different_share_ > max_different_share &&
+                 fetcher_.get_peers().has_unchecked_peer(now_us, cautious_margin_db)
              ? Evidence::confirmed
              : Evidence::shared;
 }
@@ -150,7 +178,12 @@ std::optional<ReleasePolicy::Evidence> ReleasePolicy::find_required_evidence(
   }
   const bool has_neighbor =
       frame_times_us_.back() > now_us - get_rounds_us(std::ssize(frame_times_us_) + 1);
-  return has_neighbor ? get_expected_evidence() : Evidence::none;
+  // With scarce airtime, neighbors disagree for minutes, so one of them confirms nothing.
+  if (view.may_have_lost_positions() && has_scarce_airtime(radio_.context.provisioning) &&
+      fetcher_.get_peers().has_differing_peer(now_us)) {
+    return std::nullopt;
+  }
+  return has_neighbor ? get_expected_evidence(now_us) : Evidence::none;
 }
 
 void ReleasePolicy::update_view(LocalTimeUs now_us) {
@@ -166,31 +199,29 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
       release_us_ = now_us < rebuild_deadline_us ? now_us : std::min(release_us_, late_release_us_);
     }
   }
-  // The holder of a newer track has left, and storage gives no reason to think that it was shown.
-  if (now_us - last_offer_us_ > response_time_us && !view.may_have_lost_positions()) {
-    std::ranges::fill(offered_times_s_, no_time);
-  }
   const std::optional<Evidence> required = find_required_evidence(now_us);
-  const Evidence expected = get_expected_evidence();
+  const Evidence expected = get_expected_evidence(now_us);
   // Such a radio has shown nothing newer than what it holds, so it need not check later tracks.
   const bool is_storage_trusted = view.is_first_run() || view.has_original_storage();
   bool has_withheld_track = false;
-  // A radio with empty storage withholds nothing, and still lacks positions.
-  needs_comparison_ = view.may_have_lost_positions() && !has_answer_ && now_us < release_us_;
+  demand_.is_urgent = demand_.has_dispute = false;
   for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
-    const Evidence evidence = get_evidence(subject);
-    if (required && evidence >= *required && (is_withheld(subject) || is_storage_trusted)) {
+    const bool is_held_back = is_withheld(subject);
+    const Evidence evidence = is_held_back ? get_evidence(now_us, subject) : evidence_[subject];
+    demand_.lacks_evidence[subject] =
+        !view.is_recovered(subject) && (evidence < expected || has_newer_offer(subject));
+    if (required && evidence >= *required && (is_held_back || is_storage_trusted)) {
       view.show_recovered(subject);
-    } else if (is_withheld(subject)) {
+    } else if (is_held_back) {
       has_withheld_track = true;
-      needs_comparison_ |=
-          evidence != Evidence::disputed && evidence < expected && is_silent(subject);
+      demand_.is_urgent |=
+          evidence < expected || (has_newer_offer(subject) && view.may_have_lost_positions());
+      demand_.has_dispute |= has_newer_offer(subject) && view.may_have_lost_positions();
     }
   }
-  // An unchanged table is rarely stated, and one answer has enough bits.
-  needs_comparison_ |= has_withheld_track && now_us < release_us_ && is_undisputed(now_us) &&
-                       equal_bit_count_ < min_equal_bit_count;
   is_complete_ = !has_withheld_track && (is_complete_ || now_us >= release_us_);
+  demand_.is_recovering = is_recovering();
+  demand_.deadline_us = release_us_;
   if (is_complete_) {
     view.mark_complete();
   }

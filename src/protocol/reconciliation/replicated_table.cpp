@@ -76,7 +76,7 @@ std::uint64_t ReplicatedTable::hash_entry(EntryKind kind, RadioId index) const {
 
 Version ReplicatedTable::get_track_version(RadioId subject) const {
   const Version version =
-      std::max(radio_.table[subject].track.confirmed_time_s + 1,
+      std::max(get_held_version(subject),
                subject == radio_.context.get_own_id() ? own_version_ : absent_version);
   return version == absent_version || version <= cutoff_s_ ? version : live_version;
 }
@@ -119,7 +119,7 @@ bool ReplicatedTable::merge_track(RadioId subject, const Track& track) {
   if (subject == radio_.context.get_own_id()) {
     own_version_ = std::max(own_version_, track.confirmed_time_s + 1);
   } else {
-    radio_.table.merge_anchor(subject, track);
+    has_merged_track_ |= radio_.table.merge_anchor(subject, track);
   }
   is_list_outdated_ = true;
   return radio_.table[subject].track.confirmed_time_s > track.confirmed_time_s &&

@@ -26,6 +26,8 @@ class ReplicatedTable {
   void update_track_hash();
   /// Returns the number of silent subjects that have reported again since the last call.
   std::size_t take_resumption_count() { return std::exchange(resumption_count_, 0); }
+  /// Returns true if a track has been merged since the last call.
+  bool take_has_merged_track() { return std::exchange(has_merged_track_, false); }
   /// False for tracks, unless other radios have verified the clock.
   [[nodiscard]] bool is_comparable(EntryKind kind) const {
     return kind != EntryKind::track || cutoff_s_.has_value();
@@ -41,6 +43,10 @@ class ReplicatedTable {
   /// Returns 0 for an absent entry and for a live track.
   [[nodiscard]] std::uint64_t hash_entry(EntryKind kind, RadioId index) const;
   [[nodiscard]] Version get_version(EntryKind kind, RadioId index, std::uint64_t salt) const;
+  /// Returns the version of the subject's track, also if that is live.
+  [[nodiscard]] Version get_held_version(RadioId subject) const {
+    return radio_.table[subject].track.confirmed_time_s + 1;
+  }
   /// Returns `nullopt` if there is no value that may be sent.
   [[nodiscard]] std::optional<EntryValue> find_value(EntryKind kind, RadioId index) const;
   /// True if the entry belongs to a raised flag.
@@ -63,6 +69,7 @@ class ReplicatedTable {
   /// The silent subjects that have a track. It never exceeds its initial capacity.
   std::vector<RadioId> silent_subjects_;
   bool is_list_outdated_ = false;
+  bool has_merged_track_ = false;
   std::size_t resumption_count_ = 0;
   std::uint64_t track_hash_ = 0;
 };

@@ -25,7 +25,10 @@ template <typename Coder>
 class MessageCoder {
  public:
   MessageCoder(Coder& coder, const Context& context)
-      : coder_(coder), radio_count_(context.provisioning.radio_count) {}
+      : coder_(coder),
+        layout_(context.layout),
+        round_s_(context.schedule.get_round_s()),
+        radio_count_(context.provisioning.radio_count) {}
 
   void code_message(ExchangeMessage& message) {
     code_header(message);
@@ -63,10 +66,20 @@ class MessageCoder {
       coder_.code_flag(2, message.may_be_outdated);
       time_.previous_s = 1 + static_cast<IncidentTimeS>(message.time * exchange_time_unit_us /
                                                         microseconds_per_second);
+      round_.previous_s = 1 + time_.previous_s / round_s_;
     }
-    if (message.step == ExchangeStep::offer) {
+    bool has_range = message.step == ExchangeStep::offer || message.step == ExchangeStep::query ||
+                     message.is_answer();
+    if (message.step == ExchangeStep::entries) {
+      coder_.code_flag(2, has_range);
+    } else if (message.step == ExchangeStep::query) {
+      coder_.code_flag(2, message.is_open_query);
+    }
+    if (has_range) {
       code_index(coder_, radio_count_, message.begin_index);
       code_index(coder_, radio_count_ + 1, message.end_index);
+      require(coder_, message.begin_index < message.end_index);
+      next_index_ = message.begin_index;
     }
   }
 
@@ -97,18 +110,35 @@ class MessageCoder {
       code_index(coder_, max_hashed_version, hash);
       version = hash + 1;
     } else {
-      code_time_except(live_version, version);
+      code_time_except(live_version, version, [&] { code_track_version(version); });
     }
   }
 
+  /// A subject reports at a fixed second of the round, so that number usually suffices.
+  void code_track_version(Version& version) {
+    const IncidentTimeS first_version = 1 + layout_.get_report_time_s(next_index_ - 1);
+    bool is_report_time = version >= first_version && (version - first_version) % round_s_ == 0;
+    coder_.code_bit(is_report_time_, is_report_time);
+    if (!is_report_time) {
+      code_series_time(coder_, time_, max_notice_time_s, version);
+      return;
+    }
+    IncidentTimeS round_count = 1 + (version - first_version) / round_s_;
+    code_series_time(coder_, round_, 1 + (max_notice_time_s - first_version) / round_s_,
+                     round_count);
+    version = first_version + std::max(0, round_count - 1) * round_s_;
+  }
+
   /// Codes a positive time. `special_s` is frequent, and would break the series.
-  void code_time_except(IncidentTimeS special_s, IncidentTimeS& time_s) {
+  template <typename CodeOtherTime>
+  void code_time_except(IncidentTimeS special_s, IncidentTimeS& time_s,
+                        CodeOtherTime code_other_time) {
     bool is_special = time_s == special_s;
     coder_.code_bit(is_special_time_, is_special);
     if (is_special) {
       time_s = special_s;
     } else {
-      code_series_time(coder_, time_, max_notice_time_s, time_s);
+      code_other_time();
     }
   }
 
@@ -123,7 +153,11 @@ class MessageCoder {
       case EntryKind::notice:
         // A subject that knows no time issues the time 1.
         code_notice(coder_, notices_, max_notice_time_s, select_value<Notice>(value),
-                    [&](IncidentTimeS& time_s) { code_time_except(1, time_s); });
+                    [&](IncidentTimeS& time_s) {
+                      code_time_except(1, time_s, [&] {
+                        code_series_time(coder_, time_, max_notice_time_s, time_s);
+                      });
+                    });
         break;
       case EntryKind::time_error:
         code_series_time(coder_, time_, max_notice_time_s, select_value<IncidentTimeS>(value));
@@ -137,7 +171,7 @@ class MessageCoder {
   void code_track(Track& track) {
     Version version = track.confirmed_time_s + 1;
     IncidentTimeS fix_age_s = track.confirmed_time_s - track.fix_time_s;
-    code_series_time(coder_, time_, max_notice_time_s, version);
+    code_track_version(version);
     code_number(coder_, fix_age_, fix_age_s);
     track.confirmed_time_s = version - 1;
     track.fix_time_s = require(coder_, fix_age_s < version) ? version - 1 - fix_age_s : 0;
@@ -148,6 +182,8 @@ class MessageCoder {
   }
 
   Coder& coder_;
+  const SlotLayout& layout_;
+  IncidentTimeS round_s_;
   std::uint32_t radio_count_;
   std::uint32_t next_index_ = 0;
   bool was_present_ = false;
@@ -157,7 +193,9 @@ class MessageCoder {
   BitModel is_chain_start_{14, 2};
   NumberModel gap_;
   NumberModel fix_age_;
+  BitModel is_report_time_{14, 2};
   TimeSeriesModel time_;
+  TimeSeriesModel round_;
   NoticeModel notices_;
   ReportModel reports_;
 };

@@ -51,6 +51,11 @@ enum class ExchangeStep : std::uint8_t {
   offer,
   /// The sender's versions of the entries that it lacks.
   request,
+  /// A restarted sender's exact versions of the tracks that it needs from `begin_index` to
+  /// `end_index`.
+  query,
+  /// In an *answer* to a query, no other track of the query from `begin_index` to `end_index` is
+  /// newer. Otherwise that range is empty.
   entries
 };
 
@@ -73,6 +78,8 @@ inline constexpr std::uint8_t empty_bucket_hash = 0;
 
 /// The content of an *exchange frame*, which needs no slot.
 struct ExchangeMessage {
+  [[nodiscard]] bool is_answer() const { return step == ExchangeStep::entries && end_index > 0; }
+
   /// 64 fresh random bits. They are also the salt of all hashes.
   std::uint64_t nonce = 0;
   EntryKind kind = EntryKind::notice;
@@ -83,6 +90,8 @@ struct ExchangeMessage {
   std::uint8_t power_index = 0;
   /// Earlier attempts have failed, so `peer` must answer at full power.
   bool needs_full_power = false;
+  /// In a query: the sender has all tracks of one neighbor, so every other one adds its newer ones.
+  bool is_open_query = false;
   /// In a summary: the sender receives digests.
   bool is_in_mesh = false;
   /// The sender's `Summary` with `frame_hash_count`.

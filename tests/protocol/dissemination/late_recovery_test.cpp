@@ -56,12 +56,12 @@ TEST(LateRecoveryTest, RestartedRadioRebuildsItsMapAtOnePercentOfAirtime) {
   EXPECT_EQ(count_missing_entries_after_restart(0.01, 1), 0);
 }
 
-TEST(ExpectedFailureLateRecoveryTest, RestartedRadioRebuildsItsMapAtThreePerMilleOfAirtime) {
+TEST(LateRecoveryTest, RestartedRadioRebuildsItsMapAtThreePerMilleOfAirtime) {
   int missing_count = 0;
   for (std::uint64_t seed = 1; seed <= 3; ++seed) {
     missing_count += count_missing_entries_after_restart(0.003, seed);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
+  EXPECT_EQ(missing_count, 0);
 }
 
 TEST(LateRecoveryTest, MapsStayLiveAcrossAForwardTimeCorrection) {

@@ -31,7 +31,7 @@ core::EntryValue draw_value(EntryKind kind, std::mt19937_64& random) {
 ExchangeMessage draw_message(std::mt19937_64& random) {
   const auto draw_radio = [&] { return static_cast<RadioId>(random() % radio_count); };
   ExchangeMessage message{random(), core::entry_kinds.at(random() % core::entry_kinds.size()),
-                          static_cast<ExchangeStep>(random() % 5), draw_radio()};
+                          static_cast<ExchangeStep>(random() % 6), draw_radio()};
   message.hash = random() % core::frame_hash_count;
   message.time = message.kind == EntryKind::track ? random() % (1U << 24U) : 0;
   if (message.step == ExchangeStep::summary) {
@@ -40,8 +40,12 @@ ExchangeMessage draw_message(std::mt19937_64& random) {
   }
   message.peer = draw_radio();
   message.power_index = random() % max_power_level_count;
-  message.begin_index = message.step == ExchangeStep::offer ? draw_radio() : 0;
-  message.end_index = message.step == ExchangeStep::offer ? draw_radio() + 1 : 0;
+  message.is_open_query = message.step == ExchangeStep::query && random() % 2 == 0;
+  if (message.step == ExchangeStep::offer || message.step == ExchangeStep::query ||
+      (message.step == ExchangeStep::entries && random() % 2 == 0)) {
+    message.end_index = draw_radio() + 1;
+    message.begin_index = random() % message.end_index;
+  }
   const core::Version max_version =
       core::has_ordered_versions(message.kind) ? core::live_version : core::max_hashed_version;
   for (std::size_t count = 1 + random() % 10; count > 0; --count) {

@@ -1,0 +1,135 @@
+#include "protocol/reconciliation/query_pacer.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/reconciliation/delays.hpp"
+
+namespace ridgeline::core {
+namespace {
+
+/// Digests have stalled if no second of this time has brought 1 in 32 of the lacking tracks.
+constexpr LocalTimeUs stall_time_us = 6 * microseconds_per_second;
+constexpr int progress_divisor = 32;
+/// Queries start at the latest after this time, or the second one if storage is probably old.
+constexpr LocalTimeUs max_start_delay_us = 25 * microseconds_per_second;
+constexpr LocalTimeUs max_urgent_start_delay_us = 12 * microseconds_per_second;
+/// Among more contenders, peers first need this time, multiplied by the share that has restarted,
+/// to get the live tracks themselves.
+constexpr float max_prompt_contender_count = 10;
+constexpr float common_start_delay_us = 50e6;
+
+constexpr int estimate_round_count = 3;
+/// The estimate assumes this many more radios that have not restarted.
+constexpr float prior_running_count = 4;
+/// The queries of all contenders are this many airtimes apart on average.
+constexpr float fair_spacing = 8;
+constexpr LocalTimeUs max_fair_interval_us = 40 * microseconds_per_second;
+constexpr std::size_t short_query_bytes = 32;
+
+/// Each query and answer postpones the next query by `spacing` airtimes, up to `max_interval_us`
+/// after the last own one.
+struct Pacing {
+  int spacing;
+  LocalTimeUs max_interval_us;
+};
+constexpr Pacing urgent_pacing{5, 5'000'000};
+constexpr Pacing routine_pacing{20, 8'000'000};
+
+constexpr LocalTimeUs answer_timeout_us = 1'200'000;
+/// With scarce airtime an answer takes seconds, and each repeated query delays it.
+constexpr int scarce_airtime_factor = 8;
+/// A query without an answer multiplies the backoff by these, on an idle and on a busy channel. It
+/// is limited to a time, and to this many airtimes per radio of the roster.
+constexpr float idle_backoff_factor = 1.1F;
+constexpr float busy_backoff_factor = 1.5F;
+constexpr LocalTimeUs max_backoff_us = 4 * microseconds_per_second;
+constexpr int max_backoff_spacing = 4;
+
+}  // namespace
+
+void QueryPacer::restart(LocalTimeUs now_us) {
+  restart_us_ = progress_us_ = now_us;
+  restarted_share_ = contender_count_ = 0;
+}
+
+bool QueryPacer::update_start(LocalTimeUs now_us) {
+  const LocalTimeUs elapsed_us = now_us - restart_us_;
+  const LocalTimeUs max_delay_us =
+      radio_.view.may_have_lost_positions() ? max_urgent_start_delay_us : max_start_delay_us;
+  const auto is_started = [&] {
+    return elapsed_us >= max_delay_us || now_us - progress_us_ >= stall_time_us;
+  };
+  if (elapsed_us < estimate_round_count * get_round_us(radio_.context) || !is_started()) {
+    int live_count = 0;
+    float keyframe_count = 0;
+    for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
+      const Track& track = radio_.table[subject].track;
+      if (subject != radio_.context.get_own_id() && radio_.view.is_confirmed_since_boot(track)) {
+        ++live_count;
+        keyframe_count += track.is_chain_start ? 1 : 0;
+      }
+    }
+    const float share = keyframe_count / (static_cast<float>(live_count) + prior_running_count);
+    if (keyframe_count * share > contender_count_) {
+      contender_count_ = keyframe_count * share;
+      restarted_share_ = share;
+    }
+    const int lacking_count = radio_.table.get_size() - live_count;
+    const int arrival_count = std::exchange(lacking_count_, lacking_count) - lacking_count;
+    if (!is_started() && arrival_count > lacking_count / progress_divisor) {
+      progress_us_ = now_us;
+    }
+  }
+  return is_started() &&
+         (contender_count_ <= max_prompt_contender_count ||
+          static_cast<float>(elapsed_us) >= restarted_share_ * common_start_delay_us);
+}
+
+LocalTimeUs QueryPacer::get_fair_interval_us(std::int64_t airtime_us) const {
+  return std::min(
+      static_cast<LocalTimeUs>(fair_spacing * contender_count_ * static_cast<float>(airtime_us)),
+      max_fair_interval_us);
+}
+
+void QueryPacer::record_frame(LocalTimeUs now_us, std::int64_t airtime_us, bool is_urgent) {
+  const Pacing& pacing = is_urgent ? urgent_pacing : routine_pacing;
+  quiet_until_us_ =
+      std::min(std::max(quiet_until_us_, now_us) + pacing.spacing * airtime_us,
+               query_us_ + std::max(pacing.max_interval_us, get_fair_interval_us(airtime_us)));
+}
+
+void QueryPacer::record_query(LocalTimeUs now_us, std::int64_t airtime_us, std::uint8_t power_index,
+                              bool was_deferred) {
+  query_us_ = now_us;
+  // A lower power has fewer contenders in range.
+  min_interval_us_ = get_fair_interval_us(airtime_us) / (1 + power_index);
+  const float backoff_us = static_cast<float>(std::max(backoff_us_, answer_timeout_us)) *
+                           (was_deferred ? busy_backoff_factor : idle_backoff_factor);
+  failure_backoff_us_ = std::min({static_cast<LocalTimeUs>(backoff_us), max_backoff_us,
+                                  max_backoff_spacing * airtime_us * radio_.table.get_size()});
+}
+
+void QueryPacer::record_result(bool is_answered) {
+  backoff_us_ = is_answered ? backoff_us_ / 2 : failure_backoff_us_;
+}
+
+LocalTimeUs QueryPacer::get_earliest_us(bool is_deadline_near) const {
+  return is_deadline_near
+             ? query_us_ + min_interval_us_
+             : std::max(quiet_until_us_, query_us_ + std::max(min_interval_us_, backoff_us_));
+}
+
+LocalTimeUs QueryPacer::draw_jitter_us() const {
+  const Context& context = radio_.context;
+  const LocalTimeUs interval_us =
+      get_fair_interval_us(get_airtime_us(context.provisioning.radio, short_query_bytes));
+  return context.draw_index(static_cast<int>(min_reply_delay_us + interval_us / 4));
+}
+
+LocalTimeUs QueryPacer::draw_answer_timeout_us() const {
+  const bool is_scarce = has_scarce_airtime(radio_.context.provisioning);
+  return radio_.context.draw_delay_us(answer_timeout_us * (is_scarce ? scarce_airtime_factor : 1));
+}
+
+}  // namespace ridgeline::core
