@@ -7,8 +7,6 @@
 namespace ridgeline::core {
 namespace {
 
-/// A frame waits for an idle channel this many times, and is then sent regardless.
-constexpr int max_deferral_count = 12;
 /// A frame that needs a whole slot starts within this time, in which carrier sense separates them.
 constexpr int backoff_window_us = 3000;
 constexpr std::size_t max_frame_bytes = 160;
@@ -82,7 +80,7 @@ void Reconciler::update_timeout() {
   for (const AntiEntropy& exchange : exchanges_) {
     due_us = std::min(due_us, exchange.get_due_us());
   }
-  timeout_us_ = std::max(due_us, retry_us_);
+  timeout_us_ = std::max(due_us, sender_.get_retry_time_us());
 }
 
 void Reconciler::set_price(float price) {
@@ -414,7 +412,7 @@ void Reconciler::record_busy_channel(LocalTimeUs now_us) {
   const auto* message = std::get_if<ExchangeMessage>(&message_);
   if (message != nullptr && message->step == ExchangeStep::buckets) {
     get_exchange(message->kind).record_busy_channel(now_us);
-    deferral_count_ = 0;
+    sender_.reset_attempts();
   }
 }
 
@@ -425,7 +423,7 @@ void Reconciler::send_message(LocalTimeUs now_us) {
   if (auto* message = std::get_if<ExchangeMessage>(&message_)) {
     const std::size_t capacity = get_capacity(now_us, *message);
     if (capacity == 0) {
-      retry_us_ = now_us + min_reply_delay_us;
+      sender_.set_retry_time(now_us + min_reply_delay_us);
       return;
     }
     size = seal_message(*message, std::span(buffer).first(capacity));
@@ -441,52 +439,48 @@ void Reconciler::send_message(LocalTimeUs now_us) {
   }
   // At full power, a frame that overlaps a report destroys it in the whole neighborhood.
   if (const LocalTimeUs wait_us = draw_slot_wait_us(
-          now_us, power_index == 0 && deferral_count_ == 0 ? size : max_frame_payload_bytes);
+          now_us,
+          power_index == 0 && sender_.get_attempt_count() == 0 ? size : max_frame_payload_bytes);
       wait_us > 0) {
-    retry_us_ = now_us + wait_us;
+    sender_.set_retry_time(now_us + wait_us);
     return;
   }
-  const std::optional<UnslottedFrame> frame = radio_.link.send_unslotted(
-      now_us, std::span(buffer).first(size), deferral_count_ < max_deferral_count, power_index);
-  deferral_count_ = std::min(deferral_count_ + 1, max_deferral_count);
-  retry_us_ = (frame ? frame->start_us : now_us) + radio_.link.draw_deferral_us();
-  if (frame && frame->is_conditional) {
-    submission_ = {frame->start_us, size};
-  } else if (frame) {
+  const UnslottedSender::Outcome outcome =
+      sender_.send_frame(now_us, std::span(buffer).first(size), power_index);
+  if (outcome == UnslottedSender::Outcome::sent) {
     record_sent(now_us, size);
-  } else {
+  } else if (outcome == UnslottedSender::Outcome::deferred) {
     record_busy_channel(now_us);
   }
 }
 
 void Reconciler::handle_timeout(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s) {
-  submission_.reset();
+  sender_.forget_pending_frame();
   table_.update_cutoff(now_us);
   if (select_message(now_us, now_s)) {
     send_message(now_us);
   } else {
-    deferral_count_ = 0;
+    sender_.reset_attempts();
   }
   update_timeout();
 }
 
 void Reconciler::handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent) {
-  if (!submission_ || submission_->start_us != start_us) {
+  const std::optional<std::size_t> payload_bytes = sender_.take_result(start_us, is_sent);
+  if (!payload_bytes) {
     return;
   }
-  const std::size_t payload_bytes = submission_->payload_bytes;
-  submission_.reset();
   if (is_sent) {
-    record_sent(now_us, payload_bytes);
+    record_sent(now_us, *payload_bytes);
   } else {
-    radio_.link.refund_unslotted(payload_bytes);
     record_busy_channel(now_us);
   }
   update_timeout();
 }
 
 void Reconciler::record_sent(LocalTimeUs now_us, std::size_t payload_bytes) {
-  const bool was_deferred = std::exchange(deferral_count_, 0) > 1;
+  const bool was_deferred = sender_.get_attempt_count() > 1;
+  sender_.reset_attempts();
   const auto* message = std::get_if<ExchangeMessage>(&message_);
   if (message == nullptr) {
     announcer_.record_sent(now_us, *std::get_if<FlagMessage>(&message_));

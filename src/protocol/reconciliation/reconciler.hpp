@@ -10,6 +10,7 @@
 #include "protocol/reconciliation/summary_timer.hpp"
 #include "protocol/reconciliation/track_fetcher.hpp"
 #include "protocol/reconciliation/track_responder.hpp"
+#include "protocol/wire/unslotted_sender.hpp"
 
 namespace ridgeline::core {
 
@@ -46,12 +47,6 @@ class Reconciler {
                             std::uint32_t summary);
 
  private:
-  /// A frame that the host sends only if the channel stays idle.
-  struct Submission {
-    LocalTimeUs start_us = 0;
-    std::size_t payload_bytes = 0;
-  };
-
   AntiEntropy& get_exchange(EntryKind kind) {
     return exchanges_.at(static_cast<std::size_t>(kind));
   }
@@ -110,9 +105,7 @@ class Reconciler {
   LocalTimeUs energy_repaid_us_ = 0;
 
   std::variant<FlagMessage, ExchangeMessage> message_;
-  std::optional<Submission> submission_;
-  int deferral_count_ = 0;
-  LocalTimeUs retry_us_ = 0;
+  UnslottedSender sender_{radio_.link};
   LocalTimeUs timeout_us_ = no_timeout;
 };
 
