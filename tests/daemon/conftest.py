@@ -69,6 +69,8 @@ class FakeMedium(threading.Thread):
         self.speed_cmps = 0
         # The IDs of the radios that get no GNSS samples.
         self.indoor_radios = set()
+        # Another medium, whose radios also receive this one's frames.
+        self.peer = None
 
     def send_message(self, message_type, radio_id, fields, address=None):
         body = struct.pack("<BBH", 1, message_type, radio_id) + fields
@@ -110,8 +112,9 @@ class FakeMedium(threading.Thread):
                 _, sender, delivery = self.pending_frames.pop(0)
                 if sender in self.unheard_senders:
                     continue
-                for radio_id in self.addresses.keys() - {sender}:
-                    self.send_message(FRAME_DELIVERY, radio_id, delivery)
+                for medium in filter(None, [self, self.peer]):
+                    for radio_id in medium.addresses.keys() - {sender}:
+                        medium.send_message(FRAME_DELIVERY, radio_id, delivery)
             sample_time_us = self.start_time_us + second * 1_000_000
             if sample_time_us <= get_host_time_us():
                 for radio_id in self.addresses.keys() - self.indoor_radios:

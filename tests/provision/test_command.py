@@ -111,6 +111,14 @@ def test_crew_with_a_similar_name_gets_other_numbers(incident: Incident) -> None
     assert incident.read_sheet()[1] == ("Engine 1-2", "released")
 
 
+def test_table_that_another_program_saved_keeps_the_numbers(incident: Incident) -> None:
+    incident.write_crews(f"\u00c9cho E-41,A,1,{LOCATION},,,Zo\u00eb O'Neil")
+    incident.run_provision()
+    incident.write_crews(f"e\u0301cho\u00a0 E\u201341,A,1,{LOCATION},,,ZOE\u0308 O\u2019Neil")
+    incident.run_provision("--force")
+    assert [status for _, status in incident.read_sheet().values()] == ["on shift"] * 2
+
+
 def test_repeaters_come_and_go_at_the_highest_numbers(incident: Incident) -> None:
     for names in [["North"], ["North", "South"], ["South"]]:
         (incident.directory / "incident.toml").write_text(

@@ -117,6 +117,24 @@ def test_new_bundle_changes_the_kind_of_a_running_radio(incident: Incident) -> N
     wait_until(lambda: radio.get_json("/api/incident")["roster"][3].get("kind") == "aircraft")
 
 
+def test_files_of_version_1_still_open(incident: Incident) -> None:
+    fixture_path = Path(__file__).parents[1] / "compatibility/fixtures/provisioning-version-1"
+    shutil.copytree(fixture_path, incident.output)
+    radio = incident.start_radio(1)
+    document = radio.get_json("/api/incident")
+    assert (document["fingerprint"], document["roster_id"]) == ("8935 5485", "3-666")
+    assert [(person["name"], person.get("duty"), person.get("kind"))
+            for person in document["roster"]] == [
+        ("Command post", None, None), ("Zoë", None, "foot"), ("Alpha #2", None, "foot"),
+        ("Former radio of Bravo", "retired", None), ("Bravo", "off_shift", "vehicle"),
+        ("Charlie", "released", None), ("Radio 6", "spare", None), ("North", None, None)]
+    assert radio.get_json("/api/terrain")["elevations_m"] == [1, 2, 3, 4]
+    incident.write_crews(f"Alpha,A,2,{LOCATION},,,Zoë", BRAVO)
+    incident.run_provision("--force")
+    assert [radio_id for radio_id, (_, status) in incident.read_sheet().items()
+            if status == "on shift"] == [0, 1, 2, 4]
+
+
 def test_another_key_keeps_the_state_and_changes_the_fingerprint(incident: Incident) -> None:
     incident.run_provision()
     radio = incident.start_radio(1)

@@ -49,6 +49,10 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
                                   const Digest* digest) {
   SiteTable& sites = state_.sites;
   if (own_report) {
+    if (const Codeword* held = find_codeword(own_report->first);
+        held != nullptr && *held != own_report->second) {
+      state_.conflicts.record_conflict(own_report->first);
+    }
     store_codeword(own_report->first, own_report->second, ReportEvent::received);
   }
   Sender sender{.id = sender_id, .site = sites.get_site(sender_id)};

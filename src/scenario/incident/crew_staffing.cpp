@@ -1,11 +1,15 @@
 #include "scenario/incident/crew_staffing.hpp"
 
 #include <fmt/format.h>
+#include <utf8proc.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <map>
+#include <memory>
 #include <set>
 
+#include "scenario/input_error.hpp"
 #include "scenario/text_file.hpp"
 
 namespace ridgeline {
@@ -26,11 +30,16 @@ std::vector<std::string> split_names(std::string_view text) {
 }  // namespace
 
 std::string make_identity_key(std::string_view name) {
-  constexpr std::string_view no_break_space = "\u00A0";
-  std::string key = to_lowercase(trim_whitespace(name));
-  for (std::size_t offset = 0; (offset = key.find(no_break_space, offset)) != std::string::npos;) {
-    key.replace(offset, no_break_space.size(), 1, ' ');
+  utf8proc_uint8_t* folded = nullptr;
+  const utf8proc_ssize_t size = utf8proc_map(
+      reinterpret_cast<const utf8proc_uint8_t*>(name.data()), std::ssize(name), &folded,
+      static_cast<utf8proc_option_t>(UTF8PROC_STABLE | UTF8PROC_COMPOSE | UTF8PROC_COMPAT |
+                                     UTF8PROC_CASEFOLD | UTF8PROC_IGNORE | UTF8PROC_LUMP));
+  const std::unique_ptr<utf8proc_uint8_t, decltype(&std::free)> owner(folded, &std::free);
+  if (size < 0) {
+    throw InputError(fmt::format("{}: {}", quote_text(name), utf8proc_errmsg(size)));
   }
+  std::string key(trim_whitespace(std::string(folded, folded + size)));
   const auto are_spaces = [](char first, char second) { return first == ' ' && second == ' '; };
   key.erase(std::unique(key.begin(), key.end(), are_spaces), key.end());
   return key;

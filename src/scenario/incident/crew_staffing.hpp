@@ -11,8 +11,9 @@
 
 namespace ridgeline {
 
-/// Returns the key that identifies a crew or a person across tables. It ignores only ASCII case and
-/// the amount of whitespace: `Engine 1-2` must not inherit the numbers of `Engine 12`.
+/// Returns the key that identifies a crew or a person across tables. It ignores case, Unicode
+/// forms, the typography of apostrophes and dashes, and the amount of whitespace. It keeps
+/// punctuation: `Engine 1-2` must not inherit the numbers of `Engine 12`.
 std::string make_identity_key(std::string_view name);
 
 /// An empty cell means `on_shift`.

@@ -63,6 +63,38 @@ TEST(DuplicateNumberTest, MapsRecoverAfterTheSpareDeviceStops) {
   expect_live_entries(mesh);
 }
 
+/// Returns the number of running radios that report `subject` as duplicated.
+int count_alarms(TestMesh& mesh, RadioId subject) {
+  int alarm_count = 0;
+  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+    const std::unique_ptr<Node>& node = mesh.get_radio(radio).node;
+    alarm_count += node && node->is_number_duplicated(subject) ? 1 : 0;
+  }
+  return alarm_count;
+}
+
+TEST(DuplicateNumberTest, AllRadiosRaiseAnAlarmUntilTheNumberIsUniqueAgain) {
+  TestMesh mesh(make_provisioning(radio_count), spacing_m);
+  run_with_spare_device(mesh);
+  for (RadioId subject = 0; subject < radio_count; ++subject) {
+    EXPECT_EQ(count_alarms(mesh, subject), subject == 0 ? radio_count - 1 : 0);
+  }
+  mesh.run_until(duration_s);
+  EXPECT_EQ(count_alarms(mesh, 0), 0);
+}
+
+// The frames of both devices collide, so the only other radio holds at most one variant.
+TEST(ExpectedFailureDuplicateNumberTest, SingleOtherRadioRaisesAnAlarm) {
+  TestMesh mesh(make_provisioning(3), spacing_m);
+  mesh.get_radio(2).provisioning.radio_id = 0;
+  for (RadioId radio = 0; radio < 3; ++radio) {
+    mesh.get_radio(radio).is_view_checked = false;
+  }
+  mesh.run_until(spare_stop_s);
+  const int alarm_count = count_alarms(mesh, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(alarm_count, 0), "alarm_count");
+}
+
 TEST(ExpectedFailureDuplicateNumberTest, NoMapShowsTheSpareDeviceAsLive) {
   TestMesh mesh(make_provisioning(radio_count), spacing_m);
   const int wrong_map_count = run_with_spare_device(mesh);
