@@ -36,6 +36,9 @@ class RadioNode final : public Node {
       LocalTimeUs now_us, std::span<SettingMismatch> mismatches) const override {
     return profiles_.get_mismatches().get_mismatches(now_us, mismatches);
   }
+  [[nodiscard]] bool is_number_duplicated(RadioId subject) const override {
+    return slots_.is_number_duplicated(subject);
+  }
   [[nodiscard]] bool is_relay() const override { return slots_.is_relay(); }
   void prefetch_state(std::span<const RadioId> senders) const override {
     prefetch_values(std::span(&radio_, 1));

@@ -31,6 +31,9 @@ class SlotSender {
   [[nodiscard]] LocalTimeUs get_earliest_channel_access(LocalTimeUs now_us) const {
     return std::max(now_us, std::min(report_us_, extra_us_));
   }
+  [[nodiscard]] bool is_number_duplicated(RadioId subject) const {
+    return disseminator_.get_window().has_lasting_conflict(subject);
+  }
   [[nodiscard]] bool is_relay() const { return disseminator_.is_relay(); }
   void prefetch_state(std::span<const RadioId> senders) const {
     disseminator_.prefetch_state(senders);
