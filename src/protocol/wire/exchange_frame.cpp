@@ -126,7 +126,7 @@ class MessageCoder {
     IncidentTimeS round_count = 1 + (version - first_version) / round_s_;
     code_series_time(coder_, round_, 1 + (max_notice_time_s - first_version) / round_s_,
                      round_count);
-    version = first_version + std::max(0, round_count - 1) * round_s_;
+    version = first_version + std::max<IncidentTimeS>(0, round_count - 1) * round_s_;
   }
 
   /// Codes a positive time. `special_s` is frequent, and would break the series.
