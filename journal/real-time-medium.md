@@ -257,3 +257,9 @@ Three runs of 80 s each, alternating on the same machines:
 
 The gain has two costs. Every host now waits for the slowest. And a radio that submits its frame after the frame's start is refused by its own medium (0.2% of the
 submissions), where the frame used to go on air at that host alone and be missed at the seven others.
+
+## 2,000 radios on coded gossip
+
+**Question for several machines:** do 2,000 real radios keep every promise through a departure of all radios and the loss of a host with
+its disk, do they match the simulator, and where does the time go? One machine cannot lose a host, nor run that many processes beside other work.
+Eight hosts of 4 cores are the smallest cluster that is not overloaded: each is about 30% busy, and the earlier run had the same size.

@@ -59,6 +59,20 @@ def test_records_of_a_released_commit_score_as_they_did(tmp_path, name, record_v
     assert select_known_keys(report, expected_report) == expected_report
 
 
+def test_summaries_and_results_of_two_hosts_score_as_they_did(tmp_path):
+    with tarfile.open(FIXTURE_DIRECTORY / "cluster-version-7.tar.xz") as archive:
+        archive.extractall(tmp_path)
+    subprocess.run(
+        [os.environ["RIDGELINE"], "cluster", FIXTURE_DIRECTORY / "scenario.toml", "--score-only",
+         "--work-directory", tmp_path, "--report", tmp_path / "report.json",
+         "--hosts=127.0.0.1:7500,127.0.0.1:7501", "--host-index=0",
+         "--key-file", FIXTURE_DIRECTORY / "test.key"],
+        check=True, timeout=300)
+    report = json.loads((tmp_path / "report.json").read_text())
+    expected_report = json.loads((tmp_path / "expected/report.json").read_text())
+    assert select_known_keys(report, expected_report) == expected_report
+
+
 def test_old_records_are_not_checked_against_new_scenario_defaults(tmp_path):
     with tarfile.open(FIXTURE_DIRECTORY / "cluster-fe364f0-projected-grid.tar.xz") as archive:
         archive.extractall(tmp_path)
