@@ -9,6 +9,8 @@ namespace {
 /// Radios whose access time is this near run their deferred events first, because all threads will
 /// soon wait for them.
 constexpr TrueTimeUs priority_horizon_us = 100'000;
+/// Prefetching costs 7% of the time with 100 radios, and saves 3% with 400.
+constexpr std::size_t min_prefetch_radio_count = 200;
 
 }  // namespace
 
@@ -113,11 +115,13 @@ bool Shard::run_radio(std::size_t index, TrueTimeUs end_us) {
     return false;
   }
   SimulatedRadio& radio = radios_[index];
-  senders_.clear();
-  for (const Delivery& delivery : inbox) {
-    senders_.push_back(delivery.frame->sender);
+  if (view_buffer_.size() >= min_prefetch_radio_count) {
+    senders_.clear();
+    for (const Delivery& delivery : inbox) {
+      senders_.push_back(delivery.frame->sender);
+    }
+    radio.prefetch_state(senders_);
   }
-  radio.prefetch_state(senders_);
   run_radio_task(index);
   for (const Delivery& delivery : inbox) {
     radio.run_events_before(delivery.frame->end_us);
