@@ -1,6 +1,7 @@
 #include "protocol/dissemination/frame_receiver.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace ridgeline::core::gossip {
 namespace {
@@ -136,24 +137,64 @@ void FrameReceiver::clear_omitted_demand(const Digest& digest) {
   });
 }
 
+/// Most entries are about a report that both radios hold or that both lack, and change only its
+/// demand. Which ones is unpredictable, so this loop has no branches.
+inline std::uint32_t FrameReceiver::read_equal_entries(const Digest& digest,
+                                                       std::span<const DigestEntry> entries,
+                                                       const Sender& sender) {
+  ReportWindow& window = state_.window;
+  const ReportIndex last_index = digest.end_index - 1;
+  const ReportIndex end_index = window.get_end();
+  const RadioId own_id = state_.context.own_id;
+  // The other offers, and their order, also affect the demand for anchors.
+  const bool are_offers_independent =
+      !digest.is_plain && !digest.has_baseless && !state_.anchors.has_demand();
+  const ColumnMask reached = ~sender.unreached;
+  const ColumnMask column = sender.column;
+  std::uint32_t remaining_mask = 0;
+  for (std::size_t position = entries.size(); position-- > 0;) {
+    const DigestEntry entry = entries[position];
+    Report& report = window[last_index - entry.depth];
+    const auto to_mask = [](bool condition) { return -static_cast<ColumnMask>(condition); };
+    const ColumnMask held = to_mask(are_offers_independent) &
+                            to_mask(entry.status == ReportStatus::held) &
+                            to_mask(report.has_codeword) & to_mask(report.subject != own_id) &
+                            to_mask(window.get_next_index(report.subject) >= end_index);
+    const ColumnMask lacking = to_mask(entry.status == ReportStatus::lacking) &
+                               to_mask(!report.has_codeword) & to_mask(!report.is_requested);
+    report.demand = (report.demand & ~(held & reached)) | (lacking & column);
+    remaining_mask = 2 * remaining_mask + 1 + static_cast<std::uint32_t>(held | lacking);
+  }
+  return remaining_mask;
+}
+
 void FrameReceiver::read_entries(const Digest& digest, const Sender& sender) {
   const ReportWindow& window = state_.window;
   int lagging_count = 0;
   bool offers_missing_base = false;
-  for (const DigestEntry& entry : digest.entries) {
+  const auto read_entry = [&](const DigestEntry& entry) {
     const ReportIndex index = digest.get_index(entry);
-    if (index < window.get_begin()) {
-      break;
-    }
     if (entry.status == ReportStatus::held) {
       read_offer(digest, entry, sender);
       offers_missing_base = offers_missing_base || window.is_baseless(index);
-      continue;
+      return;
     }
     read_request(digest, entry, sender);
     lagging_count += static_cast<int>(entry.status == ReportStatus::lacking &&
                                       2 * entry.depth > state_.context.radio_count &&
                                       window.get_status(index) == ReportStatus::held);
+  };
+  std::span<const DigestEntry> entries(digest.entries.begin(), digest.entries.end());
+  while (!entries.empty() && digest.get_index(entries.back()) < window.get_begin()) {
+    entries = entries.first(entries.size() - 1);
+  }
+  while (!entries.empty()) {
+    const std::span batch = entries.first(std::min<std::size_t>(entries.size(), 32));
+    for (std::uint32_t mask = read_equal_entries(digest, batch, sender); mask != 0;
+         mask &= mask - 1) {
+      read_entry(batch[std::countr_zero(mask)]);
+    }
+    entries = entries.subspan(batch.size());
   }
   state_.lagging_columns &= ~sender.column;
   if (sender.is_near && lagging_count >= min_lagging_report_count) {

@@ -52,6 +52,9 @@ class FrameReceiver final : private CodewordStore {
 
   void read_anchors(const Digest& digest, const Sender& sender);
   void clear_omitted_demand(const Digest& digest);
+  /// Takes at most 32 entries, and returns a bit for each one that it has not read.
+  std::uint32_t read_equal_entries(const Digest& digest, std::span<const DigestEntry> entries,
+                                   const Sender& sender);
   void read_entries(const Digest& digest, const Sender& sender);
   void read_request(const Digest& digest, const DigestEntry& entry, const Sender& sender);
   void read_offer(const Digest& digest, const DigestEntry& entry, const Sender& sender);
