@@ -169,7 +169,7 @@ class Platform {
   /// A simulator returns a cache that its nodes share, valid until the node's handler returns.
   /// It changes no result of `Node::get_view`. A host of one node gains nothing from it.
   virtual core::ViewCache* get_view_cache() { return nullptr; }
-  /// The same for received digests.
+  /// The same for received frames.
   virtual core::gossip::DecodingCache* get_decoding_cache() { return nullptr; }
 };
 

@@ -52,7 +52,7 @@ std::size_t get_quadrant(Point from, Point to) {
 SiteTable::SiteTable(const GossipContext& context, const SubjectTable& table)
     : context_(context), table_(table), neighbors_(static_cast<std::size_t>(context.radio_count)) {
   neighbor_ids_.reserve(neighbors_.size());
-  silent_distances_m_.reserve(neighbors_.size());
+  silent_distances_m_.resize(neighbors_.size());
 }
 
 void SiteTable::clear() {
@@ -232,19 +232,24 @@ void SiteTable::update_range() {
   range_cs_ = context_.now_cs;
   const IncidentTimeS oldest_live_s =
       std::max<IncidentTimeS>(0, context_.now_cs / 100 - stale_age_ms / 1000);
-  silent_distances_m_.clear();
+  const float reach_m = std::ranges::max(reach_m_);
+  std::ptrdiff_t silent_count = 0;
+  // Only the distances that can limit the range are kept, which shortens the selection.
+  auto end = silent_distances_m_.begin();
   for (RadioId radio = 0; radio < context_.radio_count; ++radio) {
     if (!neighbors_[radio].is_listed && radio != context_.own_id &&
         table_[radio].track.confirmed_time_s >= oldest_live_s) {
-      silent_distances_m_.push_back(get_distance_m(*own_point_, *find_point(radio)));
+      *end = range_factor * get_distance_m(*own_point_, *find_point(radio));
+      end += *end < reach_m ? 1 : 0;
+      ++silent_count;
     }
   }
   const auto rank = static_cast<std::ptrdiff_t>(range_quantile * get_neighbor_count());
-  range_m_ = 0;
-  if (rank < std::ssize(silent_distances_m_)) {
+  range_m_ = rank < silent_count ? reach_m : 0;
+  if (rank < end - silent_distances_m_.begin()) {
     const auto quantile = silent_distances_m_.begin() + rank;
-    std::ranges::nth_element(silent_distances_m_, quantile);
-    range_m_ = std::min(range_factor * *quantile, std::ranges::max(reach_m_));
+    std::nth_element(silent_distances_m_.begin(), quantile, end);
+    range_m_ = *quantile;
   }
 }
 

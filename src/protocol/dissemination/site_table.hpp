@@ -106,7 +106,7 @@ class SiteTable {
   const SubjectTable& table_;
   /// Indexed by radio.
   std::vector<Neighbor> neighbors_;
-  /// Those with `is_listed`. It never grows beyond its initial capacity, nor does the next.
+  /// Those with `is_listed`. It never grows beyond its initial capacity.
   std::vector<RadioId> neighbor_ids_;
   std::vector<float> silent_distances_m_;
   std::array<Column, column_count> columns_{};

@@ -7,6 +7,30 @@
 
 namespace ridgeline::core::gossip {
 
+bool DecodingCache::open_frame(FrameCipher& cipher, const FrameContext& context,
+                               std::span<const std::uint8_t> sealed,
+                               std::span<std::uint8_t> plaintext) {
+  if (sealed.size() < tag_bytes) {
+    return cipher.open(context, sealed, plaintext);
+  }
+  const std::span body = plaintext.first(sealed.size() - tag_bytes);
+  FrameEntry& entry = frames_[load_little_endian(sealed.last(tag_bytes)) % entry_count];
+  if (entry.context == context && entry.fingerprint == cipher.get_fingerprint() &&
+      entry.bytes.size() == sealed.size() + body.size() &&
+      std::equal(sealed.begin(), sealed.end(), entry.bytes.begin())) {
+    std::ranges::copy(std::span(entry.bytes).subspan(sealed.size()), body.begin());
+    return true;
+  }
+  if (!cipher.open(context, sealed, plaintext)) {
+    return false;
+  }
+  entry.fingerprint = cipher.get_fingerprint();
+  entry.context = context;
+  entry.bytes.assign(sealed.begin(), sealed.end());
+  entry.bytes.insert(entry.bytes.end(), body.begin(), body.end());
+  return true;
+}
+
 const Digest* DecodingCache::decode_digest(const MessageCodec& codec,
                                            std::span<const std::uint8_t> bytes,
                                            std::optional<Codeword>& own_codeword, Digest& digest) {

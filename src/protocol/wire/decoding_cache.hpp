@@ -6,22 +6,26 @@
 #include <span>
 #include <vector>
 
+#include "protocol/wire/frame_cipher.hpp"
 #include "protocol/wire/gossip_codec.hpp"
 
 namespace ridgeline::core::gossip {
 
-/// Memoizes `MessageCodec::decode_digest` for a host that runs many nodes, most of which receive
-/// the same frames. All nodes that use one cache need the same roster, radio and `Settings`. It
-/// allocates, and is not thread-safe.
+/// Memoizes `FrameCipher::open` and `MessageCodec::decode_digest` for a host that runs many nodes,
+/// most of which receive the same frames. All nodes that use one cache need the same roster, radio
+/// and `Settings`. It allocates, and is not thread-safe.
 class DecodingCache {
  public:
+  /// Has the same result as `cipher.open`.
+  bool open_frame(FrameCipher& cipher, const FrameContext& context,
+                  std::span<const std::uint8_t> sealed, std::span<std::uint8_t> plaintext);
   /// Has the same arguments as `MessageCodec::decode_digest`. Returns the decoded digest, which is
   /// valid until the next call and need not be `digest`, or null for a malformed message.
   const Digest* decode_digest(const MessageCodec& codec, std::span<const std::uint8_t> bytes,
                               std::optional<Codeword>& own_codeword, Digest& digest);
 
  private:
-  /// Several times the number of digests for which a simulator may defer a frame.
+  /// Several times the number of frames for which a simulator may defer a frame.
   static constexpr std::size_t entry_count = 256;
 
   struct Entry {
@@ -30,7 +34,15 @@ class DecodingCache {
     std::optional<Digest> digest;
   };
 
-  /// Direct-mapped by a hash of the message. Holds only valid digests.
+  struct FrameEntry {
+    IncidentKey fingerprint{};
+    FrameContext context;
+    /// The sealed frame and its plaintext.
+    std::vector<std::uint8_t> bytes;
+  };
+
+  /// Both are direct-mapped by a hash of the message, and hold only valid ones.
+  std::vector<FrameEntry> frames_{entry_count};
   std::vector<Entry> entries_{entry_count};
 };
 

@@ -11,6 +11,7 @@ namespace {
 
 constexpr unsigned key_bits = 128;
 constexpr std::uint8_t keystream_key_domain = 0x82;
+constexpr std::uint8_t fingerprint_domain = 0xfe;
 using Nonce = std::array<std::uint8_t, 13>;
 
 /// mbedTLS fails here only for invalid sizes or a lack of memory at start-up.
@@ -46,6 +47,7 @@ IncidentKey derive_key(const IncidentKey& key, std::uint8_t domain, std::uint64_
 FrameCipher::FrameCipher(const IncidentKey& key, std::uint64_t configuration_hash,
                          std::uint8_t version) {
   const IncidentKey frame_key = derive_key(key, version, configuration_hash);
+  fingerprint_ = derive_key(derive_key(key, fingerprint_domain, configuration_hash), version, 0);
   mbedtls_ccm_init(&tag_context_);
   require_success(
       mbedtls_ccm_setkey(&tag_context_, MBEDTLS_CIPHER_ID_AES, frame_key.data(), key_bits));

@@ -22,6 +22,7 @@ struct FrameContext {
   IncidentTimeUs slot_start_us = 0;
   /// 0, except in a beacon, whose sender cannot yet trust its clock not to repeat.
   std::uint64_t salt = 0;
+  friend bool operator==(const FrameContext&, const FrameContext&) = default;
 };
 
 /// Authenticated encryption with a synthetic IV: a 32-bit AES-CCM tag of the nonce and the
@@ -43,11 +44,15 @@ class FrameCipher {
   [[nodiscard]] bool open(const FrameContext& context, std::span<const std::uint8_t> sealed,
                           std::span<std::uint8_t> plaintext);
 
+  /// Equal for two ciphers exactly if they accept the same frames.
+  [[nodiscard]] const IncidentKey& get_fingerprint() const { return fingerprint_; }
+
  private:
   /// Writes `input` XOR the keystream of `context` and `tag` to `output`.
   void apply_keystream(FrameContext context, std::span<const std::uint8_t> tag,
                        std::span<const std::uint8_t> input, std::span<std::uint8_t> output);
 
+  IncidentKey fingerprint_{};
   mbedtls_ccm_context tag_context_{};
   mbedtls_aes_context keystream_context_{};
 };

@@ -216,8 +216,11 @@ std::optional<Codeword> ReportCode::encode_step(const Step& step, const Track& b
 }
 
 std::optional<Step> ReportCode::decode_step(Codeword codeword, const Track& base) const {
+  // Most steps are plain confirmations.
+  if (codeword == 0 && base.attributes.time_error_level == 0) {
+    return Step{};
+  }
   const StepModel model = get_step_model(base);
-  // Most steps are plain confirmations, which need no search.
   const std::optional<FieldValues> changes =
       codeword == 0 ? FieldValues{} : model.ranking.find_values(decode_rank(codeword));
   if (!changes || is_keyframe(codeword)) {
