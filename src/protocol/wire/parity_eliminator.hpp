@@ -89,6 +89,14 @@ class ParityEliminator {
   [[nodiscard]] Word get_word(unsigned column, unsigned word) const {
     return groups_[get_group_index(column, word)].lanes[column % lane_count];
   }
+  /// Returns the cost of adding one word of `column` to the later columns, in updated words. It is
+  /// that of the firmware, so that a slice ends at the same word on every host.
+  [[nodiscard]] int count_column_words(int column) const {
+    return (column_count_ / firmware_lane_count + 3) * firmware_lane_count - column;
+  }
+  template <std::size_t word_count>
+  void eliminate_short_columns(int& budget, int word_cost);
+  Status eliminate_words(int& budget, int word_cost);
   /// Returns a set row of `column` that is no pivot, or -1 if there is none.
   [[nodiscard]] int find_free_row(int column) const;
 
