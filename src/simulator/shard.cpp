@@ -116,6 +116,11 @@ bool Shard::run_radio(std::size_t index, TrueTimeUs end_us) {
   }
   SimulatedRadio& radio = radios_[index];
   if (view_buffer_.size() >= min_prefetch_radio_count) {
+    // Radios mostly run in order.
+    if (index + 1 < radios_.size()) {
+      core::prefetch_values(std::span<const SimulatedRadio>(&radios_[index + 1], 1));
+      core::prefetch_values(std::span<const Delivery>(inboxes_[index + 1]));
+    }
     senders_.clear();
     for (const Delivery& delivery : inbox) {
       senders_.push_back(delivery.frame->sender);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "protocol/platform/prefetch.hpp"
+
 namespace ridgeline::core::gossip {
 namespace {
 
@@ -68,6 +70,10 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   }
   if (digest == nullptr) {
     return;
+  }
+  if (!digest->is_plain) {
+    decoder_.prefetch_state();
+    prefetch_values(std::span<const std::uint16_t>(named_offsets_).first(digest->entries.size()));
   }
   if (digest->is_hub) {
     sites.record_hub();

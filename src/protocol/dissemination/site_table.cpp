@@ -165,9 +165,12 @@ ColumnMask SiteTable::update_sites() {
   has_new_neighbor_ = false;
   const float supply_decay = std::exp(-0.5F * elapsed_s / static_cast<float>(context_.round_s));
   const float timeout_s = neighbor_timeout_round_count * static_cast<float>(context_.round_s);
+  for (const RadioId radio : neighbor_ids_) {
+    prefetch_neighbor(radio);
+    table_.prefetch(radio);
+  }
   std::erase_if(neighbor_ids_, [&](RadioId radio) {
     Neighbor& neighbor = neighbors_[radio];
-    table_.prefetch(radio);
     neighbor.supply *= supply_decay;
     neighbor.is_listed = context_.get_elapsed_s(neighbor.heard_cs) <= timeout_s;
     return !neighbor.is_listed;

@@ -105,6 +105,9 @@ bool ParityDecoder::cancel_stored_reports(Syndrome syndrome, ReportSet named,
   const int window_offset = std::max(0, named.offsets.back() - search_window_size + 1);
   int missing_count = 0;
   frame.cancelled_words = {};
+  // The last word of `cancelled_words`. Loading it for each bit would wait for the previous store.
+  unsigned word = 0;
+  std::uint32_t bits = 0;
   ReportBatch batch;
   for (std::span rest = named.offsets; !rest.empty();) {
     const std::span offsets = rest.first(std::min(rest.size(), ReportBatch::capacity));
@@ -120,7 +123,8 @@ bool ParityDecoder::cancel_stored_reports(Syndrome syndrome, ReportSet named,
     for (ReportBatch::Mask mask = batch.held_mask; mask != 0; mask &= mask - 1) {
       if (const int offset = offsets[std::countr_zero(mask)]; offset >= window_offset) {
         const unsigned bit = offset - window_offset;
-        frame.cancelled_words[bit / 32] |= 1U << bit % 32;
+        bits = (bit / 32 == word ? bits : 0) | 1U << bit % 32;
+        frame.cancelled_words[word = bit / 32] = bits;
       }
     }
   }

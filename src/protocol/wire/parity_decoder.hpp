@@ -44,6 +44,13 @@ class ParityDecoder {
   /// Works for at most about 150,000 Cortex-M4 instructions.
   SliceResult run_slice(CodewordStore& store);
 
+  /// Hides the cache misses of the next frame.
+  void prefetch_state() const {
+    prefetch_values(std::span(&latest_frame_, 1));
+    prefetch_values(std::span(latest_frame_.missing_offsets).first(64));
+    solver_.prefetch_state();
+  }
+
   /// Discards all frames. Required after a clock step, which changes the meaning of the indexes.
   void clear();
 

@@ -4,8 +4,10 @@
 #include <bit>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
+#include "protocol/platform/prefetch.hpp"
 #include "protocol/wire/parity_block.hpp"
 
 namespace ridgeline::core {
@@ -34,6 +36,11 @@ class ParityEliminator {
   [[nodiscard]] int get_column_capacity() const { return static_cast<int>(pivots_.size()); }
   [[nodiscard]] int get_row_capacity() const { return get_column_capacity() + spare_row_count; }
 
+  /// Hides the cache misses of a small system.
+  void prefetch_matrix() const {
+    prefetch_values(std::span(groups_).first(12));
+    prefetch_values(std::span(pivots_).first(64));
+  }
   /// Starts a zero matrix. The right-hand side is column `column_count`.
   void reset(int row_count, int column_count);
   /// Sets `row_count` zero rows of the column `first_column + k` to the low bits of `bits` rotated

@@ -57,6 +57,13 @@ class ParitySolver {
   void add_frame(const Syndrome& syndrome, ReportSet missing);
   void notify_stored_codeword(ReportIndex index);
 
+  /// Hides the cache misses of the next frame.
+  void prefetch_state() const {
+    prefetch_values(std::span(frames_).first(2));
+    prefetch_values(std::span(unknowns_).first(48));
+    eliminator_.prefetch_matrix();
+  }
+
   [[nodiscard]] bool has_pending_work() const { return phase_ != Phase::idle; }
   /// Works until nothing is pending or the budget of a slice is spent. Returns false, with all
   /// frames discarded, if they contradict each other or `store`.

@@ -109,6 +109,29 @@ TEST_F(DigestExchangeTest, DecodingCacheHasTheResultOfTheCodec) {
   EXPECT_GT(malformed_count, 100);
 }
 
+TEST(DecodingCache, OpensOnlyWhatTheCipherOpens) {
+  FrameCipher cipher(IncidentKey{1}, 7);
+  FrameCipher other_key(IncidentKey{2}, 7);
+  FrameCipher other_configuration(IncidentKey{1}, 8);
+  const FrameContext context{3, 1000};
+  const std::array<std::uint8_t, 3> plaintext{1, 2, 3};
+  std::array<std::uint8_t, plaintext.size() + tag_bytes> sealed{};
+  cipher.seal(context, plaintext, sealed);
+  auto modified = sealed;
+  modified[0] ^= 1U;
+  DecodingCache cache;
+  for (int trial = 0; trial < 2; ++trial) {
+    std::array<std::uint8_t, plaintext.size()> opened{};
+    ASSERT_TRUE(cache.open_frame(cipher, context, sealed, opened));
+    EXPECT_EQ(opened, plaintext);
+    EXPECT_FALSE(cache.open_frame(other_key, context, sealed, opened));
+    EXPECT_FALSE(cache.open_frame(other_configuration, context, sealed, opened));
+    EXPECT_FALSE(cache.open_frame(cipher, {4, 1000}, sealed, opened));
+    EXPECT_FALSE(cache.open_frame(cipher, {3, 1001}, sealed, opened));
+    EXPECT_FALSE(cache.open_frame(cipher, context, modified, opened));
+  }
+}
+
 TEST_F(DigestExchangeTest, UrgencyGrowsWithTheWait) {
   add_report(west, first_subject, 0);
   EXPECT_LT(relay.scan_demand(0), 0.01);
