@@ -25,8 +25,8 @@ constexpr LocalTimeUs unanswered_interval_us = 120 * microseconds_per_second;
 /// An announcement that follows the own group's within this is its answer, and gets none.
 constexpr LocalTimeUs answer_timeout_us = 15 * microseconds_per_second;
 
-/// Members that are only refreshed are relayed at most once in the first interval. The second
-/// repairs lost relays.
+/// Members that are only refreshed are relayed at most once in the first interval. To repair lost
+/// relays, they repeat after a change at an interval that doubles up to the second.
 constexpr LocalTimeUs min_relay_interval_us = 20 * microseconds_per_second;
 constexpr LocalTimeUs max_relay_interval_us = 60 * microseconds_per_second;
 /// A listener omits a member that a near neighbor or this many others have repeated.
@@ -193,6 +193,9 @@ void ProfileExchange::request_announcement(LocalTimeUs now_us) {
 }
 
 void ProfileExchange::request_relay(LocalTimeUs now_us, Change change) {
+  if (change >= Change::flags) {
+    relay_interval_us_ = 0;
+  }
   const LocalTimeUs earliest_us =
       change == Change::refresh ? std::max(now_us, last_relay_us_ + min_relay_interval_us) : now_us;
   if (change != Change::none && relay_us_ > earliest_us + min_delay_us + 2 * response_window_us) {
@@ -312,8 +315,9 @@ void ProfileExchange::finish_frame(LocalTimeUs now_us, std::size_t next_item) {
   }
   mismatches_.reset_copies();
   last_relay_us_ = now_us;
+  relay_interval_us_ = std::clamp(2 * relay_interval_us_, min_interval_us, max_relay_interval_us);
   relay_us_ = mismatches_.may_have_members(now_us)
-                  ? now_us + radio_.context.draw_delay_us(max_relay_interval_us)
+                  ? now_us + radio_.context.draw_delay_us(relay_interval_us_)
                   : no_timeout;
 }
 

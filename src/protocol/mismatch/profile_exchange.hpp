@@ -85,6 +85,7 @@ class ProfileExchange {
   LocalTimeUs last_announcement_us_ = -no_timeout;
   LocalTimeUs announcement_interval_us_ = 0;
   LocalTimeUs relay_us_ = no_timeout;
+  LocalTimeUs relay_interval_us_ = 0;
   LocalTimeUs last_relay_us_ = -no_timeout;
 
   /// If `next_item_` is not 0, the announcement or relay needs another frame.
