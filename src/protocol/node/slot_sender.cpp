@@ -52,6 +52,7 @@ void SlotSender::handle_tick(LocalTimeUs now_us, bool was_paused) {
 void SlotSender::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm) {
   const float margin_db =
       rssi_dbm - static_cast<float>(context_.provisioning.radio.sensitivity_dbm);
+  owner_frame_us_ = frame.slot.kind == SlotKind::owned ? now_us : owner_frame_us_;
   std::uint32_t table_summary = 0;
   if (!disseminator_.handle_frame(get_time_us(now_us), frame, margin_db, table_summary)) {
     context_.platform.count_refusal(Refusal::malformed, 1);
@@ -167,7 +168,11 @@ void SlotSender::send_report(LocalTimeUs now_us) {
 void SlotSender::plan_extra_frame(LocalTimeUs now_us) {
   const IncidentTimeUs time_us = get_time_us(now_us);
   extra_body_.reset();
-  if (!radio_.clock.is_verified() ||
+  // Its frames would keep the neighbors from correcting the time that it has taken from them.
+  const bool has_lost_time_source =
+      radio_.clock.get_source(now_us) == TimeSource::mesh &&
+      now_us - owner_frame_us_ > context_.schedule.get_round_s() * microseconds_per_second;
+  if (!radio_.clock.is_verified() || has_lost_time_source ||
       !disseminator_.may_need_extra_frame(time_us, planning_interval_us)) {
     extra_slot_.reset();
     // The quarter keeps a clock correction from causing a second check at once.

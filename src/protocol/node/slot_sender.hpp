@@ -71,6 +71,8 @@ class SlotSender {
   LocalTimeUs extra_us_ = no_timeout;
   /// The last period with an own frame. A second one there would repeat its nonce.
   Period used_period_ = -1;
+  /// When a frame last arrived in its owner's slot.
+  LocalTimeUs owner_frame_us_ = 0;
   LocalTimeUs decoding_us_ = no_timeout;
 };
 

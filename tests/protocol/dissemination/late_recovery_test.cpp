@@ -68,9 +68,8 @@ TEST(LateRecoveryTest, MapsStayLiveAcrossAForwardTimeCorrection) {
   EXPECT_LE(count_stale_seconds_after_correction(0), 15);
 }
 
-TEST(ExpectedFailureLateRecoveryTest, RadiosWithoutAFixDelayNoTimeCorrection) {
-  const int stale_s = count_stale_seconds_after_correction(2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(stale_s, 15), "stale_s");
+TEST(LateRecoveryTest, RadiosWithoutAFixDelayNoTimeCorrection) {
+  EXPECT_LE(count_stale_seconds_after_correction(2), 15);
 }
 
 }  // namespace
