@@ -110,9 +110,14 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
           ? has_successor && window_[successor].has_codeword
           : index < window_.get_next_index(report.subject) ||
                 (has_successor && !report.is_offered && window_.needs_anchor(report.subject));
-  report.is_requested = report.is_requested && !is_obsolete;
+  // Restarted radios would otherwise keep asking for the old reports that are sent to each other.
+  const bool is_before_start =
+      window_.needs_anchor(report.subject) &&
+      100 * (context_.layout.get_report_time_s(index) + 1) < context_.start_cs;
+  report.is_requested = report.is_requested && !is_obsolete && !is_before_start;
   const float wait_s = to_seconds(time_cs - report.since_cs);
-  if (!report.is_requested || wait_s < 0) {
+  if (!report.is_requested || wait_s < 0 ||
+      (status == ReportStatus::baseless && startup_.is_far_behind())) {
     return false;
   }
   if (status == ReportStatus::baseless) {

@@ -67,7 +67,7 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits) {
   digest_.reach_levels = state_.sites.get_reach_levels();
   digest_.is_hub = state_.sites.is_hub();
   digest_.is_battery_low = state_.context.is_battery_low;
-  digest_.has_baseless = has_baseless_report();
+  digest_.has_baseless = !state_.startup.is_far_behind() && has_baseless_report();
   digest_.responder = digest_.has_baseless ? state_.anchors.get_responder() : std::nullopt;
   state_.startup.fill_digest(digest_);
   state_.conflicts.list_conflicts(digest_);

@@ -32,6 +32,12 @@ class StartupExchange {
   [[nodiscard]] bool is_starting() const;
   /// Returns whether the first keyframes of a common boot can still be in flight.
   [[nodiscard]] bool is_in_first_round() const;
+  /// True if the radio lacks so many anchors that only missing sets and the reconciler ask for
+  /// them. Single requests would hold up the reports of all its neighbors.
+  [[nodiscard]] bool is_far_behind() const {
+    return static_cast<float>(context_.radio_count - seen_count_) > reference_radio_count &&
+           is_starting();
+  }
   void add_backlog(TimeCs time_cs, Backlog& backlog) const;
   /// Sets the count, and the whole missing set if at least half of its interval has passed.
   void fill_digest(Digest& digest) const;
