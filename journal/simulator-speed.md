@@ -343,3 +343,83 @@ violations, on one thread against two. `SteadyEntriesTest` compares the fast pat
 - **Geometry.** The scored links and their paths take 0.2 s each per simulated second there, or 24 s per minute. The paths are searched on one thread, and again for the
   whole window whenever a radio becomes or stops being settled.
 - **Memory.** 10.8 GiB are 320 bytes per pair. Counted from the structures: storage 96, the link history 15, the scorer's pairs 13, and most of the rest in the nodes.
+
+## Coded gossip
+
+Coded gossip took 2.0 times the CPU time of e62bc52 for the reference shift. The requirement is 1.5, and the goal less than 1. **Neither is met.**
+
+The first profile, at f511c51 on one thread, was flat:
+
+| part | 400 radios, 600 s | 2,000 radios, first 90 s |
+|---|---|---|
+| Elimination | 6.5% | 14.6% |
+| Cancelling the held reports from a parity block, with their lookup | 9.6% | 2.5% |
+| Scanning the demand | 10.2% | 9.4% |
+| Reading a digest's entries | 7.3% | 2.2% |
+| Sites | 7.9% | 3.2% |
+| Range decoding | 4.7% | 3.6% |
+| Planning a bitmap, with its logarithms | 1.0% | 7.5% |
+| Filling and checking the views | 6.2% | 8.8% |
+
+### What each change gains
+
+CPU seconds on one thread of a loaded Xeon. All builds of a series shared one core, as described above, and each series ran once. Differences under 1.5% are
+within the noise. Each row adds to the one above; the protocol changed between the series. The reports of each series were byte-identical.
+
+| series | change | `reference`, 300 s | `roster-1000`, 60 s |
+|---|---|---|---|
+| 1 | a1151af | 9.07 | 10.01 |
+| | Elimination on 16 columns at a time, with AVX2 and AVX-512 clones | 8.89 | 8.34 |
+| | Carry-less products instead of a loop over a codeword's bits | 8.78 | 7.56 |
+| | A bit set of the active reports instead of a scan of the window; the last demand's weight is kept | 8.24 | 7.26 |
+| | `DecodingCache` for digests; a table of code lengths | 7.65 | 6.89 |
+| 2 | After the old layers were deleted | 6.68 | 6.22 |
+| | Prefetching the node, the senders and the recent reports | 6.45 | 6.18 |
+| | `ReportBatch`: lookups without virtual calls, and vectorized hashes | 6.32 | 6.12 |
+| 3 | Start | 6.50 | 6.36 |
+| | `Divisor` for report times; no `std::optional<float>` through memory; prefetching only 6 of the node's 18 KiB | 6.25 | 6.25 |
+| | Stored records and matrix columns without temporaries | 6.14 | 6.27 |
+| 4 | Start | 5.22 | 5.65 |
+| | `read_equal_entries` | 5.17 | 5.61 |
+| | `DecodingCache` for decryption; fewer distances in the range's quantile; a shortcut for confirmations | 4.99 | 5.66 |
+| | Fixed word counts for systems of up to 128 rows | 4.98 | 5.54 |
+| 5 | The last row again | 5.36 | 5.94 |
+| | Prefetching the decoder, the neighbors and the next radio | 5.31 | 5.97 |
+
+Together they save 29% at 400 radios and 34% at 1,000. A slice of the decoder is still charged the firmware's cost, so it ends at the same word on every host.
+After series 5, seven fault scenarios had the same report on two threads as before series 4 on one.
+
+### Tried without a gain, and wrong guesses
+
+| change | result |
+|---|---|
+| Link-time optimization of the protocol library | 7.66 s against 7.76 s, and 7.64 s against 7.62 s with 1,000 radios |
+| Prefetching the whole node, on the EPYC below | 21.0 s against 20.3 s (medians of three) |
+| Prefetching with 100 radios | 2.26 s against 2.11 s, so it starts at 200 radios |
+
+- I blamed mispredicted branches for the time of `read_entries`. Without them it kept 8% of the samples, at about 50 instructions per entry.
+- I expected the elimination's gain at 400 radios too. Their systems have a few words per column, so the latency from one pivot to the next sets the time.
+- GCC vectorized the loop over a column's few words instead of the one over 16 columns, until an empty `asm` statement prevented that.
+
+### Against e62bc52
+
+User CPU seconds for the first 1,200 s of `lumen-ridge.toml` on one thread, on an idle AMD EPYC: median and range of three alternating runs. Each row had its own machine.
+The whole shift was not timed.
+
+| commit | that commit | e62bc52 | ratio |
+|---|---|---|---|
+| 97530a6, after series 3 | 20.98 (20.82 to 25.89) | 12.66 (12.64 to 12.97) | 1.66 |
+| 9c22d78, after series 5 | 20.31 (18.26 to 20.86) | 11.78 (11.38 to 11.89) | 1.72 |
+
+On the Xeon, series 4 and 5 took 500 s of that scenario from 12.15 s to 11.16 s, and the changes to the protocol that followed took it to 11.61 s. The EPYC shows no gain
+between the two commits, and its range is wider than that difference.
+
+### What stands in the way
+
+At 9c22d78 no function has more than 8.2% of the samples at 400 radios. Reading a digest's entries and cancelling its held reports take 17% together, the solver 9%,
+the views 9%, the sites 7%, the demand 6% and prefetching 6%. Each receiver must compare each named report with its own window, so that work cannot be shared.
+Fewer or shorter bitmaps would reduce it, but change the results.
+
+The first 150 s of `roster-2000` take 71 CPU s on the loaded Xeon: 13% in the elimination, 10% in the views, 8% in reading entries and 6% in the demand.
+At 97530a6, its first 40 s took 3.3 s on both 8 and 16 threads of the EPYC. All radios boot on one thread, and each reads its whole storage, which is 14% of that run's CPU time.
+The efficiency of threads after the start was not measured.
