@@ -29,7 +29,8 @@ constexpr float large_roster_exponent = 0.5;
 constexpr float sparse_neighbor_count = 60;
 
 /// A radio with a low battery answers only the requests that its substitute has left for this long.
-constexpr float low_battery_delay_s = 8;
+/// Until then, the requester has asked again.
+constexpr float low_battery_delay_s = 20;
 
 /// A step's bits count less than a keyframe's.
 constexpr float step_backlog_share = 0.6;
