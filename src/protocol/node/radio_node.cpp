@@ -294,6 +294,10 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
     radio_.emergency.handle_verified_time(*now_s);
     radio_.table.bound_provisional_raises(*now_s);
   }
+  // A deadline that has passed during the pause must not release any track.
+  if (was_paused && radio_.clock.has_time()) {
+    reconciler_.handle_discontinuity(now_us);
+  }
   reconciler_.update_timers(now_us);
   if (radio_.clock.may_repeat_time()) {
     radio_.clock.advance_time(now_us);
@@ -316,7 +320,7 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
     return;
   }
   radio_.budget.update_energy(now_us, static_cast<double>(radio_.clock.get_time_us(now_us)) / 1e6);
-  slots_.handle_tick(now_us, was_paused);
+  slots_.handle_tick(now_us);
 }
 
 }  // namespace ridgeline::core

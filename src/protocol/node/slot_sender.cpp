@@ -38,10 +38,7 @@ void SlotSender::update_report_time(LocalTimeUs now_us) {
       std::max(now_us, radio_.link.get_submit_time_us(layout_.get_report_slot(report_index_)));
 }
 
-void SlotSender::handle_tick(LocalTimeUs now_us, bool was_paused) {
-  if (was_paused) {
-    reconciler_.handle_discontinuity(now_us);
-  }
+void SlotSender::handle_tick(LocalTimeUs now_us) {
   if (reconciler_.take_has_merged_track()) {
     disseminator_.refresh_tracks();
   }

@@ -23,7 +23,7 @@ class SlotSender {
   void run_due_actions(LocalTimeUs now_us);
   void handle_transmit_result(LocalTimeUs start_us, bool is_sent);
   /// Call once a second while the clock has a time.
-  void handle_tick(LocalTimeUs now_us, bool was_paused);
+  void handle_tick(LocalTimeUs now_us);
 
   [[nodiscard]] LocalTimeUs get_next_timeout() const {
     return std::min({report_us_, extra_us_, decoding_us_});

@@ -11,9 +11,10 @@ namespace {
 /// Digests have stalled if no second of this time has brought 1 in 32 of the lacking tracks.
 constexpr LocalTimeUs stall_time_us = 6 * microseconds_per_second;
 constexpr int progress_divisor = 32;
-/// Queries start at the latest after this time, or the second one if storage is probably old.
-constexpr LocalTimeUs max_start_delay_us = 25 * microseconds_per_second;
-constexpr LocalTimeUs max_urgent_start_delay_us = 12 * microseconds_per_second;
+/// Queries start at the latest after this time if storage is probably old. Otherwise few tracks
+/// are outdated, and they start at the second time after the boot.
+constexpr LocalTimeUs max_start_delay_us = 12 * microseconds_per_second;
+constexpr LocalTimeUs recent_storage_start_us = 60 * microseconds_per_second;
 /// Among more contenders, peers first need this time, multiplied by the share that has restarted,
 /// to get the live tracks themselves.
 constexpr float max_prompt_contender_count = 10;
@@ -55,10 +56,9 @@ void QueryPacer::restart(LocalTimeUs now_us) {
 
 bool QueryPacer::update_start(LocalTimeUs now_us) {
   const LocalTimeUs elapsed_us = now_us - restart_us_;
-  const LocalTimeUs max_delay_us =
-      radio_.view.may_have_lost_positions() ? max_urgent_start_delay_us : max_start_delay_us;
   const auto is_started = [&] {
-    return elapsed_us >= max_delay_us || now_us - progress_us_ >= stall_time_us;
+    return (elapsed_us >= max_start_delay_us || now_us - progress_us_ >= stall_time_us) &&
+           (radio_.view.may_have_lost_positions() || now_us >= recent_storage_start_us);
   };
   if (elapsed_us < estimate_round_count * get_round_us(radio_.context) || !is_started()) {
     int live_count = 0;
@@ -115,9 +115,10 @@ void QueryPacer::record_result(bool is_answered) {
 }
 
 LocalTimeUs QueryPacer::get_earliest_us(bool is_deadline_near) const {
-  return is_deadline_near
-             ? query_us_ + min_interval_us_
-             : std::max(quiet_until_us_, query_us_ + std::max(min_interval_us_, backoff_us_));
+  // Failures among many contenders suggest that there are more.
+  const LocalTimeUs fair_us =
+      query_us_ + min_interval_us_ * std::max(backoff_us_, answer_timeout_us) / answer_timeout_us;
+  return is_deadline_near ? fair_us : std::max({fair_us, quiet_until_us_, query_us_ + backoff_us_});
 }
 
 LocalTimeUs QueryPacer::draw_jitter_us() const {
