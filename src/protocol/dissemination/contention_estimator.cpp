@@ -27,13 +27,18 @@ void ContentionEstimator::record_owner_frame(ReportIndex index, Priority priorit
   }
 }
 
-float ContentionEstimator::get_contender_count() const {
+float ContentionEstimator::get_reception_share() const {
   const auto neighbor_count = static_cast<float>(sites_.get_neighbor_count());
   const float expected_count =
       neighbor_count * filter_round_count / static_cast<float>(context_.layout.get_group_size());
+  return std::clamp((frame_count_ + prior_frame_count) / (expected_count + prior_frame_count),
+                    min_reception_share, 1.0F);
+}
+
+float ContentionEstimator::get_contender_count() const {
+  const auto neighbor_count = static_cast<float>(sites_.get_neighbor_count());
   const float frame_count = frame_count_ + prior_frame_count;
-  const float reception_share =
-      std::clamp(frame_count / (expected_count + prior_frame_count), min_reception_share, 1.0F);
+  const float reception_share = get_reception_share();
   return neighbor_count * (contending_count_ + prior_contending_count) / frame_count /
          (reception_share * reception_share);
 }

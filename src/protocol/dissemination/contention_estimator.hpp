@@ -21,6 +21,8 @@ class ContentionEstimator {
   /// A neighbor's frame with report `index` has arrived; see `Digest::priority`.
   void record_owner_frame(ReportIndex index, Priority priority);
 
+  /// Returns the share of the neighbors' frames in long slots that arrive.
+  [[nodiscard]] float get_reception_share() const;
   /// Counts each contender with its `get_access_weight`. Includes the radios beyond the neighbors,
   /// as far as they destroy the owners' frames.
   [[nodiscard]] float get_contender_count() const;

@@ -54,6 +54,10 @@ class Disseminator {
   void handle_sent_frame(const Slot& slot, const Body& body);
   [[nodiscard]] const ReportWindow& get_window() const { return state_.window; }
   [[nodiscard]] float get_price() const { return state_.load.get_price(); }
+  [[nodiscard]] int get_neighbor_count() const { return state_.sites.get_neighbor_count(); }
+  [[nodiscard]] float get_reception_share() const {
+    return state_.contention.get_reception_share();
+  }
   [[nodiscard]] bool is_relay() const { return access_.is_active(); }
   /// See `Node::prefetch_state`.
   void prefetch_state(std::span<const RadioId> senders) const {

@@ -44,6 +44,8 @@ void SlotSender::handle_tick(LocalTimeUs now_us) {
   }
   disseminator_.handle_second(get_time_us(now_us), radio_.budget.get_energy().is_low());
   reconciler_.set_price(disseminator_.get_price());
+  reconciler_.set_reception(disseminator_.get_neighbor_count(),
+                            disseminator_.get_reception_share());
 }
 
 void SlotSender::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm) {

@@ -28,7 +28,8 @@ constexpr int max_skipped_count = 8;
 
 }  // namespace
 
-Announcer::Announcer(RadioState& radio) : radio_(radio), own_(radio.emergency) {
+Announcer::Announcer(RadioState& radio, const Throttle& throttle)
+    : radio_(radio), own_(radio.emergency), throttle_(throttle) {
   echoes_.reserve(max_echo_count);
 }
 
@@ -100,7 +101,7 @@ void Announcer::receive_message(LocalTimeUs now_us, const FlagMessage& message) 
   radio_.table.merge_notice(message.subject, message.notice);
   if (message.kind == FlagMessageKind::announcement) {
     std::erase_if(echoes_, [&](const Echo& echo) { return echo.subject == message.subject; });
-    if (echoes_.size() < max_echo_count) {
+    if (echoes_.size() < max_echo_count && throttle_.draw_participation(0)) {
       echoes_.push_back({message.subject, message.challenge,
                          now_us + draw_contention_delay_us(radio_.context),
                          message.notice.get_version()});

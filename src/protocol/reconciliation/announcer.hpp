@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/node/radio_state.hpp"
+#include "protocol/reconciliation/throttle.hpp"
 #include "protocol/wire/flag_frame.hpp"
 
 namespace ridgeline::core {
@@ -13,7 +14,7 @@ namespace ridgeline::core {
 /// announcements of its neighbors.
 class Announcer {
  public:
-  explicit Announcer(RadioState& radio);
+  Announcer(RadioState& radio, const Throttle& throttle);
 
   /// Makes the announcement due at once. Call after a new request.
   void announce_request(LocalTimeUs now_us);
@@ -49,6 +50,7 @@ class Announcer {
 
   RadioState& radio_;
   OwnEmergency& own_;
+  const Throttle& throttle_;
   /// When the leaky bucket of heard and sent flag frames is empty.
   LocalTimeUs drained_us_ = 0;
 

@@ -41,6 +41,7 @@ constexpr float max_resumption_level = 8;
 
 /// A restarted radio releases its tracks within this time of a query.
 constexpr LocalTimeUs subscription_time_us = 100 * microseconds_per_second;
+constexpr int max_subscription_count = 8;
 
 /// Up to this many versions are no longer than the frames that buckets would add.
 constexpr RadioId max_unbucketed_size = 24;
@@ -51,9 +52,11 @@ const Pacing& get_pacing(EntryKind kind) {
 
 }  // namespace
 
-AntiEntropy::AntiEntropy(const Context& context, ReplicatedTable& table, EntryKind kind)
+AntiEntropy::AntiEntropy(const Context& context, ReplicatedTable& table, const Throttle& throttle,
+                         EntryKind kind)
     : context_(context),
       table_(table),
+      throttle_(throttle),
       kind_(kind),
       size_(table.get_size(kind)),
       is_version_due_(size_),
@@ -186,10 +189,12 @@ void AntiEntropy::schedule_volunteering(LocalTimeUs due_us, RadioId peer,
 
 void AntiEntropy::receive_query(LocalTimeUs now_us, const ExchangeMessage& query) {
   if (query.peer == context_.get_own_id()) {
-    subscription_ = {query.sender, query.power_index, now_us + subscription_time_us};
+    subscription_ = {query.sender, query.power_index, now_us + subscription_time_us,
+                     max_subscription_count};
     return;
   }
-  if (!query.is_open_query || reply_us_ != no_timeout) {
+  if (!query.is_open_query || reply_us_ != no_timeout ||
+      !throttle_.draw_participation(query.power_index)) {
     return;
   }
   for (const auto [subject, version] : query.versions) {
@@ -240,7 +245,8 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
                         message.peer == context_.get_own_id();
   const std::uint64_t previous_hash = table_.get_hash(kind_);
   const bool has_subscriber = now_us < subscription_.end_us && message.peer != subscription_.peer &&
-                              message.sender != subscription_.peer;
+                              message.sender != subscription_.peer && message.entries.size() > 0 &&
+                              throttle_.draw_participation(subscription_.power_index);
   for (const IndexedEntry& entry : message.entries) {
     const std::uint64_t entry_hash = table_.hash_entry(kind_, entry.index);
     const bool is_own_newer = table_.merge_entry(entry);
@@ -248,7 +254,9 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
     is_version_due_[entry.index] = is_version_due_[entry.index] && offer_index_;
     is_lacked_[entry.index] = false;
     if (const std::uint64_t new_hash = table_.hash_entry(kind_, entry.index);
-        has_subscriber && new_hash != 0 && new_hash != entry_hash) {
+        has_subscriber && subscription_.remaining_count > 0 && new_hash != 0 &&
+        new_hash != entry_hash) {
+      --subscription_.remaining_count;
       is_entry_due_[entry.index] = true;
       schedule_volunteering(now_us, subscription_.peer, subscription_.power_index);
     }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/reconciliation/replicated_table.hpp"
+#include "protocol/reconciliation/throttle.hpp"
 
 namespace ridgeline::core {
 
@@ -16,7 +17,8 @@ namespace ridgeline::core {
 /// that the other lacks, and every radio that overhears them merges them too.
 class AntiEntropy {
  public:
-  AntiEntropy(const Context& context, ReplicatedTable& table, EntryKind kind);
+  AntiEntropy(const Context& context, ReplicatedTable& table, const Throttle& throttle,
+              EntryKind kind);
 
   /// Returns true if the entries have changed since the last call. Call once a second.
   /// `has_slots` means that dissemination is about to spread such a change.
@@ -91,6 +93,7 @@ class AntiEntropy {
 
   const Context& context_;
   ReplicatedTable& table_;
+  const Throttle& throttle_;
   EntryKind kind_;
   RadioId size_;
 
@@ -123,12 +126,13 @@ class AntiEntropy {
   std::uint8_t power_index_ = 0;
   LocalTimeUs reply_us_ = no_timeout;
 
-  /// The last radio that has queried this one relies on the answer, so until `end_us` it gets each
-  /// silent track that arrives.
+  /// The last radio that has queried this one relies on the answer, so until `end_us` it gets the
+  /// next few silent tracks that arrive.
   struct Subscription {
     RadioId peer = 0;
     std::uint8_t power_index = 0;
     LocalTimeUs end_us = 0;
+    int remaining_count = 0;
   };
   Subscription subscription_;
 };

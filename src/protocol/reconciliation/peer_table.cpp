@@ -9,8 +9,8 @@ namespace ridgeline::core {
 namespace {
 
 constexpr int presence_round_count = 4;
-/// The terms of a priority. A higher margin than the first saves no power.
-constexpr float max_margin_db = 45;
+/// The terms of a priority. A higher margin than the first adds no reliability.
+constexpr float max_margin_db = 60;
 constexpr float due_bonus_db = 40;
 constexpr float outdated_penalty_db = 15;
 constexpr float penalty_db_per_failure = 12;

@@ -82,7 +82,7 @@ bool QueryPacer::update_start(LocalTimeUs now_us) {
     }
   }
   return is_started() &&
-         (contender_count_ <= max_prompt_contender_count ||
+         (query_us_ > restart_us_ || contender_count_ <= max_prompt_contender_count ||
           static_cast<float>(elapsed_us) >= restarted_share_ * common_start_delay_us);
 }
 
@@ -94,16 +94,16 @@ LocalTimeUs QueryPacer::get_fair_interval_us(std::int64_t airtime_us) const {
 
 void QueryPacer::record_frame(LocalTimeUs now_us, std::int64_t airtime_us, bool is_urgent) {
   const Pacing& pacing = is_urgent ? urgent_pacing : routine_pacing;
-  quiet_until_us_ =
-      std::min(std::max(quiet_until_us_, now_us) + pacing.spacing * airtime_us,
-               query_us_ + std::max(pacing.max_interval_us, get_fair_interval_us(airtime_us)));
+  quiet_until_us_ = std::min(std::max(quiet_until_us_, now_us) + pacing.spacing * airtime_us,
+                             query_us_ + std::max(pacing.max_interval_us, fair_interval_us_));
 }
 
 void QueryPacer::record_query(LocalTimeUs now_us, std::int64_t airtime_us, std::uint8_t power_index,
                               bool was_deferred) {
   query_us_ = now_us;
+  fair_interval_us_ = get_fair_interval_us(airtime_us);
   // A lower power has fewer contenders in range.
-  min_interval_us_ = get_fair_interval_us(airtime_us) / (1 + power_index);
+  min_interval_us_ = fair_interval_us_ / (1 + power_index);
   const float backoff_us = static_cast<float>(std::max(backoff_us_, answer_timeout_us)) *
                            (was_deferred ? busy_backoff_factor : idle_backoff_factor);
   failure_backoff_us_ = std::min({static_cast<LocalTimeUs>(backoff_us), max_backoff_us,

@@ -44,7 +44,9 @@ class QueryPacer {
   float restarted_share_ = 0;
   float contender_count_ = 0;
 
+  /// The last query, and the fair interval for its length.
   LocalTimeUs query_us_ = 0;
+  LocalTimeUs fair_interval_us_ = 0;
   /// The least times from that query to the next one: for fairness, and after failures.
   LocalTimeUs min_interval_us_ = 0;
   LocalTimeUs backoff_us_ = 0;

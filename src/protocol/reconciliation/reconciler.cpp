@@ -9,7 +9,12 @@ namespace {
 
 /// A frame that needs a whole slot starts within this time, in which carrier sense separates them.
 constexpr int backoff_window_us = 3000;
-constexpr std::size_t max_frame_bytes = 160;
+constexpr int capture_window_us = 500;
+/// A frame has at most this size, unless a slot holds more.
+constexpr std::size_t long_frame_bytes = 160;
+/// After this many deferrals, a query or answer at low power starts together with the next long
+/// slot. Its peer then captures it, while it would be locked to another frame at any later time.
+constexpr int max_capture_deferral_count = 2;
 /// A frame may extend over this many slots whose owners are silent.
 constexpr int max_vacant_slot_count = 2;
 /// A radio at its airtime budget waits for a frame of this size, rather than send mostly framing.
@@ -60,10 +65,11 @@ Reconciler::Reconciler(RadioState& radio)
       flag_codec_(context_.provisioning),
       codec_(context_, radio.link.get_cipher()),
       table_(radio),
-      announcer_(radio),
-      exchanges_{AntiEntropy(context_, table_, EntryKind::notice),
-                 AntiEntropy(context_, table_, EntryKind::track),
-                 AntiEntropy(context_, table_, EntryKind::time_error)},
+      throttle_(context_),
+      announcer_(radio, throttle_),
+      exchanges_{AntiEntropy(context_, table_, throttle_, EntryKind::notice),
+                 AntiEntropy(context_, table_, throttle_, EntryKind::track),
+                 AntiEntropy(context_, table_, throttle_, EntryKind::time_error)},
       summary_timer_(context_),
       responder_(context_, table_),
       fetcher_(radio, table_, demand_),
@@ -75,11 +81,12 @@ void Reconciler::handle_discontinuity(LocalTimeUs now_us) {
 }
 
 void Reconciler::update_timeout() {
-  LocalTimeUs due_us = std::min({announcer_.get_due_us(), summary_timer_.get_due_us(),
-                                 responder_.get_due_us(), fetcher_.get_due_us()});
+  LocalTimeUs due_us =
+      std::min({summary_timer_.get_due_us(), responder_.get_due_us(), fetcher_.get_due_us()});
   for (const AntiEntropy& exchange : exchanges_) {
     due_us = std::min(due_us, exchange.get_due_us());
   }
+  due_us = std::min(std::max(due_us, throttle_.get_earliest_us()), announcer_.get_due_us());
   timeout_us_ = std::max(due_us, sender_.get_retry_time_us());
 }
 
@@ -278,6 +285,9 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
     message_ = *message;
     return true;
   }
+  if (now_us < throttle_.get_earliest_us()) {
+    return false;
+  }
   const auto start_message = [&](EntryKind kind) -> ExchangeMessage& {
     ExchangeMessage& message = message_.emplace<ExchangeMessage>();
     message.nonce = context_.platform.get_random();
@@ -313,10 +323,12 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
 
 std::size_t Reconciler::get_capacity(LocalTimeUs now_us, const ExchangeMessage& message) {
   const Provisioning& provisioning = context_.provisioning;
-  const bool disturbs_slots = message.power_index == 0 && radio_.link.has_slots(now_us);
+  const bool has_slots = radio_.link.has_slots(now_us);
+  const bool disturbs_slots = message.power_index == 0 && has_slots;
+  const std::size_t slot_bytes = has_slots ? find_slot_capacity(now_us) : 0;
   const std::size_t max_bytes =
       std::min<std::size_t>(provisioning.radio.max_payload_bytes,
-                            disturbs_slots ? find_slot_capacity(now_us) : max_frame_bytes);
+                            disturbs_slots ? slot_bytes : std::max(slot_bytes, long_frame_bytes));
   const std::size_t min_bytes =
       has_scarce_airtime(provisioning) ? flag_frame_bytes : std::min(min_budget_bytes, max_bytes);
   std::size_t allowed_bytes = radio_.budget.get_allowed_bytes(now_us, false, true);
@@ -385,27 +397,32 @@ std::size_t Reconciler::find_slot_capacity(LocalTimeUs now_us) const {
                                   backoff_window_us;
   return std::clamp(
       get_payload_capacity(context_.provisioning.radio, static_cast<double>(airtime_us) / 1e6),
-      flag_frame_bytes, max_frame_bytes);
+      flag_frame_bytes, max_frame_payload_bytes);
 }
 
-LocalTimeUs Reconciler::draw_slot_wait_us(LocalTimeUs now_us, std::size_t payload_bytes) const {
+LocalTimeUs Reconciler::draw_slot_wait_us(LocalTimeUs now_us, std::size_t payload_bytes,
+                                          bool needs_capture) const {
   if (!radio_.link.has_slots(now_us)) {
     return 0;
   }
   const SlotLayout& layout = context_.layout;
   const IncidentTimeUs start_us = get_start_time_us(now_us);
   const Period period = layout.find_period(start_us);
-  Slot slot = layout.get_extra_slot(period);
+  const Slot slot = layout.get_extra_slot(period);
   const std::int64_t offset_us = start_us - slot.start_us;
+  const std::int64_t first_offset_us = needs_capture ? 0 : slot.delay_us;
+  const int window_us = needs_capture ? capture_window_us : backoff_window_us;
   // A late timer must not miss every slot.
-  const std::int64_t last_offset_us = std::max(
-      find_free_length_us(period) - get_airtime_us(context_.provisioning.radio, payload_bytes),
-      slot.delay_us + backoff_window_us + context_.provisioning.transmit_lead_us);
-  if (offset_us >= slot.delay_us && offset_us <= last_offset_us) {
+  const std::int64_t last_offset_us =
+      std::max(needs_capture ? 0
+                             : find_free_length_us(period) -
+                                   get_airtime_us(context_.provisioning.radio, payload_bytes),
+               first_offset_us + window_us + context_.provisioning.transmit_lead_us);
+  if (offset_us >= first_offset_us && offset_us <= last_offset_us) {
     return 0;
   }
-  slot = offset_us < slot.delay_us ? slot : layout.get_extra_slot(period + 1);
-  return slot.start_us + slot.delay_us - start_us + context_.draw_index(backoff_window_us);
+  return layout.get_extra_slot(offset_us < first_offset_us ? period : period + 1).start_us +
+         first_offset_us - start_us + context_.draw_index(window_us);
 }
 
 void Reconciler::record_busy_channel(LocalTimeUs now_us) {
@@ -417,9 +434,10 @@ void Reconciler::record_busy_channel(LocalTimeUs now_us) {
 }
 
 void Reconciler::send_message(LocalTimeUs now_us) {
-  std::array<std::uint8_t, max_frame_bytes> buffer{};
+  std::array<std::uint8_t, max_frame_payload_bytes> buffer{};
   std::size_t size = flag_frame_bytes;
   std::uint8_t power_index = 0;
+  bool is_fetch = false;
   if (auto* message = std::get_if<ExchangeMessage>(&message_)) {
     const std::size_t capacity = get_capacity(now_us, *message);
     if (capacity == 0) {
@@ -428,6 +446,7 @@ void Reconciler::send_message(LocalTimeUs now_us) {
     }
     size = seal_message(*message, std::span(buffer).first(capacity));
     power_index = message->power_index;
+    is_fetch = message->step == ExchangeStep::query || message->is_answer();
     if (size > capacity) {
       record_sent(now_us, size);
       return;
@@ -437,16 +456,21 @@ void Reconciler::send_message(LocalTimeUs now_us) {
                                                context_.platform.get_random()),
                       buffer.begin());
   }
+  const int max_deferral_count = power_index > 0 && is_fetch
+                                     ? max_capture_deferral_count
+                                     : UnslottedSender::default_deferral_count;
+  const bool needs_capture = power_index > 0 && sender_.get_attempt_count() >= max_deferral_count;
   // At full power, a frame that overlaps a report destroys it in the whole neighborhood.
   if (const LocalTimeUs wait_us = draw_slot_wait_us(
           now_us,
-          power_index == 0 && sender_.get_attempt_count() == 0 ? size : max_frame_payload_bytes);
+          power_index == 0 && sender_.get_attempt_count() == 0 ? size : max_frame_payload_bytes,
+          needs_capture);
       wait_us > 0) {
     sender_.set_retry_time(now_us + wait_us);
     return;
   }
   const UnslottedSender::Outcome outcome =
-      sender_.send_frame(now_us, std::span(buffer).first(size), power_index);
+      sender_.send_frame(now_us, std::span(buffer).first(size), power_index, max_deferral_count);
   if (outcome == UnslottedSender::Outcome::sent) {
     record_sent(now_us, size);
   } else if (outcome == UnslottedSender::Outcome::deferred) {
@@ -487,6 +511,7 @@ void Reconciler::record_sent(LocalTimeUs now_us, std::size_t payload_bytes) {
     return;
   }
   const std::int64_t airtime_us = get_airtime_us(context_.provisioning.radio, payload_bytes);
+  throttle_.record_frame(now_us, airtime_us, message->power_index);
   if (message->kind == EntryKind::notice) {
     energy_repaid_us_ = std::max(energy_repaid_us_, now_us) +
                         get_repayment_us(context_, airtime_us, message->power_index);

@@ -40,6 +40,10 @@ class Reconciler {
   bool take_has_merged_track() { return table_.take_has_merged_track(); }
   /// See `AntiEntropy::set_price`.
   void set_price(float price);
+  /// See `Throttle::set_reception`.
+  void set_reception(int neighbor_count, float reception_share) {
+    throttle_.set_reception(neighbor_count, reception_share);
+  }
   /// Returns the summary for the frame in the own `slot`, or 0 if none is due.
   std::uint32_t make_slot_summary(LocalTimeUs now_us, const Slot& slot);
   /// Call for each slotted frame, with its summary or 0.
@@ -68,8 +72,10 @@ class Reconciler {
   [[nodiscard]] IncidentTimeUs get_start_time_us(LocalTimeUs now_us) const;
   /// Returns the largest payload that starts now and ends before the next report.
   [[nodiscard]] std::size_t find_slot_capacity(LocalTimeUs now_us) const;
-  /// Returns 0 if a frame that is sent now lies between two owners' reports.
-  [[nodiscard]] LocalTimeUs draw_slot_wait_us(LocalTimeUs now_us, std::size_t payload_bytes) const;
+  /// Returns 0 if a frame that is sent now lies between two owners' reports, or with
+  /// `needs_capture` starts together with a long slot.
+  [[nodiscard]] LocalTimeUs draw_slot_wait_us(LocalTimeUs now_us, std::size_t payload_bytes,
+                                              bool needs_capture) const;
   /// Returns the length of the long slot of `period`, and of the vacant slots that follow it.
   [[nodiscard]] std::int64_t find_free_length_us(Period period) const;
   void record_busy_channel(LocalTimeUs now_us);
@@ -82,6 +88,7 @@ class Reconciler {
   FlagFrameCodec flag_codec_;
   ExchangeCodec codec_;
   ReplicatedTable table_;
+  Throttle throttle_;
   Announcer announcer_;
   std::array<AntiEntropy, entry_kinds.size()> exchanges_;
   SummaryTimer summary_timer_;

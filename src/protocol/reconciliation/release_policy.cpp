@@ -210,6 +210,11 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
     const Evidence evidence = is_held_back ? get_evidence(now_us, subject) : evidence_[subject];
     demand_.lacks_evidence[subject] =
         !view.is_recovered(subject) && (evidence < expected || has_newer_offer(subject));
+    // A radio that has restarted too may have answered for a subject that others hold.
+    demand_.is_urgent |= evidence < expected && expected == Evidence::confirmed &&
+                         now_us < release_us_ &&
+                         table_.get_held_version(subject) == absent_version &&
+                         subject != radio_.context.get_own_id();
     if (required && evidence >= *required && (is_held_back || is_storage_trusted)) {
       view.show_recovered(subject);
     } else if (is_held_back) {

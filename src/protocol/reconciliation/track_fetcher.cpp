@@ -12,7 +12,7 @@ namespace {
 constexpr LocalTimeUs urgent_pass_interval_us = 500'000;
 constexpr LocalTimeUs routine_pass_interval_us = 12 * microseconds_per_second;
 /// Evidence ages, so one pass ends within this time before the deadline. It has full power if a
-/// summary has differed within the second time.
+/// summary has differed within the second time, unless long slots are scarce.
 constexpr LocalTimeUs final_pass_us = 22 * microseconds_per_second;
 constexpr LocalTimeUs recent_difference_us = 30 * microseconds_per_second;
 /// A radio that withholds nothing tries to complete its first pass for this long after the
@@ -141,6 +141,7 @@ void TrackFetcher::start_pass(LocalTimeUs now_us, const PeerTable::Peer& peer) {
   const bool is_partial = demand_.is_urgent && has_completed_pass();
   pass_ = Pass{is_partial, is_partial ? demand_.has_dispute
                                       : is_final && has_completed_pass() &&
+                                            radio_.context.layout.get_group_size() == 1 &&
                                             difference_us_ > now_us - recent_difference_us};
   is_open_.assign(is_open_.size(), true);
 }
@@ -174,7 +175,9 @@ bool TrackFetcher::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
   }
   const PeerTable::Peer* peer =
       pass_ && pass_->responder ? peers_.find_peer(*pass_->responder) : nullptr;
-  peer = peer != nullptr && peer->failure_count == 0 ? peer : peers_.select_peer(now_us);
+  peer = peer != nullptr && peer->failure_count == 0 && !peer->may_be_outdated
+             ? peer
+             : peers_.select_peer(now_us);
   // The subjects that lack evidence come first.
   if (pass_ && !pass_->is_partial && demand_.is_urgent && has_completed_pass()) {
     pass_.reset();

@@ -6,8 +6,8 @@ namespace ridgeline::core {
 
 UnslottedSender::Outcome UnslottedSender::send_frame(LocalTimeUs now_us,
                                                      std::span<const std::uint8_t> payload,
-                                                     std::uint8_t power_index) {
-  constexpr int max_deferral_count = 12;
+                                                     std::uint8_t power_index,
+                                                     int max_deferral_count) {
   const std::optional<UnslottedFrame> frame =
       link_.send_unslotted(now_us, payload, attempt_count_ < max_deferral_count, power_index);
   attempt_count_ = std::min(attempt_count_ + 1, max_deferral_count);

@@ -12,6 +12,7 @@ namespace ridgeline::core {
 /// number of times, and is then sent regardless.
 class UnslottedSender {
  public:
+  static constexpr int default_deferral_count = 12;
   /// `pending` is a conditional frame, whose outcome `take_result` returns.
   enum class Outcome : std::uint8_t { sent, deferred, pending };
 
@@ -19,7 +20,7 @@ class UnslottedSender {
 
   /// Makes one attempt, and sets the retry time.
   Outcome send_frame(LocalTimeUs now_us, std::span<const std::uint8_t> payload,
-                     std::uint8_t power_index = 0);
+                     std::uint8_t power_index = 0, int max_deferral_count = default_deferral_count);
   /// Returns the payload size of the pending frame, if it has `start_us`. Refunds its airtime if it
   /// was dropped.
   std::optional<std::size_t> take_result(LocalTimeUs start_us, bool is_sent);

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "protocol/tracking/context.hpp"
+
+namespace ridgeline::core {
+
+/// Bounds the rate of a radio's unslotted frames while collisions destroy the neighbors' reports.
+/// They also hide the frames that would suppress or postpone these, so overhearing is no bound.
+class Throttle {
+ public:
+  explicit Throttle(const Context& context) : context_(context) {}
+
+  /// `reception_share` is that of the reports of `neighbor_count` neighbors.
+  void set_reception(int neighbor_count, float reception_share) {
+    const int crowd_size = std::clamp(neighbor_count - max_sparse_count, 0, max_crowd_size);
+    spacing_ = spacing_gain * static_cast<float>(crowd_size) *
+               std::max(0.0F, min_reception_share / reception_share - 1);
+  }
+  void record_frame(LocalTimeUs now_us, std::int64_t airtime_us, std::uint8_t power_index) {
+    const float pause_us = get_spacing(power_index) * static_cast<float>(airtime_us);
+    earliest_us_ = now_us + static_cast<LocalTimeUs>(std::min(pause_us, max_pause_us));
+  }
+  /// Returns the earliest time of the next exchange frame.
+  [[nodiscard]] LocalTimeUs get_earliest_us() const { return earliest_us_; }
+  /// Returns true if this radio is to prepare a frame that any of its neighbors can send.
+  [[nodiscard]] bool draw_participation(std::uint8_t power_index) const {
+    return spacing_ == 0 ||
+           context_.draw_share() * (1 + get_spacing(power_index) / half_participation_spacing) < 1;
+  }
+
+ private:
+  /// Among more neighbors and below this share, each frame postpones its sender's next one.
+  static constexpr int max_sparse_count = 6;
+  static constexpr float min_reception_share = 0.6F;
+  static constexpr int max_crowd_size = 80;
+  /// In airtimes per neighbor, at half of `min_reception_share`.
+  static constexpr float spacing_gain = 8;
+  static constexpr float max_pause_us = 20e6;
+  static constexpr float half_participation_spacing = 30;
+
+  /// Each lower power reaches about a quarter of the radios.
+  [[nodiscard]] float get_spacing(std::uint8_t power_index) const {
+    return spacing_ / static_cast<float>(1U << (2U * power_index));
+  }
+
+  const Context& context_;
+  /// In airtimes, at full power.
+  float spacing_ = 0;
+  LocalTimeUs earliest_us_ = 0;
+};
+
+}  // namespace ridgeline::core
