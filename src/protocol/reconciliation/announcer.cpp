@@ -101,7 +101,8 @@ void Announcer::receive_message(LocalTimeUs now_us, const FlagMessage& message) 
   radio_.table.merge_notice(message.subject, message.notice);
   if (message.kind == FlagMessageKind::announcement) {
     std::erase_if(echoes_, [&](const Echo& echo) { return echo.subject == message.subject; });
-    if (echoes_.size() < max_echo_count && throttle_.draw_participation(0)) {
+    if (echoes_.size() < max_echo_count &&
+        throttle_.draw_participation(0, Throttle::Need::one_copy)) {
       echoes_.push_back({message.subject, message.challenge,
                          now_us + draw_contention_delay_us(radio_.context),
                          message.notice.get_version()});

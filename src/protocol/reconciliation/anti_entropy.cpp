@@ -23,6 +23,7 @@ struct Pacing {
 constexpr Pacing urgent_pacing{3'000'000, 20'000'000, 40, 4'000'000};
 constexpr Pacing track_pacing{15'000'000, 300'000'000, 150, 30'000'000};
 constexpr float max_price = 12;
+constexpr float max_notice_price = 4;
 
 /// The number of attempts for a radio's own need, and for a neighbor's.
 constexpr int own_attempt_count = 5;
@@ -85,7 +86,11 @@ bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots) {
 
 bool AntiEntropy::is_mass_resumption() const { return resumption_level_ > max_resumption_level; }
 
-void AntiEntropy::set_price(float price) { price_ = std::min(price, max_price); }
+void AntiEntropy::set_price(float price) {
+  price_ = std::min(price, kind_ == EntryKind::notice && !has_scarce_airtime(context_.provisioning)
+                               ? max_notice_price
+                               : max_price);
+}
 
 bool AntiEntropy::is_settled(LocalTimeUs now_us) const {
   return now_us >= std::min(settled_us_, latest_settled_us_) &&
@@ -105,8 +110,13 @@ void AntiEntropy::schedule_comparison(LocalTimeUs now_us, const Statement& state
   }
   comparison_->is_own_need |= statement.sender != comparison_->statement.sender;
   // After a failure, the strongest neighbor may be one that does not hear this radio.
-  if (comparison_->attempt_count == 0 && failure_count_ == 0 &&
-      statement.rssi_dbm > comparison_->statement.rssi_dbm) {
+  const bool is_unanswered =
+      comparison_->attempt_count > 0 && !has_lacks() && now_us > attempt_us_ + attempt_interval_us;
+  if (is_unanswered && statement.sender != comparison_->statement.sender) {
+    comparison_->statement = statement;
+    attempt_us_ = no_timeout - attempt_interval_us;
+  } else if ((comparison_->attempt_count == 0 ? failure_count_ == 0 : attempt_us_ > now_us) &&
+             statement.rssi_dbm > comparison_->statement.rssi_dbm) {
     comparison_->statement = statement;
   }
 }
@@ -141,7 +151,7 @@ void AntiEntropy::answer_buckets(const ExchangeMessage& message) {
       // A bucket of live tracks is empty too.
       const bool is_lacked =
           message.bucket_hashes[bucket] == empty_bucket_hash && kind_ != EntryKind::track;
-      (is_lacked ? is_entry_due_ : is_version_due_)[index] = true;
+      (is_lacked || table_.is_short(kind_, index) ? is_entry_due_ : is_version_due_)[index] = true;
     }
   }
   offer_index_ = 0;
@@ -214,7 +224,9 @@ void AntiEntropy::end_comparison() {
 }
 
 void AntiEntropy::fail_comparison(LocalTimeUs now_us) {
-  failure_count_ = std::min(failure_count_ + 1, max_failure_count);
+  // A radio that differs from several neighbors probably lacks a notice.
+  const bool is_urgent = kind_ == EntryKind::notice && comparison_ && comparison_->is_own_need;
+  failure_count_ = std::min(failure_count_ + 1, is_urgent ? 1 : max_failure_count);
   quiet_until_us_ = std::max(
       quiet_until_us_,
       now_us + stretch_delay_us(failure_pause_us << static_cast<unsigned>(failure_count_)));
@@ -401,6 +413,7 @@ void AntiEntropy::record_sent(LocalTimeUs now_us, const ExchangeMessage& message
   if (reply_us_ == no_timeout || message.step == ExchangeStep::buckets) {
     if (comparison_) {
       ++comparison_->attempt_count;
+      attempt_us_ = now_us;
       // While the table keeps changing, each comparison waits for the longest time again.
       latest_settled_us_ = now_us + get_pacing(kind_).max_settling_us;
       busy_level_ -= busy_level_ > 0 ? 1 : 0;

@@ -108,6 +108,8 @@ class AntiEntropy {
 
   std::optional<Comparison> comparison_;
   LocalTimeUs comparison_us_ = no_timeout;
+  /// The last attempt, or a time in the future once its peer has been replaced.
+  LocalTimeUs attempt_us_ = 0;
   /// No comparison starts before this, so that exchanges take a bounded share of the channel.
   LocalTimeUs quiet_until_us_ = 0;
   /// The number of consecutive comparisons that did not end with equal hashes.

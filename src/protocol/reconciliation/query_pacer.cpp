@@ -15,6 +15,8 @@ constexpr int progress_divisor = 32;
 /// are outdated, and they start at the second time after the boot.
 constexpr LocalTimeUs max_start_delay_us = 12 * microseconds_per_second;
 constexpr LocalTimeUs recent_storage_start_us = 60 * microseconds_per_second;
+constexpr int max_digest_track_count = 400;
+constexpr LocalTimeUs bulk_start_delay_us = 2 * microseconds_per_second;
 /// Among more contenders, peers first need this time, multiplied by the share that has restarted,
 /// to get the live tracks themselves.
 constexpr float max_prompt_contender_count = 10;
@@ -51,14 +53,24 @@ constexpr int max_backoff_spacing = 4;
 
 void QueryPacer::restart(LocalTimeUs now_us) {
   restart_us_ = progress_us_ = now_us;
-  restarted_share_ = contender_count_ = 0;
+  restarted_share_ = contender_count_ = report_count_ = first_report_count_ = 0;
+  has_supply_ = false;
+}
+
+void QueryPacer::record_report(bool is_first) {
+  ++report_count_;
+  first_report_count_ += is_first ? 1 : 0;
 }
 
 bool QueryPacer::update_start(LocalTimeUs now_us) {
   const LocalTimeUs elapsed_us = now_us - restart_us_;
+  // Digests deliver no anchors to a radio that lacks so many.
+  const bool has_bulk =
+      lacking_count_ > max_digest_track_count && elapsed_us >= bulk_start_delay_us;
   const auto is_started = [&] {
-    return (elapsed_us >= max_start_delay_us || now_us - progress_us_ >= stall_time_us) &&
-           (radio_.view.may_have_lost_positions() || now_us >= recent_storage_start_us);
+    return (has_bulk || elapsed_us >= max_start_delay_us ||
+            now_us - progress_us_ >= stall_time_us) &&
+           (has_bulk || radio_.view.may_have_lost_positions() || now_us >= recent_storage_start_us);
   };
   if (elapsed_us < estimate_round_count * get_round_us(radio_.context) || !is_started()) {
     int live_count = 0;
@@ -70,7 +82,8 @@ bool QueryPacer::update_start(LocalTimeUs now_us) {
         keyframe_count += track.is_chain_start ? 1 : 0;
       }
     }
-    const float share = keyframe_count / (static_cast<float>(live_count) + prior_running_count);
+    const float share = first_report_count_ / (report_count_ + prior_running_count);
+    keyframe_count = std::max(keyframe_count, first_report_count_);
     if (keyframe_count * share > contender_count_) {
       contender_count_ = keyframe_count * share;
       restarted_share_ = share;
@@ -82,7 +95,7 @@ bool QueryPacer::update_start(LocalTimeUs now_us) {
     }
   }
   return is_started() &&
-         (query_us_ > restart_us_ || contender_count_ <= max_prompt_contender_count ||
+         (has_supply_ || contender_count_ <= max_prompt_contender_count ||
           static_cast<float>(elapsed_us) >= restarted_share_ * common_start_delay_us);
 }
 

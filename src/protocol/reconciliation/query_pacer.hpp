@@ -16,6 +16,10 @@ class QueryPacer {
   void restart(LocalTimeUs now_us);
   /// Call once a second. Returns true once digests have had their time to deliver the live tracks.
   bool update_start(LocalTimeUs now_us);
+  /// A neighbor's frame in its own slot has arrived. `is_first` means a keyframe or a beacon.
+  void record_report(bool is_first);
+  /// A peer with current storage has sent tracks, so waiting for digests gains nothing.
+  void record_supply() { has_supply_ = true; }
   /// Call for each query and answer that is sent or heard.
   void record_frame(LocalTimeUs now_us, std::int64_t airtime_us, bool is_urgent);
   /// `was_deferred` means that carrier sense has delayed the query.
@@ -24,6 +28,7 @@ class QueryPacer {
   /// Call once for each query.
   void record_result(bool is_answered);
 
+  [[nodiscard]] float get_restarted_share() const { return restarted_share_; }
   /// Returns the earliest time of the next query.
   [[nodiscard]] LocalTimeUs get_earliest_us(bool is_deadline_near) const;
   /// Returns a delay that spreads the queries of the radios that have restarted together.
@@ -39,8 +44,12 @@ class QueryPacer {
   /// When digests last brought a notable share of the lacking tracks.
   LocalTimeUs progress_us_ = 0;
   int lacking_count_ = 0;
-  /// Estimates from the keyframes of the first rounds: the share of the radios that have restarted
-  /// too, and how many of those compete with this one.
+  bool has_supply_ = false;
+  /// The neighbors' frames in their own slots since the restart, and the first ones among them.
+  float report_count_ = 0;
+  float first_report_count_ = 0;
+  /// Estimates from the keyframes of the first rounds: the share of the neighbors that have
+  /// restarted too, and how many radios compete with this one.
   float restarted_share_ = 0;
   float contender_count_ = 0;
 

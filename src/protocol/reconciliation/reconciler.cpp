@@ -10,10 +10,12 @@ namespace {
 /// A frame that needs a whole slot starts within this time, in which carrier sense separates them.
 constexpr int backoff_window_us = 3000;
 constexpr int capture_window_us = 500;
+constexpr int answer_discount = 4;
 /// A frame has at most this size, unless a slot holds more.
 constexpr std::size_t long_frame_bytes = 160;
 /// After this many deferrals, a query or answer at low power starts together with the next long
 /// slot. Its peer then captures it, while it would be locked to another frame at any later time.
+/// Where long slots are scarce, it does so at once.
 constexpr int max_capture_deferral_count = 2;
 /// A frame may extend over this many slots whose owners are silent.
 constexpr int max_vacant_slot_count = 2;
@@ -87,6 +89,7 @@ void Reconciler::update_timeout() {
     due_us = std::min(due_us, exchange.get_due_us());
   }
   due_us = std::min(std::max(due_us, throttle_.get_earliest_us()), announcer_.get_due_us());
+  due_us = is_fetcher_exempt_ ? std::min(due_us, fetcher_.get_due_us()) : due_us;
   timeout_us_ = std::max(due_us, sender_.get_retry_time_us());
 }
 
@@ -120,6 +123,10 @@ void Reconciler::update_timers(LocalTimeUs now_us) {
   if (radio_.clock.has_time()) {
     release_.update_view(now_us);
     fetcher_.update_timers(now_us);
+    const bool was_exempt = std::exchange(is_fetcher_exempt_, fetcher_.is_exempt(now_us));
+    if (is_fetcher_exempt_ && !was_exempt) {
+      sender_.set_retry_time(std::max(sender_.get_retry_time_us(), now_us + min_reply_delay_us));
+    }
   }
   update_timeout();
 }
@@ -155,12 +162,16 @@ std::uint32_t Reconciler::make_slot_summary(LocalTimeUs now_us, const Slot& slot
 void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm,
                                       std::uint32_t summary) {
   release_.record_neighbor(now_us, rssi_dbm);
+  const bool has_other_tracks =
+      summary != 0 && compare_slot_summary(now_us, frame, rssi_dbm, summary);
   if (!radio_.view.is_first_run()) {
-    fetcher_.record_slotted_frame(now_us, frame, rssi_dbm, false);
+    fetcher_.record_slotted_frame(now_us, frame, rssi_dbm, has_other_tracks);
   }
-  if (summary == 0) {
-    return;
-  }
+}
+
+bool Reconciler::compare_slot_summary(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm,
+                                      std::uint32_t summary) {
+  bool has_other_tracks = false;
   table_.update_cutoff(now_us);
   for (const EntryKind kind : entry_kinds) {
     const std::uint32_t digit = summary % (slot_hash_count + 1);
@@ -174,7 +185,7 @@ void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
     const bool is_equal = get_exchange(kind).is_equal(statement);
     if (kind == EntryKind::track && digit > 0) {
       release_.record_summary(now_us, is_equal, slot_hash_count);
-      fetcher_.record_slotted_frame(now_us, frame, rssi_dbm, !is_equal);
+      has_other_tracks = !is_equal;
     }
     // In a cold start, a subject is silent only because the first reports are still on their way.
     const bool is_deferred =
@@ -185,6 +196,7 @@ void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
       update_timeout();
     }
   }
+  return has_other_tracks;
 }
 
 std::uint32_t Reconciler::get_message_time(LocalTimeUs local_us) const {
@@ -219,6 +231,7 @@ bool Reconciler::receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame&
                                          message->nonce};
   const std::int64_t airtime_us = get_airtime_us(radio, frame.payload.size());
   release_.record_neighbor(now_us, statement.rssi_dbm);
+  throttle_.record_heard_frame();
   AntiEntropy& exchange = get_exchange(message->kind);
   exchange.receive_message(now_us, *message, statement, airtime_us);
   if (message->kind == EntryKind::track) {
@@ -253,6 +266,7 @@ bool Reconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
   }
   if (const std::optional<FlagMessage> message = flag_codec_.open_message(frame.payload)) {
     announcer_.receive_message(now_us, *message);
+    throttle_.record_heard_frame();
   } else if (!ExchangeCodec::has_marker(frame.payload) || !receive_exchange_frame(now_us, frame)) {
     return false;
   }
@@ -285,9 +299,6 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
     message_ = *message;
     return true;
   }
-  if (now_us < throttle_.get_earliest_us()) {
-    return false;
-  }
   const auto start_message = [&](EntryKind kind) -> ExchangeMessage& {
     ExchangeMessage& message = message_.emplace<ExchangeMessage>();
     message.nonce = context_.platform.get_random();
@@ -299,10 +310,17 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
     message.may_be_outdated = kind == EntryKind::track && radio_.view.may_have_lost_positions();
     return message;
   };
+  const auto select_query = [&] {
+    return now_us >= fetcher_.get_due_us() &&
+           fetcher_.fill_message(now_us, start_message(EntryKind::track));
+  };
+  if (now_us < throttle_.get_earliest_us()) {
+    return is_fetcher_exempt_ && select_query();
+  }
   for (const EntryKind kind : entry_kinds) {
-    if (kind == EntryKind::track &&
-        ((now_us >= responder_.get_due_us() && responder_.fill_message(start_message(kind))) ||
-         (now_us >= fetcher_.get_due_us() && fetcher_.fill_message(now_us, start_message(kind))))) {
+    if (kind == EntryKind::track && ((now_us >= responder_.get_due_us() &&
+                                      responder_.fill_message(now_us, start_message(kind))) ||
+                                     select_query())) {
       return true;
     }
     AntiEntropy& exchange = get_exchange(kind);
@@ -456,9 +474,10 @@ void Reconciler::send_message(LocalTimeUs now_us) {
                                                context_.platform.get_random()),
                       buffer.begin());
   }
-  const int max_deferral_count = power_index > 0 && is_fetch
-                                     ? max_capture_deferral_count
-                                     : UnslottedSender::default_deferral_count;
+  const int max_deferral_count =
+      power_index > 0 && is_fetch
+          ? (context_.layout.get_group_size() > 1 ? 0 : max_capture_deferral_count)
+          : UnslottedSender::default_deferral_count;
   const bool needs_capture = power_index > 0 && sender_.get_attempt_count() >= max_deferral_count;
   // At full power, a frame that overlaps a report destroys it in the whole neighborhood.
   if (const LocalTimeUs wait_us = draw_slot_wait_us(
@@ -511,7 +530,9 @@ void Reconciler::record_sent(LocalTimeUs now_us, std::size_t payload_bytes) {
     return;
   }
   const std::int64_t airtime_us = get_airtime_us(context_.provisioning.radio, payload_bytes);
-  throttle_.record_frame(now_us, airtime_us, message->power_index);
+  // The queries bound the rate of answers, which are useless once they are late.
+  throttle_.record_frame(now_us, message->is_answer() ? airtime_us / answer_discount : airtime_us,
+                         message->power_index);
   if (message->kind == EntryKind::notice) {
     energy_repaid_us_ = std::max(energy_repaid_us_, now_us) +
                         get_repayment_us(context_, airtime_us, message->power_index);

@@ -56,6 +56,9 @@ class Reconciler {
   }
   [[nodiscard]] std::uint32_t get_message_time(LocalTimeUs local_us) const;
   [[nodiscard]] bool is_acceptable(const ExchangeMessage& message, LocalTimeUs start_us) const;
+  /// Returns true if the sender has stated other tracks.
+  bool compare_slot_summary(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm,
+                            std::uint32_t summary);
   bool receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame& frame);
   /// Sets `message_` to the most urgent one that is due. Returns false if there is none.
   bool select_message(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s);
@@ -98,6 +101,7 @@ class Reconciler {
   ReleasePolicy release_;
 
   bool has_heard_frame_ = false;
+  bool is_fetcher_exempt_ = false;
   /// Until these times, the own slot states the summaries, and a neighbor cannot receive it.
   LocalTimeUs slot_summary_expiry_us_ = 0;
   LocalTimeUs slotless_neighbor_expiry_us_ = 0;

@@ -27,6 +27,7 @@ constexpr int min_equal_bit_count = 16;
 /// The weight of a summary in `different_share_`, and the share up to which neighbors agree.
 constexpr float summary_weight = 0.2F;
 constexpr float max_different_share = 0.5F;
+constexpr float common_restart_share = 0.4F;
 /// Each neighbor has probably been heard after this many rounds.
 constexpr int agreement_round_count = 3;
 
@@ -149,6 +150,11 @@ void ReleasePolicy::record_message(LocalTimeUs now_us, const ExchangeMessage& me
 }
 
 ReleasePolicy::Evidence ReleasePolicy::get_expected_evidence(LocalTimeUs now_us) const {
+  // A restart of many radios at once is no restore of a backup.
+  if (!radio_.view.may_have_lost_positions() &&
+      fetcher_.get_restarted_share() > common_restart_share) {
+    return Evidence::none;
+  }
   // If all neighbors have restarted too, none of them has anything better.
   return radio_.view.may_have_lost_positions() && different_share_ > max_different_share &&
                  fetcher_.get_peers().has_unchecked_peer(now_us, cautious_margin_db)
@@ -205,6 +211,7 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
   const bool is_storage_trusted = view.is_first_run() || view.has_original_storage();
   bool has_withheld_track = false;
   demand_.is_urgent = demand_.has_dispute = false;
+  demand_.lacking_count = 0;
   for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
     const bool is_held_back = is_withheld(subject);
     const Evidence evidence = is_held_back ? get_evidence(now_us, subject) : evidence_[subject];
@@ -219,6 +226,7 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
       view.show_recovered(subject);
     } else if (is_held_back) {
       has_withheld_track = true;
+      demand_.lacking_count += evidence < expected ? 1 : 0;
       demand_.is_urgent |=
           evidence < expected || (has_newer_offer(subject) && view.may_have_lost_positions());
       demand_.has_dispute |= has_newer_offer(subject) && view.may_have_lost_positions();

@@ -49,6 +49,11 @@ class ReplicatedTable {
   }
   /// Returns `nullopt` if there is no value that may be sent.
   [[nodiscard]] std::optional<EntryValue> find_value(EntryKind kind, RadioId index) const;
+  /// True if the entry is hardly longer than its version.
+  [[nodiscard]] bool is_short(EntryKind kind, RadioId index) const {
+    const Notice& notice = radio_.table.get_notice(index).notice;
+    return kind == EntryKind::notice && notice.time_s != 0 && notice.lineage == 0;
+  }
   /// True if the entry belongs to a raised flag.
   [[nodiscard]] bool is_urgent(RadioId index) const {
     return radio_.table.get_notice(index).notice.is_raised;

@@ -13,10 +13,15 @@ class Throttle {
  public:
   explicit Throttle(const Context& context) : context_(context) {}
 
-  /// `reception_share` is that of the reports of `neighbor_count` neighbors.
+  void record_heard_frame() { frame_rate_hz_ += 1 / rate_filter_s; }
+  /// Call once a second. `reception_share` is that of the reports of `neighbor_count` neighbors.
   void set_reception(int neighbor_count, float reception_share) {
     const int crowd_size = std::clamp(neighbor_count - max_sparse_count, 0, max_crowd_size);
-    spacing_ = spacing_gain * static_cast<float>(crowd_size) *
+    frame_rate_hz_ -= frame_rate_hz_ / rate_filter_s;
+    // The losses may have other causes, unless the frames that do arrive include unslotted ones.
+    const float blame_share =
+        std::clamp(frame_rate_hz_ / reception_share / saturating_rate_hz, min_blame_share, 1.0F);
+    spacing_ = blame_share * spacing_gain * static_cast<float>(crowd_size) *
                std::max(0.0F, min_reception_share / reception_share - 1);
   }
   void record_frame(LocalTimeUs now_us, std::int64_t airtime_us, std::uint8_t power_index) {
@@ -25,10 +30,14 @@ class Throttle {
   }
   /// Returns the earliest time of the next exchange frame.
   [[nodiscard]] LocalTimeUs get_earliest_us() const { return earliest_us_; }
-  /// Returns true if this radio is to prepare a frame that any of its neighbors can send.
-  [[nodiscard]] bool draw_participation(std::uint8_t power_index) const {
+  /// Every neighbor can echo an announcement, but few may hold a track.
+  enum class Need : std::uint8_t { one_copy, any_holder };
+  /// Returns true if this radio is to prepare a frame that its neighbors may prepare too.
+  [[nodiscard]] bool draw_participation(std::uint8_t power_index,
+                                        Need need = Need::any_holder) const {
+    const float half_share_spacing = need == Need::one_copy ? 8 : 30;
     return spacing_ == 0 ||
-           context_.draw_share() * (1 + get_spacing(power_index) / half_participation_spacing) < 1;
+           context_.draw_share() * (1 + get_spacing(power_index) / half_share_spacing) < 1;
   }
 
  private:
@@ -38,8 +47,10 @@ class Throttle {
   static constexpr int max_crowd_size = 80;
   /// In airtimes per neighbor, at half of `min_reception_share`.
   static constexpr float spacing_gain = 8;
-  static constexpr float max_pause_us = 20e6;
-  static constexpr float half_participation_spacing = 30;
+  static constexpr float rate_filter_s = 8;
+  static constexpr float saturating_rate_hz = 8;
+  static constexpr float min_blame_share = 0.15F;
+  static constexpr float max_pause_us = 10e6;
 
   /// Each lower power reaches about a quarter of the radios.
   [[nodiscard]] float get_spacing(std::uint8_t power_index) const {
@@ -49,6 +60,8 @@ class Throttle {
   const Context& context_;
   /// In airtimes, at full power.
   float spacing_ = 0;
+  /// Of the unslotted frames that arrive.
+  float frame_rate_hz_ = 0;
   LocalTimeUs earliest_us_ = 0;
 };
 

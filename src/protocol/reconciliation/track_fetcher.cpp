@@ -15,6 +15,9 @@ constexpr LocalTimeUs routine_pass_interval_us = 12 * microseconds_per_second;
 /// summary has differed within the second time, unless long slots are scarce.
 constexpr LocalTimeUs final_pass_us = 22 * microseconds_per_second;
 constexpr LocalTimeUs recent_difference_us = 30 * microseconds_per_second;
+/// The map is due this long after the deadline.
+constexpr LocalTimeUs deadline_margin_us = 3 * microseconds_per_second;
+constexpr int max_exempt_count = 48;
 /// A radio that withholds nothing tries to complete its first pass for this long after the
 /// deadline.
 constexpr LocalTimeUs max_overdue_us = 120 * microseconds_per_second;
@@ -55,6 +58,20 @@ bool TrackFetcher::is_urgent() const {
   return demand_.is_urgent || (!has_completed_pass() && radio_.view.may_have_lost_positions());
 }
 
+bool TrackFetcher::is_deadline_near(LocalTimeUs now_us) const {
+  return now_us < demand_.deadline_us + deadline_margin_us &&
+         now_us + final_pass_us > demand_.deadline_us;
+}
+
+bool TrackFetcher::is_exempt(LocalTimeUs now_us) const {
+  return demand_.lacking_count > 0 && demand_.lacking_count <= max_exempt_count &&
+         is_deadline_near(now_us);
+}
+
+bool TrackFetcher::needs_partial_pass(LocalTimeUs now_us) const {
+  return demand_.is_urgent && (has_completed_pass() || is_exempt(now_us));
+}
+
 void TrackFetcher::update_timers(LocalTimeUs now_us) {
   const bool is_overdue = !has_completed_pass() && !radio_.view.is_first_run() &&
                           now_us - max_overdue_us < demand_.deadline_us;
@@ -63,6 +80,8 @@ void TrackFetcher::update_timers(LocalTimeUs now_us) {
     due_us_ = no_timeout;
   } else if (!pacer_.update_start(now_us)) {
     due_us_ = no_timeout;
+  } else if (is_exempt(now_us) && !query_.is_awaiting_answer) {
+    due_us_ = std::min(due_us_, now_us + radio_.context.draw_delay_us(min_reply_delay_us));
   } else if (due_us_ == no_timeout) {
     due_us_ = now_us + min_reply_delay_us + pacer_.draw_jitter_us();
   }
@@ -72,7 +91,13 @@ void TrackFetcher::record_slotted_frame(LocalTimeUs now_us, const OpenedFrame& f
                                         float rssi_dbm, bool is_different) {
   difference_us_ = is_different ? now_us : difference_us_;
   PeerTable::Peer* peer = peers_.record_frame(now_us, frame.sender, rssi_dbm, is_different);
-  if (peer != nullptr && frame.slot.kind == SlotKind::owned && !frame.is_beacon) {
+  if (frame.slot.kind != SlotKind::owned) {
+    return;
+  }
+  const Track& track = radio_.table[frame.sender].track;
+  pacer_.record_report(frame.is_beacon ||
+                       (track.is_chain_start && radio_.view.is_confirmed_since_boot(track)));
+  if (peer != nullptr && !frame.is_beacon) {
     peer->report_us = now_us;
   }
 }
@@ -93,6 +118,9 @@ bool TrackFetcher::record_answer(LocalTimeUs now_us, const ExchangeMessage& answ
     return false;
   }
   record_result(true);
+  if (!answer.may_be_outdated && answer.entries.size() > 0) {
+    pacer_.record_supply();
+  }
   pass_->has_several_responders |= pass_->responder.value_or(answer.sender) != answer.sender;
   pass_->responder = answer.sender;
   std::fill(is_open_.begin() + answer.begin_index, is_open_.begin() + answer.end_index, false);
@@ -105,7 +133,7 @@ bool TrackFetcher::record_answer(LocalTimeUs now_us, const ExchangeMessage& answ
   }
   const Pass pass = *pass_;
   pass_.reset();
-  first_pass_end_us_ = std::min(first_pass_end_us_, now_us);
+  first_pass_end_us_ = pass.is_partial ? first_pass_end_us_ : std::min(first_pass_end_us_, now_us);
   pass_end_us_ = now_us;
   whole_pass_end_us_ = pass.is_partial ? whole_pass_end_us_ : now_us;
   return !pass.has_several_responders;
@@ -138,7 +166,7 @@ void TrackFetcher::start_pass(LocalTimeUs now_us, const PeerTable::Peer& peer) {
       (!(is_urgent() || is_routine) || pass_end_us_ > now_us - interval_us)) {
     return;
   }
-  const bool is_partial = demand_.is_urgent && has_completed_pass();
+  const bool is_partial = needs_partial_pass(now_us);
   pass_ = Pass{is_partial, is_partial ? demand_.has_dispute
                                       : is_final && has_completed_pass() &&
                                             radio_.context.layout.get_group_size() == 1 &&
@@ -166,10 +194,9 @@ bool TrackFetcher::fill_versions(ExchangeMessage& message) {
 
 bool TrackFetcher::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
   record_result(false);
-  const bool is_deadline_near =
-      is_urgent() && now_us < demand_.deadline_us && now_us + final_pass_us > demand_.deadline_us;
-  if (const LocalTimeUs earliest_us = pacer_.get_earliest_us(is_deadline_near);
-      now_us < earliest_us) {
+  if (const LocalTimeUs earliest_us =
+          pacer_.get_earliest_us(is_urgent() && is_deadline_near(now_us));
+      now_us < earliest_us && !is_exempt(now_us)) {
     due_us_ = earliest_us + pacer_.draw_jitter_us();
     return false;
   }
@@ -179,7 +206,7 @@ bool TrackFetcher::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
              ? peer
              : peers_.select_peer(now_us);
   // The subjects that lack evidence come first.
-  if (pass_ && !pass_->is_partial && demand_.is_urgent && has_completed_pass()) {
+  if (pass_ && !pass_->is_partial && needs_partial_pass(now_us)) {
     pass_.reset();
   }
   if (peer != nullptr && !pass_) {
@@ -197,10 +224,13 @@ bool TrackFetcher::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
   const float margin_db =
       interference_margin_db + margin_db_per_failure * static_cast<float>(std::max<int>(
                                                            failure_level_, peer->failure_count));
-  message.power_index =
-      pass_->needs_full_power
-          ? 0
-          : find_power_index(radio_.context.provisioning.radio, peer->rssi_dbm - margin_db);
+  const RadioParameters& radio = radio_.context.provisioning.radio;
+  // Where long slots are scarce, a frame at full power would wait for an idle one.
+  const bool avoids_full_power =
+      radio_.context.layout.get_group_size() > 1 && find_power_index(radio, peer->rssi_dbm) > 0;
+  message.power_index = std::max<std::uint8_t>(
+      avoids_full_power ? 1 : 0,
+      pass_->needs_full_power ? 0 : find_power_index(radio, peer->rssi_dbm - margin_db));
   return true;
 }
 

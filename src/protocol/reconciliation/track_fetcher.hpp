@@ -13,8 +13,10 @@ namespace ridgeline::core {
 /// What `ReleasePolicy` needs of the `TrackFetcher`.
 struct TrackDemand {
   bool is_recovering = false;
-  /// A held track lacks evidence.
+  /// A track lacks evidence.
   bool is_urgent = false;
+  /// The number of withheld tracks that lack evidence.
+  int lacking_count = 0;
   /// A radio has stated a newer track, which has yet to arrive.
   bool has_dispute = false;
   LocalTimeUs deadline_us = no_timeout;
@@ -49,6 +51,12 @@ class TrackFetcher {
   [[nodiscard]] LocalTimeUs get_first_pass_end_us() const { return first_pass_end_us_; }
   [[nodiscard]] bool has_completed_pass() const { return first_pass_end_us_ != no_timeout; }
 
+  /// See `QueryPacer::get_restarted_share`.
+  [[nodiscard]] float get_restarted_share() const { return pacer_.get_restarted_share(); }
+  /// True if a few tracks lack evidence shortly before the deadline. Congestion would have left
+  /// many, so their queries are exempt from the bounds against it.
+  [[nodiscard]] bool is_exempt(LocalTimeUs now_us) const;
+
   [[nodiscard]] LocalTimeUs get_due_us() const { return due_us_; }
   /// Returns false, and postpones `get_due_us`, if there is nothing to send now.
   bool fill_message(LocalTimeUs now_us, ExchangeMessage& message);
@@ -73,6 +81,8 @@ class TrackFetcher {
 
   [[nodiscard]] bool needs_track(RadioId subject) const;
   [[nodiscard]] bool is_urgent() const;
+  [[nodiscard]] bool is_deadline_near(LocalTimeUs now_us) const;
+  [[nodiscard]] bool needs_partial_pass(LocalTimeUs now_us) const;
   /// Sets `pass_` and `is_open_`, unless no pass is needed.
   void start_pass(LocalTimeUs now_us, const PeerTable::Peer& peer);
   void record_result(bool is_answered);

@@ -5,9 +5,10 @@
 namespace ridgeline::core {
 namespace {
 
-/// Each frame postpones the next one by this many airtimes.
-constexpr int frame_spacing = 2;
-/// An answer that the budgets have delayed by this time yields to another radio's query.
+/// Each frame postpones the next one by this many airtimes, and twice as many at full power.
+constexpr int frame_spacing = 1;
+/// After this delay, the peer has asked another radio. With scarce airtime it waits longer, so the
+/// answer only yields to another query.
 constexpr LocalTimeUs max_overdue_us = 2 * microseconds_per_second;
 
 }  // namespace
@@ -30,7 +31,11 @@ void TrackResponder::receive_query(LocalTimeUs now_us, const ExchangeMessage& qu
   due_us_ = now_us + context_.draw_delay_us(min_reply_delay_us);
 }
 
-bool TrackResponder::fill_message(ExchangeMessage& message) {
+bool TrackResponder::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
+  if (now_us > due_us_ + max_overdue_us && !has_scarce_airtime(context_.provisioning)) {
+    due_us_ = no_timeout;
+    return false;
+  }
   RadioId subject = begin_index_;
   for (; subject < end_index_ && table_.is_comparable(EntryKind::track); ++subject) {
     if (!is_newer_[subject]) {
@@ -62,7 +67,8 @@ void TrackResponder::record_sent(LocalTimeUs now_us, const ExchangeMessage& mess
   if (message.peer == peer_ && message.begin_index == begin_index_) {
     begin_index_ = message.end_index;
     due_us_ = begin_index_ < end_index_
-                  ? now_us + context_.draw_delay_us(frame_spacing * airtime_us)
+                  ? now_us + context_.draw_delay_us((message.power_index > 0 ? 1 : 2) *
+                                                    frame_spacing * airtime_us)
                   : no_timeout;
   }
 }

@@ -19,7 +19,7 @@ class TrackResponder {
 
   [[nodiscard]] LocalTimeUs get_due_us() const { return due_us_; }
   /// Returns false, and clears `get_due_us`, if there is nothing to send.
-  bool fill_message(ExchangeMessage& message);
+  bool fill_message(LocalTimeUs now_us, ExchangeMessage& message);
   /// The range of `message` may have been shortened.
   void record_sent(LocalTimeUs now_us, const ExchangeMessage& message, std::int64_t airtime_us);
 
