@@ -23,9 +23,7 @@ ZoneTruth::Disc ZoneTruth::compute_disc(TruePosition position) const {
     return boost::geometry::covered_by(disc.center_m, ring);
   };
   for (const PlanePolygon& polygon : polygons_m_) {
-    disc.is_inside =
-        disc.is_inside || (encloses_center(polygon.front()) &&
-                           std::none_of(polygon.begin() + 1, polygon.end(), encloses_center));
+    disc.is_inside = disc.is_inside || std::ranges::count_if(polygon, encloses_center) % 2 == 1;
     for (const std::vector<Vector2>& ring : polygon) {
       boost::geometry::for_each_segment(ring, [&](const auto& segment) {
         disc.squared_radius_m2 = std::min(

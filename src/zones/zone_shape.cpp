@@ -47,11 +47,10 @@ struct ZoneShape::Index {
                   Winding::apply(position_m, edge.first.first, edge.first.second,
                                  windings[edge.second]);
                 }));
-    // In this order, each polygon's holes follow its outer ring.
     std::map<std::uint32_t, bool> is_inside_by_polygon;
     for (const auto& [key, winding] : windings) {
       if (Winding::result(winding) >= 0) {
-        is_inside_by_polygon[key.first] = key.second == 0;
+        is_inside_by_polygon[key.first] = !is_inside_by_polygon[key.first];
       }
     }
     return std::ranges::any_of(is_inside_by_polygon, [](const auto& pair) { return pair.second; });

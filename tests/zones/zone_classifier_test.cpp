@@ -89,6 +89,18 @@ TEST(ZoneShapeTest, SelfCrossingRingEnclosesEachLobe) {
   EXPECT_GT(shape.get_signed_distance_m({0, 5}), 0);
 }
 
+// Converters from shapefiles and Esri JSON put all rings of a feature into one polygon.
+TEST(ZoneShapeTest, RingsOfOnePolygonMayBeHolesIslandsAndPartsInAnyOrder) {
+  const ZoneShape shape(
+      std::vector<PlanePolygon>{{make_square({}, 200), make_square({}, 1000), make_square({}, 50),
+                                 make_square({5000, 0}, 100)}});
+  EXPECT_DOUBLE_EQ(shape.get_signed_distance_m({0, 0}), -50);
+  EXPECT_DOUBLE_EQ(shape.get_signed_distance_m({125, 0}), 75);
+  EXPECT_DOUBLE_EQ(shape.get_signed_distance_m({600, 0}), -400);
+  EXPECT_DOUBLE_EQ(shape.get_signed_distance_m({2000, 0}), 1000);
+  EXPECT_DOUBLE_EQ(shape.get_signed_distance_m({5000, 0}), -100);
+}
+
 TEST(ZoneShapeTest, AgreesWithTheExhaustiveTestOnAGridOfVertices) {
   // Whole coordinates put many positions in line with a vertex or an edge.
   std::mt19937 random(1);
