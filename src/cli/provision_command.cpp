@@ -77,7 +77,7 @@ void add_provision_command(CLI::App& app) {
   command.add_flag("--force", options->may_replace_files, "Apply the difference to that directory");
   command.add_option(
       "--spares", request.spare_count,
-      "Numbers for later arrivals and replacements (default: half the radios, at least 40)");
+      "Numbers for later arrivals and replacements (default: up to half the radios, at least 40)");
   command
       .add_option("--incident-start", options->incident_start,
                   "ISO 8601 with a zone, or Unix seconds (default: this minute)")

@@ -16,7 +16,7 @@ struct RosterUpdate {
   std::string roster_id;
   Roster roster;
   std::optional<RadioId> command_post;
-  /// Why a file was refused, or empty.
+  /// What the user must correct, such as a refused file, or empty.
   std::string error;
 };
 

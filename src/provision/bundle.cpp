@@ -17,7 +17,7 @@ namespace {
 constexpr int format_version = 1;
 constexpr std::string_view bundle_type = "ridgeline-bundle";
 constexpr std::string_view roster_type = "ridgeline-roster";
-constexpr std::size_t max_file_size_mib = 16;
+constexpr std::size_t max_file_size_mib = 256;
 /// The geodata reader refuses a file that has a key within this prefix.
 constexpr std::size_t max_header_bytes = max_key_file_bytes;
 

@@ -121,6 +121,12 @@ std::vector<std::string> list_changes(const IncidentRecord& previous, const Inci
   if (get_elevations_m(previous) != get_elevations_m(next)) {
     restart_changes.emplace_back("another terrain grid");
   }
+  if (previous.zones_text != next.zones_text) {
+    restart_changes.emplace_back("other zones");
+  }
+  if (previous.landmarks_text != next.landmarks_text) {
+    restart_changes.emplace_back("another perimeter or other points");
+  }
   for (const std::string& change : restart_changes) {
     lines.push_back(change + " (applies at a radio's next start)");
   }

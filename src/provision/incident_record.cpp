@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "link/datagram.hpp"
+#include "provision/map_features.hpp"
 
 namespace ridgeline {
 namespace {
@@ -107,6 +108,8 @@ Scenario make_scenario(const IncidentRecord& record, const std::filesystem::path
   scenario.roster = record.make_roster();
   scenario.command_post = record.find_command_post();
   scenario.terrain.grid = record.terrain;
+  scenario.zones = decode_zones(record.zones_text);
+  scenario.landmarks = decode_landmarks(record.landmarks_text);
   return scenario;
 }
 
@@ -132,6 +135,8 @@ std::string encode_record(const IncidentRecord& record) {
                  {"settings_digest", record.settings_digest},
                  {"scenario", record.scenario_text},
                  {"terrain", record.terrain ? encode_grid(*record.terrain) : Json()},
+                 {"zones", record.zones_text},
+                 {"landmarks", record.landmarks_text},
                  {"ancestor_digests", record.ancestor_digests}};
   std::ranges::transform(record.assignments, std::back_inserter(object["assignments"]),
                          encode_assignment);
@@ -148,6 +153,8 @@ IncidentRecord decode_record(std::string_view bytes) {
                         .settings_digest = object.at("settings_digest"),
                         .scenario_text = object.at("scenario"),
                         .terrain = nullptr,
+                        .zones_text = object.at("zones"),
+                        .landmarks_text = object.at("landmarks"),
                         .assignments = {},
                         .ancestor_digests = object.at("ancestor_digests")};
   if (const Json& terrain = object.at("terrain"); !terrain.is_null()) {

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "scenario/scenario.hpp"
@@ -11,6 +12,9 @@
 namespace ridgeline {
 
 enum class HolderType : std::uint8_t { none, command_post, crew, repeater };
+
+/// A crew, a repeater or the command post, with its identity key.
+using HolderGroup = std::pair<HolderType, std::string>;
 
 /// One radio number. Its holder never changes once it is issued, so no roster, however old, puts a
 /// wrong name on a position or a flag.
@@ -23,7 +27,8 @@ struct Assignment {
   std::string member_key{};
   /// Distinguishes the members of a crew, from 1.
   std::uint32_t member_number = 0;
-  friend bool operator==(const Assignment&, const Assignment&) = default;
+
+  [[nodiscard]] HolderGroup get_group() const { return {holder_type, group_key}; }
 };
 
 /// One revision of all that the radios of an incident share, except the key.
@@ -37,6 +42,9 @@ struct IncidentRecord {
   std::string scenario_text;
   /// In whole meters, or null.
   std::shared_ptr<const ElevationGrid> terrain;
+  /// See map_features.hpp.
+  std::string zones_text;
+  std::string landmarks_text;
   /// Indexed by radio number.
   std::vector<Assignment> assignments;
   /// The `SealedRecord::digest` of each earlier revision, oldest first.

@@ -6,6 +6,7 @@
 #include <deque>
 #include <map>
 #include <set>
+#include <utility>
 
 #include "scenario/incident/crew_staffing.hpp"
 #include "scenario/input_error.hpp"
@@ -13,8 +14,6 @@
 
 namespace ridgeline {
 namespace {
-
-using Group = std::pair<HolderType, std::string>;
 
 class NumberAssigner {
  public:
@@ -25,39 +24,46 @@ class NumberAssigner {
         spares_.push_back(&assignment);
       } else if (assignment.entry.duty != Duty::retired) {
         assignment.entry.duty = Duty::released;
-        groups_[{assignment.holder_type, assignment.group_key}].push_back(&assignment);
+        groups_[assignment.get_group()].push_back(&assignment);
       }
     }
   }
 
   /// For the command post or a repeater.
   void assign_station(HolderType type, const RosterEntry& entry) {
-    const Group group = list_group(type, entry.name);
+    const HolderGroup group = list_group(type, entry.name);
     const std::vector<Assignment*>& held = groups_[group];
     (held.empty() ? issue_spare(group) : *held.front()).entry = entry;
   }
 
   void assign_crew(const Crew& crew) {
-    const Group group = list_group(HolderType::crew, crew.name);
+    const HolderGroup group = list_group(HolderType::crew, crew.name);
     if (crew.duty == Duty::released) {
       return;
     }
     std::vector<Assignment*> unnamed = groups_[group];
     std::erase_if(unnamed, [](const Assignment* member) { return !member->member_key.empty(); });
     const std::size_t unnamed_count = crew.head_count - crew.members.size();
-    for (std::size_t index = 0; index < crew.members.size(); ++index) {
-      const std::string member_key = make_identity_key(crew.members[index]);
-      Assignment* member = find_member(groups_[group], &Assignment::member_key, member_key);
-      // The table now names the person who has carried this radio.
-      if (member == nullptr && unnamed.size() > unnamed_count) {
-        member = find_member(unnamed, &Assignment::member_number, index + 1);
-        std::erase(unnamed, member);
+    std::vector<std::string> new_names;
+    for (const std::string& name : crew.members) {
+      const auto member =
+          std::ranges::find(groups_[group], make_identity_key(name), &Assignment::member_key);
+      if (member != groups_[group].end()) {
+        (*member)->entry = make_entry(crew, name);
+      } else {
+        new_names.push_back(name);
       }
-      member = member != nullptr ? member : &issue_spare(group);
-      member->member_key = member_key;
-      member->entry = make_entry(crew, crew.members[index]);
     }
-    check_unnamed_count(crew, unnamed, unnamed_count);
+    // Only then is it certain whose radio a new name belongs to.
+    const bool names_last_member =
+        unnamed.size() == 1 && unnamed_count == 0 && new_names.size() == 1;
+    for (const std::string& name : new_names) {
+      Assignment& member =
+          names_last_member ? *std::exchange(unnamed, {}).front() : issue_spare(group);
+      member.member_key = make_identity_key(name);
+      member.entry = make_entry(crew, name);
+    }
+    check_unnamed_count(crew, unnamed, new_names);
     while (unnamed.size() < unnamed_count) {
       unnamed.push_back(&issue_spare(group));
     }
@@ -80,36 +86,33 @@ class NumberAssigner {
   }
 
  private:
-  template <typename Field, typename Value>
-  static Assignment* find_member(const std::vector<Assignment*>& members, Field field,
-                                 const Value& value) {
-    const auto member = std::ranges::find(members, value, field);
-    return member == members.end() ? nullptr : *member;
-  }
-
   static RosterEntry make_entry(const Crew& crew, std::string name) {
     return {std::move(name), crew.name, "", crew.division, crew.kind, std::nullopt, crew.duty};
   }
 
-  /// Releasing the wrong radio would hide the silence of a person who is still on the line.
+  /// A guess would put a wrong name on a radio, or hide the silence of a person who has not left.
   void check_unnamed_count(const Crew& crew, const std::vector<Assignment*>& unnamed,
-                           std::size_t expected_count) const {
-    if (unnamed.size() > expected_count) {
-      std::vector<std::ptrdiff_t> radio_ids;
-      radio_ids.reserve(unnamed.size());
-      for (const Assignment* member : unnamed) {
-        radio_ids.push_back(member - assignments_.data());
-      }
-      throw InputError(fmt::format(
-          "crew {} has {} more radios than people, and the table does not tell who left; pass "
-          "--retire "
-          "with their numbers, out of {}",
-          quote_text(crew.name), unnamed.size() - expected_count, fmt::join(radio_ids, ", ")));
+                           const std::vector<std::string>& new_names) const {
+    const std::size_t expected_count = crew.head_count - crew.members.size();
+    if (unnamed.size() <= expected_count) {
+      return;
     }
+    std::vector<std::ptrdiff_t> radio_ids;
+    radio_ids.reserve(unnamed.size());
+    for (const Assignment* member : unnamed) {
+      radio_ids.push_back(member - assignments_.data());
+    }
+    throw InputError(fmt::format(
+        "crew {} lists {} people without a name, but has {} such radios ({}). {}For each person "
+        "who has left, pass --retire with their number",
+        quote_text(crew.name), expected_count, unnamed.size(), fmt::join(radio_ids, ", "),
+        new_names.empty() ? ""
+                          : fmt::format(R"(State who carries which, as in --rename "{}" "{}". )",
+                                        unnamed.front()->entry.name, new_names.front())));
   }
 
-  Group list_group(HolderType type, const std::string& name) {
-    Group group{type, make_identity_key(name)};
+  HolderGroup list_group(HolderType type, const std::string& name) {
+    HolderGroup group{type, make_identity_key(name)};
     if (!listed_groups_.insert(group).second) {
       throw InputError(fmt::format("two {} are named {}, apart from case and spaces; rename one",
                                    type == HolderType::crew ? "crews" : "repeaters",
@@ -126,7 +129,7 @@ class NumberAssigner {
   }
 
   /// The new member gets the lowest free `member_number`, so a replacement keeps its name.
-  Assignment& issue_spare(const Group& group) {
+  Assignment& issue_spare(const HolderGroup& group) {
     std::vector<Assignment*>& members = groups_[group];
     std::set<std::uint32_t> member_numbers;
     for (const Assignment* member : members) {
@@ -143,8 +146,8 @@ class NumberAssigner {
 
   const std::vector<Assignment>& assignments_;
   /// The numbers that are issued and not retired.
-  std::map<Group, std::vector<Assignment*>> groups_;
-  std::set<Group> listed_groups_;
+  std::map<HolderGroup, std::vector<Assignment*>> groups_;
+  std::set<HolderGroup> listed_groups_;
   std::vector<Assignment*> spares_;
   /// How many of `spares_` have been issued, from each end.
   std::size_t low_spare_count_ = 0;
@@ -163,34 +166,6 @@ void retire_number(std::vector<Assignment>& assignments, std::size_t radio_id) {
     entry.duty = Duty::retired;
     entry.name = "Former radio of " + entry.name;
     entry.surveyed_position.reset();
-  }
-}
-
-void rename_holder(std::vector<Assignment>& assignments, std::string_view old_name,
-                   std::string_view new_name) {
-  const std::string old_key = make_identity_key(old_name);
-  const std::string new_key = make_identity_key(new_name);
-  std::vector<std::string*> keys;
-  for (Assignment& assignment : assignments) {
-    if (assignment.holder_type == HolderType::command_post ||
-        assignment.entry.duty == Duty::retired) {
-      continue;
-    }
-    for (std::string* key : {&assignment.group_key, &assignment.member_key}) {
-      if (*key == old_key && !key->empty()) {
-        keys.push_back(key);
-      } else if (*key == new_key) {
-        throw InputError(
-            fmt::format("--rename: {} already has radio numbers", quote_text(new_name)));
-      }
-    }
-  }
-  if (keys.empty()) {
-    throw InputError(
-        fmt::format("--rename: no crew, person or repeater is named {}", quote_text(old_name)));
-  }
-  for (std::string* key : keys) {
-    *key = new_key;
   }
 }
 

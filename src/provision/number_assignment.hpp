@@ -1,7 +1,6 @@
 #pragma once
 
 #include <span>
-#include <string_view>
 #include <vector>
 
 #include "provision/incident_record.hpp"
@@ -14,9 +13,6 @@ namespace ridgeline {
 /// Takes a number out of service for good. `assign_numbers` then gives its holder a spare one, if
 /// the table still lists them.
 void retire_number(std::vector<Assignment>& assignments, std::size_t radio_id);
-/// Makes the numbers of the crew, person or repeater `old_name` match `new_name` in the next table.
-void rename_holder(std::vector<Assignment>& assignments, std::string_view old_name,
-                   std::string_view new_name);
 
 /// Issues the lowest spare numbers to new people and the highest to new repeaters, updates the
 /// entries of the others, and releases those that are no longer listed.

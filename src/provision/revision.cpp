@@ -11,7 +11,9 @@
 #include "daemon/incident_info.hpp"
 #include "link/messages.hpp"
 #include "medium/time.hpp"
+#include "protocol/platform/settings.hpp"
 #include "provision/difference.hpp"
+#include "provision/map_features.hpp"
 #include "provision/number_assignment.hpp"
 #include "scenario/incident/crew_staffing.hpp"
 #include "scenario/incident/incident.hpp"
@@ -20,20 +22,46 @@
 namespace ridgeline {
 namespace {
 
-constexpr std::size_t min_default_spare_count = 40;
+bool is_large_roster(const Scenario& scenario, std::size_t radio_count) {
+  Provisioning provisioning;
+  provisioning.radio_count = static_cast<std::uint32_t>(radio_count);
+  provisioning.radio = scenario.radio;
+  return core::is_large_roster(provisioning);
+}
+
+/// Spares alone should not cause the longer round of a large roster; see journal/provisioning.md.
+std::size_t select_spare_count(const Scenario& scenario, std::size_t holder_count) {
+  constexpr std::size_t min_spare_count = 40;
+  constexpr std::size_t max_measured_radio_count = 2000;
+  const std::size_t max_spare_count =
+      max_measured_radio_count - std::min(holder_count, max_measured_radio_count);
+  std::size_t spare_count = std::max(min_spare_count, std::min(holder_count / 2, max_spare_count));
+  if (!is_large_roster(scenario, holder_count + min_spare_count)) {
+    while (is_large_roster(scenario, holder_count + spare_count)) {
+      --spare_count;
+    }
+  }
+  return std::min(spare_count, max_radio_count - std::min(holder_count, max_radio_count));
+}
 
 IncidentRecord make_first_record(const ProvisionRequest& request, const Incident& incident,
-                                 const Scenario& scenario) {
+                                 Scenario& scenario) {
   std::size_t holder_count = 1 + scenario.repeaters.size();
   for (const Crew& crew : incident.crews) {
     holder_count += crew.duty == Duty::released ? 0 : crew.head_count;
   }
-  const std::size_t max_spare_count = max_radio_count - std::min(holder_count, max_radio_count);
-  const std::size_t spare_count = request.spare_count.value_or(
-      std::min(std::max(min_default_spare_count, holder_count / 2), max_spare_count));
+  const std::size_t spare_count =
+      request.spare_count.value_or(select_spare_count(scenario, holder_count));
   if (holder_count + spare_count > max_radio_count) {
     throw InputError(fmt::format("{} radios and {} spares exceed the limit of {} numbers",
                                  holder_count, spare_count, max_radio_count));
+  }
+  if (is_large_roster(scenario, holder_count + spare_count) &&
+      !is_large_roster(scenario, holder_count)) {
+    scenario.warnings.push_back(
+        fmt::format("with {} spares, the {} radios report at the longer interval of a large "
+                    "roster, which about doubles their radii; fewer --spares avoid that",
+                    spare_count, holder_count));
   }
   IncidentRecord record;
   record.start_unix_s = request.start_unix_s.value_or(std::time(nullptr) / 60 * 60);
@@ -145,9 +173,7 @@ Revision make_revision(const ProvisionRequest& request,
   for (const std::size_t radio_id : request.retired_radio_ids) {
     retire_number(record.assignments, radio_id);
   }
-  for (const auto& [old_name, new_name] : request.renamings) {
-    rename_holder(record.assignments, old_name, new_name);
-  }
+  apply_renamings(record.assignments, request.renamings, incident.crews, scenario.repeaters);
   assign_numbers(record.assignments,
                  LocalProjection(scenario.origin).to_geodetic(incident.command_post_m),
                  incident.crews, scenario.repeaters);
@@ -155,6 +181,8 @@ Revision make_revision(const ProvisionRequest& request,
       list_numbered_repeaters(record.assignments, previous_scenario.repeaters, scenario.repeaters);
   const auto grid = std::exchange(scenario.terrain.grid, nullptr);
   record.terrain = grid ? make_rounded_grid(*grid) : nullptr;
+  record.zones_text = encode_zones(scenario.zones);
+  record.landmarks_text = encode_landmarks(scenario.landmarks);
   record.scenario_text = format_scenario(scenario, false);
 
   const Scenario radio_scenario = make_scenario(record, request.incident_path);

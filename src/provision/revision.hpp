@@ -2,10 +2,10 @@
 
 #include <optional>
 #include <string>
-#include <utility>
 #include <vector>
 
 #include "provision/incident_record.hpp"
+#include "provision/renaming.hpp"
 #include "scenario/tracks.hpp"
 
 namespace ridgeline {
@@ -21,8 +21,7 @@ struct ProvisionRequest {
   std::optional<std::uint32_t> spare_count;
   std::optional<double> transmit_lead_ms;
   std::vector<std::size_t> retired_radio_ids;
-  /// Old and new names.
-  std::vector<std::pair<std::string, std::string>> renamings;
+  std::vector<Renaming> renamings;
 };
 
 struct Revision {

@@ -16,7 +16,9 @@ RosterFiles::RosterFiles(const std::filesystem::path& bundle_path)
       bundle_(read_bundle(bundle_path)),
       record_(unseal_record(bundle_.record)),
       digest_(bundle_.record.digest) {
+  files_.front().digest = digest_;
   read_changed_file(files_.back());
+  initial_zones_text_ = record_.zones_text;
   reported_digest_ = digest_;
 }
 
@@ -28,7 +30,8 @@ RosterFiles::FileVersion RosterFiles::read_version(const std::filesystem::path& 
   return {status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
-void RosterFiles::adopt_record(const SealedRecord& sealed, const std::filesystem::path& path) {
+void RosterFiles::adopt_record(const SealedRecord& sealed, WatchedFile& file) {
+  file.digest = sealed.digest;
   const auto has_ancestor = [](const IncidentRecord& record, const std::string& digest) {
     return std::ranges::find(record.ancestor_digests, digest) != record.ancestor_digests.end();
   };
@@ -41,7 +44,7 @@ void RosterFiles::adopt_record(const SealedRecord& sealed, const std::filesystem
     throw InputError(fmt::format(
         "{}: roster {} does not continue roster {}; it is from another copy of the provisioning "
         "directory, or from another incident",
-        path.string(), format_roster_id(record, sealed.digest), get_roster_id()));
+        file.path.string(), format_roster_id(record, sealed.digest), get_roster_id()));
   }
   record_ = std::move(record);
   digest_ = sealed.digest;
@@ -52,16 +55,17 @@ void RosterFiles::read_changed_file(WatchedFile& file) {
   if (std::exchange(file.version, version) == version) {
     return;
   }
+  file.digest.clear();
   file.error.clear();
   if (version == FileVersion{}) {
     return;
   }
   try {
     if (!file.is_bundle) {
-      adopt_record(read_roster_file(file.path, bundle_.key), file.path);
+      adopt_record(read_roster_file(file.path, bundle_.key), file);
     } else if (const Bundle bundle = read_bundle(file.path);
                bundle.key == bundle_.key && bundle.radio_id == bundle_.radio_id) {
-      adopt_record(bundle.record, file.path);
+      adopt_record(bundle.record, file);
     } else {
       file.error = fmt::format(
           "{}: this is now the bundle of another number or incident, which applies at the next "
@@ -73,12 +77,29 @@ void RosterFiles::read_changed_file(WatchedFile& file) {
   }
 }
 
+std::string RosterFiles::find_error() const {
+  for (const WatchedFile& file : files_) {
+    if (!file.error.empty()) {
+      return file.error;
+    }
+  }
+  if (std::ranges::count(files_, digest_, &WatchedFile::digest) == 0) {
+    return fmt::format(
+        "neither {} nor {} holds roster {} any more, so a restart would lose it; copy it again",
+        files_.front().path.string(), files_.back().path.string(), get_roster_id());
+  }
+  return record_.zones_text == initial_zones_text_
+             ? ""
+             : fmt::format(
+                   "roster {} has other zones, which apply only after a restart of this radio",
+                   get_roster_id());
+}
+
 std::shared_ptr<const RosterUpdate> RosterFiles::poll_update() {
-  std::string error;
   for (WatchedFile& file : files_) {
     read_changed_file(file);
-    error = error.empty() ? file.error : error;
   }
+  const std::string error = find_error();
   if (digest_ == reported_digest_ && error == reported_error_) {
     return nullptr;
   }

@@ -31,18 +31,24 @@ class RosterFiles {
     std::filesystem::path path;
     bool is_bundle = false;
     FileVersion version{};
+    /// Of the record in the file, or empty.
+    std::string digest{};
     std::string error{};
   };
 
   static FileVersion read_version(const std::filesystem::path& path);
   void read_changed_file(WatchedFile& file);
   /// Adopts a successor of `record_`, ignores a predecessor, and throws `InputError` otherwise.
-  void adopt_record(const SealedRecord& sealed, const std::filesystem::path& path);
+  void adopt_record(const SealedRecord& sealed, WatchedFile& file);
+  /// Returns what the user must correct, or an empty string.
+  [[nodiscard]] std::string find_error() const;
 
   std::array<WatchedFile, 2> files_;
   Bundle bundle_;
   IncidentRecord record_;
   std::string digest_;
+  /// The zones with which the radio has started.
+  std::string initial_zones_text_;
   /// Of the last result of `poll_update`.
   std::string reported_digest_;
   std::string reported_error_;

@@ -244,6 +244,8 @@ Incident load_incident(const std::filesystem::path& path, const std::vector<std:
   }
   Incident incident = read_incident(*table, has_origin(root) || default_origin, scenario,
                                     CrewColumns::provisioning);
+  read_landmarks(root, scenario);
+  read_zones(root, scenario);
   scenario.repeaters = read_repeaters(root, scenario);
   scenario.tracks = std::make_shared<Tracks>();
   read_terrain_grid(root, scenario, read_map_grid);

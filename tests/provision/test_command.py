@@ -85,8 +85,7 @@ def test_retired_radio_is_replaced_under_a_spare_number(incident: Incident) -> N
 def test_smaller_crew_needs_the_number_of_who_left(incident: Incident) -> None:
     incident.run_provision()
     incident.write_crews(f"Alpha,A,1,{LOCATION}", BRAVO)
-    assert "pass --retire with their numbers, out of 1, 2" in incident.run_provision(
-        "--force", status=2)
+    assert "has 2 such radios (1, 2)" in incident.run_provision("--force", status=2)
     incident.run_provision("--force", "--retire=1")
     assert incident.read_sheet()[2] == ("Alpha #2", "on shift") and 4 not in incident.read_sheet()
 
@@ -94,13 +93,34 @@ def test_smaller_crew_needs_the_number_of_who_left(incident: Incident) -> None:
 def test_numbers_follow_a_crew_through_names_and_a_return(incident: Incident) -> None:
     incident.run_provision()
     incident.write_crews(f"ALPHA,A,2,{LOCATION},,,Zoë <b>&;Ben", BRAVO + ",Released")
-    incident.run_provision("--force")
+    assert "State who carries which" in incident.run_provision("--force", status=2)
+    incident.run_provision("--force", "--rename", "Alpha #2", "Ben")
     incident.write_crews(f"Alfa,A,2,{LOCATION},,,Benn;Zoë <b>&", BRAVO)
     incident.run_provision("--force", "--rename", "Alpha", "Alfa", "--rename", "Ben", "Benn")
     assert incident.read_sheet() == dict(enumerate(
         (name, "on shift") for name in ["Command post", "Zoë <b>&", "Benn", "Bravo"]))
-    assert "already has" in incident.run_provision("--rename", "Alfa", "Bravo", status=2)
-    assert "is named" in incident.run_provision("--rename", "Alpha", "Other", status=2)
+    assert "no crew, person" in incident.run_provision("--rename", "Alfa", "Bravo", status=2)
+
+
+def test_renaming_spares_a_namesake_and_can_undo_a_mistake(incident: Incident) -> None:
+    incident.write_crews(f"Alpha,A,1,{LOCATION},,,Smith", BRAVO + ",,,Smith")
+    incident.run_provision()
+    incident.write_crews(f"Alpha,A,1,{LOCATION},,,J Smith", BRAVO + ",,,Smith")
+    incident.run_provision("--force")
+    renaming = ["--force", "--rename", "Smith", "J Smith"]
+    assert "add --retire 3" in incident.run_provision(*renaming, status=2)
+    incident.run_provision(*renaming, "--retire=3")
+    assert [*incident.read_sheet().items()][1:] == [
+        (1, ("J Smith", "on shift")), (3, ("Former radio of J Smith", "retired")),
+        (2, ("Smith", "on shift"))]
+
+
+def test_default_spares_do_not_lengthen_the_round(incident: Incident) -> None:
+    (incident.directory / "incident.toml").write_text(re.sub("protocol.*", "", INCIDENT))
+    incident.write_crews(f"Alpha,A,499,{LOCATION}")
+    assert "115 of 615 numbers are spare" in incident.run_provision()
+    incident.output = incident.directory / "other"
+    assert "fewer --spares avoid that" in incident.run_provision("--spares=116")
 
 
 def test_crew_with_a_similar_name_gets_other_numbers(incident: Incident) -> None:
@@ -131,7 +151,9 @@ def test_repeaters_come_and_go_at_the_highest_numbers(incident: Incident) -> Non
 def test_growing_perimeter_keeps_the_origin(incident: Incident) -> None:
     incident.run_provision()
     incident.write_perimeter(east_deg=-120.9)
-    assert "is up to date" in incident.run_provision()
+    scenario = (incident.output / "medium" / "scenario.toml").read_text()
+    assert "another perimeter" in incident.run_provision("--force")
+    assert (incident.output / "medium" / "scenario.toml").read_text() == scenario
 
 
 @pytest.mark.parametrize("argument, cause", [

@@ -107,6 +107,26 @@ def test_foreign_and_diverged_rosters_are_refused(incident: Incident) -> None:
     check_refusal(incident.get_bundle_path(1), "radio.bundle", "another number")
 
 
+def test_radio_reports_what_a_restart_would_change(incident: Incident) -> None:
+    def get_error() -> str:
+        return radio.get_json("/api/view").get("roster_error", "")
+
+    incident.run_provision()
+    radio = incident.start_radio(0)
+    old_roster = (incident.output / "incident.roster").read_bytes()
+    with (incident.directory / "incident.toml").open("a") as scenario:
+        scenario.write('[[zone]]\nid = "fire"\nfile = "perimeter.geojson"\n')
+    assert "other zones" in incident.run_provision("--force")
+    load_roster(incident, radio)
+    assert "only after a restart" in get_error()
+    radio.stop_process()
+    radio = incident.start_radio(0)
+    assert '"fire"' in radio.send_request("/api/zones")
+    assert len(radio.get_json("/api/landmarks")["lines"]) == 1
+    (radio.directory / "incident.roster").write_bytes(old_roster)
+    wait_until(lambda: "a restart would lose it" in get_error())
+
+
 def test_new_bundle_changes_the_kind_of_a_running_radio(incident: Incident) -> None:
     incident.run_provision()
     radio = incident.start_radio(3)
@@ -122,13 +142,15 @@ def test_files_of_version_1_still_open(incident: Incident) -> None:
     shutil.copytree(fixture_path, incident.output)
     radio = incident.start_radio(1)
     document = radio.get_json("/api/incident")
-    assert (document["fingerprint"], document["roster_id"]) == ("8935 5485", "3-666")
+    assert (document["fingerprint"], document["roster_id"]) == ("8935 5485", "3-491")
     assert [(person["name"], person.get("duty"), person.get("kind"))
             for person in document["roster"]] == [
         ("Command post", None, None), ("Zoë", None, "foot"), ("Alpha #2", None, "foot"),
         ("Former radio of Bravo", "retired", None), ("Bravo", "off_shift", "vehicle"),
         ("Charlie", "released", None), ("Radio 6", "spare", None), ("North", None, None)]
     assert radio.get_json("/api/terrain")["elevations_m"] == [1, 2, 3, 4]
+    assert '"fire"' in radio.send_request("/api/zones")
+    assert len(radio.get_json("/api/landmarks")["lines"]) == 1
     incident.write_crews(f"Alpha,A,2,{LOCATION},,,Zoë", BRAVO)
     incident.run_provision("--force")
     assert [radio_id for radio_id, (_, status) in incident.read_sheet().items()

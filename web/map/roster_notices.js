@@ -1,13 +1,13 @@
 import { showText } from "../common/dom.js";
 
 /**
- * Shows what two people compare by voice, a refused roster file, and duplicate numbers.
+ * Shows what two people compare by voice, a problem with the roster's files, and duplicate numbers.
  * @param {import("./api.js").View} view
  * @param {import("./api.js").Incident} incident
  */
 export function showRosterNotices(view, { fingerprint, roster_id: rosterId, roster }) {
   showText("fingerprint", fingerprint ? `Fingerprint ${fingerprint}, roster ${rosterId}` : "");
-  showText("roster-notice", view.roster_error ? `Roster not loaded. ${view.roster_error}` : "");
+  showText("roster-notice", view.roster_error ? `Roster: ${view.roster_error}` : "");
   const numbers = (view.duplicate_numbers ?? []).map((radio) => {
     const { name } = roster[radio];
     return name === `Radio ${radio}` ? String(radio) : `${radio} (\u2068${name}\u2069)`;

@@ -25,8 +25,8 @@ Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario,
 void read_incident_landmarks(TableReader& table, Scenario& scenario);
 
 /// Loads a scenario with an `[incident]` table for `provision`. Sets `scenario` to its settings,
-/// repeaters and map grid, without tracks or a roster. Without `[origin]`, it takes
-/// `default_origin`, if given. Throws `InputError`.
+/// repeaters, zones, landmarks and map grid, without tracks or a roster. Without `[origin]`, it
+/// takes `default_origin`, if given. Throws `InputError`.
 Incident load_incident(const std::filesystem::path& path, const std::vector<std::string>& overrides,
                        std::optional<GeodeticPosition> default_origin, Scenario& scenario);
 
