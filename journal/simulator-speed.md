@@ -404,15 +404,17 @@ After series 5, seven fault scenarios had the same report on two threads as befo
 ### Against e62bc52
 
 User CPU seconds for the first 1,200 s of `lumen-ridge.toml` on one thread, on an idle AMD EPYC: median and range of three alternating runs. Each row had its own machine.
-The whole shift was not timed.
+Neither the whole shift nor f511c51 was timed in this way, so the 2.0 above is no baseline for these ratios.
 
 | commit | that commit | e62bc52 | ratio |
 |---|---|---|---|
 | 97530a6, after series 3 | 20.98 (20.82 to 25.89) | 12.66 (12.64 to 12.97) | 1.66 |
 | 9c22d78, after series 5 | 20.31 (18.26 to 20.86) | 11.78 (11.38 to 11.89) | 1.72 |
+| 9c22d78 again, beside two or three other runs | 21.80 (21.04 to 30.30) | 12.27 (11.95 to 16.37) | 1.78 |
 
 On the Xeon, series 4 and 5 took 500 s of that scenario from 12.15 s to 11.16 s, and the changes to the protocol that followed took it to 11.61 s. The EPYC shows no gain
-between the two commits, and its range is wider than that difference.
+between the two commits, and its range is wider than that difference. In the last row's runs, a build without `prefetch_state` took 23.0 s, 5 to 9% more in each run, and
+`GLIBC_TUNABLES=glibc.malloc.hugetlb=1` gained nothing (23.0 s), so misses of the TLB are not the cause.
 
 ### What stands in the way
 
