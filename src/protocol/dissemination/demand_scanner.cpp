@@ -29,8 +29,7 @@ constexpr float large_roster_exponent = 0.5;
 constexpr float sparse_neighbor_count = 60;
 
 /// A radio with a low battery answers only the requests that its substitute has left for this long.
-/// Until then, the requester has asked again.
-constexpr float low_battery_delay_s = 20;
+constexpr float low_battery_delay_s = 8;
 
 /// A step's bits count less than a keyframe's.
 constexpr float step_backlog_share = 0.6;
