@@ -28,9 +28,6 @@ constexpr float large_roster_exponent = 0.5;
 /// A radio with few neighbors has few other senders whose slots it could wait for.
 constexpr float sparse_neighbor_count = 60;
 
-/// A radio with a low battery answers only the requests that its substitute has left for this long.
-constexpr float low_battery_delay_s = 8;
-
 /// A step's bits count less than a keyframe's.
 constexpr float step_backlog_share = 0.6;
 /// For each own request for an anchor that has waited for the next constant.
@@ -77,12 +74,11 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
   const bool has_substitute =
       context_.now_cs < context_.substitute_end_cs && report.subject != context_.own_id;
   report.demand &= has_substitute ? ~site_columns : ~ColumnMask{0};
-  const float excess_s =
-      to_seconds(time_cs - report.since_cs) - (has_substitute ? low_battery_delay_s : 0);
-  if (report.demand == 0 || (has_substitute && excess_s < 0)) {
+  // A single request may have been served by a frame that was lost here.
+  if (report.demand == 0 || (has_substitute && !report.has_repeated_request)) {
     return false;
   }
-  const float wait_s = std::max(0.0F, excess_s);
+  const float wait_s = std::max(0.0F, to_seconds(time_cs - report.since_cs));
   const float age = std::min(max_scaled_age, static_cast<float>(window_.get_end() - index) *
                                                  (reference_round_s / age_scale_s) /
                                                  static_cast<float>(context_.radio_count));

@@ -226,6 +226,8 @@ inline void FrameReceiver::read_request(const Digest& digest, const DigestEntry&
     if (report.demand == 0 && own_status == ReportStatus::held) {
       report.since_cs = std::max(report.since_cs, context.now_cs - to_centiseconds(request_wait_s));
     }
+    report.has_repeated_request =
+        report.has_repeated_request || (report.demand & sender.column) != 0;
     window.add_demand(index, sender.column);
     return;
   }

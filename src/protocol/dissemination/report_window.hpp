@@ -27,6 +27,8 @@ struct Report {
   bool is_requested : 1 = false;
   /// It was excluded. Unlike the quarantine, this cannot overflow, so a flood of conflicts ends.
   bool has_conflict : 1 = false;
+  /// A neighbor has asked for it again while its first request was unserved.
+  bool has_repeated_request : 1 = false;
   /// Of its codeword.
   std::uint8_t width = 0;
 };
