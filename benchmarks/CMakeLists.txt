@@ -1,6 +1,8 @@
 find_package(benchmark REQUIRED)
 add_executable(scorer_benchmark scorer_benchmark.cpp)
 target_link_libraries(scorer_benchmark PRIVATE ridgeline_scoring benchmark::benchmark)
+add_executable(zone_benchmark zone_benchmark.cpp)
+target_link_libraries(zone_benchmark PRIVATE ridgeline_daemon benchmark::benchmark)
 add_executable(parity_benchmark parity_benchmark.cpp)
 target_link_libraries(parity_benchmark PRIVATE ridgeline_harness benchmark::benchmark)
 

@@ -1,6 +1,6 @@
 // Writes docs/images/map.png from a real cluster, or docs/images/report.png from a simulation, both
-// with 400 radios. The map takes 4 minutes.
-// Usage: node scripts/capture-screenshots.js map|report
+// with 400 radios. The map takes 4 minutes. docs/images/zones.png shows the example incident.
+// Usage: node scripts/capture-screenshots.js map|zones|report
 
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
@@ -53,6 +53,28 @@ async function captureMap(page, path) {
   }
 }
 
+async function captureZones(page, path) {
+  const commandLine = "cluster scenarios/incident/incident.toml --set gnss.first_fix_s=2";
+  const cluster = await startServer(REPOSITORY_DIRECTORY, commandLine);
+  try {
+    await page.waitForTimeout(90_000);
+    for (const [query, body] of [
+      ["east?name=East flank", "[[300,-2200],[3500,-1500],[3800,1500],[900,2200],[0,0]]"],
+      ["camp?name=Camp&kind=safety", "[[-3300,-2400],[-2200,-2500],[-2100,-1400],[-3200,-1300]]"],
+    ]) {
+      await fetch(`${cluster.url}/api/zones/${query}&format=plane`, { method: "PUT", body });
+    }
+    await page.setViewportSize({ width: 1280, height: 760 });
+    await page.goto(cluster.url);
+    await page.click("#zone-summary");
+    await page.click(".fit-button");
+    await page.waitForResponse("**/api/view");
+    await page.screenshot({ path });
+  } finally {
+    await cluster.stop();
+  }
+}
+
 async function captureReport(page, path) {
   const directory = createDirectory({ "incident.toml": REPORT_SCENARIO });
   const { stdout, stderr } = runRidgeline(
@@ -67,8 +89,8 @@ async function captureReport(page, path) {
 }
 
 const name = process.argv[2];
-const capture = { map: captureMap, report: captureReport }[name];
-if (!capture) throw new Error(`argument is ${name}, expected map or report`);
+const capture = { map: captureMap, zones: captureZones, report: captureReport }[name];
+if (!capture) throw new Error(`argument is ${name}, expected map, zones or report`);
 const browser = await launchBrowser();
 await capture(await browser.newPage(), join(REPOSITORY_DIRECTORY, `docs/images/${name}.png`));
 await browser.close();

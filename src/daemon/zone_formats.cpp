@@ -34,21 +34,29 @@ void add_radio_lists(const RadioLists& lists, Json& object) {
   }
 }
 
+/// Groups the alerts, because a new zone or a lost link raises many at once.
+Json convert_alerts(std::span<const ZoneAlert> alerts) {
+  std::map<std::tuple<LocalTimeUs, ZoneAlertCause, bool>, std::vector<RadioId>> groups;
+  for (const ZoneAlert& alert : alerts) {
+    groups[{alert.raise_time_us, alert.cause, alert.is_active}].push_back(alert.subject);
+  }
+  Json array = Json::array();
+  for (const auto& [key, radios] : groups) {
+    const auto [raise_time_us, cause, is_active] = key;
+    array.push_back({{"radios", radios},
+                     {"cause", zone_alert_cause_names.at(static_cast<std::size_t>(cause))},
+                     {"uptime_ms", raise_time_us / 1000},
+                     {"is_active", is_active}});
+  }
+  return array;
+}
+
 Json convert_status(const ZoneStatus& status) {
   Json object = describe_zone(status.projected->zone);
   add_radio_lists(status.radios, object);
   object["off_duty"] = status.off_duty;
-  Json& durations_s = object["certain_for_s"] = Json::array();
-  for (const std::uint32_t duration_ms : status.certain_for_ms) {
-    durations_s.push_back(duration_ms / 1000.0);
-  }
-  Json& alerts = object["alerts"] = Json::array();
-  for (const ZoneAlert& alert : status.alerts) {
-    alerts.push_back({{"radio", alert.subject},
-                      {"cause", zone_alert_cause_names.at(static_cast<std::size_t>(alert.cause))},
-                      {"uptime_ms", alert.raise_time_us / 1000},
-                      {"is_active", alert.is_active}});
-  }
+  object["certain_for_ms"] = status.certain_for_ms;
+  object["alerts"] = convert_alerts(status.alerts);
   return object;
 }
 

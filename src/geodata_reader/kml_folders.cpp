@@ -8,6 +8,7 @@
 #include <string_view>
 #include <utility>
 
+#include "scenario/input_error.hpp"
 #include "scenario/text_file.hpp"
 
 namespace ridgeline {
@@ -64,16 +65,66 @@ std::vector<std::size_t> list_container_depths(const CPLXMLNode* first) {
   return depths;
 }
 
+CPLXMLTreeCloser parse_document(const GDALDataset& dataset) {
+  CPLXMLTreeCloser document(
+      CPLParseXMLString(read_document(find_document_path(dataset.GetDescription())).c_str()));
+  CPLStripXMLNamespace(document.get(), nullptr, TRUE);
+  return document;
+}
+
+bool is_element(const CPLXMLNode& node, std::string_view name) {
+  return node.eType == CXT_Element && node.pszValue == name;
+}
+
+/// Moves what follows the first ring of `boundary` into a new sibling, if that has another ring.
+bool split_boundary(CPLXMLNode& boundary) {
+  CPLXMLNode* ring = CPLGetXMLNode(&boundary, "LinearRing");
+  if (ring == nullptr || CPLGetXMLNode(ring->psNext, "=LinearRing") == nullptr) {
+    return false;
+  }
+  CPLXMLNode* sibling = CPLCreateXMLNode(nullptr, CXT_Element, boundary.pszValue);
+  sibling->psChild = std::exchange(ring->psNext, nullptr);
+  sibling->psNext = std::exchange(boundary.psNext, sibling);
+  return true;
+}
+
 }  // namespace
+
+std::optional<std::string> separate_kml_holes(GDALDataset& dataset) {
+  if (std::string_view(dataset.GetDriverName()) != "LIBKML") {
+    return std::nullopt;
+  }
+  const CPLXMLTreeCloser document = parse_document(dataset);
+  bool is_changed = false;
+  for (std::vector<CPLXMLNode*> stack = {document.get()}; !stack.empty();) {
+    CPLXMLNode* node = stack.back();
+    stack.pop_back();
+    if (node != nullptr) {
+      is_changed = (is_element(*node, "innerBoundaryIs") && split_boundary(*node)) || is_changed;
+      stack.insert(stack.end(), {node->psNext, node->psChild});
+    }
+  }
+  if (!is_changed) {
+    return std::nullopt;
+  }
+  if (has_extension(dataset.GetDescription(), "kmz") &&
+      CPLSearchXMLNode(document.get(), "NetworkLink") != nullptr) {
+    throw InputError(
+        "the KMZ file has a NetworkLink, and several holes in one innerBoundaryIs; save the "
+        "polygon alone");
+  }
+  const std::string name =
+      std::string("/vsimem/") + CPLGetBasename(dataset.GetDescription()) + ".kml";
+  CPLSerializeXMLTreeToFile(document.get(), name.c_str());
+  return name;
+}
 
 std::vector<std::vector<std::string>> list_parent_layers(GDALDataset& dataset) {
   std::vector<std::vector<std::string>> parents(static_cast<std::size_t>(dataset.GetLayerCount()));
   if (std::string_view(dataset.GetDriverName()) != "LIBKML") {
     return parents;
   }
-  const CPLXMLTreeCloser document(
-      CPLParseXMLString(read_document(find_document_path(dataset.GetDescription())).c_str()));
-  CPLStripXMLNamespace(document.get(), nullptr, TRUE);
+  const CPLXMLTreeCloser document = parse_document(dataset);
   std::vector<std::size_t> depths = list_container_depths(document.get());
   // The root is a layer only if it has features of its own.
   if (depths.size() == parents.size() + 1) {

@@ -1,6 +1,5 @@
 #include "geodata_reader/vector_file.hpp"
 
-#include <cpl_json.h>
 #include <fmt/format.h>
 #include <ogrsf_frmts.h>
 
@@ -12,6 +11,7 @@
 
 #include "geodata_reader/crs.hpp"
 #include "geodata_reader/gdal_error.hpp"
+#include "geodata_reader/geojson_loss.hpp"
 #include "geodata_reader/kml_folders.hpp"
 
 namespace ridgeline {
@@ -29,7 +29,7 @@ GDALDatasetUniquePtr open_dataset(const std::string& name) {
                                                        "GPKG",    "OpenFileGDB",    nullptr};
   // An image's rectangle would otherwise count as a polygon.
   CPLSetConfigOption("LIBKML_READ_GROUND_OVERLAY", "NO");
-  // For `has_null_coordinate`. The prefix makes the option optional for a driver.
+  // For `find_geojson_loss`. The prefix makes the option optional for a driver.
   constexpr std::array<const char*, 2> options = {"@NATIVE_DATA=YES", nullptr};
   GDALDatasetUniquePtr dataset(GDALDataset::Open(
       name.c_str(), GDAL_OF_VECTOR | GDAL_OF_VERBOSE_ERROR, driver_names.data(), options.data()));
@@ -72,24 +72,12 @@ std::string find_name(const OGRFeature& feature, const std::vector<std::string>&
   return {};
 }
 
-/// True for a GeoJSON polygon or line with a `null`, which GDAL omits without an error.
-bool has_null_coordinate(const OGRFeature& feature) {
-  CPLJSONDocument document;
-  if (feature.GetNativeData() == nullptr || !document.LoadMemory(feature.GetNativeData())) {
-    return false;
-  }
-  const CPLJSONObject geometry = document.GetRoot().GetObj("geometry");
-  const CPLJSONArray coordinates = geometry.GetArray("coordinates");
-  return coordinates.IsValid() && geometry.GetString("type") != "Point" &&
-         coordinates.Format(CPLJSONObject::PrettyFormat::Plain).find("null") != std::string::npos;
-}
-
 /// Appends each part of the visited geometries to `features`.
 class FeatureCollector : public OGRDefaultConstGeometryVisitor {
  public:
   explicit FeatureCollector(const FeatureRequest& request) : request_(request) {}
 
-  void read_layer(OGRLayer& layer, const std::vector<std::string>& parent_layers) {
+  void read_layer(GDALDataset& dataset, OGRLayer& layer, const std::vector<std::string>& parent_layers) {
     const std::vector<std::string> name_fields =
         request_.name_field.empty()
             ? std::vector<std::string>{"name", "label", "title", "pointname"}
@@ -99,10 +87,9 @@ class FeatureCollector : public OGRDefaultConstGeometryVisitor {
     transformation_.reset();
     CPLErrorReset();
     for (const auto& feature : layer) {
-      if (has_null_coordinate(*feature)) {
-        throw InputError(fmt::format("feature {} {} has a coordinate that is null",
-                                     feature->GetFID(),
-                                     quote_text(find_name(*feature, name_fields))));
+      if (const auto cause = find_geojson_loss(dataset, *feature)) {
+        throw InputError(fmt::format("feature {} {} has {}", feature->GetFID(),
+                                     quote_text(find_name(*feature, name_fields)), *cause));
       }
       const OGRGeometry* geometry = feature->GetGeometryRef();
       if (geometry != nullptr) {
@@ -226,10 +213,13 @@ class FeatureCollector : public OGRDefaultConstGeometryVisitor {
 std::vector<Feature> read_features(const FeatureRequest& request) {
   FeatureCollector collector(request);
   for (const std::string& name : list_dataset_names(request.path)) {
-    const GDALDatasetUniquePtr dataset = open_dataset(name);
+    GDALDatasetUniquePtr dataset = open_dataset(name);
+    if (const auto copy_name = separate_kml_holes(*dataset)) {
+      dataset = open_dataset(*copy_name);
+    }
     const auto parent_layers = list_parent_layers(*dataset);
     for (std::size_t index = 0; index < parent_layers.size(); ++index) {
-      collector.read_layer(*dataset->GetLayer(static_cast<int>(index)), parent_layers[index]);
+      collector.read_layer(*dataset, *dataset->GetLayer(static_cast<int>(index)), parent_layers[index]);
     }
   }
   return std::move(collector.features);

@@ -27,8 +27,13 @@ ZoneClassification ZoneClassifier::classify_entry(std::size_t subject, const Map
   }
   CachedResult& cached = cache_[subject];
   if (cached.entry.status == EntryStatus::unknown || cached.entry.estimate != entry.estimate) {
-    cached.signed_distance_m = shape_->get_signed_distance_m(
-        {entry.estimate.east_cm / 100.0, entry.estimate.north_cm / 100.0});
+    const Vector2 position_m{entry.estimate.east_cm / 100.0, entry.estimate.north_cm / 100.0};
+    // A step that is shorter than the distance to the nearest edge crosses none.
+    const bool is_same_side = get_distance_cm(cached.entry.estimate, entry.estimate) <
+                              100 * (std::abs(cached.signed_distance_m) - edge_error_m);
+    cached.signed_distance_m =
+        is_same_side ? std::copysign(shape_->get_distance_m(position_m), cached.signed_distance_m)
+                     : shape_->get_signed_distance_m(position_m);
   } else if (cached.entry.radius_cm == entry.radius_cm && cached.entry.age_ms == entry.age_ms &&
              cached.entry.motion == entry.motion) {
     return cached.classification;

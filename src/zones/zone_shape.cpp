@@ -64,10 +64,14 @@ ZoneShape::ZoneShape(std::span<const PlanePolygon> polygons)
 
 ZoneShape::~ZoneShape() = default;
 
-double ZoneShape::get_signed_distance_m(Vector2 position_m) const {
+double ZoneShape::get_distance_m(Vector2 position_m) const {
   Edge nearest;
   index_->edges.query(geometry::index::nearest(position_m, 1), &nearest);
-  const double distance_m = geometry::distance(position_m, nearest.first);
+  return geometry::distance(position_m, nearest.first);
+}
+
+double ZoneShape::get_signed_distance_m(Vector2 position_m) const {
+  const double distance_m = get_distance_m(position_m);
   return index_->contains(position_m) ? -distance_m : distance_m;
 }
 

@@ -17,6 +17,8 @@ class ZoneShape {
   /// Returns the distance to the nearest edge, which is negative inside the shape. Where polygons
   /// overlap, that edge can be an inner one, so the magnitude is a lower bound.
   [[nodiscard]] double get_signed_distance_m(Vector2 position_m) const;
+  /// Returns only the magnitude, which is faster.
+  [[nodiscard]] double get_distance_m(Vector2 position_m) const;
 
  private:
   struct Index;

@@ -5,9 +5,9 @@ import { ZoneStore } from "../../web/zones/zone_store.js";
 const REQUEST_TIME_MS = 50_000;
 
 function createStatus(bootId, uptimeMs, alertTimesMs) {
-  const alerts = alertTimesMs.map((timeMs) => ({ radio: 0, uptime_ms: timeMs }));
+  const alerts = alertTimesMs.map((timeMs) => ({ radios: [0], uptime_ms: timeMs }));
   const lists = { inside: [0], possibly_inside: [1], outside: [2] };
-  const zones = [{ ...lists, certain_for_s: [2.5, 0, 3600], alerts }];
+  const zones = [{ ...lists, certain_for_ms: [2500, 0, 3_600_000], alerts }];
   return { boot_id: bootId, uptime_ms: uptimeMs, revision: 1, problems: [], zones };
 }
 

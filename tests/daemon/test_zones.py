@@ -124,9 +124,10 @@ def test_people_are_classified_alerted_and_exported(incident: Incident) -> None:
     wait_until(lambda: get_lists(radio) == {
         "here": [[0, 1], [2], []], "edge": [[], [1, 2], [0]], "far": [[], [2], [0, 1]]})
     edge, far, here = radio.get_json("/api/zone-status")["zones"]
-    assert [alert["cause"] for alert in here["alerts"]] == ["inside", "inside", "no_position"]
-    assert [alert["radio"] for alert in far["alerts"]] == [2] and edge["alerts"] == []
-    assert 500 < far["certain_for_s"][0] < 600 and far["certain_for_s"][2] == 0
+    causes = {subject: alert["cause"] for alert in here["alerts"] for subject in alert["radios"]}
+    assert causes == {0: "inside", 1: "inside", 2: "no_position"}
+    assert [alert["radios"] for alert in far["alerts"]] == [[2]] and edge["alerts"] == []
+    assert 500_000 < far["certain_for_ms"][0] < 600_000 and far["certain_for_ms"][2] == 0
     assert radio.get_json("/api/zones/here")["divisions"] == [
         {"division": "A",
          "crews": [{"crew": "E-1", "inside": [0, 1], "possibly_inside": [], "outside": []}]},

@@ -12,12 +12,12 @@
  * @property {number[][][]} polygons_m Each ring has east and north of each vertex in turn.
  *
  * @typedef {object} Alert
- * @property {number} radio
+ * @property {number[]} radios
  * @property {"no_position" | "silent" | "near" | "inside"} cause
  * @property {number} uptime_ms
  * @property {boolean} is_active
  *
- * @typedef {Record<Relation, number[]> & {id: string, off_duty: number[], certain_for_s: number[], alerts: Alert[]}} ZoneStatus
+ * @typedef {Record<Relation, number[]> & {id: string, off_duty: number[], certain_for_ms: number[], alerts: Alert[]}} ZoneStatus
  * @typedef {{boot_id: string, uptime_ms: number, revision: number, problems: string[], zones: ZoneStatus[]}} StatusDocument
  * @typedef {{name: string, vertices_m: number[]}} Landmark
  * @typedef {{lines: Landmark[], points: Landmark[]}} Landmarks

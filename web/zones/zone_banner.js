@@ -24,11 +24,14 @@ function describeAlerts({ name, alerts }, roster) {
         second.uptime_ms - first.uptime_ms,
     )
     .slice(0, MAX_NAME_COUNT)
+    .flatMap((alert) => alert.radios.slice(0, MAX_NAME_COUNT).map((radio) => ({ ...alert, radio })))
+    .slice(0, MAX_NAME_COUNT)
     .map(
       ({ radio, cause, is_active: isActive }) =>
         `\u2068${roster[radio].name}\u2069${isActive ? CAUSE_LABELS[cause] : " (earlier)"}`,
     );
-  const rest = alerts.length > names.length ? ` and ${alerts.length - names.length} more` : "";
+  const count = alerts.reduce((sum, { radios }) => sum + radios.length, 0);
+  const rest = count > names.length ? ` and ${count - names.length} more` : "";
   return `May have entered \u2068${name}\u2069: ${names.join(", ")}${rest}`;
 }
 

@@ -71,11 +71,9 @@ export class ZoneStore {
    * @returns {ShownZone[]}
    */
   getZones(timeMs, gapEndMs) {
-    const elapsedS = this.isOutdated(timeMs, gapEndMs)
-      ? Infinity
-      : (timeMs - this.#requestTimeMs) / 1000;
+    const elapsedMs = this.isOutdated(timeMs, gapEndMs) ? Infinity : timeMs - this.#requestTimeMs;
     const zones = (this.#status?.zones ?? []).map((status, index) => {
-      const isCertain = (/** @type {number} */ radio) => status.certain_for_s[radio] >= elapsedS;
+      const isCertain = (/** @type {number} */ radio) => status.certain_for_ms[radio] >= elapsedMs;
       const expired = [...status.inside, ...status.outside].filter((radio) => !isCertain(radio));
       return {
         ...this.#zones[index],
