@@ -252,6 +252,12 @@ void BoundedHttpServer::read_body(const ConnectionPointer& connection) {
   body.erase(0, body.find(head_end) + head_end.size());
   const std::size_t received_count = body.size();
   body.resize(connection->response.body_byte_count);
+  // curl sends `Expect: 100-continue`, and waits 1 s for this. It fits the empty send buffer.
+  if (constexpr std::string_view interim = "HTTP/1.1 100 Continue\r\n\r\n";
+      connection->response.bytes.starts_with(interim)) {
+    asio::error_code ignored_error;
+    asio::write(connection->socket, asio::buffer(interim), ignored_error);
+  }
   connection->timer.expires_after(client_timeout);
   connection->timer.async_wait([connection](const asio::error_code& error) {
     if (!error) {

@@ -34,8 +34,8 @@ class BoundedHttpServer {
     std::string bytes;
     /// If set, its result is sent after `bytes`, and then once a second.
     std::function<std::string()> get_next_chunk;
-    /// If set, `bytes` is ignored. Once a body of `body_byte_count` has arrived, this is called
-    /// with it until it returns the bytes.
+    /// If set, only an interim response at the start of `bytes` is sent. Once a body of
+    /// `body_byte_count` has arrived, this is called with it until it returns the bytes.
     std::function<std::optional<std::string>(std::string& body)> poll_bytes;
     std::size_t body_byte_count = 0;
   };

@@ -77,7 +77,8 @@ class FeatureCollector : public OGRDefaultConstGeometryVisitor {
  public:
   explicit FeatureCollector(const FeatureRequest& request) : request_(request) {}
 
-  void read_layer(GDALDataset& dataset, OGRLayer& layer, const std::vector<std::string>& parent_layers) {
+  void read_layer(GDALDataset& dataset, OGRLayer& layer,
+                  const std::vector<std::string>& parent_layers) {
     const std::vector<std::string> name_fields =
         request_.name_field.empty()
             ? std::vector<std::string>{"name", "label", "title", "pointname"}
@@ -219,7 +220,8 @@ std::vector<Feature> read_features(const FeatureRequest& request) {
     }
     const auto parent_layers = list_parent_layers(*dataset);
     for (std::size_t index = 0; index < parent_layers.size(); ++index) {
-      collector.read_layer(*dataset, *dataset->GetLayer(static_cast<int>(index)), parent_layers[index]);
+      collector.read_layer(*dataset, *dataset->GetLayer(static_cast<int>(index)),
+                           parent_layers[index]);
     }
   }
   return std::move(collector.features);

@@ -220,6 +220,19 @@ def test_hanging_disk_and_slow_uploads_delay_no_emergency(incident: Incident) ->
     assert list_ids(radio) == ["a"]
 
 
+def test_client_that_expects_continue_gets_it_before_the_body(incident: Incident) -> None:
+    radio = incident.start_radio(0)
+    body = b"[[0,0],[9,0],[0,9]]"
+    with socket.create_connection(("127.0.0.1", radio.port), timeout=20) as connection:
+        connection.sendall(b"PUT /api/zones/a?format=plane HTTP/1.1\r\nHost: localhost\r\n"
+                           b"Expect: 100-continue\r\nContent-Length: %d\r\n\r\n" % len(body))
+        assert connection.recv(100) == b"HTTP/1.1 100 Continue\r\n\r\n"
+        connection.sendall(body)
+        response = http.client.HTTPResponse(connection)
+        response.begin()
+        assert (response.status, list_ids(radio)) == (200, ["a"])
+
+
 def test_bad_writes_name_the_cause_and_change_nothing(incident: Incident) -> None:
     radio = incident.start_radio(0)
     valid = format_geojson(Fire=POLYGONS[1:])

@@ -81,7 +81,7 @@ TEST_F(ZoneTableTest, RefusesAGeoJsonFileThatWouldLoseARingOrAPart) {
     return fmt::format(R"({{"type": "{}", "coordinates": [{}]}})", type, coordinates);
   };
   for (const std::string& geometry :
-       {format_geometry("Polygon", ring + "," + bad_ring),
+       {format_geometry("Polygon", fmt::format("{}, {}", ring, bad_ring)),
         format_geometry("MultiPolygon", fmt::format("[{}], [{}]", ring, bad_ring)),
         format_geometry("Polygon", bad_ring), format_geometry("Poligon", ring),
         format_geometry("MultiPolygon", ring)}) {
