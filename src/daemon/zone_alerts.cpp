@@ -41,11 +41,6 @@ bool ZoneAlerts::apply_entry(RadioId subject, EntryStatus status, ZoneRelation r
   return false;
 }
 
-bool ZoneAlerts::was_last_seen_near(RadioId subject) const {
-  const std::optional<ZoneAlert> alert = subject < alerts_.size() ? alerts_[subject] : std::nullopt;
-  return alert && alert->is_active && alert->cause >= ZoneAlertCause::near;
-}
-
 std::vector<ZoneAlert> ZoneAlerts::list_alerts() const {
   std::vector<ZoneAlert> alerts;
   for (const std::optional<ZoneAlert>& alert : alerts_) {

@@ -38,8 +38,6 @@ class ZoneAlerts {
   /// Applies each view's entry of `subject`. Returns true if that raises an alert.
   bool apply_entry(RadioId subject, EntryStatus status, ZoneRelation relation,
                    LocalTimeUs uptime_us);
-  /// True if `subject` was live at or in the zone, and has not been certainly outside since.
-  [[nodiscard]] bool was_last_seen_near(RadioId subject) const;
   [[nodiscard]] std::vector<ZoneAlert> list_alerts() const;
 
  private:

@@ -69,9 +69,11 @@ ZoneStatus ZoneMonitor::update_zone(const ZonePointer& projected, const Incident
     const auto [relation, certain_for_ms] = state.classifier.classify_entry(subject, entry);
     status.certain_for_ms.push_back(certain_for_ms);
     // A radio that is switched off after its shift would be possibly inside every zone for good.
+    // Nobody carries a retired one.
     const bool is_listed = entry.status == EntryStatus::live ||
                            incident.is_expected(subject, entry) ||
-                           state.alerts.was_last_seen_near(subject);
+                           (is_danger && incident.roster.at(subject).duty != Duty::retired &&
+                            state.classifier.was_last_seen_near(subject));
     if (is_listed) {
       status.radios.at(static_cast<std::size_t>(relation)).push_back(subject);
     } else if (!incident.is_unused_spare(subject, entry)) {

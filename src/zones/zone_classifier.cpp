@@ -1,5 +1,6 @@
 #include "zones/zone_classifier.hpp"
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
 
@@ -19,13 +20,14 @@ ZoneClassifier::ZoneClassifier(std::shared_ptr<const ZoneShape> shape, const Mot
     : shape_(std::move(shape)), reach_(limits) {}
 
 ZoneClassification ZoneClassifier::classify_entry(std::size_t subject, const MapEntry& entry) {
-  if (entry.status == EntryStatus::unknown) {
-    return {};
-  }
   if (subject >= cache_.size()) {
     cache_.resize(subject + 1);
   }
   CachedResult& cached = cache_[subject];
+  if (entry.status == EntryStatus::unknown) {
+    cached = {};
+    return {};
+  }
   if (cached.entry.status == EntryStatus::unknown || cached.entry.estimate != entry.estimate) {
     const Vector2 position_m{entry.estimate.east_cm / 100.0, entry.estimate.north_cm / 100.0};
     // A step that is shorter than the distance to the nearest edge crosses none.
@@ -41,6 +43,15 @@ ZoneClassification ZoneClassifier::classify_entry(std::size_t subject, const Map
   cached.entry = entry;
   cached.classification = classify_circle(entry, cached.signed_distance_m);
   return cached.classification;
+}
+
+bool ZoneClassifier::was_last_seen_near(std::size_t subject) const {
+  const CachedResult& cached = cache_.at(subject);
+  MapEntry entry = cached.entry;
+  entry.radius_cm -= std::min(entry.radius_cm, reach_.get_reach_cm(entry.motion, entry.age_ms));
+  entry.age_ms = 0;
+  return entry.status != EntryStatus::unknown &&
+         classify_circle(entry, cached.signed_distance_m).relation != ZoneRelation::outside;
 }
 
 ZoneClassification ZoneClassifier::classify_circle(const MapEntry& entry,

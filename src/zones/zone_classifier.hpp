@@ -32,10 +32,13 @@ class ZoneClassifier {
   ZoneClassifier(std::shared_ptr<const ZoneShape> shape, const MotionLimits& limits);
 
   ZoneClassification classify_entry(std::size_t subject, const MapEntry& entry);
+  /// True if the circle of the last entry classified for `subject` met the zone at its
+  /// confirmation, before it grew with the age. False if that entry was `unknown`.
+  [[nodiscard]] bool was_last_seen_near(std::size_t subject) const;
 
  private:
   struct CachedResult {
-    /// `unknown` before the first result.
+    /// `unknown` before the first result, and after an entry without a position.
     MapEntry entry;
     double signed_distance_m = 0;
     ZoneClassification classification;

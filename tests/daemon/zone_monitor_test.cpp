@@ -48,5 +48,33 @@ TEST(ZoneMonitorTest, ListsSomeoneOffDutyWhileLiveOrLastSeenAtTheZone) {
   expect_status();
 }
 
+TEST(ZoneMonitorTest, NewZoneListsSomeoneOffDutyOnlyIfItCoversTheLastKnownPosition) {
+  // Radios 2 and 3 are silent at (0, 1000), with circles that meet both zones.
+  IncidentInfo incident = make_incident();
+  incident.roster[0].duty = incident.roster[1].duty = Duty::spare;
+  incident.roster[2].duty = Duty::off_shift;
+  incident.roster[3].duty = Duty::retired;
+  LockedRadio radio;
+  radio.view.entries[0] = {};
+  radio.view.entries[3] = radio.view.entries[2];
+  const auto make_zone = [&](const std::string& id, double south_m) {
+    return Zone{id,
+                id,
+                ZoneKind::danger,
+                {unproject_corners({{-900, south_m}, {900, south_m}, {0, 3000}}, incident.origin)}};
+  };
+  ZoneMonitor monitor(
+      std::make_shared<ZoneStore>(testing::TempDir() + "absent-zones", incident.origin,
+                                  std::vector{make_zone("a", 500), make_zone("b", 1500)}),
+      incident, radio);
+  const ZoneReport report = monitor.create_report();
+  EXPECT_THAT(report.zones.at(0).radios, ElementsAre(IsEmpty(), ElementsAre(2), IsEmpty()));
+  EXPECT_THAT(report.zones.at(0).off_duty, ElementsAre(3));
+  EXPECT_THAT(report.zones.at(0).alerts,
+              ElementsAre(Field(&ZoneAlert::cause, ZoneAlertCause::silent)));
+  EXPECT_THAT(report.zones.at(1).off_duty, ElementsAre(2, 3));
+  EXPECT_THAT(report.zones.at(1).alerts, IsEmpty());
+}
+
 }  // namespace
 }  // namespace ridgeline
