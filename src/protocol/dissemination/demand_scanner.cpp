@@ -14,6 +14,9 @@ constexpr float max_anchor_wait_s = 4;
 constexpr float max_request_wait_s = 12;
 constexpr float max_site_wait_s = 24;
 constexpr float full_backlog_bits = 800;
+/// An old baseless report shows that earlier requests have failed. It is named beside its
+/// successor, and its responder answers at once.
+constexpr float max_overdue_anchor_wait_s = 2;
 
 /// An old report weighs more, by the square of its age in this unit.
 constexpr float age_scale_s = 6;
@@ -103,7 +106,7 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
   const bool has_successor = successor < window_.get_end();
   const bool is_obsolete =
       status == ReportStatus::baseless
-          ? has_successor && window_[successor].has_codeword
+          ? has_successor && window_[successor].has_codeword && window_.is_old(successor)
           : index < window_.get_next_index(report.subject) ||
                 (has_successor && !report.is_offered && window_.needs_anchor(report.subject));
   // Restarted radios would otherwise keep asking for the old reports that are sent to each other.
@@ -119,6 +122,7 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
   if (status == ReportStatus::baseless) {
     backlog.weighted_wait += wait_s * anchor_request_weight;
     backlog.max_anchor_wait_s = std::max(backlog.max_anchor_wait_s, wait_s);
+    backlog.due_share += has_successor ? wait_s / max_overdue_anchor_wait_s : 0;
     backlog.bit_count += wait_s > min_backlog_anchor_wait_s ? anchor_request_backlog_bits : 0;
   } else {
     backlog.weighted_wait += wait_s * request_weight / context_.active_scale;

@@ -17,7 +17,7 @@ constexpr float min_payload_bits = 24;
 constexpr float min_checksum_capacity_bits = 200;
 /// The plan is an estimate, so a body that exceeds its capacity is built again.
 constexpr int max_build_count = 4;
-/// A request is repeated after this time, or after this share of the report's age.
+/// A request is repeated after this time, or for a step after this share of the report's age.
 constexpr float min_retry_s = 1.5;
 constexpr float retry_age_share = 0.2;
 
@@ -139,8 +139,8 @@ void DigestBuilder::record_sent(const Digest& digest) {
     } else if (window[index].is_requested && window.get_status(index) != ReportStatus::held) {
       const float age_s = static_cast<float>(entry.depth * context.round_s) /
                           static_cast<float>(context.radio_count);
-      window[index].since_cs =
-          context.now_cs + to_centiseconds(std::max(min_retry_s, retry_age_share * age_s));
+      const float retry_s = entry.status == ReportStatus::baseless ? 0 : retry_age_share * age_s;
+      window[index].since_cs = context.now_cs + to_centiseconds(std::max(min_retry_s, retry_s));
     }
   }
   for (const AnchorEntry& anchor : digest.anchors) {

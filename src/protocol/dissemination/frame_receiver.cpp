@@ -234,7 +234,7 @@ inline void FrameReceiver::read_request(const Digest& digest, const DigestEntry&
   report.demand &= ~sender.column;
   const bool is_responder = digest.responder.value_or(context.own_id) == context.own_id;
   if ((is_responder || report.subject == context.own_id) && !window.needs_anchor(report.subject)) {
-    state_.anchors.add_demand(report.subject, sender.column, context.now_cs, false);
+    state_.anchors.add_demand(report.subject, sender.column, context.now_cs, window.is_old(index));
   }
 }
 

@@ -12,7 +12,7 @@ constexpr float mean_period_count = 5;
 /// Among many contenders, all together attempt a slot this often per sense time of its backoff
 /// range.
 constexpr float attempts_per_sense_time = 0.67;
-constexpr float min_attempt_count = 4;
+constexpr float min_attempt_count = 6;
 constexpr std::int64_t min_sense_us = 1400;
 constexpr float max_extension_count = 2;
 /// Among more, extended frames would destroy most of the owners' frames.

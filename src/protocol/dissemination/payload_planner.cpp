@@ -21,7 +21,7 @@ constexpr float plain_bitmap_value_bits = 1;
 constexpr float plain_efficiency_factor = 0.8;
 /// This many contenders double that factor. On a saturated channel, most receivers lack more than
 /// the sender knows, and parity that is too short gives them nothing.
-constexpr float plain_contender_count = 25;
+constexpr float plain_contender_count = 100;
 /// A `TrackChecksum` covers the subjects of the bitmap.
 constexpr int max_checked_bitmap_size = 64;
 constexpr int min_lagging_item_count = 32;

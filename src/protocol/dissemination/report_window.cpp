@@ -8,8 +8,9 @@
 namespace ridgeline::core::gossip {
 namespace {
 
-/// Old steps are cheaper than the anchors that would replace them.
-constexpr float window_round_count = 4.5;
+/// Old steps are cheaper than the anchors that would replace them. In a longer window, a
+/// congested mesh spends its frames on reports that are stale when they arrive.
+constexpr float window_round_count = 3.5;
 /// Delays an anchor request while a keyframe may arrive.
 constexpr float keyframe_wait_s = 5;
 

@@ -53,6 +53,10 @@ class ReportWindow {
   [[nodiscard]] bool contains(ReportIndex index) const {
     return index >= begin_index_ && index < end_index_;
   }
+  /// True if the subject's next report is in the window too.
+  [[nodiscard]] bool is_old(ReportIndex index) const {
+    return index + context_.radio_count < end_index_;
+  }
   /// Requires `contains(index)`.
   Report& operator[](ReportIndex index) { return reports_[get_position(index)]; }
   const Report& operator[](ReportIndex index) const { return reports_[get_position(index)]; }
