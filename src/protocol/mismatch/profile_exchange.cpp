@@ -229,11 +229,6 @@ void ProfileExchange::update_timers(LocalTimeUs now_us, bool is_relay) {
 }
 
 void ProfileExchange::finish_announcement(LocalTimeUs now_us) {
-  const bool has_agreement =
-      has_contact(now_us) && mismatches_.may_have_members(now_us) &&
-      !mismatches_.has_member(now_us, [&](const auto& group, const auto& /*member*/) {
-        return group.record.flags_hash != flags_hash_;
-      });
   // The frames of one announcement, and those of hidden neighbors, count once.
   if (last_announcement_us_ < now_us - min_interval_us || announcement_interval_us_ == 0) {
     const bool is_resumed = last_announcement_us_ < now_us - 4 * unanswered_interval_us;
@@ -241,9 +236,9 @@ void ProfileExchange::finish_announcement(LocalTimeUs now_us) {
         std::clamp(is_resumed ? 0 : 2 * announcement_interval_us_, min_interval_us,
                    has_contact(now_us) ? contact_interval_us : unanswered_interval_us);
   }
-  periodic_announcement_us_ =
-      now_us +
-      radio_.context.draw_delay_us(has_agreement ? contact_interval_us : announcement_interval_us_);
+  // It repeats soon after the groups agree too, because a distant requester accepts only an
+  // agreement whose age, with its margin for each hop, is less than that of its request.
+  periodic_announcement_us_ = now_us + radio_.context.draw_delay_us(announcement_interval_us_);
   last_announcement_us_ = now_us;
   announcement_us_ = no_timeout;
   differing_parameters_.reset();
