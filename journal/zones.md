@@ -41,6 +41,7 @@ each with three triangles of 0.6 to 40 km, gave 417 million entries inside, 194 
 A circle grows between reports and shrinks with each, so a person near an edge would alert in every round. An alert therefore repeats only with stronger evidence, or after 60 s outside.
 The acknowledgement stays in the page: the port has no login, and one phone must not silence the post's screen.
 Radios that are switched off after a shift would be possibly inside everything for good. Dropping every silent person who is off duty would also drop one who went silent inside the zone, so those stay.
+The first version kept them by their alert. A model's test on real processes showed that a new shape or a restart dropped them, and that a radio switched off a kilometer away stayed, since its circle reached the edge while it was still live. The rule now reads only the entry: its circle before it grew.
 
 ## Writes
 

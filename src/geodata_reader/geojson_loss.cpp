@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <ogrsf_frmts.h>
 
+#include "scenario/input_error.hpp"
+
 namespace ridgeline {
 namespace {
 
@@ -65,6 +67,31 @@ std::optional<std::string> find_geojson_loss(GDALDataset& dataset, const OGRFeat
         count - counter.count, count);
   }
   return std::nullopt;
+}
+
+void check_arcgis_response(GDALDataset& dataset) {
+  CPLJSONDocument document;
+  if (EQUAL(dataset.GetDriverName(), "ESRIJSON")) {
+    document.Load(dataset.GetDescription());
+  } else if (EQUAL(dataset.GetDriverName(), "GeoJSON") && dataset.GetLayerCount() == 1) {
+    // These are the collection's members other than its features.
+    const char* members = dataset.GetLayer(0)->GetMetadataItem("NATIVE_DATA", "NATIVE_DATA");
+    document.LoadMemory(members != nullptr ? members : "{}");
+  }
+  const CPLJSONObject root = document.GetRoot();
+  if (root.GetBool("exceededTransferLimit") || root.GetBool("properties/exceededTransferLimit")) {
+    throw InputError(
+        "exceededTransferLimit is true, so the server has omitted features; download the layer as "
+        "a file, or narrow the query");
+  }
+  for (const CPLJSONObject& feature : root.GetArray("features")) {
+    if (feature.GetArray("geometry/curveRings").IsValid() ||
+        feature.GetArray("geometry/curvePaths").IsValid()) {
+      throw InputError(
+          "curveRings and curvePaths cannot be read; export as GeoJSON, or query with "
+          "returnTrueCurves=false");
+    }
+  }
 }
 
 }  // namespace ridgeline

@@ -8,7 +8,6 @@
 #include <string_view>
 #include <utility>
 
-#include "scenario/input_error.hpp"
 #include "scenario/text_file.hpp"
 
 namespace ridgeline {
@@ -107,12 +106,6 @@ std::optional<std::string> separate_kml_holes(GDALDataset& dataset) {
   if (!is_changed) {
     return std::nullopt;
   }
-  if (has_extension(dataset.GetDescription(), "kmz") &&
-      CPLSearchXMLNode(document.get(), "NetworkLink") != nullptr) {
-    throw InputError(
-        "the KMZ file has a NetworkLink, and several holes in one innerBoundaryIs; save the "
-        "polygon alone");
-  }
   const std::string name =
       std::string("/vsimem/") + CPLGetBasename(dataset.GetDescription()) + ".kml";
   CPLSerializeXMLTreeToFile(document.get(), name.c_str());
@@ -130,7 +123,6 @@ std::vector<std::vector<std::string>> list_parent_layers(GDALDataset& dataset) {
   if (depths.size() == parents.size() + 1) {
     depths.erase(depths.begin());
   }
-  // A KMZ file that links to further documents has their layers instead.
   if (depths.size() != parents.size()) {
     return parents;
   }

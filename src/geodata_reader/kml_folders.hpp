@@ -14,7 +14,7 @@ std::vector<std::vector<std::string>> list_parent_layers(GDALDataset& dataset);
 
 /// Google Earth writes all holes of a polygon into one `innerBoundaryIs`, of which GDAL reads only
 /// the last. If `dataset` has such a polygon, returns the name of a copy in memory with one element
-/// for each hole. Throws `InputError` if that copy would lack linked documents.
+/// for each hole.
 std::optional<std::string> separate_kml_holes(GDALDataset& dataset);
 
 }  // namespace ridgeline

@@ -39,25 +39,39 @@ GDALDatasetUniquePtr open_dataset(const std::string& name) {
   return dataset;
 }
 
-/// Returns GDAL's name of `path`, or of each shapefile in it if it is a ZIP archive that has any.
-std::set<std::string> list_dataset_names(const std::filesystem::path& path) {
-  // GDAL takes some relative names for connection strings.
-  const std::string name = std::filesystem::absolute(path);
-  if (to_lowercase(path.extension().string()) != ".zip") {
-    return {name};
-  }
-  const std::filesystem::path archive = "/vsizip/" + name;
+/// Returns GDAL's names of the files in `archive` that have `extension`.
+std::set<std::string> list_members(const std::filesystem::path& archive,
+                                   std::string_view extension) {
   const CPLStringList members(VSIReadDirRecursive(archive.c_str()));
   std::set<std::string> names;
   for (int index = 0; index < members.size(); ++index) {
     // macOS adds each file's attributes under its name with the prefix `._`.
     if (const std::filesystem::path member = members[index];
-        to_lowercase(member.extension().native()) == ".shp" &&
+        to_lowercase(member.extension().native()) == extension &&
         !member.filename().native().starts_with("._")) {
       names.insert(archive / member.relative_path());
     }
   }
-  return names.empty() ? std::set{archive.native()} : names;
+  return names;
+}
+
+/// Returns GDAL's name of `path`, or of each shapefile or KML document in an archive.
+std::set<std::string> list_dataset_names(const std::filesystem::path& path) {
+  // GDAL takes some relative names for connection strings.
+  const std::string name = std::filesystem::absolute(path);
+  const std::string archive = "/vsizip/" + name;
+  const std::string extension = to_lowercase(path.extension().string());
+  if (extension == ".zip") {
+    const std::set<std::string> names = list_members(archive, ".shp");
+    return names.empty() ? std::set{archive} : names;
+  }
+  // GDAL would read the linked documents of a KMZ file instead of the one that links to them.
+  if (extension == ".kmz") {
+    if (std::set<std::string> names = list_members(archive, ".kml"); names.size() > 1) {
+      return names;
+    }
+  }
+  return {name};
 }
 
 std::string find_name(const OGRFeature& feature, const std::vector<std::string>& field_names) {
@@ -218,6 +232,7 @@ std::vector<Feature> read_features(const FeatureRequest& request) {
     if (const auto copy_name = separate_kml_holes(*dataset)) {
       dataset = open_dataset(*copy_name);
     }
+    check_arcgis_response(*dataset);
     const auto parent_layers = list_parent_layers(*dataset);
     for (std::size_t index = 0; index < parent_layers.size(); ++index) {
       collector.read_layer(*dataset, *dataset->GetLayer(static_cast<int>(index)),

@@ -103,6 +103,13 @@ describe("zones on the map of radio processes", { concurrency: 3 }, () => {
     await waitForText(page, "#zones-title", MARKUP_PERSON.name);
   });
 
+  test("the banner shortens a zone's name, and first states that several zones alert", async (context) => {
+    const { mesh, page } = await openMeshPage(context, browser, { radioCount: 2 });
+    await putZone(mesh.radios[0], "a".repeat(40), -9000, 9000);
+    await putZone(mesh.radios[0], "b", -9000, 9000);
+    await waitForText(page, "#zone-alerts", /^Alerts in 2 zones · May have entered .a{23}….: /);
+  });
+
   test("a silent person's circle grows into a zone, and a page without its radio is certain of nobody", async (context) => {
     const tracks = ["0,0,-1500,0,0", "0,1,0,0,0"];
     const { mesh, page } = await openMeshPage(context, browser, { radioCount: 2, tracks });

@@ -1,3 +1,5 @@
+#include <cpl_conv.h>
+
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -89,6 +91,52 @@ TEST_F(ZoneTableTest, RefusesAGeoJsonFileThatWouldLoseARingOrAPart) {
     EXPECT_THROW(load_zones("[[zone]]\nid = 'a'\nfile = 'zone.geojson'"), InputError) << geometry;
     directory.write_file("zone.geojson", geometry);
     EXPECT_THROW(load_zones("[[zone]]\nid = 'a'\nfile = 'zone.geojson'"), InputError) << geometry;
+  }
+}
+
+TEST_F(ZoneTableTest, KeepsThePolygonsOfEachDocumentOfAKmzFile) {
+  const auto add_document = [&](const std::string& name, double west, const std::string& link) {
+    directory.write_file(
+        "member.kml",
+        fmt::format("<kml xmlns='http://www.opengis.net/kml/2.2'><Document><Placemark><name>A"
+                    "</name><Polygon><outerBoundaryIs><LinearRing><coordinates>{0},40.5 {0},40.6 "
+                    "-120.5,40.5 {0},40.5</coordinates></LinearRing></outerBoundaryIs></Polygon>"
+                    "</Placemark>{1}</Document></kml>",
+                    west, link));
+    ASSERT_EQ(CPLCopyFile(("/vsizip/" + (directory.get_path() / "a.kmz" / name).string()).c_str(),
+                          (directory.get_path() / "member.kml").c_str()),
+              0);
+  };
+  add_document("doc.kml", -120.6,
+               "<NetworkLink><Link><href>files/b.kml</href></Link></NetworkLink>");
+  add_document("files/b.kml", -120.4, "");
+  const Zone zone = load_zones("[[zone]]\nid = 'a'\nfile = 'a.kmz'").zones.at(0);
+  ASSERT_EQ(zone.polygons.size(), 2);
+  EXPECT_DOUBLE_EQ(zone.polygons[0][0][0].longitude_deg, -120.6);
+  EXPECT_DOUBLE_EQ(zone.polygons[1][0][0].longitude_deg, -120.4);
+}
+
+TEST_F(ZoneTableTest, RefusesAnArcGisResponseThatWouldLoseAFeature) {
+  const std::string rings = "[[[-120.5, 40.5], [-120.5, 40.6], [-120.4, 40.5], [-120.5, 40.5]]]";
+  const auto format_esri_json = [&](const std::string& second_type, bool is_cut_off) {
+    return fmt::format(
+        R"({{"geometryType": "esriGeometryPolygon", "spatialReference": {{"wkid": 4326}},
+            "fields": [], "features": [{{"attributes": {{}}, "geometry": {{"rings": {0}}}}},
+            {{"attributes": {{}}, "geometry": {{"{1}": {0}}}}}], "exceededTransferLimit": {2}}})",
+        rings, second_type, is_cut_off);
+  };
+  const auto load_zone = [&](const std::string& text) {
+    directory.write_file("zone.json", text);
+    return load_zones("[[zone]]\nid = 'a'\nfile = 'zone.json'").zones.at(0);
+  };
+  EXPECT_EQ(load_zone(format_esri_json("rings", false)).polygons.size(), 2);
+  EXPECT_THAT([&] { load_zone(format_esri_json("curveRings", false)); },
+              ThrowsMessage<InputError>(HasSubstr("returnTrueCurves=false")));
+  for (const std::string& text : {format_esri_json("rings", true),
+                                  fmt::format(R"({{"type": "FeatureCollection", "features": [{}],
+                        "properties": {{"exceededTransferLimit": true}}}})",
+                                              format_feature("A", square))}) {
+    EXPECT_THAT([&] { load_zone(text); }, ThrowsMessage<InputError>(HasSubstr("omitted features")));
   }
 }
 

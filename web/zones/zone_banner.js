@@ -1,4 +1,5 @@
 import { getElement, setText } from "../common/dom.js";
+import { formatLabelName } from "../common/entry_marker.js";
 import { formatZoneCounts } from "./zone_panel.js";
 
 /** @typedef {import("./zone_store.js").ShownZone} ShownZone */
@@ -32,7 +33,7 @@ function describeAlerts({ name, alerts }, roster) {
     );
   const count = alerts.reduce((sum, { radios }) => sum + radios.length, 0);
   const rest = count > names.length ? ` and ${count - names.length} more` : "";
-  return `May have entered \u2068${name}\u2069: ${names.join(", ")}${rest}`;
+  return `May have entered ${formatLabelName(name)}: ${names.join(", ")}${rest}`;
 }
 
 /**
@@ -50,8 +51,10 @@ export function showZoneBanner(zones, roster) {
   banner.hidden = alerted.length + occupied.length === 0;
   banner.classList.toggle("alerting", alerted.length > 0);
   getElement("zone-acknowledge").hidden = alerted.length === 0;
-  const counts = occupied.map((zone) => `\u2068${zone.name}\u2069: ${formatZoneCounts(zone)}`);
+  const counts = occupied.map((zone) => `${formatLabelName(zone.name)}: ${formatZoneCounts(zone)}`);
   const alerts = alerted.map((zone) => describeAlerts(zone, roster));
+  // A narrow banner shows only the first zone, but its button acknowledges all.
+  if (alerts.length > 1) alerts.unshift(`Alerts in ${alerts.length} zones`);
   setText(getElement("zone-alerts"), alerts.join(" · "));
   setText(getElement("zone-counts"), counts.join(" · "));
   const named = [...new Set([...alerted, ...occupied])];
