@@ -24,5 +24,9 @@ TEST(PinnedSearchSeedTest, RestartedRadioFarFromTheOriginIsShown) {
   expect_no_failure(draw_scenario(244));
 }
 
+TEST(PinnedSearchSeedTest, PositionsAreShownInTimeAfterARestart) {
+  expect_no_failure(draw_scenario(31'000'275));
+}
+
 }  // namespace
 }  // namespace ridgeline

@@ -64,6 +64,7 @@ TEST(BlackoutTest, TrafficDoesNotRiseWhileNoFrameArrivesAndReturnsAMinuteLater) 
   // The blackout lasts from 390 s to 420 s.
   const double max_bytes = 1.2 * report.minutes.at(5).bytes_per_radio_minute;
   EXPECT_LT(report.minutes.at(6).bytes_per_radio_minute, max_bytes);
+  EXPECT_LT(report.minutes.at(7).bytes_per_radio_minute, 600);
   EXPECT_LT(report.minutes.at(8).bytes_per_radio_minute, max_bytes);
 }
 

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <numeric>
 #include <tuple>
 
 #include "protocol/mesh_test.hpp"
@@ -58,15 +59,17 @@ class CrewLineTest : public testing::TestWithParam<std::tuple<std::uint64_t, boo
   TestMesh mesh{provisioning, 0, std::get<0>(GetParam())};
 };
 
-TEST_P(CrewLineTest, ForwardingTakesAtMostFourPercentOfTheChannelWithoutLoss) {
+TEST_P(CrewLineTest, TotalAndLargestAirtimeStayLowWithoutLoss) {
+  constexpr double duration_s = 150;
   mesh.run_until(settled_s);
   const std::size_t first_index = mesh.get_frames().size();
-  expect_all_live_until(settled_s + 150);
-  std::int64_t airtime_us = 0;
+  expect_all_live_until(settled_s + duration_s);
+  std::vector<double> shares(mesh.get_radio_count());
   for (const AirFrame& frame : std::span(mesh.get_frames()).subspan(first_index)) {
-    airtime_us += frame.is_relayed ? frame.end_us - frame.start_us : 0;
+    shares[frame.sender] += static_cast<double>(frame.end_us - frame.start_us) / 1e6 / duration_s;
   }
-  EXPECT_LE(airtime_us, 150'000'000 / 25);
+  EXPECT_LE(std::reduce(shares.begin(), shares.end()), 0.042);
+  EXPECT_LE(std::ranges::max(shares), 0.0038);
 }
 
 TEST_P(CrewLineTest, CrewmatesReplaceAForwarderThatMissesAllForwardedFrames) {

@@ -1,6 +1,7 @@
 // One radio holds the notices of many others, and passes them on.
 #include <gtest/gtest.h>
 
+#include "protocol/harness/frame_inspector.hpp"
 #include "protocol/reconciliation/reconciler_fixture.hpp"
 #include "protocol/sole_holder.hpp"
 #include "protocol/wire/flag_frame.hpp"
@@ -20,6 +21,26 @@ TEST_F(ReconcilerTest, ExchangeFramesCarryNoNoticeThatDigestsDeliver) {
   set_flag_and_expect_delivery(true, 300);
   for (const AirFrame& frame : find_exchange_frames(mesh, 0)) {
     EXPECT_EQ(codec.open_message(frame.payload).value().entries.size(), 0U);
+  }
+}
+
+TEST_F(ReconcilerTest, NoticeFromAClockThatWasAheadIsNotRepeatedUntilItsTime) {
+  warm_up_mesh();
+  mesh.crash_radio(subject);
+  for (RadioId radio = 0; radio < subject; ++radio) {
+    mesh.get_radio(radio).is_view_checked = false;
+  }
+  FlagFrameCodec flag_codec(subject_radio.provisioning);
+  mesh.deliver_frame(
+      neighbor, mesh.get_time_us(),
+      flag_codec.seal_message({core::FlagMessageKind::echo, subject, {3600, true}}, 1));
+  run_for(60);
+  ASSERT_TRUE(get_subject_entry().has_emergency);
+  const std::size_t first_index = mesh.get_frames().size();
+  run_for(300);
+  FrameInspector inspector(subject_radio.provisioning);
+  for (const AirFrame& frame : std::span(mesh.get_frames()).subspan(first_index)) {
+    ASSERT_TRUE(inspector.inspect_frame(frame).notice_subjects.empty());
   }
 }
 
@@ -87,9 +108,15 @@ TEST(TableCrowdTest, NearRadioWithEmptyStorageGetsAllRaisesAtLowPowerWithin60Sec
   mesh.boot_radio(1, Bytes{});
   mesh.run_until(120);
   EXPECT_EQ(std::ranges::count(mesh.get_view(1), true, &MapEntry::has_emergency), 48);
-  EXPECT_TRUE(std::ranges::any_of(find_exchange_frames(mesh, 60), [&](const AirFrame& frame) {
-    return frame.power_dbm < mesh.get_radio(0).provisioning.radio.tx_power_dbm[0];
-  }));
+  const Provisioning& provisioning = mesh.get_radio(0).provisioning;
+  ExchangeFrameCodec codec(provisioning);
+  int low_power_count = 0;
+  for (const AirFrame& frame : find_exchange_frames(mesh, 60)) {
+    const std::uint8_t power_index = codec.open_message(frame.payload).value().power_index;
+    EXPECT_EQ(frame.power_dbm, provisioning.radio.tx_power_dbm.at(power_index));
+    low_power_count += power_index > 0 ? 1 : 0;
+  }
+  EXPECT_GT(low_power_count, 0);
 }
 
 TEST(TableCrowdTest, SoleHolderPassesOnAllFirstRaisesWithin60Seconds) {

@@ -28,8 +28,8 @@ core::EntryValue draw_value(EntryKind kind, std::mt19937_64& random) {
   return track;
 }
 
-ExchangeMessage draw_message(std::mt19937_64& random) {
-  const auto draw_radio = [&] { return static_cast<RadioId>(random() % radio_count); };
+ExchangeMessage draw_message(std::mt19937_64& random, std::uint32_t roster_size = radio_count) {
+  const auto draw_radio = [&] { return static_cast<RadioId>(random() % roster_size); };
   ExchangeMessage message{random(), core::entry_kinds.at(random() % core::entry_kinds.size()),
                           static_cast<ExchangeStep>(random() % 6), draw_radio()};
   message.hash = random() % core::frame_hash_count;
@@ -63,16 +63,19 @@ ExchangeMessage draw_message(std::mt19937_64& random) {
 }
 
 TEST(ExchangeFrameTest, RandomMessagesRoundTrip) {
-  ExchangeFrameCodec codec(make_provisioning(radio_count));
-  for (std::uint64_t seed = 1; seed <= 1000; ++seed) {
-    std::mt19937_64 random(seed);
-    const ExchangeMessage message = draw_message(random);
-    ASSERT_EQ(codec.open_message(codec.seal_message(message)), message) << "seed=" << seed;
+  for (const std::uint32_t roster_size : {2U, radio_count, std::uint32_t{max_radio_count}}) {
+    ExchangeFrameCodec codec(make_provisioning(roster_size));
+    for (std::uint64_t seed = 1; seed <= 1000; ++seed) {
+      std::mt19937_64 random(seed);
+      const ExchangeMessage message = draw_message(random, roster_size);
+      ASSERT_EQ(codec.open_message(codec.seal_message(message)), message)
+          << "roster_size=" << roster_size << " seed=" << seed;
+    }
   }
 }
 
 TEST(ExchangeFrameTest, OnlyAnUnchangedFrameOfTheSameIncidentOpens) {
-  Provisioning provisioning = make_provisioning(radio_count);
+  const Provisioning provisioning = make_provisioning(radio_count);
   ExchangeFrameCodec codec(provisioning);
   const Bytes frame = codec.seal_message({.nonce = 7, .sender = 3, .hash = 99});
   ASSERT_TRUE(codec.open_message(frame));
@@ -80,9 +83,30 @@ TEST(ExchangeFrameTest, OnlyAnUnchangedFrameOfTheSameIncidentOpens) {
     Bytes changed = frame;
     changed[bit / 8] ^= 1U << (bit % 8);
     EXPECT_FALSE(codec.open_message(changed)) << "bit=" << bit;
+    changed = frame;
+    changed.resize(bit / 8);
+    EXPECT_FALSE(codec.open_message(changed)) << "size=" << changed.size();
   }
-  ++provisioning.incident_start_unix_s;
-  EXPECT_FALSE(ExchangeFrameCodec(provisioning).open_message(frame));
+  std::array others = {provisioning, provisioning, provisioning};
+  ++others[0].incident_start_unix_s;
+  ++others[1].key[0];
+  ++others[2].radio_count;
+  for (const Provisioning& other : others) {
+    EXPECT_FALSE(ExchangeFrameCodec(other).open_message(frame));
+  }
+}
+
+TEST(ExchangeFrameTest, AuthenticFrameWithAValueOutOfRangeIsRefused) {
+  ExchangeFrameCodec codec(make_provisioning(6));
+  const auto is_accepted = [&](const core::Notice& notice) {
+    ExchangeMessage message{.kind = EntryKind::notice, .step = ExchangeStep::entries};
+    message.entries.append({5, notice});
+    return codec.open_message(codec.seal_message(message)).has_value();
+  };
+  ASSERT_TRUE(is_accepted({core::max_notice_time_s, true}));
+  EXPECT_FALSE(is_accepted({0, true}));
+  EXPECT_FALSE(is_accepted({core::max_notice_time_s + 1, true}));
+  EXPECT_FALSE(is_accepted({1, true, 0, 0x10101, 9, true, false, core::max_verified_time_s + 1}));
 }
 
 TEST(ExchangeFrameTest, NodeKeepsRunningAfterRandomAuthenticMessages) {

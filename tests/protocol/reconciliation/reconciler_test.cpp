@@ -18,7 +18,7 @@ TEST_F(ReconcilerTest, MeshWithADeadRadioSendsNoExchangeFrame) {
 
 TEST_F(ReconcilerTest, RadiosThatAgreeOnAFlagSendOnlyAFewSummaries) {
   raise_flag_after_warm_up();
-  run_for(60);
+  run_for(30);
   const double start_s = mesh.get_time_s();
   run_for(600);
   const std::vector<AirFrame> frames = find_exchange_frames(mesh, start_s);
