@@ -14,7 +14,7 @@ namespace {
 constexpr RadioId sender = 1;
 constexpr int round_count = 3;
 
-/// Gives each subject a random track, reports and demand, and names one of its reports in
+/// Gives each subject a random track, reports and demand, and names at most one of its reports in
 /// `radio.digest`. The sender is not near, so its requests postpone no own request.
 void draw_state(GossipRadio& radio, std::uint64_t seed) {
   std::mt19937_64 random(seed);
@@ -26,7 +26,7 @@ void draw_state(GossipRadio& radio, std::uint64_t seed) {
   radio.digest.reset(window.get_end());
   for (RadioId subject = 0; subject < GossipRadio::radio_count; ++subject) {
     if (random() % 4 > 0) {
-      radio.store_track(subject, 1 + static_cast<int>(random() % round_count));
+      radio.store_track(subject, static_cast<int>(random() % (round_count + 1)));
     }
     for (int round_age = round_count; round_age-- > 0;) {
       const ReportIndex index = GossipRadio::get_index(subject, round_age);
@@ -39,6 +39,10 @@ void draw_state(GossipRadio& radio, std::uint64_t seed) {
     }
     if (seed % 4 == 0 && !window.needs_anchor(subject)) {
       radio.state.anchors.add_demand(subject, radio.state.sites.get_site(sender), 0, false);
+    }
+    // Among many entries, another one would select the responder.
+    if (seed % 2 == 1 && subject > 3) {
+      continue;
     }
     const ReportIndex index =
         GossipRadio::get_index(subject, static_cast<int>(random() % round_count));
@@ -89,7 +93,7 @@ std::vector<RadioId> list_anchor_subjects(GossipRadio& radio) {
 }
 
 TEST(FrameReceiverTest, ShortcutForEqualEntriesHasTheResultOfTheGeneralRules) {
-  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+  for (std::uint64_t seed = 1; seed <= 200; ++seed) {
     SCOPED_TRACE(testing::Message() << "seed=" << seed);
     GossipRadio actual{0};
     GossipRadio expected{0};
