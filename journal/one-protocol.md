@@ -33,14 +33,47 @@ Deleted: the top level of `src/protocol` except its five public headers, the flo
 Tests of deleted internals went with them. Their scenarios run as black-box tests: `CrewLineTest`, `RepairTest`, `ConvergenceTest`, `ChainTest`, `RecentStorageTest`, `LastKnownEvidenceTest`,
 `ForgedMessageTest` and `sole_holder_test.cpp`. The expected failures that coded gossip does not have became ordinary tests.
 
-Four old assertions have no equal counterpart:
+## Review of the replaced tests
 
-| old assertion | now |
+A model that did not write them compared every deleted or changed test with f511c51. Where a test had changed, it compiled one probe against both commits. The physics, the scorer's checks, the fault search,
+the scenarios and `.ci` were not eased.
+
+| tests | verdict |
 |---|---|
-| One frame per team and sweep: 270 in 150 s among 25 radios in a line | About 660 forwarded frames, 3.2% of the channel; the test allows 4% |
-| Reports cross four hops if all relay frames are lost, by requests | There is no second path. They cross if 60% are lost |
-| A listener that loses all of its neighbor's uplinks gets an anchor | Two idle radios send nothing else. It gets the anchor within 25 s after an outage |
-| The relay count does not double in the minute after a blackout | 176 of 400 radios then send repairs, 499 bytes each. Traffic is level during the blackout, and again one minute later |
+| Fault scenarios and seeds, storage, flags, time, own reports, daemon | Same seeds and limits. Only the `slotted` copies went |
+| `ConvergenceTest`, `HiddenPairsTest`, `ChainTest`, `RecentStorageTest`, `FinalPositionTest`, `ForgedMessageTest`, `TimeReuseTest` | As strict. Assertions on relays, plans and the absence of an anchor went with the old layers |
+| `LastKnownEvidenceTest` | As strict, together with `ReleasePolicyTest` |
+| `SettingMismatchTest` | As strict. A mismatch names only its first differing setting, so `full_fix` cannot stand in for `protocol` among several groups |
+| Unit tests of the backbone, schedule, old codecs and flood | Gone with their code. One property had no successor, and has one now: a notice with a future time is not repeated |
+| `ExchangeFrameTest` | Was weaker. Restored: three roster sizes, truncation, another key or roster, values out of range |
+| `LargeRosterRepairTest`, the lossy radio, the power that a frame states, the delay until only summaries are sent | Were weaker. Restored: the frame filter, all observers, the equality, 30 s |
+| `BlackoutTest` | Was weaker. It now bounds the minute after the blackout, at less than the old protocol needed |
+| Crew line traffic, four-hop repair, anchor after an outage | **Weaker, because the protocol is worse**; see the next table. Their limits are tighter than at first, but not the old figures |
+
+| measure | old default | coded gossip at 66d97db |
+|---|---|---|
+| 25 radios in a line without loss: share of the channel | 2.35% | **3.5 to 3.9%** |
+| The busiest of them | 0.38% | 0.26 to 0.30% |
+| Age at four hops there, mean and maximum | 8 s, 15 s | **11 s, 31 s** |
+| Five radios, four hops, 45% of all frames lost: live seconds of 500, eight seeds | 459 to 498 | 414 to 496 |
+| The same at 60% | 302 to 494 | **52 to 232** |
+| The same with all forwarded frames lost | 415 to 500, by requests | **0** |
+| Two radios after an outage: live again, without loss | within 19 s | within 15 s |
+| The same at 50% loss: runs of 60 that take over 25 s | 33 | 14 |
+| The same if all frames in the own slot are lost | within 19 s | **28 to 44 s if walking, over 200 s if standing** |
+| Blackout of 30 s: bytes per radio in the minute before, of, and the two after it | 119, 96, 776, 220 | 108, 115, 411, 111 |
+
+No test that passed became an expected failure. But four expected failures of `slotted` or `coded` now apply to the default, and the old default kept every promise in their scenarios:
+
+| scenario | violations at 66d97db |
+|---|---|
+| 400 flags before the first fix | 134,001 `rebuild`; 31% live |
+| Six radios with `gnss.first_fix_s = 104.5` | 5 `rebuild` on each of ten seeds |
+| Search seed 20002199 | `vanished` on four of six channel seeds |
+| Search seed 31000225 | 54 `emergency`, 48 `vanished` |
+
+Ten mutations of the receiver, demand scanner, contention and notice forwarder each fail at least one of the new or restored tests. Two survived the first version of `FrameReceiverTest`, which was then extended.
+The shortcut for equal entries counts no repeated request for a report that the radio lacks, unlike the general rule. Only radios with a low battery read that flag.
 
 ## Wrong guesses
 
