@@ -15,7 +15,7 @@ class OwnRequestTest : public testing::Test {
     }
     radio.state.sites.update_sites();
   }
-  void request_reports(int count) {
+  void request_reports(RadioId count) {
     for (RadioId subject = 1; subject <= count; ++subject) {
       const ReportIndex index = GossipRadio::get_index(subject);
       radio.state.window.request_report(index);

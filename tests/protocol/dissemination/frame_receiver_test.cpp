@@ -26,7 +26,8 @@ void draw_state(GossipRadio& radio, std::uint64_t seed) {
   radio.digest.reset(window.get_end());
   for (RadioId subject = 0; subject < GossipRadio::radio_count; ++subject) {
     if (random() % 4 > 0) {
-      radio.store_track(subject, static_cast<int>(random() % (round_count + 1)), subject == sender ? 1000 : 0);
+      radio.store_track(subject, static_cast<int>(random() % (round_count + 1)),
+                        subject == sender ? 1000 : 0);
     }
     for (int round_age = round_count; round_age-- > 0;) {
       const ReportIndex index = GossipRadio::get_index(subject, round_age);
