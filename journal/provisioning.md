@@ -20,6 +20,7 @@ Names are not sent on air, so a radio with an old roster cannot learn that a num
 - A smaller head count does not say who left. Releasing the last member would hide the silence of someone on the line, so the command asks.
 - Wrong guess: the first version gave names that were added later to the radios in list order. A model that tested it sorted the names in a spreadsheet
   and got four wrong ones. It also found that `--rename` hit a namesake in another crew. A renaming now applies only where the new table lists the new name instead of the old.
+- The mirror case, a table without its `Members` column, released everyone and used up the spares. It is refused too.
 - The key under which points match (`dp 1` is `DP-1`) would let `Engine 12` inherit the numbers of `Engine 1-2`. Plain ASCII case folding was too strict:
   NFD and a curly apostrophe made a new person. The key is now utf8proc's NFKC case folding, with its mapping of typographic punctuation.
 
@@ -60,6 +61,17 @@ The last row is the step to the round of a large roster at 616 numbers: 600 peop
 The alarm is the protocol's existing exclusion of a subject after two conflicts within four rounds. One conflict is no evidence, since a clock error can cause it.
 It needs no new frame. In the test mesh at 15% loss, with 7 and 30 radios, 10 and 300 m apart, at rest and walking, all radios had the alarm within 19 to 71 s in 24 of 24 runs.
 With one other radio it came in 6 of 12: the two frames collide, and nobody holds both variants.
+An instrumented build recorded no conflict at all in 250 seeds of the fault search, from 71000000 on.
+
+## Changing the key
+
+The first version let `--key-file` replace a bundle's key. Each later bundle then still had the stolen key. Now the directory holds `previous.key`, and its roster file may be under either key,
+so an interrupted change needs no recovery step.
+
+## On real processes
+
+The example's 76 radios, on day 5 of the incident, had complete maps 53 s after their start, which includes 30 s to the first fix. 21 more joined, and were on all 97 maps after 53 s too.
+The first attempt failed: the medium drains batteries from the incident's start on, so every radio was dead. Its scenario now has inexhaustible ones.
 
 ## Speed
 

@@ -38,6 +38,9 @@ void run_provision(ProvisionOptions options) {
   ProvisioningDirectory directory(options.output_directory);
   Revision revision = make_revision(options.request, directory.get_previous_record());
   print_warnings(revision.warnings);
+  if (directory.has_new_key()) {
+    fmt::print("another key: restart every radio with its new bundle\n");
+  }
   print_changes(directory.get_previous_record(), revision.record);
   directory.prepare_revision(std::move(revision));
   if (const auto& paths = directory.get_replaced_paths();

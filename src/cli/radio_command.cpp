@@ -143,7 +143,7 @@ RadioConfiguration configure_from_scenario(const CLI::App& command, const RadioO
 }
 
 RadioConfiguration configure_from_bundle(const CLI::App& command, RadioOptions options) {
-  for (const char* name : {"--id", "--radio-count", "--incident-start", "--protocol",
+  for (const char* name : {"--id", "--radio-count", "--incident-start", "--key-file", "--protocol",
                            "--transmit-lead-ms", "--roster", "--set", "--seed", "--duration-s"}) {
     if (command.count(name) != 0) {
       throw InputError(fmt::format("{} cannot be combined with a bundle, which sets it", name));
@@ -160,13 +160,13 @@ RadioConfiguration configure_from_bundle(const CLI::App& command, RadioOptions o
     options.medium = fmt::format("127.0.0.1:{}", default_radio_port);
   }
   if (options.state_directory.empty()) {
-    options.state_directory = get_default_state_directory(path, bundle);
+    options.state_directory = get_default_state_directory(path, record, bundle.radio_id);
   }
-  const IncidentKey key = options.key_path.empty() ? bundle.key : read_key_file(options.key_path);
+  const IncidentKey& key = bundle.keys.current;
   RadioConfiguration configuration =
       make_configuration(options, {make_scenario(record, path), key, record.start_unix_s});
-  if (key != bundle.key && !configuration.key_change) {
-    configuration.key_change = {bundle.key};
+  if (bundle.keys.previous && !configuration.key_change) {
+    configuration.key_change = {*bundle.keys.previous};
   }
   configuration.incident.fingerprint = format_fingerprint(record, key);
   configuration.incident.roster_id = files->get_roster_id();

@@ -47,8 +47,8 @@ Header read_header(const std::filesystem::path& path) {
 }
 
 std::string append_tag(const std::string& fields, const IncidentKey& key,
-                       const SealedRecord& record) {
-  return fmt::format("{} tag {}\n", fields, compute_keyed_digest(key, fields + record.digest));
+                       const std::string& context) {
+  return fmt::format("{} tag {}\n", fields, compute_keyed_digest(key, fields + context));
 }
 
 std::string compute_record_digest(const IncidentKey& key, const std::string& bytes) {
@@ -107,17 +107,18 @@ IncidentRecord unseal_record(const SealedRecord& sealed) {
   return decode_record(plain);
 }
 
-std::string format_bundle_header(RadioId radio_id, const IncidentKey& key,
+std::string format_bundle_header(RadioId radio_id, const IncidentKeys& keys,
                                  const SealedRecord& record) {
-  return append_tag(fmt::format("{} {} revision {} radio {}", bundle_type, format_version,
-                                record.revision, radio_id),
-                    key, record) +
-         format_key(key);
+  const std::string fields = fmt::format("{} {} revision {} radio {}", bundle_type, format_version,
+                                         record.revision, radio_id);
+  const std::string previous_line = keys.previous ? format_key(*keys.previous) : "";
+  return append_tag(fields, keys.current, record.digest + previous_line) +
+         format_key(keys.current) + previous_line;
 }
 
 std::string format_roster_header(const IncidentKey& key, const SealedRecord& record) {
   return append_tag(fmt::format("{} {} revision {}", roster_type, format_version, record.revision),
-                    key, record);
+                    key, record.digest);
 }
 
 bool is_bundle_file(const std::filesystem::path& path) {
@@ -132,12 +133,17 @@ std::size_t read_bundle_revision(const std::filesystem::path& path) {
 Bundle read_bundle(const std::filesystem::path& path) {
   std::string content = read_binary_file(path, max_file_size_mib);
   const Header header = check_header(path, content, bundle_type);
-  const std::string first_line = extract_line(content);
-  const std::string key_line = extract_line(content);
-  const IncidentKey key = parse_key(key_line).value_or(IncidentKey{});
-  Bundle bundle{
-      header.radio_id, key, {header.revision, content, compute_record_digest(key, content)}};
-  if (first_line + key_line != format_bundle_header(bundle.radio_id, key, bundle.record)) {
+  std::string lines = extract_line(content);
+  const auto extract_key = [&] {
+    const std::string line = content.starts_with(key_prefix) ? extract_line(content) : "";
+    lines += line;
+    return parse_key(line);
+  };
+  const IncidentKeys keys{extract_key().value_or(IncidentKey{}), extract_key()};
+  Bundle bundle{header.radio_id,
+                keys,
+                {header.revision, content, compute_record_digest(keys.current, content)}};
+  if (lines != format_bundle_header(bundle.radio_id, keys, bundle.record)) {
     throw InputError(fmt::format(
         "{}: the bundle is incomplete or has been altered; copy it again, as a binary file",
         path.string()));
@@ -145,25 +151,29 @@ Bundle read_bundle(const std::filesystem::path& path) {
   return bundle;
 }
 
-SealedRecord read_roster_file(const std::filesystem::path& path, const IncidentKey& key) {
+SealedRecord read_roster_file(const std::filesystem::path& path, const IncidentKeys& keys) {
   std::string content = read_binary_file(path, max_file_size_mib);
   const Header header = check_header(path, content, roster_type);
   const std::string first_line = extract_line(content);
-  SealedRecord record{header.revision, content, compute_record_digest(key, content)};
-  if (first_line != format_roster_header(key, record)) {
-    throw InputError(fmt::format(
-        "{}: the roster file is incomplete, has been altered, or belongs to another incident's key",
-        path.string()));
+  for (const IncidentKey& key : {keys.current, keys.previous.value_or(keys.current)}) {
+    SealedRecord record{header.revision, content, compute_record_digest(key, content)};
+    if (first_line == format_roster_header(key, record)) {
+      return record;
+    }
   }
-  return record;
+  throw InputError(
+      fmt::format("{}: the roster file is incomplete, has been altered, or is under another key",
+                  path.string()));
+}
+
+bool is_sealed_with(const SealedRecord& record, const IncidentKey& key) {
+  return record.digest == compute_record_digest(key, record.bytes);
 }
 
 std::filesystem::path get_default_state_directory(const std::filesystem::path& path,
-                                                  const Bundle& bundle) {
+                                                  const IncidentRecord& record, RadioId radio_id) {
   return path.parent_path() /
-         fmt::format("state-{}-{:04}",
-                     compute_keyed_digest(bundle.key, "ridgeline state directory").substr(0, 8),
-                     bundle.radio_id);
+         fmt::format("state-{}-{:04}", record.settings_digest.substr(0, 8), radio_id);
 }
 
 }  // namespace ridgeline

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -20,9 +21,16 @@ struct SealedRecord {
   std::string digest;
 };
 
+struct IncidentKeys {
+  IncidentKey current{};
+  /// After a change of the key. Radios convert a state that is under it.
+  std::optional<IncidentKey> previous;
+  friend bool operator==(const IncidentKeys&, const IncidentKeys&) = default;
+};
+
 struct Bundle {
   RadioId radio_id = 0;
-  IncidentKey key{};
+  IncidentKeys keys;
   SealedRecord record;
 };
 
@@ -30,7 +38,7 @@ SealedRecord seal_record(const IncidentRecord& record, const IncidentKey& key);
 IncidentRecord unseal_record(const SealedRecord& sealed);
 
 /// Each file is its header, followed by `record.bytes`.
-std::string format_bundle_header(RadioId radio_id, const IncidentKey& key,
+std::string format_bundle_header(RadioId radio_id, const IncidentKeys& keys,
                                  const SealedRecord& record);
 std::string format_roster_header(const IncidentKey& key, const SealedRecord& record);
 
@@ -39,10 +47,12 @@ bool is_bundle_file(const std::filesystem::path& path);
 /// Returns the revision that a bundle's header states, without a check of the file, or 0.
 std::size_t read_bundle_revision(const std::filesystem::path& path);
 Bundle read_bundle(const std::filesystem::path& path);
-SealedRecord read_roster_file(const std::filesystem::path& path, const IncidentKey& key);
+/// The file may be under either key.
+SealedRecord read_roster_file(const std::filesystem::path& path, const IncidentKeys& keys);
+bool is_sealed_with(const SealedRecord& record, const IncidentKey& key);
 
 /// Returns a directory beside the bundle `path` that only this incident's number uses.
 std::filesystem::path get_default_state_directory(const std::filesystem::path& path,
-                                                  const Bundle& bundle);
+                                                  const IncidentRecord& record, RadioId radio_id);
 
 }  // namespace ridgeline

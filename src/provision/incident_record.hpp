@@ -36,7 +36,7 @@ struct IncidentRecord {
   std::int64_t start_unix_s = 0;
   double transmit_lead_ms = 0;
   std::uint32_t initial_spare_count = 0;
-  /// A digest of the values that can never change.
+  /// A digest of the values that can never change, under the first key. It identifies the incident.
   std::string settings_digest;
   /// A result of `format_scenario`. Its repeaters have the last numbers.
   std::string scenario_text;

@@ -23,7 +23,9 @@ class NumberAssigner {
       if (assignment.holder_type == HolderType::none) {
         spares_.push_back(&assignment);
       } else if (assignment.entry.duty != Duty::retired) {
-        assignment.entry.duty = Duty::released;
+        if (std::exchange(assignment.entry.duty, Duty::released) != Duty::released) {
+          previously_listed_.insert(&assignment);
+        }
         groups_[assignment.get_group()].push_back(&assignment);
       }
     }
@@ -64,6 +66,9 @@ class NumberAssigner {
       member.entry = make_entry(crew, name);
     }
     check_unnamed_count(crew, unnamed, new_names);
+    if (unnamed.size() < unnamed_count) {
+      check_omitted_names(crew, groups_[group]);
+    }
     while (unnamed.size() < unnamed_count) {
       unnamed.push_back(&issue_spare(group));
     }
@@ -111,6 +116,19 @@ class NumberAssigner {
                                         unnamed.front()->entry.name, new_names.front())));
   }
 
+  /// A table that has only lost its names must not release their holders.
+  void check_omitted_names(const Crew& crew, const std::vector<Assignment*>& members) const {
+    for (const Assignment* member : members) {
+      if (!member->member_key.empty() && member->entry.duty == Duty::released &&
+          previously_listed_.contains(member)) {
+        throw InputError(fmt::format(
+            "crew {} no longer lists {} in the column Members, but has more people without a name. "
+            "Restore the name, or if that person has left, pass --retire {}",
+            quote_text(crew.name), quote_text(member->entry.name), member - assignments_.data()));
+      }
+    }
+  }
+
   HolderGroup list_group(HolderType type, const std::string& name) {
     HolderGroup group{type, make_identity_key(name)};
     if (!listed_groups_.insert(group).second) {
@@ -148,6 +166,7 @@ class NumberAssigner {
   /// The numbers that are issued and not retired.
   std::map<HolderGroup, std::vector<Assignment*>> groups_;
   std::set<HolderGroup> listed_groups_;
+  std::set<const Assignment*> previously_listed_;
   std::vector<Assignment*> spares_;
   /// How many of `spares_` have been issued, from each end.
   std::size_t low_spare_count_ = 0;

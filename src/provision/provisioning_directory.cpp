@@ -29,6 +29,17 @@ bool has_content(const fs::path& path, const std::string& expected) {
   return content == expected;
 }
 
+/// The medium drains every battery from the incident's start on, and nobody can change one there.
+std::string format_medium_scenario(const IncidentRecord& record) {
+  constexpr double inexhaustible_battery_wh = 1e6;
+  Scenario scenario = parse_scenario_settings(record.scenario_text, {});
+  scenario.budget.battery_wh = inexhaustible_battery_wh;
+  for (Repeater& repeater : scenario.repeaters) {
+    repeater.battery_wh = inexhaustible_battery_wh;
+  }
+  return format_scenario(scenario, false);
+}
+
 /// Throws `InputError` if a bundle in `directory` is newer than its roster file.
 void check_bundle_revisions(const fs::path& directory, std::size_t revision) {
   std::error_code ignored_error;
@@ -63,10 +74,21 @@ void ProvisioningDirectory::lock_directory() {
   }
 }
 
+void ProvisioningDirectory::read_keys() {
+  keys_.current = read_key_file(path_ / key_file_name);
+  if (const fs::path path = path_ / "previous.key"; fs::exists(path)) {
+    keys_.previous = read_key_file(path);
+  }
+  if (keys_.previous == keys_.current) {
+    throw InputError(
+        fmt::format("{}: previous.key and {} hold the same key", path_.string(), key_file_name));
+  }
+}
+
 void ProvisioningDirectory::read_previous_record() {
   if (fs::exists(path_ / roster_file_name)) {
-    key_ = read_key_file(path_ / key_file_name);
-    sealed_ = read_roster_file(path_ / roster_file_name, key_);
+    read_keys();
+    sealed_ = read_roster_file(path_ / roster_file_name, keys_);
     previous_record_ = unseal_record(sealed_);
   }
   check_bundle_revisions(path_, sealed_.revision);
@@ -86,18 +108,19 @@ void ProvisioningDirectory::prepare_revision(Revision revision) {
     if (!fs::exists(path_ / key_file_name)) {
       create_key_file(path_ / key_file_name);
     }
-    key_ = read_key_file(path_ / key_file_name);
-    sealed_ = seal_record(record_, key_);
-  } else if (encode_record(record_) != encode_record(*previous_record_)) {
+    read_keys();
+    record_.settings_digest = compute_keyed_digest(keys_.current, record_.settings_digest);
+    sealed_ = seal_record(record_, keys_.current);
+  } else if (has_new_key() || encode_record(record_) != encode_record(*previous_record_)) {
     record_.ancestor_digests.push_back(sealed_.digest);
-    sealed_ = seal_record(record_, key_);
+    sealed_ = seal_record(record_, keys_.current);
   }
-  add_output({path_ / roster_file_name, format_roster_header(key_, sealed_), true});
+  add_output({path_ / roster_file_name, format_roster_header(keys_.current, sealed_), true});
   add_bundles();
   std::ostringstream tracks;
   write_tracks(revision.tracks, tracks);
   add_output({path_ / "medium" / "tracks.csv", tracks.str()});
-  add_output({path_ / "medium" / "scenario.toml", record_.scenario_text});
+  add_output({path_ / "medium" / "scenario.toml", format_medium_scenario(record_)});
   add_output({path_ / "sheet.html", format_sheet(record_, get_fingerprint(), get_roster_id())});
 }
 
@@ -125,7 +148,8 @@ void ProvisioningDirectory::add_bundles() {
       path = path_ / "retired" / path.filename();
     }
     if (duty != Duty::spare) {
-      add_output({path, format_bundle_header(static_cast<RadioId>(radio_id), key_, sealed_), true});
+      add_output(
+          {path, format_bundle_header(static_cast<RadioId>(radio_id), keys_, sealed_), true});
     }
   }
 }
@@ -143,7 +167,10 @@ void ProvisioningDirectory::write_files() {
     fs::create_directories(output.path.parent_path());
     (output.path.filename() == roster_file_name ? roster_transaction : transaction)
         .stage_file(output.path, [&](std::ostream& stream) {
-          stream << output.text << (output.has_record ? std::string_view(sealed_.bytes) : "");
+          stream << output.text;
+          if (output.has_record) {
+            stream << sealed_.bytes;
+          }
         });
   }
   // No bundle may exist before its number is durably recorded as issued.

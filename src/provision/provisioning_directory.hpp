@@ -23,13 +23,19 @@ class ProvisioningDirectory {
   [[nodiscard]] const std::optional<IncidentRecord>& get_previous_record() const {
     return previous_record_;
   }
+  /// True if the previous record is under the key in `previous.key`.
+  [[nodiscard]] bool has_new_key() const {
+    return previous_record_ && !is_sealed_with(sealed_, keys_.current);
+  }
   /// Determines the files to write. Before the first revision, it creates the directory and the
   /// key.
   void prepare_revision(Revision revision);
 
   /// These need `prepare_revision`.
   [[nodiscard]] const IncidentRecord& get_record() const { return record_; }
-  [[nodiscard]] std::string get_fingerprint() const { return format_fingerprint(record_, key_); }
+  [[nodiscard]] std::string get_fingerprint() const {
+    return format_fingerprint(record_, keys_.current);
+  }
   [[nodiscard]] std::string get_roster_id() const {
     return format_roster_id(record_, sealed_.digest);
   }
@@ -51,6 +57,7 @@ class ProvisioningDirectory {
   };
 
   void lock_directory();
+  void read_keys();
   void read_previous_record();
   /// Skips a file that has this content already.
   void add_output(Output output);
@@ -59,7 +66,7 @@ class ProvisioningDirectory {
 
   std::filesystem::path path_;
   FileDescriptor lock_;
-  IncidentKey key_{};
+  IncidentKeys keys_;
   std::optional<IncidentRecord> previous_record_;
   IncidentRecord record_;
   SealedRecord sealed_;

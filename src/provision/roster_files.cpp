@@ -62,13 +62,14 @@ void RosterFiles::read_changed_file(WatchedFile& file) {
   }
   try {
     if (!file.is_bundle) {
-      adopt_record(read_roster_file(file.path, bundle_.key), file);
+      adopt_record(read_roster_file(file.path, bundle_.keys), file);
     } else if (const Bundle bundle = read_bundle(file.path);
-               bundle.key == bundle_.key && bundle.radio_id == bundle_.radio_id) {
+               bundle.keys == bundle_.keys && bundle.radio_id == bundle_.radio_id) {
       adopt_record(bundle.record, file);
     } else {
       file.error = fmt::format(
-          "{}: this is now the bundle of another number or incident, which applies at the next "
+          "{}: this is now the bundle of another number, key or incident, which applies at the "
+          "next "
           "start",
           file.path.string());
     }

@@ -115,6 +115,15 @@ def test_renaming_spares_a_namesake_and_can_undo_a_mistake(incident: Incident) -
         (2, ("Smith", "on shift"))]
 
 
+def test_table_that_lost_its_names_releases_nobody(incident: Incident) -> None:
+    incident.write_crews(ALPHA + ",,,Al;Bo")
+    incident.run_provision()
+    incident.write_crews(ALPHA + ",,,Al")
+    assert 'no longer lists "Bo"' in incident.run_provision("--force", status=2)
+    incident.run_provision("--force", "--retire=2")
+    assert incident.read_sheet()[3] == ("Alpha #2", "on shift")
+
+
 def test_default_spares_do_not_lengthen_the_round(incident: Incident) -> None:
     (incident.directory / "incident.toml").write_text(re.sub("protocol.*", "", INCIDENT))
     incident.write_crews(f"Alpha,A,499,{LOCATION}")

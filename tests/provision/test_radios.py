@@ -2,6 +2,7 @@
 
 import shutil
 import socket
+import time
 from pathlib import Path
 
 from conftest import LOCATION, Incident, Radio, wait_until
@@ -11,7 +12,9 @@ BRAVO = f"Bravo,B,1,{LOCATION}"
 
 
 def start_mesh(incident: Incident) -> None:
-    incident.run_provision("--spares=4", "--transmit-lead-ms=50")
+    """Start the medium on the third day of the incident."""
+    incident.run_provision("--spares=4", "--transmit-lead-ms=50",
+                           f"--incident-start={int(time.time()) - 2 * 86400}")
     incident.start_medium()
 
 
@@ -97,7 +100,7 @@ def test_foreign_and_diverged_rosters_are_refused(incident: Incident) -> None:
     incident.run_provision("--force")
     radio = incident.start_radio(0)
     incident.write_crews(ALPHA, BRAVO, f"Other,A,1,{LOCATION}")
-    for name, cause in [("copy", "does not continue"), ("foreign", "another incident's key")]:
+    for name, cause in [("copy", "does not continue"), ("foreign", "under another key")]:
         incident.output = incident.directory / name
         incident.run_provision("--force")
         check_refusal(incident.output / "incident.roster", "incident.roster", cause)
@@ -164,7 +167,16 @@ def test_another_key_keeps_the_state_and_changes_the_fingerprint(incident: Incid
     radio.send_request("/api/emergency", "PUT")
     wait_until(lambda: radio.get_entry(1)["emergency"])
     radio.stop_process()
-    incident.run_program("keygen", "new.key")
-    radio = incident.start_radio(1, f"--key-file={incident.directory / 'new.key'}")
+    shutil.copy(incident.output / "incident.roster", radio.directory)
+    (incident.output / "incident.key").rename(incident.output / "previous.key")
+    incident.run_program("keygen", incident.output / "incident.key")
+    assert "another key" in incident.run_provision(status=2)
+    output = incident.run_provision("--force")
+    assert "is up to date" in incident.run_provision()
+    shutil.copy(incident.get_bundle_path(1), radio.directory / "radio.bundle")
+    radio = incident.start_radio(1)
     assert radio.get_entry(1)["emergency"]
+    wait_until(lambda: radio.get_json("/api/view")["uptime_ms"] > 4000)
+    assert "roster_error" not in radio.get_json("/api/view")
+    assert radio.get_json("/api/incident")["fingerprint"] in output
     assert radio.get_json("/api/incident")["fingerprint"] != fingerprint
