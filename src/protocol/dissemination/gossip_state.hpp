@@ -20,7 +20,7 @@ struct GossipState {
         load(context),
         anchors(context, table, window, sites),
         startup(context, table, window, sites, load, contention, anchors),
-        notices(context, table, own, sites) {}
+        notices(context, table, own, sites, contention) {}
 
   GossipContext context;
   SubjectTable& table;

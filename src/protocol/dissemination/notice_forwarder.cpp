@@ -10,15 +10,22 @@ namespace {
 constexpr float max_notice_wait_s = 0.4;
 /// The neighbors of a radio that catches up on an older notice hold it already.
 constexpr IncidentTimeS max_notice_age_s = 120;
+/// With more pending notices, a frame counts as this number of copies, divided by the share of the
+/// frames that arrive. If that is all copies, only a few neighbors forward each new notice.
+constexpr int max_unweighted_count = 32;
+constexpr float copy_weight_gain = 1.1F;
+constexpr float jammed_forwarder_count = 4;
 
 }  // namespace
 
 NoticeForwarder::NoticeForwarder(const GossipContext& context, SubjectTable& table,
-                                 OwnEmergency& own, const SiteTable& sites)
+                                 OwnEmergency& own, const SiteTable& sites,
+                                 const ContentionEstimator& contention)
     : context_(context),
       table_(table),
       own_(own),
       sites_(sites),
+      contention_(contention),
       states_(static_cast<std::size_t>(context.radio_count)) {}
 
 void NoticeForwarder::clear() {
@@ -43,7 +50,8 @@ void NoticeForwarder::queue_changes() {
     State& state = states_[subject];
     const auto hash = static_cast<std::uint32_t>(table_.hash_notice(subject));
     if (std::exchange(state.hash, hash) != hash &&
-        table_.get_notice(subject).notice.time_s >= min_time_s) {
+        table_.get_notice(subject).notice.time_s >= min_time_s &&
+        (subject == context_.own_id || draw_forwarding())) {
       pending_count_ -= state.demands[0] != 0 ? 1 : 0;
       state.demands.fill(static_cast<std::uint32_t>(sites_.get_sites()));
       pending_count_ += state.demands[0] != 0 ? 1 : 0;
@@ -51,14 +59,30 @@ void NoticeForwarder::queue_changes() {
   }
 }
 
+std::size_t NoticeForwarder::get_copy_weight() const {
+  // Collisions hide most copies of a flood of notices, and each further one adds to them.
+  return pending_count_ > max_unweighted_count
+             ? std::clamp<std::size_t>(
+                   static_cast<std::size_t>(copy_weight_gain / contention_.get_reception_share()),
+                   1, copy_count)
+             : 1;
+}
+
+bool NoticeForwarder::draw_forwarding() const {
+  return get_copy_weight() < copy_count ||
+         context_.node.draw_share() * static_cast<float>(sites_.get_neighbor_count()) <
+             jammed_forwarder_count;
+}
+
 void NoticeForwarder::record_copy(RadioId subject, ColumnMask unreached) {
   auto& demands = states_[subject].demands;
   if (demands[0] == 0) {
     return;
   }
+  const std::size_t weight = get_copy_weight();
   for (std::size_t index = 0; index < copy_count; ++index) {
-    demands[index] &=
-        static_cast<std::uint32_t>(unreached) | (index + 1 < copy_count ? demands[index + 1] : 0);
+    demands[index] &= static_cast<std::uint32_t>(unreached) |
+                      (index + weight < copy_count ? demands[index + weight] : 0);
   }
   pending_count_ -= demands[0] == 0 ? 1 : 0;
   since_cs_ = (demands[0] & unreached) == 0 ? context_.now_cs : since_cs_;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/dissemination/anchor_exchange.hpp"
+#include "protocol/dissemination/contention_estimator.hpp"
 #include "protocol/state/own_emergency.hpp"
 
 namespace ridgeline::core::gossip {
@@ -13,7 +14,7 @@ namespace ridgeline::core::gossip {
 class NoticeForwarder {
  public:
   NoticeForwarder(const GossipContext& context, SubjectTable& table, OwnEmergency& own,
-                  const SiteTable& sites);
+                  const SiteTable& sites, const ContentionEstimator& contention);
 
   /// Treats the table's notices as known to all neighbors.
   void clear();
@@ -38,12 +39,16 @@ class NoticeForwarder {
     std::uint32_t hash = 0;
   };
 
+  /// Returns the number of copies that one frame stands for.
+  [[nodiscard]] std::size_t get_copy_weight() const;
+  [[nodiscard]] bool draw_forwarding() const;
   void record_copy(RadioId subject, ColumnMask unreached);
 
   const GossipContext& context_;
   SubjectTable& table_;
   OwnEmergency& own_;
   const SiteTable& sites_;
+  const ContentionEstimator& contention_;
   /// Indexed by subject.
   std::vector<State> states_;
   std::uint64_t table_hash_ = 0;

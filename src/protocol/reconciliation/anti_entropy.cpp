@@ -21,11 +21,16 @@ struct Pacing {
   LocalTimeUs max_quiet_us;
 };
 constexpr Pacing urgent_pacing{3'000'000, 20'000'000, 40, 4'000'000};
-constexpr Pacing track_pacing{15'000'000, 300'000'000, 150, 30'000'000};
-constexpr float max_price = 12;
-constexpr float max_notice_price = 4;
+constexpr Pacing track_pacing{15'000'000, 20'000'000, 150, 30'000'000};
+/// The limits of the price. The second applies with scarce airtime.
+constexpr float max_price = 4;
+constexpr float max_scarce_price = 12;
+/// The exchanges of others postpone that of a radio which is behind by at most this time.
+constexpr LocalTimeUs max_own_wait_us = 15 * microseconds_per_second;
 
-/// The number of attempts for a radio's own need, and for a neighbor's.
+/// The number of attempts for a radio's own need, for overheard versions, and for a neighbor's
+/// need.
+constexpr int overheard_attempt_count = 3;
 constexpr int own_attempt_count = 5;
 constexpr int other_attempt_count = 2;
 constexpr LocalTimeUs attempt_interval_us = 1'500'000;
@@ -36,9 +41,11 @@ constexpr int max_failure_count = 4;
 constexpr int reply_spacing = 4;
 constexpr unsigned max_busy_level = 6;
 
-/// The decay of `resumption_level_` in a second, and the level that stops all exchanges of tracks.
+/// The decay of `resumption_level_` in a second, and the level that suspends the exchanges of
+/// tracks. Under congestion it can last for minutes, so the suspension has a limit.
 constexpr float resumption_decay = 0.85F;
 constexpr float max_resumption_level = 8;
+constexpr LocalTimeUs max_suspension_us = 20 * microseconds_per_second;
 
 /// A restarted radio releases its tracks within this time of a query.
 constexpr LocalTimeUs subscription_time_us = 100 * microseconds_per_second;
@@ -64,12 +71,15 @@ AntiEntropy::AntiEntropy(const Context& context, ReplicatedTable& table, const T
       is_entry_due_(size_),
       is_lacked_(size_) {}
 
-bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots) {
+bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_recovering) {
+  is_recovering_ = is_recovering;
   const bool is_new = std::exchange(last_hash_, table_.get_hash(kind_)) != table_.get_hash(kind_);
   // Neighbors agree at once on a subject that falls silent.
   const std::size_t resumption_count =
       kind_ == EntryKind::track ? table_.take_resumption_count() : 0;
+  resumption_start_us_ = is_mass_resumption() ? resumption_start_us_ : now_us;
   resumption_level_ = resumption_decay * resumption_level_ + static_cast<float>(resumption_count);
+  is_suspended_ = is_mass_resumption() && now_us < resumption_start_us_ + max_suspension_us;
   const bool is_spreading = kind_ == EntryKind::track ? resumption_count > 0 : is_new;
   if (is_spreading && has_slots) {
     if (comparison_ && comparison_->attempt_count == 0 && !comparison_->is_own_need) {
@@ -87,9 +97,8 @@ bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots) {
 bool AntiEntropy::is_mass_resumption() const { return resumption_level_ > max_resumption_level; }
 
 void AntiEntropy::set_price(float price) {
-  price_ = std::min(price, kind_ == EntryKind::notice && !has_scarce_airtime(context_.provisioning)
-                               ? max_notice_price
-                               : max_price);
+  price_ =
+      std::min(price, has_scarce_airtime(context_.provisioning) ? max_scarce_price : max_price);
 }
 
 bool AntiEntropy::is_settled(LocalTimeUs now_us) const {
@@ -104,9 +113,8 @@ Summary AntiEntropy::make_summary(std::uint32_t hash_count, std::uint64_t salt) 
 
 void AntiEntropy::schedule_comparison(LocalTimeUs now_us, const Statement& statement) {
   if (!comparison_) {
-    comparison_ = Comparison{statement};
-    comparison_us_ =
-        std::max(now_us, quiet_until_us_) + stretch_delay_us(draw_contention_delay_us(context_));
+    comparison_ = Comparison{.statement = statement, .since_us = now_us};
+    comparison_us_ = now_us + stretch_delay_us(draw_contention_delay_us(context_));
   }
   comparison_->is_own_need |= statement.sender != comparison_->statement.sender;
   // After a failure, the strongest neighbor may be one that does not hear this radio.
@@ -118,6 +126,12 @@ void AntiEntropy::schedule_comparison(LocalTimeUs now_us, const Statement& state
   } else if ((comparison_->attempt_count == 0 ? failure_count_ == 0 : attempt_us_ > now_us) &&
              statement.rssi_dbm > comparison_->statement.rssi_dbm) {
     comparison_->statement = statement;
+  }
+}
+
+void AntiEntropy::record_agreement() {
+  if (comparison_ && comparison_->attempt_count == 0) {
+    comparison_->is_own_need = false;
   }
 }
 
@@ -163,8 +177,10 @@ void AntiEntropy::answer_versions(LocalTimeUs now_us, const ExchangeMessage& mes
   const bool is_ordered = has_ordered_versions(kind_);
   for (const auto [index, version] : message.versions) {
     const Version own_version = table_.get_version(kind_, index, message.nonce);
-    // Digests deliver live tracks.
-    if (own_version == version || std::max(own_version, version) == live_version) {
+    // Digests deliver live tracks, and after a merge the late ones too.
+    const Version newer_version = std::max(own_version, version);
+    if (own_version == version || newer_version == live_version ||
+        (is_mass_resumption() && !table_.is_long_silent(newer_version))) {
       continue;
     }
     // Without an order, the peer answers an entry with its own one if that is newer.
@@ -176,7 +192,7 @@ void AntiEntropy::answer_versions(LocalTimeUs now_us, const ExchangeMessage& mes
   }
   if (has_lack) {
     // The next attempts repeat only the request.
-    comparison_ = Comparison{statement, 1, true};
+    comparison_ = Comparison{statement, 1, true, now_us};
     comparison_us_ = now_us + context_.draw_delay_us(attempt_interval_us);
   } else if (comparison_ && comparison_->statement.sender == message.sender &&
              message.end_index == size_ && !has_lacks() &&
@@ -197,23 +213,31 @@ void AntiEntropy::schedule_volunteering(LocalTimeUs due_us, RadioId peer,
   power_index_ = std::min(power_index_, power_index);
 }
 
-void AntiEntropy::receive_query(LocalTimeUs now_us, const ExchangeMessage& query) {
-  if (query.peer == context_.get_own_id()) {
-    subscription_ = {query.sender, query.power_index, now_us + subscription_time_us,
-                     max_subscription_count};
-    return;
-  }
-  if (!query.is_open_query || reply_us_ != no_timeout ||
-      !throttle_.draw_participation(query.power_index)) {
-    return;
-  }
-  for (const auto [subject, version] : query.versions) {
+void AntiEntropy::compare_overheard_versions(LocalTimeUs now_us, const ExchangeMessage& message,
+                                             const Statement& statement) {
+  const bool may_volunteer =
+      (message.is_open_query || message.step != ExchangeStep::query) &&
+      message.peer != context_.get_own_id() && reply_us_ == no_timeout &&
+      throttle_.draw_participation(message.power_index, message.step == ExchangeStep::offer
+                                                            ? Throttle::Need::one_copy
+                                                            : Throttle::Need::any_holder);
+  const bool may_request = !is_recovering_ && !is_suspended_ && !has_lacks();
+  bool has_lack = false;
+  for (const auto [subject, version] : message.versions) {
     const Version own_version = table_.get_version(kind_, subject, 0);
-    if (own_version > version && own_version != live_version) {
+    if (may_volunteer && own_version > version &&
+        (message.is_open_query ? own_version != live_version
+                               : table_.is_long_silent(own_version))) {
       is_entry_due_[subject] = true;
       // The named neighbor answers first.
-      schedule_volunteering(now_us + 2 * min_reply_delay_us, query.sender, query.power_index);
+      schedule_volunteering(now_us + 2 * min_reply_delay_us, message.sender, message.power_index);
+    } else if (may_request && own_version < version && table_.is_long_silent(version)) {
+      is_lacked_[subject] = has_lack = true;
     }
+  }
+  if (has_lack) {
+    comparison_ = Comparison{statement, 1, true, now_us, true};
+    comparison_us_ = now_us + attempt_interval_us + draw_contention_delay_us(context_);
   }
 }
 
@@ -250,11 +274,7 @@ void AntiEntropy::update_comparison(const ExchangeMessage& message, const Statem
   }
 }
 
-void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& message,
-                                  const Statement& statement, std::int64_t airtime_us) {
-  const bool is_named = message.step != ExchangeStep::summary &&
-                        message.step != ExchangeStep::query && !message.is_answer() &&
-                        message.peer == context_.get_own_id();
+bool AntiEntropy::merge_entries(LocalTimeUs now_us, const ExchangeMessage& message, bool is_named) {
   const std::uint64_t previous_hash = table_.get_hash(kind_);
   const bool has_subscriber = now_us < subscription_.end_us && message.peer != subscription_.peer &&
                               message.sender != subscription_.peer && message.entries.size() > 0 &&
@@ -276,7 +296,16 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
   if (kind_ == EntryKind::track) {
     table_.update_track_hash();
   }
-  if (table_.get_hash(kind_) != previous_hash) {
+  return table_.get_hash(kind_) != previous_hash;
+}
+
+void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& message,
+                                  const Statement& statement, std::int64_t airtime_us) {
+  const bool is_fetch = message.step == ExchangeStep::query || message.is_answer();
+  const bool is_named =
+      message.step != ExchangeStep::summary && !is_fetch && message.peer == context_.get_own_id();
+  const bool has_change = merge_entries(now_us, message, is_named);
+  if (has_change) {
     has_merged_change_ = true;
     last_hash_ = table_.get_hash(kind_);
     failure_count_ = 0;
@@ -289,12 +318,23 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
   if (message.step == ExchangeStep::summary) {
     return;
   }
-  postpone_comparisons(now_us, airtime_us);
-  if (message.step == ExchangeStep::query) {
-    receive_query(now_us, message);
+  if (!is_fetch) {
+    // Only the exchanges of tracks that find nothing need to be rare.
+    const bool is_productive = has_change && kind_ == EntryKind::track;
+    quiet_until_us_ = is_productive ? std::min(quiet_until_us_, now_us) : quiet_until_us_;
+    postpone_comparisons(now_us, is_productive ? 0 : airtime_us);
+  }
+  if (message.step == ExchangeStep::request) {
+    request_quiet_until_us_ = now_us + attempt_interval_us;
+  } else if (message.step == ExchangeStep::query && message.peer == context_.get_own_id()) {
+    subscription_ = {message.sender, message.power_index, now_us + subscription_time_us,
+                     max_subscription_count};
+  }
+  if (kind_ == EntryKind::track && !is_named && message.versions.size() > 0) {
+    compare_overheard_versions(now_us, message, statement);
   }
   // An offer is valid for one peer. Another one repeats its frame.
-  if (!is_named || is_mass_resumption() || (offer_index_ && peer_ != message.sender)) {
+  if (!is_named || is_suspended_ || (offer_index_ && peer_ != message.sender)) {
     return;
   }
   if (message.step == ExchangeStep::buckets) {
@@ -303,9 +343,12 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
   answer_versions(now_us, message, statement);
   peer_ = message.sender;
   const bool is_idle = reply_us_ == no_timeout;
+  // The neighbors of a radio that lacks a silent track usually lack it too.
+  const bool is_shared_need = kind_ == EntryKind::track && message.step == ExchangeStep::request;
   const std::uint8_t power_index =
-      message.needs_full_power ? 0
-                               : find_power_index(context_.provisioning.radio, statement.rssi_dbm);
+      is_shared_need || message.needs_full_power
+          ? 0
+          : find_power_index(context_.provisioning.radio, statement.rssi_dbm);
   power_index_ = is_idle ? power_index : std::min(power_index, power_index_);
   reply_us_ = is_idle ? now_us + context_.draw_delay_us(min_reply_delay_us) : reply_us_;
 }
@@ -346,26 +389,45 @@ bool AntiEntropy::fill_reply(ExchangeMessage& message) {
   return offer_index_ || message.versions.size() > 0;
 }
 
+LocalTimeUs AntiEntropy::find_quiet_end_us(const Comparison& comparison) const {
+  if (comparison.is_overheard) {
+    return request_quiet_until_us_;
+  }
+  const bool is_behind = kind_ == EntryKind::track && comparison.is_own_need &&
+                         failure_count_ == 0 && busy_level_ == 0 && !is_mass_resumption();
+  return is_behind
+             ? std::min(quiet_until_us_, comparison.since_us + stretch_delay_us(max_own_wait_us))
+             : quiet_until_us_;
+}
+
 bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) {
   const Comparison comparison = comparison_.value_or(Comparison{});
-  if (is_equal(comparison.statement)) {
+  if (is_equal(comparison.statement) || (comparison.is_overheard && !has_lacks())) {
     failure_count_ = 0;
     end_comparison();
     return false;
   }
-  if (comparison.attempt_count >=
-      (comparison.is_own_need ? own_attempt_count : other_attempt_count)) {
+  const int attempt_count = comparison.is_overheard ? overheard_attempt_count : own_attempt_count;
+  if (comparison.attempt_count >= (comparison.is_own_need ? attempt_count : other_attempt_count)) {
     fail_comparison(now_us);
     return false;
   }
-  if (is_mass_resumption() || now_us < quiet_until_us_ || reply_us_ != no_timeout ||
+  const LocalTimeUs quiet_until_us = find_quiet_end_us(comparison);
+  if (is_suspended_ || now_us < quiet_until_us || reply_us_ != no_timeout ||
       (comparison.attempt_count == 0 && !is_settled(now_us))) {
-    comparison_us_ =
-        std::max(now_us, quiet_until_us_) + stretch_delay_us(draw_contention_delay_us(context_));
+    const LocalTimeUs delay_us = draw_contention_delay_us(context_);
+    comparison_us_ = std::max(now_us, quiet_until_us) +
+                     (comparison.is_overheard ? delay_us : stretch_delay_us(delay_us));
+    return false;
+  }
+  if (!comparison.is_own_need && !throttle_.draw_participation(0, Throttle::Need::one_copy)) {
+    end_comparison();
     return false;
   }
   message.peer = comparison.statement.sender;
-  message.needs_full_power = comparison.attempt_count >= 2 || failure_count_ > 0;
+  // While late reports make all summaries differ, only overheard versions show who is behind.
+  message.needs_full_power =
+      comparison.attempt_count >= 2 || failure_count_ > 0 || is_mass_resumption();
   // All who have heard the same summary must hear that this radio answers it.
   message.power_index =
       comparison.is_own_need && !message.needs_full_power

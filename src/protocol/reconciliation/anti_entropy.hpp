@@ -22,7 +22,7 @@ class AntiEntropy {
 
   /// Returns true if the entries have changed since the last call. Call once a second.
   /// `has_slots` means that dissemination is about to spread such a change.
-  bool detect_change(LocalTimeUs now_us, bool has_slots);
+  bool detect_change(LocalTimeUs now_us, bool has_slots, bool is_recovering);
   /// `price` is at least 1, and rises with the load of the channel. It stretches the delays of
   /// comparisons, whose frames would otherwise add to the congestion that causes the differences.
   void set_price(float price);
@@ -47,6 +47,8 @@ class AntiEntropy {
   /// Schedules a comparison with the sender, unless one with another neighbor takes precedence.
   /// It is dropped once the summary is equal.
   void schedule_comparison(LocalTimeUs now_us, const Statement& statement);
+  /// A neighbor has stated an equal summary, so this radio is probably not the one that is behind.
+  void record_agreement();
   /// `statement` is the summary of `message`, and `airtime_us` the length of its frame.
   void receive_message(LocalTimeUs now_us, const ExchangeMessage& message,
                        const Statement& statement, std::int64_t airtime_us);
@@ -68,17 +70,24 @@ class AntiEntropy {
     int attempt_count = 0;
     /// This radio is probably the one that is behind, so no other one does the comparison for it.
     bool is_own_need = false;
+    LocalTimeUs since_us = 0;
+    /// It only asks for tracks whose versions this radio has overheard.
+    bool is_overheard = false;
   };
 
   [[nodiscard]] LocalTimeUs stretch_delay_us(LocalTimeUs delay_us) const {
     return static_cast<LocalTimeUs>(price_ * static_cast<float>(delay_us));
   }
   void postpone_comparisons(LocalTimeUs now_us, std::int64_t airtime_us);
+  /// Returns true if the hash has changed. `is_named` means that the sender awaits newer entries.
+  bool merge_entries(LocalTimeUs now_us, const ExchangeMessage& message, bool is_named);
   void update_comparison(const ExchangeMessage& message, const Statement& statement);
   void answer_buckets(const ExchangeMessage& message);
   void answer_versions(LocalTimeUs now_us, const ExchangeMessage& message,
                        const Statement& statement);
-  void receive_query(LocalTimeUs now_us, const ExchangeMessage& query);
+  /// Acts on the versions of tracks in a frame that names another radio.
+  void compare_overheard_versions(LocalTimeUs now_us, const ExchangeMessage& message,
+                                  const Statement& statement);
   /// Sends the due entries after a delay in which another neighbor may do so.
   void schedule_volunteering(LocalTimeUs due_us, RadioId peer, std::uint8_t power_index);
   void end_comparison();
@@ -89,6 +98,7 @@ class AntiEntropy {
   /// Returns the index after the last one that `message` covers.
   RadioId fill_versions(const std::vector<bool>& is_selected, ExchangeMessage& message) const;
   bool fill_reply(ExchangeMessage& message);
+  [[nodiscard]] LocalTimeUs find_quiet_end_us(const Comparison& comparison) const;
   bool fill_comparison(LocalTimeUs now_us, ExchangeMessage& message);
 
   const Context& context_;
@@ -101,6 +111,10 @@ class AntiEntropy {
   float price_ = 1;
   /// A decaying count of the subjects that have resumed.
   float resumption_level_ = 0;
+  /// When `resumption_level_` last rose above its limit, and whether that was recently.
+  LocalTimeUs resumption_start_us_ = 0;
+  bool is_suspended_ = false;
+  bool is_recovering_ = false;
   bool has_merged_change_ = false;
   /// The table counts as settled from the first time on, and despite changes from the second.
   LocalTimeUs settled_us_ = 0;
@@ -112,6 +126,8 @@ class AntiEntropy {
   LocalTimeUs attempt_us_ = 0;
   /// No comparison starts before this, so that exchanges take a bounded share of the channel.
   LocalTimeUs quiet_until_us_ = 0;
+  /// The same for a request that follows from overheard versions.
+  LocalTimeUs request_quiet_until_us_ = 0;
   /// The number of consecutive comparisons that did not end with equal hashes.
   int failure_count_ = 0;
   /// Rises with each busy channel, and falls with each idle one.

@@ -12,6 +12,7 @@ constexpr int presence_round_count = 4;
 /// The terms of a priority. A higher margin than the first adds no reliability.
 constexpr float max_margin_db = 60;
 constexpr float due_bonus_db = 40;
+constexpr float unchecked_bonus_db = 25;
 constexpr float outdated_penalty_db = 15;
 constexpr float penalty_db_per_failure = 12;
 constexpr float penalty_db_per_silent_round = 5;
@@ -31,7 +32,8 @@ float PeerTable::get_priority_db(const Peer& peer, LocalTimeUs now_us) const {
     return std::numeric_limits<float>::lowest();
   }
   const std::int64_t silent_round_count = (now_us - peer.heard_us) / get_round_us(context_);
-  return std::min(get_margin_db(peer), max_margin_db) + (peer.is_due ? due_bonus_db : 0) -
+  return std::min(get_margin_db(peer), max_margin_db) + (peer.is_due ? due_bonus_db : 0) +
+         (peer.was_checked ? 0 : unchecked_bonus_db) -
          (peer.may_be_outdated ? outdated_penalty_db : 0) -
          penalty_db_per_failure * static_cast<float>(peer.failure_count) -
          penalty_db_per_silent_round * static_cast<float>(silent_round_count);
@@ -56,7 +58,8 @@ PeerTable::Peer* PeerTable::record_frame(LocalTimeUs now_us, RadioId sender, flo
   }
   // In a crowd, there is always another unchecked neighbor. It must differ to get the bonus.
   const auto get_rank_db = [&](const Peer& peer) {
-    return get_priority_db(peer, now_us) + (peer.is_due || is_different ? 0 : due_bonus_db);
+    return get_priority_db(peer, now_us) + (peer.is_due || is_different ? 0 : due_bonus_db) +
+           (peer.was_checked ? unchecked_bonus_db : 0);
   };
   Peer& lowest = *std::ranges::min_element(peers_, {}, get_rank_db);
   const Peer added{.heard_us = now_us, .rssi_dbm = rssi_dbm, .id = sender};
@@ -82,9 +85,10 @@ bool PeerTable::has_differing_peer(LocalTimeUs now_us) const {
   });
 }
 
-bool PeerTable::is_reporting(LocalTimeUs now_us, RadioId subject) const {
+bool PeerTable::is_reporting(LocalTimeUs now_us, RadioId subject, float min_margin_db) const {
   return std::ranges::any_of(peers_, [&](const Peer& peer) {
-    return peer.id == subject && is_recent(peer.report_us, now_us);
+    return peer.id == subject && is_recent(peer.report_us, now_us) &&
+           get_margin_db(peer) >= min_margin_db;
   });
 }
 

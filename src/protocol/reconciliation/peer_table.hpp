@@ -44,8 +44,8 @@ class PeerTable {
   [[nodiscard]] bool has_unchecked_peer(LocalTimeUs now_us, float min_margin_db) const;
   /// The same for a neighbor at any margin that `is_different`.
   [[nodiscard]] bool has_differing_peer(LocalTimeUs now_us) const;
-  /// True if `subject` is in the table, and has sent a report in the last rounds.
-  [[nodiscard]] bool is_reporting(LocalTimeUs now_us, RadioId subject) const;
+  /// True if `subject` has `min_margin_db`, and has sent a report in the last rounds.
+  [[nodiscard]] bool is_reporting(LocalTimeUs now_us, RadioId subject, float min_margin_db) const;
 
  private:
   [[nodiscard]] bool is_recent(LocalTimeUs time_us, LocalTimeUs now_us) const;

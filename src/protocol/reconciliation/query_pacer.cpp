@@ -27,7 +27,7 @@ constexpr int estimate_round_count = 3;
 constexpr float prior_running_count = 4;
 /// The queries of all contenders are this many airtimes apart on average.
 constexpr float fair_spacing = 8;
-constexpr LocalTimeUs max_fair_interval_us = 40 * microseconds_per_second;
+constexpr LocalTimeUs max_fair_interval_us = 12 * microseconds_per_second;
 constexpr std::size_t short_query_bytes = 32;
 
 /// Each query and answer postpones the next query by `spacing` airtimes, up to `max_interval_us`
@@ -128,9 +128,7 @@ void QueryPacer::record_result(bool is_answered) {
 }
 
 LocalTimeUs QueryPacer::get_earliest_us(bool is_deadline_near) const {
-  // Failures among many contenders suggest that there are more.
-  const LocalTimeUs fair_us =
-      query_us_ + min_interval_us_ * std::max(backoff_us_, answer_timeout_us) / answer_timeout_us;
+  const LocalTimeUs fair_us = query_us_ + min_interval_us_;
   return is_deadline_near ? fair_us : std::max({fair_us, quiet_until_us_, query_us_ + backoff_us_});
 }
 

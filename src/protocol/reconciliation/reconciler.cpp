@@ -110,7 +110,8 @@ void Reconciler::update_timers(LocalTimeUs now_us) {
   table_.update_track_hash();
   announcer_.update_announcement(now_us);
   for (const EntryKind kind : entry_kinds) {
-    if (!get_exchange(kind).detect_change(now_us, radio_.link.has_slots(now_us))) {
+    if (!get_exchange(kind).detect_change(now_us, radio_.link.has_slots(now_us),
+                                          release_.is_recovering())) {
       continue;
     }
     frequent_summary_end_us_ = now_us + frequent_summary_round_count * get_round_us(context_);
@@ -191,6 +192,9 @@ bool Reconciler::compare_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
     const bool is_deferred =
         kind == EntryKind::track &&
         (release_.is_recovering() || (radio_.view.is_first_run() && now_us < cold_start_us));
+    if (is_equal && digit > 0) {
+      get_exchange(kind).record_agreement();
+    }
     if (!is_equal && !is_deferred && get_exchange(kind).is_settled(now_us)) {
       get_exchange(kind).schedule_comparison(now_us, statement);
       update_timeout();
@@ -490,6 +494,9 @@ void Reconciler::send_message(LocalTimeUs now_us) {
   }
   const UnslottedSender::Outcome outcome =
       sender_.send_frame(now_us, std::span(buffer).first(size), power_index, max_deferral_count);
+  if (!needs_capture && outcome != UnslottedSender::Outcome::pending) {
+    throttle_.record_attempt(outcome == UnslottedSender::Outcome::deferred);
+  }
   if (outcome == UnslottedSender::Outcome::sent) {
     record_sent(now_us, size);
   } else if (outcome == UnslottedSender::Outcome::deferred) {
@@ -513,6 +520,7 @@ void Reconciler::handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us
   if (!payload_bytes) {
     return;
   }
+  throttle_.record_attempt(!is_sent);
   if (is_sent) {
     record_sent(now_us, *payload_bytes);
   } else {

@@ -27,7 +27,7 @@ constexpr int min_equal_bit_count = 16;
 /// The weight of a summary in `different_share_`, and the share up to which neighbors agree.
 constexpr float summary_weight = 0.2F;
 constexpr float max_different_share = 0.5F;
-constexpr float common_restart_share = 0.4F;
+constexpr float common_restart_share = 0.3F;
 /// Each neighbor has probably been heard after this many rounds.
 constexpr int agreement_round_count = 3;
 
@@ -74,11 +74,16 @@ void ReleasePolicy::add_evidence(RadioId begin_index, RadioId end_index, Evidenc
 }
 
 ReleasePolicy::Evidence ReleasePolicy::get_evidence(LocalTimeUs now_us, RadioId subject) const {
+  if (!radio_.view.may_have_lost_positions()) {
+    return evidence_[subject];
+  }
+  if (has_newer_offer(subject) && is_disputed_[subject]) {
+    return Evidence::disputed;
+  }
   // Reports that arrive without their base prove that the held track is not the last one.
-  const bool is_outdated = (has_newer_offer(subject) && is_disputed_[subject]) ||
-                           fetcher_.get_peers().is_reporting(now_us, subject);
-  return is_outdated && radio_.view.may_have_lost_positions() ? Evidence::disputed
-                                                              : evidence_[subject];
+  return fetcher_.get_peers().is_reporting(now_us, subject, cautious_margin_db)
+             ? Evidence::none
+             : evidence_[subject];
 }
 
 void ReleasePolicy::record_offer(LocalTimeUs now_us, RadioId subject, Version version) {

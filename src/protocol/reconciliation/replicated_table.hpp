@@ -47,6 +47,11 @@ class ReplicatedTable {
   [[nodiscard]] Version get_held_version(RadioId subject) const {
     return radio_.table[subject].track.confirmed_time_s + 1;
   }
+  /// True if a track with `version` is too old to be silent only because its reports are late.
+  [[nodiscard]] bool is_long_silent(Version version) const {
+    constexpr IncidentTimeS extra_silence_s = 45;
+    return version + std::int64_t{extra_silence_s} < get_cutoff_s();
+  }
   /// Returns `nullopt` if there is no value that may be sent.
   [[nodiscard]] std::optional<EntryValue> find_value(EntryKind kind, RadioId index) const;
   /// True if the entry is hardly longer than its version.

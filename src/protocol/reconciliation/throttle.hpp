@@ -13,14 +13,21 @@ class Throttle {
  public:
   explicit Throttle(const Context& context) : context_(context) {}
 
+  /// Call for each attempt to send under carrier sense.
+  void record_attempt(bool is_busy) {
+    busy_share_ += busy_weight * ((is_busy ? 1.0F : 0.0F) - busy_share_);
+  }
+  /// Call for each unslotted frame that arrives.
   void record_heard_frame() { frame_rate_hz_ += 1 / rate_filter_s; }
   /// Call once a second. `reception_share` is that of the reports of `neighbor_count` neighbors.
   void set_reception(int neighbor_count, float reception_share) {
     const int crowd_size = std::clamp(neighbor_count - max_sparse_count, 0, max_crowd_size);
     frame_rate_hz_ -= frame_rate_hz_ / rate_filter_s;
-    // The losses may have other causes, unless the frames that do arrive include unslotted ones.
+    // The losses may have other causes, unless unslotted frames arrive or the channel is busy.
     const float blame_share =
-        std::clamp(frame_rate_hz_ / reception_share / saturating_rate_hz, min_blame_share, 1.0F);
+        std::min(1.0F, frame_rate_hz_ / reception_share / saturating_rate_hz) +
+        busy_gain * busy_share_ * busy_share_;
+    busy_share_ -= busy_share_ / busy_filter_s;
     spacing_ = blame_share * spacing_gain * static_cast<float>(crowd_size) *
                std::max(0.0F, min_reception_share / reception_share - 1);
   }
@@ -47,9 +54,11 @@ class Throttle {
   static constexpr int max_crowd_size = 80;
   /// In airtimes per neighbor, at half of `min_reception_share`.
   static constexpr float spacing_gain = 8;
+  static constexpr float busy_gain = 3;
+  static constexpr float busy_weight = 0.2F;
+  static constexpr float busy_filter_s = 60;
   static constexpr float rate_filter_s = 8;
   static constexpr float saturating_rate_hz = 8;
-  static constexpr float min_blame_share = 0.15F;
   static constexpr float max_pause_us = 10e6;
 
   /// Each lower power reaches about a quarter of the radios.
@@ -60,6 +69,8 @@ class Throttle {
   const Context& context_;
   /// In airtimes, at full power.
   float spacing_ = 0;
+  /// Of the attempts to send.
+  float busy_share_ = 0;
   /// Of the unslotted frames that arrive.
   float frame_rate_hz_ = 0;
   LocalTimeUs earliest_us_ = 0;

@@ -37,6 +37,7 @@ TrackFetcher::TrackFetcher(const RadioState& radio, const ReplicatedTable& table
       demand_(demand),
       peers_(radio.context),
       pacer_(radio),
+      was_live_(radio.table.get_size()),
       is_open_(radio.table.get_size()) {}
 
 void TrackFetcher::restart(LocalTimeUs now_us) {
@@ -48,10 +49,12 @@ void TrackFetcher::restart(LocalTimeUs now_us) {
   due_us_ = no_timeout;
 }
 
-bool TrackFetcher::needs_track(RadioId subject) const {
-  return subject != radio_.context.get_own_id() &&
-         (table_.get_version(EntryKind::track, subject, 0) != live_version ||
-          !radio_.view.is_confirmed_since_boot(radio_.table[subject].track));
+void TrackFetcher::update_live_subjects() {
+  for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
+    was_live_[subject] = was_live_[subject] || subject == radio_.context.get_own_id() ||
+                         (table_.get_version(EntryKind::track, subject, 0) == live_version &&
+                          radio_.view.is_confirmed_since_boot(radio_.table[subject].track));
+  }
 }
 
 bool TrackFetcher::is_urgent() const {
@@ -78,7 +81,10 @@ void TrackFetcher::update_timers(LocalTimeUs now_us) {
   if (!(demand_.is_recovering || is_overdue) || !table_.is_comparable(EntryKind::track)) {
     pass_.reset();
     due_us_ = no_timeout;
-  } else if (!pacer_.update_start(now_us)) {
+    return;
+  }
+  update_live_subjects();
+  if (!pacer_.update_start(now_us)) {
     due_us_ = no_timeout;
   } else if (is_exempt(now_us) && !query_.is_awaiting_answer) {
     due_us_ = std::min(due_us_, now_us + radio_.context.draw_delay_us(min_reply_delay_us));
@@ -177,8 +183,9 @@ void TrackFetcher::start_pass(LocalTimeUs now_us, const PeerTable::Peer& peer) {
 bool TrackFetcher::fill_versions(ExchangeMessage& message) {
   const RadioId size = radio_.table.get_size();
   const bool is_partial = pass_ && pass_->is_partial;
+  update_live_subjects();
   for (RadioId subject = 0; subject < size; ++subject) {
-    is_open_[subject] = is_open_[subject] && needs_track(subject) &&
+    is_open_[subject] = is_open_[subject] && !was_live_[subject] &&
                         (!is_partial || demand_.lacks_evidence[subject]);
   }
   const bool has_later_subject =

@@ -79,7 +79,7 @@ class TrackFetcher {
     bool is_awaiting_answer = false;
   };
 
-  [[nodiscard]] bool needs_track(RadioId subject) const;
+  void update_live_subjects();
   [[nodiscard]] bool is_urgent() const;
   [[nodiscard]] bool is_deadline_near(LocalTimeUs now_us) const;
   [[nodiscard]] bool needs_partial_pass(LocalTimeUs now_us) const;
@@ -97,6 +97,8 @@ class TrackFetcher {
   PeerTable peers_;
   QueryPacer pacer_;
 
+  /// By subject: it has been live since the boot, so nothing more is to be fetched.
+  std::vector<bool> was_live_;
   std::optional<Pass> pass_;
   /// By subject: no answer of this pass has covered it.
   std::vector<bool> is_open_;
