@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view key_file_name = "incident.key";
 constexpr std::string_view bundle_directory_name = "bundles";
+constexpr std::string_view retired_directory_name = "retired";
 
 bool has_content(const fs::path& path, const std::string& expected) {
   std::string content(expected.size() + 1, '\0');
@@ -56,12 +57,25 @@ void check_bundle_revisions(const fs::path& directory, std::size_t revision) {
   }
 }
 
+/// The bundles that a killed run has staged hold the key, and numbers that were never recorded.
+void remove_staged_bundles(const fs::path& directory) {
+  for (const std::string_view name : {bundle_directory_name, retired_directory_name}) {
+    std::error_code ignored_error;
+    for (const fs::path& path : fs::directory_iterator(directory / name, ignored_error)) {
+      if (path.extension() == ".partial" && path.filename().native().starts_with("ridgeline-")) {
+        fs::remove(path);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 ProvisioningDirectory::ProvisioningDirectory(fs::path path) : path_(std::move(path)) {
   if (std::error_code ignored_error; fs::exists(path_, ignored_error)) {
     lock_directory();
     read_previous_record();
+    remove_staged_bundles(path_);
   }
 }
 
@@ -145,7 +159,7 @@ void ProvisioningDirectory::add_bundles() {
         removed_paths_.push_back(path);
       }
       // Only a radio with this number can clear a flag that it has left raised.
-      path = path_ / "retired" / path.filename();
+      path = path_ / retired_directory_name / path.filename();
     }
     if (duty != Duty::spare) {
       add_output(

@@ -214,6 +214,7 @@ def test_interrupted_run_is_completed_by_the_next(incident: Incident) -> None:
     shutil.rmtree(incident.output / "bundles")
     incident.run_provision()
     incident.get_bundle_path(2).write_bytes(old_bundle)
+    (incident.output / "bundles" / "ridgeline-0123456789abcdef.partial").write_bytes(old_bundle)
     incident.run_provision("--force")
     assert incident.read_files() == files
 
