@@ -66,8 +66,8 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
   const float urgency = get_urgency(backlog);
   // Any neighbor can forward a report, but nobody else makes this radio's request.
   const float own_wait_s = std::max(backlog.max_request_wait_s, backlog.max_anchor_wait_s);
-  priority_ =
-      static_cast<Priority>(std::min<float>(1 + own_wait_s / priority_wait_s, max_priority));
+  priority_ = static_cast<Priority>(std::min<float>(
+      1 + own_wait_s / (priority_wait_s * square(context_.wait_scale)), max_priority));
   return urgency;
 }
 

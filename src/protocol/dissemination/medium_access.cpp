@@ -14,6 +14,11 @@ constexpr float mean_period_count = 5;
 constexpr float attempts_per_sense_time = 0.67;
 constexpr float min_attempt_count = 6;
 constexpr std::int64_t min_sense_us = 1400;
+/// With grouped slots, most owners fill their long slot with a digest. Hidden senders then limit
+/// the attempts, and a radio prefers a slot whose owner is this many reaches away.
+constexpr float grouped_attempt_count = 2.5;
+constexpr float reuse_factor = 2.1;
+constexpr int max_draw_count = 12;
 constexpr float max_extension_count = 2;
 /// Among more, extended frames would destroy most of the owners' frames.
 constexpr float max_extension_contender_count = 25;
@@ -43,8 +48,10 @@ float MediumAccess::get_max_attempt_count() const {
 }
 
 bool MediumAccess::draw_attempt(Priority priority, std::int64_t interval_us) const {
+  const float attempt_count =
+      context_.layout.get_group_size() > 1 ? grouped_attempt_count : get_max_attempt_count();
   const float extra_wait_count =
-      contention_.get_contender_count() / get_access_weight(priority) / get_max_attempt_count() -
+      contention_.get_contender_count() / get_access_weight(priority) / attempt_count -
       get_min_wait_count();
   const float interval_count =
       static_cast<float>(interval_us) / static_cast<float>(context_.layout.get_period_us());
@@ -52,10 +59,21 @@ bool MediumAccess::draw_attempt(Priority priority, std::int64_t interval_us) con
          context_.node.draw_share() * (extra_wait_count + interval_count) < interval_count;
 }
 
+bool MediumAccess::may_jam_owner(Period period) const {
+  const std::optional<RadioId> owner = context_.layout.find_long_slot_owner(period);
+  const std::optional<float> distance_m = owner ? sites_.find_distance_m(*owner) : std::nullopt;
+  return distance_m && *distance_m <= reuse_factor * sites_.get_reach_m();
+}
+
 Slot MediumAccess::draw_slot(IncidentTimeUs time_us) const {
-  return context_.layout.get_extra_slot(
-      context_.layout.find_period(time_us) + 1 +
-      context_.node.draw_index(std::max(2, static_cast<int>(2 * get_min_wait_count()))));
+  const SlotLayout& layout = context_.layout;
+  const int period_count = std::max(2, static_cast<int>(2 * get_min_wait_count()));
+  for (int draw_count = 1;; ++draw_count) {
+    const Period period = layout.find_period(time_us) + 1 + context_.node.draw_index(period_count);
+    if (layout.get_group_size() == 1 || draw_count == max_draw_count || !may_jam_owner(period)) {
+      return layout.get_extra_slot(period);
+    }
+  }
 }
 
 std::int64_t MediumAccess::get_max_backoff_us() const {

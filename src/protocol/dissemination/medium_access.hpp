@@ -42,6 +42,8 @@ class MediumAccess {
   [[nodiscard]] float get_access_gain() const {
     return 1 + activity_ * (1 - load_.get_busy_share());
   }
+  /// True if a frame of this radio would reach some receivers of the long slot's owner.
+  [[nodiscard]] bool may_jam_owner(Period period) const;
   /// Returns the mean number of periods between the attempts of a sole contender.
   [[nodiscard]] float get_min_wait_count() const;
   /// Returns the attempts per slot that carrier sense can resolve.

@@ -16,6 +16,10 @@ constexpr float bitmap_depth_s = 0.5;
 /// a carried report.
 constexpr float bitmap_value_bits = 0.33;
 constexpr float plain_bitmap_value_bits = 1;
+/// In a large roster's backlog, most receivers lack reports that no request has named yet. A bitmap
+/// serves those too, and a list does not. Its value rises by this, up to the next contender count.
+constexpr float backlog_value_bits = 1;
+constexpr float backlog_contender_count = 100;
 /// Over ridges, plain payloads cause losses that need more of them. With grouped slots, favoring
 /// parity costs more than it gains.
 constexpr float plain_efficiency_factor = 0.8;
@@ -79,7 +83,8 @@ void PayloadPlanner::update_prefix_costs() {
 
 bool PayloadPlanner::plan_naming(PayloadPlan& plan, Limits limits) const {
   const float free_bits = limits.capacity_bits - plan.bit_count;
-  const float value_bits = plan.is_plain ? plain_bitmap_value_bits : bitmap_value_bits;
+  const float value_bits =
+      (plan.is_plain ? plain_bitmap_value_bits : bitmap_value_bits) + limits.extra_value_bits;
   const ReportIndex oldest =
       (items_.empty() ? plan.end : items_[0]) -
       static_cast<int>(bitmap_depth_s * context_.radio_count / context_.round_s);
@@ -163,9 +168,12 @@ PayloadPlan PayloadPlanner::plan_longest_prefix(bool is_plain, Limits limits) co
 PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, const Digest& digest,
                                          ColumnMask lagging_columns, float contender_count) {
   update_prefix_costs();
+  const bool is_grouped = context_.layout.get_group_size() > 1;
   const Limits limits{
       capacity_bits, digest.has_baseless,
-      digest.track_checksum ? std::min(context_.radio_count, max_checked_bitmap_size) : 0};
+      digest.track_checksum ? std::min(context_.radio_count, max_checked_bitmap_size) : 0,
+      is_grouped ? backlog_value_bits * std::min(1.0F, contender_count / backlog_contender_count)
+                 : 0};
   const PayloadPlan plain = plan_longest_prefix(true, limits);
   const auto lagging_count = std::ranges::count_if(items_, [&](ReportIndex index) {
     return (window_[index].demand & lagging_columns) != 0 &&
@@ -182,9 +190,7 @@ PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, const Digest& dige
            (plan.bit_count + framing_bits);
   };
   const float plain_factor =
-      context_.layout.get_group_size() == 1
-          ? plain_efficiency_factor * (1 + contender_count / plain_contender_count)
-          : 1;
+      is_grouped ? 1 : plain_efficiency_factor * (1 + contender_count / plain_contender_count);
   return get_efficiency(coded) > plain_factor * get_efficiency(plain) ? coded : plain;
 }
 

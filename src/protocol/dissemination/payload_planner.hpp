@@ -47,6 +47,8 @@ class PayloadPlanner {
     bool has_baseless = false;
     /// The bitmap has this many entries if they fit.
     int min_bitmap_size = 0;
+    /// Adds to the value of each index of the bitmap.
+    float extra_value_bits = 0;
   };
 
   void update_prefix_costs();

@@ -235,7 +235,7 @@ void SiteTable::update_range() {
   range_cs_ = context_.now_cs;
   const IncidentTimeS oldest_live_s =
       std::max<IncidentTimeS>(0, context_.now_cs / 100 - stale_age_ms / 1000);
-  const float reach_m = std::ranges::max(reach_m_);
+  const float reach_m = get_reach_m();
   std::ptrdiff_t silent_count = 0;
   // Only the distances that can limit the range are kept, which shortens the selection.
   auto end = silent_distances_m_.begin();
@@ -257,7 +257,7 @@ void SiteTable::update_range() {
 }
 
 std::optional<ReachLevels> SiteTable::get_reach_levels() const {
-  if (range_m_ > std::max(open_ground_share * std::ranges::max(reach_m_), min_open_range_m)) {
+  if (range_m_ > std::max(open_ground_share * get_reach_m(), min_open_range_m)) {
     return std::nullopt;
   }
   ReachLevels levels{};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <vector>
@@ -63,6 +64,8 @@ class SiteTable {
     return distance_m >= 0 ? std::optional(distance_m) : std::nullopt;
   }
   [[nodiscard]] bool has_own_position() const { return own_point_.has_value(); }
+  /// Returns the distance of the farthest neighbor with a usable margin.
+  [[nodiscard]] float get_reach_m() const { return std::ranges::max(reach_m_); }
   /// Returns the value for `Digest::reach_levels`.
   [[nodiscard]] std::optional<ReachLevels> get_reach_levels() const;
   /// Returns those of `columns` that a frame of `sender` probably did not reach.

@@ -56,6 +56,9 @@ class SlotLayout {
   [[nodiscard]] std::optional<Slot> find_slot(IncidentTimeUs time_us) const;
   /// Returns the radio that owns `slot` in `lane`, if there is one.
   [[nodiscard]] std::optional<RadioId> find_owner(const Slot& slot, int lane) const;
+  [[nodiscard]] std::optional<RadioId> find_long_slot_owner(Period period) const {
+    return find_owner(get_owned_slot(period, get_short_slot_count()), 0);
+  }
 
  private:
   /// Sets the group size and the period count for `lane_count_`.
