@@ -20,6 +20,8 @@ constexpr int max_build_count = 4;
 /// A request is repeated after this time, or for a step after this share of the report's age.
 constexpr float min_retry_s = 1.5;
 constexpr float retry_age_share = 0.2;
+/// Below this share of the reference roster, the channel is idle, and requests repeat sooner.
+constexpr float full_retry_scale = 0.1;
 
 }  // namespace
 
@@ -139,7 +141,10 @@ void DigestBuilder::record_sent(const Digest& digest) {
     } else if (window[index].is_requested && window.get_status(index) != ReportStatus::held) {
       const float age_s = static_cast<float>(entry.depth * context.round_s) /
                           static_cast<float>(context.radio_count);
-      const float retry_s = entry.status == ReportStatus::baseless ? 0 : retry_age_share * age_s;
+      const float retry_s =
+          entry.status == ReportStatus::baseless
+              ? 0
+              : retry_age_share * age_s * std::min(1.0F, context.active_scale / full_retry_scale);
       window[index].since_cs = context.now_cs + to_centiseconds(std::max(min_retry_s, retry_s));
     }
   }

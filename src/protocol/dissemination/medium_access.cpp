@@ -22,6 +22,9 @@ constexpr int max_draw_count = 12;
 constexpr float max_extension_count = 2;
 /// Among more, extended frames would destroy most of the owners' frames.
 constexpr float max_extension_contender_count = 25;
+/// Owners beyond the range of this radio can still jam its receiver, and then every extended frame
+/// is lost.
+constexpr float unextended_share = 0.4;
 constexpr float activity_decay_s = 15;
 /// The backoff range is this share of the long slot, or more if carrier sense is slow.
 constexpr float backoff_share = 0.15;
@@ -97,7 +100,8 @@ Slot MediumAccess::draw_backoff(Slot slot) const {
 Slot MediumAccess::extend_slot(Slot slot) const {
   const SlotLayout& layout = context_.layout;
   if (layout.get_group_size() > 1 ||
-      contention_.get_contender_count() > max_extension_contender_count) {
+      contention_.get_contender_count() > max_extension_contender_count ||
+      context_.node.draw_share() < unextended_share) {
     return slot;
   }
   const Period period = layout.get_period(slot);
