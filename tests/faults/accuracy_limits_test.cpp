@@ -39,13 +39,13 @@ TEST(ExpectedFailureAccuracyTest, MedianRadiusKeepsItsLimitOverRidges) {
                       "foot_radius_p50_m");
 }
 
-TEST(ExpectedFailureAccuracyTest, CrewBehindFiveSingleRelaysStaysLive) {
-  expect_missed_limit(simulate_suite_case("lookout-chain.toml", {"duration_s=420"}),
-                      "worst_subject_live_share");
+TEST(AccuracyTest, CrewBehindFiveSingleRelaysStaysLive) {
+  expect_kept_limit(simulate_suite_case("lookout-chain.toml", {"duration_s=420"}),
+                    "worst_subject_live_share");
 }
 
-TEST(ExpectedFailureAccuracyTest, RadiiKeepTheirLimitAmongTwoThousandRadios) {
-  expect_missed_limit(
+TEST(AccuracyTest, RadiiKeepTheirLimitAmongTwoThousandRadios) {
+  expect_kept_limit(
       simulate_suite_case("roster-2000.toml", {"duration_s=420", "generator.departure_s=420"}),
       "foot_radius_p95_m");
 }
