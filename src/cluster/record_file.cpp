@@ -141,8 +141,8 @@ void check_file_tail(const std::filesystem::path& path, std::int64_t offset) {
   for (std::size_t index = 1; index < tail.size(); ++index) {
     if (starts_with_intact_block(std::span(tail).subspan(index))) {
       throw InputError(
-          fmt::format("{0} is corrupt at offset {1}: replace it with another host's copy, or "
-                      "truncate it to {1} bytes to use the records before that",
+          fmt::format("{0} is corrupt at offset {1}: truncate it to {1} bytes to use the records "
+                      "before that, or replace a .records file with another host's copy",
                       path.string(), offset));
     }
   }
