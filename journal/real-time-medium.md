@@ -263,3 +263,6 @@ submissions), where the frame used to go on air at that host alone and be missed
 **Question for several machines:** do 2,000 real radios keep every promise through a departure of all radios and the loss of a host with
 its disk, do they match the simulator, and where does the time go? One machine cannot lose a host, nor run that many processes beside other work.
 Eight hosts of 4 cores are the smallest cluster that is not overloaded: each is about 30% busy, and the earlier run had the same size.
+
+That guess was wrong: with 62 radios per core, the radios skipped many of their own slots (below). **Second question:** does the difference from the simulator vanish
+with 16 radios per core? That takes 16 hosts of 8 cores.
