@@ -57,3 +57,14 @@ measures them after the run, by minute, with a digest of the scored pairs; a res
 
 A summary lists each subject's distinct states, and one bit per observer for each bit of the index. It is not a difference from the second before, so that a torn or
 late second affects no other. Its size still grows with the square of the roster where observers disagree, but at a fraction of a bit per entry.
+
+| 2,000 radios | before, 8 hosts, 420 s | 8 hosts, 720 s | 16 hosts, 720 s |
+|---|---|---|---|
+| Views on each host | 3.7 GiB with all records | 776 MB | 366 MB |
+| Summaries of all hosts | | 55 MB, 0.16 bits per entry | 62 MB |
+| Results | | 20 MB | 35 MB |
+| Frames, reports and seconds, as recorded by all hosts | | 60 MB | 118 MB |
+
+The first column is from the protocol with relays. With 400 radios on four hosts, of which one was paused, one restarted and one lost, the merged report was byte-identical to that from
+the surviving hosts' views in one directory. The lost host's views would have raised the percentiles by up to 4.5%. Scenarios with zones still send whole views, since that check needs each entry's
+circle. A host could verify those claims too, against the tracks; that is not built.

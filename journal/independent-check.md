@@ -169,7 +169,7 @@ simulated host failures of `docs/cluster.md` with seeds 101 to 106, shows that t
 
 ### Real processes
 
-[docs/cluster.md](../docs/cluster.md#measurements) has the commands and the other figures.
+[cluster-runs-with-relays.md](cluster-runs-with-relays.md) has the commands and the other figures.
 
 | run | report | checker | `rebuild` in the earlier measurement |
 |---|---|---|---|
@@ -211,7 +211,7 @@ The old records were not available, so I confirmed both mechanisms in new runs i
 
 ### Real processes
 
-[docs/cluster.md](../docs/cluster.md#measurements) has the commands. These are all runs that were long
+[cluster-runs-with-relays.md](cluster-runs-with-relays.md) has the commands. These are all runs that were long
 enough for `rebuild`; none was replaced by another. The failure runs at 391f11f repeat those at 0a25636
 because the core changed.
 
@@ -252,7 +252,7 @@ and the documents, and closed these gaps before the runs:
 | Host outages are inferred by the product. | They match the applied faults. A second pass with the applied partition in the scenario file also bounded the ages across it. |
 
 These are all runs at this commit; none was replaced by another.
-[docs/cluster.md](../docs/cluster.md#measurements) has the commands.
+[cluster-runs-with-relays.md](cluster-runs-with-relays.md) has the commands.
 
 | run | views checked | report | checker | live share | bytes |
 |---|---|---|---|---|---|

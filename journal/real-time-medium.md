@@ -262,7 +262,53 @@ submissions), where the frame used to go on air at that host alone and be missed
 
 **Question for several machines:** do 2,000 real radios keep every promise through a departure of all radios and the loss of a host with
 its disk, do they match the simulator, and where does the time go? One machine cannot lose a host, nor run that many processes beside other work.
-Eight hosts of 4 cores are the smallest cluster that is not overloaded: each is about 30% busy, and the earlier run had the same size.
+I expect eight hosts of 4 cores to be the smallest cluster that is not overloaded: each is about 30% busy, and the earlier run had the same size.
 
 That guess was wrong: with 62 radios per core, the radios skipped many of their own slots (below). **Second question:** does the difference from the simulator vanish
 with 16 radios per core? That takes 16 hosts of 8 cores.
+
+It does: [docs/cluster.md](../docs/cluster.md#measurements) has both runs beside the simulator. The largest roster that the protocol holds was not run.
+
+### Why 62 radios per core are too many
+
+The first run was live for 96.8% of the entries, against 99.99% in the simulator. I suspected the horizons, whose deliveries were over 64 ms late in a tenth of the cases.
+But the worst subjects had logged reports without a frame. From 130 s on, the share of reports whose slot stayed empty was:
+
+| slot's time within the second | 8 hosts of 4 cores | 16 hosts of 8 cores |
+|---|---|---|
+| 0 to 0.05 s | 44% | 5.5% |
+| 0.05 to 0.15 s | 29% | 1.2% |
+| 0.45 to 0.95 s | 7 to 8% | 0.6 to 1.0% |
+| All | 12% | 1.0% |
+| By host | 5% at a steal of 2%, to 24% at 25% | 0.1 to 1.5% |
+
+All radios run their tick and get their sample at the whole second, and a slot has the same phase in every round, so the same radios lose report after report.
+As a check, the simulator of commit 66d97db dropped 10% of the report frames, and 40% of those in the first 0.1 s of a second. Its live share fell from 99.98 to 97.9%, its bytes rose from 159 to 184, and its foot radius p95
+from 453 to 1,379 m. So skipped slots explain most of the difference. Not tried: a phase of the tick for each radio, and a faster repair of a report that was never sent.
+
+### Where the time goes
+
+The run on 16 hosts of 8 cores. The phases of the radios are from the summaries of all views.
+
+| bytes per radio per minute | total | by purpose |
+|---|---|---|
+| Processes | 159.3 (2.6 times the oracle) | delta 77.7, control 46.9, overhead 19.5, tag 11.2, header 3.2, anchor 0.7, confirmation 0.1, repair 0.1 |
+| Simulator | 159.2 | delta 76.3, control 46.9, overhead 19.8, tag 11.3, header 3.2, anchor 1.4, confirmation 0.1, repair 0.1 |
+| Oracle, without the loss of the host | 61.6 | uplink 25.4, gather 5.5, spread 27.3, anchor 3.4 |
+
+Seconds until a share of the machines had finished. For fixes, the median and the 99th percentile:
+
+| phase | machines | half | 90% | all | limit for all |
+|---|---|---|---|---|---|
+| Cold start, from the first fix | 2,000 radios | 85 | 88 | 115 | About 12: five times [that of 400 radios](where-the-time-goes.md) |
+| One fix, from 180 to 300 s | 2,000 radios | 6 / 30 | 8 / 32 | 12 / 36 | About 0.03, as for 400 radios |
+| One fix, from the departure on | 1,875 or more radios | 7 / 31 | 10 / 34 | 17 / 54 | The same |
+| Three emergencies | 1,874 radios | 5 | 8 (99%) | 10 | The same |
+| The lost host's radios are all stale | 1,875 radios | 59 | 59 | 59 | 60, by the contract |
+| After the run: waiting for the lost host | 15 hosts | 31 | 31 | 31 | `--merge-timeout-s` |
+| Measuring the own views, and exchanging the results | 15 hosts | 33 | 34 | 35 | Not counted |
+| Scoring the summaries | 15 hosts | 15 | 19 | 21 | Not counted |
+
+During the run the hosts spent 4 to 6% of their CPU time in programs, 10 to 14% in the kernel and 1% waiting for the disk. The hypervisor withheld 3 to 13%, and they were idle for 68 to 80%.
+So the radios wait for the channel, not for the hosts: a frame's delivery takes milliseconds, and a fix seconds. The last two hosts to finish had the highest steal.
+Real processes do not trace reports, so their delay is not split by cause; the simulator's [tables](where-the-time-goes.md) do that. This run had no restart and no merge.
