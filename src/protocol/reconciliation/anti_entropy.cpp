@@ -28,6 +28,10 @@ constexpr float max_scarce_price = 12;
 /// The exchanges of others postpone that of a radio which is behind by at most this time.
 constexpr LocalTimeUs max_own_wait_us = 15 * microseconds_per_second;
 
+/// The weight of a summary in `different_share_`, and the share above which this radio is behind.
+constexpr float summary_weight = 0.25F;
+constexpr float max_different_share = 0.7F;
+
 /// The number of attempts for a radio's own need, for overheard versions, and for a neighbor's
 /// need.
 constexpr int overheard_attempt_count = 3;
@@ -50,6 +54,13 @@ constexpr LocalTimeUs max_suspension_us = 20 * microseconds_per_second;
 /// A restarted radio releases its tracks within this time of a query.
 constexpr LocalTimeUs subscription_time_us = 100 * microseconds_per_second;
 constexpr int max_subscription_count = 8;
+
+/// How often a radio looks for raises whose clear it has missed. The interval doubles after every
+/// second request.
+constexpr LocalTimeUs clear_check_interval_us = 4 * microseconds_per_second;
+constexpr unsigned max_clear_backoff_count = 16;
+/// Buckets find more differences sooner.
+constexpr int max_clear_request_size = 8;
 
 /// Up to this many versions are no longer than the frames that buckets would add.
 constexpr RadioId max_unbucketed_size = 24;
@@ -116,7 +127,7 @@ void AntiEntropy::schedule_comparison(LocalTimeUs now_us, const Statement& state
     comparison_ = Comparison{.statement = statement, .since_us = now_us};
     comparison_us_ = now_us + stretch_delay_us(draw_contention_delay_us(context_));
   }
-  comparison_->is_own_need |= statement.sender != comparison_->statement.sender;
+  comparison_->is_own_need |= lacks_notice() || statement.sender != comparison_->statement.sender;
   // After a failure, the strongest neighbor may be one that does not hear this radio.
   const bool is_unanswered =
       comparison_->attempt_count > 0 && !has_lacks() && now_us > attempt_us_ + attempt_interval_us;
@@ -129,9 +140,15 @@ void AntiEntropy::schedule_comparison(LocalTimeUs now_us, const Statement& state
   }
 }
 
-void AntiEntropy::record_agreement() {
-  if (comparison_ && comparison_->attempt_count == 0) {
-    comparison_->is_own_need = false;
+bool AntiEntropy::lacks_notice() const {
+  return kind_ == EntryKind::notice && different_share_ > max_different_share &&
+         !has_scarce_airtime(context_.provisioning);
+}
+
+void AntiEntropy::record_summary(bool is_equal) {
+  different_share_ += summary_weight * ((is_equal ? 0.0F : 1.0F) - different_share_);
+  if (comparison_ && comparison_->attempt_count == 0 && is_equal) {
+    comparison_->is_own_need = lacks_notice();
   }
 }
 
@@ -168,7 +185,11 @@ void AntiEntropy::answer_buckets(const ExchangeMessage& message) {
       (is_lacked || table_.is_short(kind_, index) ? is_entry_due_ : is_version_due_)[index] = true;
     }
   }
-  offer_index_ = 0;
+  // An offer without versions only tells the peer that nothing differs.
+  if (std::ranges::count(is_version_due_, true) > 0 ||
+      std::ranges::count(is_entry_due_, true) == 0) {
+    offer_index_ = 0;
+  }
 }
 
 void AntiEntropy::answer_versions(LocalTimeUs now_us, const ExchangeMessage& message,
@@ -238,6 +259,30 @@ void AntiEntropy::compare_overheard_versions(LocalTimeUs now_us, const ExchangeM
   if (has_lack) {
     comparison_ = Comparison{statement, 1, true, now_us, true};
     comparison_us_ = now_us + attempt_interval_us + draw_contention_delay_us(context_);
+  }
+}
+
+void AntiEntropy::request_lacking_clears(LocalTimeUs now_us, RadioId neighbor, float rssi_dbm) {
+  // Neighbors that state the same notices have no clear either.
+  if (now_us < clear_check_us_ || different_share_ < summary_weight || has_lacks()) {
+    return;
+  }
+  int lack_count = 0;
+  for (RadioId subject = 0; subject < size_; ++subject) {
+    lack_count += table_.lacks_clear(subject) ? 1 : 0;
+  }
+  // A subject that has lost its storage does not state its raise either, so requests back off.
+  const bool has_lack = lack_count > 0 && lack_count <= max_clear_request_size;
+  clear_request_count_ = has_lack ? std::min(clear_request_count_ + 1, max_clear_backoff_count) : 0;
+  clear_check_us_ = now_us + (clear_check_interval_us << (clear_request_count_ / 2));
+  if (has_lack) {
+    for (RadioId subject = 0; subject < size_; ++subject) {
+      is_lacked_[subject] = table_.lacks_clear(subject);
+    }
+    // No summary is equal to this one.
+    const Statement statement{neighbor, rssi_dbm, {1, 1}};
+    comparison_ = Comparison{statement, overheard_attempt_count - 1, true, now_us, true};
+    comparison_us_ = now_us + draw_contention_delay_us(context_);
   }
 }
 
@@ -330,7 +375,16 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
     subscription_ = {message.sender, message.power_index, now_us + subscription_time_us,
                      max_subscription_count};
   }
-  if (kind_ == EntryKind::track && !is_named && message.versions.size() > 0) {
+  if (kind_ == EntryKind::notice && !is_named && message.is_open_query && reply_us_ == no_timeout &&
+      throttle_.draw_participation(0)) {
+    for (const auto [subject, version] : message.versions) {
+      const Version own_version = table_.get_version(kind_, subject, message.nonce);
+      if (own_version != version && own_version != absent_version && !table_.is_urgent(subject)) {
+        is_entry_due_[subject] = true;
+        schedule_volunteering(now_us + 2 * min_reply_delay_us, message.sender, 0);
+      }
+    }
+  } else if (kind_ == EntryKind::track && !is_named && message.versions.size() > 0) {
     compare_overheard_versions(now_us, message, statement);
   }
   // An offer is valid for one peer. Another one repeats its frame.
@@ -339,6 +393,13 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
   }
   if (message.step == ExchangeStep::buckets) {
     answer_buckets(message);
+    if (kind_ == EntryKind::notice) {
+      record_summary(is_equal(statement));
+    }
+    // The sender is in range, and has probably asked because this radio is behind.
+    if (lacks_notice() && !is_equal(statement)) {
+      schedule_comparison(now_us, statement);
+    }
   }
   answer_versions(now_us, message, statement);
   peer_ = message.sender;
@@ -393,6 +454,9 @@ LocalTimeUs AntiEntropy::find_quiet_end_us(const Comparison& comparison) const {
   if (comparison.is_overheard) {
     return request_quiet_until_us_;
   }
+  if (lacks_notice()) {
+    return std::min(quiet_until_us_, comparison.since_us + urgent_pacing.max_quiet_us);
+  }
   const bool is_behind = kind_ == EntryKind::track && comparison.is_own_need &&
                          failure_count_ == 0 && busy_level_ == 0 && !is_mass_resumption();
   return is_behind
@@ -435,6 +499,7 @@ bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) 
           : 0;
   fill_versions(is_lacked_, message);
   message.step = message.versions.size() > 0 ? ExchangeStep::request : ExchangeStep::buckets;
+  message.is_open_query = comparison.is_overheard && kind_ == EntryKind::notice;
   if (message.step == ExchangeStep::buckets) {
     fill_buckets(size_ <= max_unbucketed_size ? 1 : decltype(message.bucket_hashes)::capacity,
                  message);

@@ -47,8 +47,11 @@ class AntiEntropy {
   /// Schedules a comparison with the sender, unless one with another neighbor takes precedence.
   /// It is dropped once the summary is equal.
   void schedule_comparison(LocalTimeUs now_us, const Statement& statement);
-  /// A neighbor has stated an equal summary, so this radio is probably not the one that is behind.
-  void record_agreement();
+  /// For notices: asks `neighbor`, and all who overhear it, for what
+  /// `ReplicatedTable::lacks_clear`.
+  void request_lacking_clears(LocalTimeUs now_us, RadioId neighbor, float rssi_dbm);
+  /// Call for each summary in a neighbor's slot.
+  void record_summary(bool is_equal);
   /// `statement` is the summary of `message`, and `airtime_us` the length of its frame.
   void receive_message(LocalTimeUs now_us, const ExchangeMessage& message,
                        const Statement& statement, std::int64_t airtime_us);
@@ -71,13 +74,16 @@ class AntiEntropy {
     /// This radio is probably the one that is behind, so no other one does the comparison for it.
     bool is_own_need = false;
     LocalTimeUs since_us = 0;
-    /// It only asks for tracks whose versions this radio has overheard.
+    /// It only asks for entries that are known to be newer, from overheard versions or reports.
     bool is_overheard = false;
   };
 
   [[nodiscard]] LocalTimeUs stretch_delay_us(LocalTimeUs delay_us) const {
-    return static_cast<LocalTimeUs>(price_ * static_cast<float>(delay_us));
+    return lacks_notice() ? delay_us
+                          : static_cast<LocalTimeUs>(price_ * static_cast<float>(delay_us));
   }
+  /// True if most neighbors state other notices.
+  [[nodiscard]] bool lacks_notice() const;
   void postpone_comparisons(LocalTimeUs now_us, std::int64_t airtime_us);
   /// Returns true if the hash has changed. `is_named` means that the sender awaits newer entries.
   bool merge_entries(LocalTimeUs now_us, const ExchangeMessage& message, bool is_named);
@@ -109,6 +115,8 @@ class AntiEntropy {
 
   std::uint64_t last_hash_ = 0;
   float price_ = 1;
+  /// A moving average over those summaries.
+  float different_share_ = 0;
   /// A decaying count of the subjects that have resumed.
   float resumption_level_ = 0;
   /// When `resumption_level_` last rose above its limit, and whether that was recently.
@@ -128,6 +136,8 @@ class AntiEntropy {
   LocalTimeUs quiet_until_us_ = 0;
   /// The same for a request that follows from overheard versions.
   LocalTimeUs request_quiet_until_us_ = 0;
+  LocalTimeUs clear_check_us_ = 0;
+  unsigned clear_request_count_ = 0;
   /// The number of consecutive comparisons that did not end with equal hashes.
   int failure_count_ = 0;
   /// Rises with each busy channel, and falls with each idle one.

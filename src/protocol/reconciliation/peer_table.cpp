@@ -14,8 +14,8 @@ constexpr float max_margin_db = 60;
 constexpr float due_bonus_db = 40;
 constexpr float unchecked_bonus_db = 25;
 constexpr float outdated_penalty_db = 15;
-constexpr float penalty_db_per_failure = 12;
-constexpr float penalty_db_per_silent_round = 5;
+constexpr float penalty_db_per_failure = 18;
+constexpr float penalty_db_per_silent_round = 12;
 
 }  // namespace
 

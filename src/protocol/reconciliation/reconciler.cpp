@@ -10,7 +10,6 @@ namespace {
 /// A frame that needs a whole slot starts within this time, in which carrier sense separates them.
 constexpr int backoff_window_us = 3000;
 constexpr int capture_window_us = 500;
-constexpr int answer_discount = 4;
 /// A frame has at most this size, unless a slot holds more.
 constexpr std::size_t long_frame_bytes = 160;
 /// After this many deferrals, a query or answer at low power starts together with the next long
@@ -88,8 +87,7 @@ void Reconciler::update_timeout() {
   for (const AntiEntropy& exchange : exchanges_) {
     due_us = std::min(due_us, exchange.get_due_us());
   }
-  due_us = std::min(std::max(due_us, throttle_.get_earliest_us()), announcer_.get_due_us());
-  due_us = is_fetcher_exempt_ ? std::min(due_us, fetcher_.get_due_us()) : due_us;
+  due_us = std::min(std::max(due_us, throttled_until_us_), announcer_.get_due_us());
   timeout_us_ = std::max(due_us, sender_.get_retry_time_us());
 }
 
@@ -124,10 +122,6 @@ void Reconciler::update_timers(LocalTimeUs now_us) {
   if (radio_.clock.has_time()) {
     release_.update_view(now_us);
     fetcher_.update_timers(now_us);
-    const bool was_exempt = std::exchange(is_fetcher_exempt_, fetcher_.is_exempt(now_us));
-    if (is_fetcher_exempt_ && !was_exempt) {
-      sender_.set_retry_time(std::max(sender_.get_retry_time_us(), now_us + min_reply_delay_us));
-    }
   }
   update_timeout();
 }
@@ -165,6 +159,10 @@ void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
   release_.record_neighbor(now_us, rssi_dbm);
   const bool has_other_tracks =
       summary != 0 && compare_slot_summary(now_us, frame, rssi_dbm, summary);
+  if (radio_.table.has_notices()) {
+    get_exchange(EntryKind::notice).request_lacking_clears(now_us, frame.sender, rssi_dbm);
+    update_timeout();
+  }
   if (!radio_.view.is_first_run()) {
     fetcher_.record_slotted_frame(now_us, frame, rssi_dbm, has_other_tracks);
   }
@@ -192,8 +190,8 @@ bool Reconciler::compare_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
     const bool is_deferred =
         kind == EntryKind::track &&
         (release_.is_recovering() || (radio_.view.is_first_run() && now_us < cold_start_us));
-    if (is_equal && digit > 0) {
-      get_exchange(kind).record_agreement();
+    if (digit > 0) {
+      get_exchange(kind).record_summary(is_equal);
     }
     if (!is_equal && !is_deferred && get_exchange(kind).is_settled(now_us)) {
       get_exchange(kind).schedule_comparison(now_us, statement);
@@ -314,23 +312,34 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
     message.may_be_outdated = kind == EntryKind::track && radio_.view.may_have_lost_positions();
     return message;
   };
-  const auto select_query = [&] {
-    return now_us >= fetcher_.get_due_us() &&
-           fetcher_.fill_message(now_us, start_message(EntryKind::track));
-  };
-  if (now_us < throttle_.get_earliest_us()) {
-    return is_fetcher_exempt_ && select_query();
+  if (now_us < throttled_until_us_) {
+    return false;
   }
+  // A frame that the throttle delays must not block those at a lower power.
+  bool is_throttled = false;
+  const auto is_allowed = [&](bool is_filled) {
+    const ExchangeMessage& message = *std::get_if<ExchangeMessage>(&message_);
+    const bool is_exempt = message.step == ExchangeStep::query && fetcher_.is_exempt(now_us);
+    const bool is_early = is_filled && !is_exempt &&
+                          now_us < throttle_.get_earliest_us(message.kind, message.power_index);
+    is_throttled |= is_early;
+    return is_filled && !is_early;
+  };
+  const auto is_selected = [&](EntryKind kind, auto& source) {
+    return now_us >= source.get_due_us() &&
+           is_allowed(source.fill_message(now_us, start_message(kind)));
+  };
   for (const EntryKind kind : entry_kinds) {
-    if (kind == EntryKind::track && ((now_us >= responder_.get_due_us() &&
-                                      responder_.fill_message(now_us, start_message(kind))) ||
-                                     select_query())) {
+    if ((kind == EntryKind::track &&
+         (is_selected(kind, responder_) || is_selected(kind, fetcher_))) ||
+        is_selected(kind, get_exchange(kind))) {
       return true;
     }
-    AntiEntropy& exchange = get_exchange(kind);
-    if (now_us >= exchange.get_due_us() && exchange.fill_message(now_us, start_message(kind))) {
-      return true;
-    }
+  }
+  if (is_throttled || (now_us >= summary_timer_.get_due_us() &&
+                       now_us < throttle_.get_earliest_us(EntryKind::notice, 0))) {
+    throttled_until_us_ = now_us + context_.draw_delay_us(min_reply_delay_us);
+    return false;
   }
   if (now_us < summary_timer_.get_due_us()) {
     return false;
@@ -538,9 +547,7 @@ void Reconciler::record_sent(LocalTimeUs now_us, std::size_t payload_bytes) {
     return;
   }
   const std::int64_t airtime_us = get_airtime_us(context_.provisioning.radio, payload_bytes);
-  // The queries bound the rate of answers, which are useless once they are late.
-  throttle_.record_frame(now_us, message->is_answer() ? airtime_us / answer_discount : airtime_us,
-                         message->power_index);
+  throttle_.record_frame(now_us, *message, airtime_us);
   if (message->kind == EntryKind::notice) {
     energy_repaid_us_ = std::max(energy_repaid_us_, now_us) +
                         get_repayment_us(context_, airtime_us, message->power_index);

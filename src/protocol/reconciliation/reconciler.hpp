@@ -101,7 +101,8 @@ class Reconciler {
   ReleasePolicy release_;
 
   bool has_heard_frame_ = false;
-  bool is_fetcher_exempt_ = false;
+  /// The next time at which a frame that the throttle has delayed is considered.
+  LocalTimeUs throttled_until_us_ = 0;
   /// Until these times, the own slot states the summaries, and a neighbor cannot receive it.
   LocalTimeUs slot_summary_expiry_us_ = 0;
   LocalTimeUs slotless_neighbor_expiry_us_ = 0;

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
-#include "protocol/tracking/context.hpp"
+#include "protocol/wire/exchange_frame.hpp"
 
 namespace ridgeline::core {
 
@@ -31,12 +32,21 @@ class Throttle {
     spacing_ = blame_share * spacing_gain * static_cast<float>(crowd_size) *
                std::max(0.0F, min_reception_share / reception_share - 1);
   }
-  void record_frame(LocalTimeUs now_us, std::int64_t airtime_us, std::uint8_t power_index) {
-    const float pause_us = get_spacing(power_index) * static_cast<float>(airtime_us);
-    earliest_us_ = now_us + static_cast<LocalTimeUs>(std::min(pause_us, max_pause_us));
+  void record_frame(LocalTimeUs now_us, const ExchangeMessage& message, std::int64_t airtime_us) {
+    // The queries bound the rate of answers, which are useless once they are late.
+    const float pause_us = get_spacing(message.power_index + (message.is_answer() ? 1 : 0)) *
+                           static_cast<float>(airtime_us);
+    Pause& pause = pauses_.at(static_cast<std::size_t>(message.kind));
+    pause = {now_us, std::max(pause.end_us, now_us + static_cast<LocalTimeUs>(std::min(
+                                                         pause_us, message.kind == EntryKind::track
+                                                                       ? max_track_pause_us
+                                                                       : max_pause_us)))};
   }
-  /// Returns the earliest time of the next exchange frame.
-  [[nodiscard]] LocalTimeUs get_earliest_us() const { return earliest_us_; }
+  /// Returns the earliest time of the next exchange frame with `kind` and `power_index`.
+  [[nodiscard]] LocalTimeUs get_earliest_us(EntryKind kind, std::uint8_t power_index) const {
+    const Pause& pause = pauses_.at(static_cast<std::size_t>(kind));
+    return pause.start_us + (pause.end_us - pause.start_us) / (1U << (2U * power_index));
+  }
   /// Every neighbor can echo an announcement, but few may hold a track.
   enum class Need : std::uint8_t { one_copy, any_holder };
   /// Returns true if this radio is to prepare a frame that its neighbors may prepare too.
@@ -60,9 +70,10 @@ class Throttle {
   static constexpr float rate_filter_s = 8;
   static constexpr float saturating_rate_hz = 8;
   static constexpr float max_pause_us = 10e6;
+  static constexpr float max_track_pause_us = 30e6;
 
   /// Each lower power reaches about a quarter of the radios.
-  [[nodiscard]] float get_spacing(std::uint8_t power_index) const {
+  [[nodiscard]] float get_spacing(unsigned power_index) const {
     return spacing_ / static_cast<float>(1U << (2U * power_index));
   }
 
@@ -73,7 +84,13 @@ class Throttle {
   float busy_share_ = 0;
   /// Of the unslotted frames that arrive.
   float frame_rate_hz_ = 0;
-  LocalTimeUs earliest_us_ = 0;
+  /// From the last own frame to the next one at full power.
+  struct Pause {
+    LocalTimeUs start_us = 0;
+    LocalTimeUs end_us = 0;
+  };
+  /// By kind, so that tracks cannot starve notices.
+  std::array<Pause, entry_kinds.size()> pauses_{};
 };
 
 }  // namespace ridgeline::core

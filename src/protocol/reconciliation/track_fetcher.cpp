@@ -11,9 +11,9 @@ namespace {
 
 constexpr LocalTimeUs urgent_pass_interval_us = 500'000;
 constexpr LocalTimeUs routine_pass_interval_us = 12 * microseconds_per_second;
-/// Evidence ages, so one pass ends within this time before the deadline. It has full power if a
-/// summary has differed within the second time, unless long slots are scarce.
-constexpr LocalTimeUs final_pass_us = 22 * microseconds_per_second;
+/// Evidence ages, so one pass ends within this time before the deadline. Another one at full power
+/// follows if a summary has differed within the second time, unless long slots are scarce.
+constexpr LocalTimeUs final_pass_us = 26 * microseconds_per_second;
 constexpr LocalTimeUs recent_difference_us = 30 * microseconds_per_second;
 /// The map is due this long after the deadline.
 constexpr LocalTimeUs deadline_margin_us = 3 * microseconds_per_second;
@@ -69,10 +69,6 @@ bool TrackFetcher::is_deadline_near(LocalTimeUs now_us) const {
 bool TrackFetcher::is_exempt(LocalTimeUs now_us) const {
   return demand_.lacking_count > 0 && demand_.lacking_count <= max_exempt_count &&
          is_deadline_near(now_us);
-}
-
-bool TrackFetcher::needs_partial_pass(LocalTimeUs now_us) const {
-  return demand_.is_urgent && (has_completed_pass() || is_exempt(now_us));
 }
 
 void TrackFetcher::update_timers(LocalTimeUs now_us) {
@@ -164,19 +160,20 @@ void TrackFetcher::receive_message(LocalTimeUs now_us, const ExchangeMessage& me
 void TrackFetcher::start_pass(LocalTimeUs now_us, const PeerTable::Peer& peer) {
   const LocalTimeUs final_us = demand_.deadline_us - final_pass_us;
   const bool is_final = now_us >= final_us && whole_pass_end_us_ < final_us;
+  const bool is_broadcast = !is_final && is_deadline_near(now_us) && broadcast_us_ < final_us &&
+                            difference_us_ > now_us - recent_difference_us &&
+                            radio_.context.layout.get_group_size() == 1;
   // The second pass is the first one that all neighbors in range may add to.
   const bool is_routine =
-      peer.is_due && (whole_pass_end_us_ == first_pass_end_us_ || difference_us_ > pass_end_us_);
-  const LocalTimeUs interval_us = is_urgent() ? urgent_pass_interval_us : routine_pass_interval_us;
-  if (has_completed_pass() && !is_final &&
-      (!(is_urgent() || is_routine) || pass_end_us_ > now_us - interval_us)) {
+      peer.is_due && whole_pass_end_us_ < now_us - routine_pass_interval_us &&
+      (whole_pass_end_us_ == first_pass_end_us_ || difference_us_ > whole_pass_end_us_);
+  const bool is_whole = !has_completed_pass() || is_final || is_broadcast || is_routine;
+  if (!is_whole && (!is_urgent() || pass_end_us_ > now_us - urgent_pass_interval_us)) {
     return;
   }
-  const bool is_partial = needs_partial_pass(now_us);
-  pass_ = Pass{is_partial, is_partial ? demand_.has_dispute
-                                      : is_final && has_completed_pass() &&
-                                            radio_.context.layout.get_group_size() == 1 &&
-                                            difference_us_ > now_us - recent_difference_us};
+  const bool is_partial = is_exempt(now_us) || !is_whole;
+  pass_ = Pass{is_partial, is_partial ? demand_.has_dispute : is_broadcast};
+  broadcast_us_ = !is_partial && is_broadcast ? now_us : broadcast_us_;
   is_open_.assign(is_open_.size(), true);
 }
 
@@ -213,7 +210,7 @@ bool TrackFetcher::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
              ? peer
              : peers_.select_peer(now_us);
   // The subjects that lack evidence come first.
-  if (pass_ && !pass_->is_partial && needs_partial_pass(now_us)) {
+  if (pass_ && !pass_->is_partial && is_exempt(now_us)) {
     pass_.reset();
   }
   if (peer != nullptr && !pass_) {

@@ -82,7 +82,6 @@ class TrackFetcher {
   void update_live_subjects();
   [[nodiscard]] bool is_urgent() const;
   [[nodiscard]] bool is_deadline_near(LocalTimeUs now_us) const;
-  [[nodiscard]] bool needs_partial_pass(LocalTimeUs now_us) const;
   /// Sets `pass_` and `is_open_`, unless no pass is needed.
   void start_pass(LocalTimeUs now_us, const PeerTable::Peer& peer);
   void record_result(bool is_answered);
@@ -112,6 +111,8 @@ class TrackFetcher {
   /// The end of the last pass, and of the last one that was not partial.
   LocalTimeUs pass_end_us_ = -no_timeout;
   LocalTimeUs whole_pass_end_us_ = -no_timeout;
+  /// The start of the last whole pass at full power.
+  LocalTimeUs broadcast_us_ = -no_timeout;
   /// When a neighbor last stated another summary.
   LocalTimeUs difference_us_ = -no_timeout;
   LocalTimeUs due_us_ = no_timeout;
