@@ -140,10 +140,13 @@ void check_file_tail(const std::filesystem::path& path, std::int64_t offset) {
   }
   for (std::size_t index = 1; index < tail.size(); ++index) {
     if (starts_with_intact_block(std::span(tail).subspan(index))) {
-      throw InputError(
-          fmt::format("{0} is corrupt at offset {1}: truncate it to {1} bytes to use the records "
-                      "before that, or replace a .records file with another host's copy",
-                      path.string(), offset));
+      const bool is_view_file = path == get_view_file_path(path);
+      throw InputError(fmt::format(
+          "{0} is corrupt at offset {1}: {2}, or truncate it to {1} bytes to use the records "
+          "before that",
+          path.string(), offset,
+          is_view_file ? "remove it to score its views from their summaries"
+                       : "replace it with another host's copy"));
     }
   }
 }

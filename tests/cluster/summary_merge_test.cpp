@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <deque>
+#include <fstream>
 
 #include "cluster/run_replay.hpp"
 #include "cluster/summary_codec.hpp"
@@ -244,6 +245,13 @@ TEST(SummaryMerge, TornViewFileLeavesOnlyItsLastSecondUnmeasured) {
   const ReplayResult merged = run.score_records();
   EXPECT_THAT(merged.unmeasured_view_counts, ElementsAre(0, 3, 0));
   EXPECT_EQ(get_document(merged), get_document(run.score_records(true)));
+}
+
+TEST(SummaryMerge, CorruptViewFileIsRefusedWithItsRemedy) {
+  const RecordedRun run(3, true);
+  std::fstream(run.get_view_path(1), std::ios::in | std::ios::out) << "damage";
+  EXPECT_THAT([&] { return run.load_history(true); },
+              testing::ThrowsMessage<InputError>(testing::HasSubstr("remove it to score")));
 }
 
 TEST(SummaryMerge, ResultThatWasMeasuredForOtherScoredPairsIsNotUsed) {
