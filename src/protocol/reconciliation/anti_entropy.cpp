@@ -56,9 +56,9 @@ constexpr LocalTimeUs subscription_time_us = 100 * microseconds_per_second;
 constexpr int max_subscription_count = 8;
 
 /// How often a radio looks for raises whose clear it has missed. The interval doubles after every
-/// second request.
+/// fourth request.
 constexpr LocalTimeUs clear_check_interval_us = 4 * microseconds_per_second;
-constexpr unsigned max_clear_backoff_count = 16;
+constexpr unsigned max_clear_backoff_count = 32;
 /// Buckets find more differences sooner.
 constexpr int max_clear_request_size = 8;
 
@@ -274,7 +274,7 @@ void AntiEntropy::request_lacking_clears(LocalTimeUs now_us, RadioId neighbor, f
   // A subject that has lost its storage does not state its raise either, so requests back off.
   const bool has_lack = lack_count > 0 && lack_count <= max_clear_request_size;
   clear_request_count_ = has_lack ? std::min(clear_request_count_ + 1, max_clear_backoff_count) : 0;
-  clear_check_us_ = now_us + (clear_check_interval_us << (clear_request_count_ / 2));
+  clear_check_us_ = now_us + (clear_check_interval_us << (clear_request_count_ / 4));
   if (has_lack) {
     for (RadioId subject = 0; subject < size_; ++subject) {
       is_lacked_[subject] = table_.lacks_clear(subject);
@@ -376,7 +376,7 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
                      max_subscription_count};
   }
   if (kind_ == EntryKind::notice && !is_named && message.is_open_query && reply_us_ == no_timeout &&
-      throttle_.draw_participation(0)) {
+      throttle_.draw_participation(0, Throttle::Need::several_copies)) {
     for (const auto [subject, version] : message.versions) {
       const Version own_version = table_.get_version(kind_, subject, message.nonce);
       if (own_version != version && own_version != absent_version && !table_.is_urgent(subject)) {

@@ -319,7 +319,8 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
   bool is_throttled = false;
   const auto is_allowed = [&](bool is_filled) {
     const ExchangeMessage& message = *std::get_if<ExchangeMessage>(&message_);
-    const bool is_exempt = message.step == ExchangeStep::query && fetcher_.is_exempt(now_us);
+    const bool is_exempt =
+        message.step == ExchangeStep::query ? fetcher_.is_exempt(now_us) : message.is_open_query;
     const bool is_early = is_filled && !is_exempt &&
                           now_us < throttle_.get_earliest_us(message.kind, message.power_index);
     is_throttled |= is_early;

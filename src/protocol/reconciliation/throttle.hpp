@@ -47,12 +47,13 @@ class Throttle {
     const Pause& pause = pauses_.at(static_cast<std::size_t>(kind));
     return pause.start_us + (pause.end_us - pause.start_us) / (1U << (2U * power_index));
   }
-  /// Every neighbor can echo an announcement, but few may hold a track.
-  enum class Need : std::uint8_t { one_copy, any_holder };
+  /// The spacing at which half of the neighbors take part. Every neighbor can echo an announcement,
+  /// few may hold a track, and a missed clear is rare and urgent.
+  enum class Need : std::uint8_t { one_copy = 8, any_holder = 30, several_copies = 120 };
   /// Returns true if this radio is to prepare a frame that its neighbors may prepare too.
   [[nodiscard]] bool draw_participation(std::uint8_t power_index,
                                         Need need = Need::any_holder) const {
-    const float half_share_spacing = need == Need::one_copy ? 8 : 30;
+    const auto half_share_spacing = static_cast<float>(need);
     return spacing_ == 0 ||
            context_.draw_share() * (1 + get_spacing(power_index) / half_share_spacing) < 1;
   }
