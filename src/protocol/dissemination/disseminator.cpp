@@ -21,6 +21,8 @@ constexpr float min_silence_s = 0.5;
 /// count, and so add traffic.
 constexpr IncidentTimeS max_active_age_s = 600;
 constexpr IncidentTimeS active_count_interval_s = 4;
+/// Most neighbors then contend, and some have waited long for their own requests.
+constexpr float backlog_contender_count = 1000;
 /// Few radios send few bitmaps, so a lost report is requested once it is this late.
 constexpr float min_overdue_s = 6;
 constexpr float overdue_s_per_radio = 0.15;
@@ -155,6 +157,11 @@ const Digest* Disseminator::decode_digest(Period period, std::span<const std::ui
     return cache->decode_digest(state_.codec, bytes, own_codeword, digest_);
   }
   return state_.codec.decode_digest(bytes, own_codeword, digest_) ? &digest_ : nullptr;
+}
+
+bool Disseminator::has_backlog() const {
+  return state_.context.layout.get_group_size() > 1 &&
+         state_.contention.get_contender_count() > backlog_contender_count;
 }
 
 ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {

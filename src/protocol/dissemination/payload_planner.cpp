@@ -19,7 +19,7 @@ constexpr float plain_bitmap_value_bits = 1;
 /// In a large roster's backlog, most receivers lack reports that no request has named yet. A bitmap
 /// serves those too, and a list does not. Its value rises by this, up to the next contender count.
 constexpr float backlog_value_bits = 1;
-constexpr float backlog_contender_count = 100;
+constexpr float full_value_contender_count = 50;
 /// Over ridges, plain payloads cause losses that need more of them. With grouped slots, favoring
 /// parity costs more than it gains.
 constexpr float plain_efficiency_factor = 0.8;
@@ -172,7 +172,7 @@ PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, const Digest& dige
   const Limits limits{
       capacity_bits, digest.has_baseless,
       digest.track_checksum ? std::min(context_.radio_count, max_checked_bitmap_size) : 0,
-      is_grouped ? backlog_value_bits * std::min(1.0F, contender_count / backlog_contender_count)
+      is_grouped ? backlog_value_bits * std::min(1.0F, contender_count / full_value_contender_count)
                  : 0};
   const PayloadPlan plain = plan_longest_prefix(true, limits);
   const auto lagging_count = std::ranges::count_if(items_, [&](ReportIndex index) {

@@ -43,6 +43,9 @@ void SlotSender::handle_tick(LocalTimeUs now_us) {
     disseminator_.refresh_tracks();
   }
   disseminator_.handle_second(get_time_us(now_us), radio_.budget.get_energy().is_low());
+  if (disseminator_.has_backlog()) {
+    reconciler_.record_backlog(now_us);
+  }
   reconciler_.set_price(disseminator_.get_price());
   reconciler_.set_reception(disseminator_.get_neighbor_count(),
                             disseminator_.get_reception_share());

@@ -90,7 +90,8 @@ bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_reco
       kind_ == EntryKind::track ? table_.take_resumption_count() : 0;
   resumption_start_us_ = is_mass_resumption() ? resumption_start_us_ : now_us;
   resumption_level_ = resumption_decay * resumption_level_ + static_cast<float>(resumption_count);
-  is_suspended_ = is_mass_resumption() && now_us < resumption_start_us_ + max_suspension_us;
+  is_suspended_ = now_us < suspension_end_us_ ||
+                  (is_mass_resumption() && now_us < resumption_start_us_ + max_suspension_us);
   const bool is_spreading = kind_ == EntryKind::track ? resumption_count > 0 : is_new;
   if (is_spreading && has_slots) {
     if (comparison_ && comparison_->attempt_count == 0 && !comparison_->is_own_need) {

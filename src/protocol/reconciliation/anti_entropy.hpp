@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/reconciliation/delays.hpp"
 #include "protocol/reconciliation/replicated_table.hpp"
 #include "protocol/reconciliation/throttle.hpp"
 
@@ -26,6 +27,8 @@ class AntiEntropy {
   /// `price` is at least 1, and rises with the load of the channel. It stretches the delays of
   /// comparisons, whose frames would otherwise add to the congestion that causes the differences.
   void set_price(float price);
+  /// Starts and answers no comparison for a round.
+  void suspend(LocalTimeUs now_us) { suspension_end_us_ = now_us + get_round_us(context_); }
   /// True after a merge or a blackout, when the channel is full and most silent tracks are about to
   /// be replaced.
   [[nodiscard]] bool is_mass_resumption() const;
@@ -122,6 +125,7 @@ class AntiEntropy {
   /// When `resumption_level_` last rose above its limit, and whether that was recently.
   LocalTimeUs resumption_start_us_ = 0;
   bool is_suspended_ = false;
+  LocalTimeUs suspension_end_us_ = -no_timeout;
   bool is_recovering_ = false;
   bool has_merged_change_ = false;
   /// The table counts as settled from the first time on, and despite changes from the second.

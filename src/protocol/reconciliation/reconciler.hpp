@@ -38,6 +38,8 @@ class Reconciler {
   void handle_discontinuity(LocalTimeUs now_us);
   /// See `ReplicatedTable::take_has_merged_track`.
   bool take_has_merged_track() { return table_.take_has_merged_track(); }
+  /// During a backlog of gossip, comparisons of tracks would find only late reports, and jam them.
+  void record_backlog(LocalTimeUs now_us) { get_exchange(EntryKind::track).suspend(now_us); }
   /// See `AntiEntropy::set_price`.
   void set_price(float price);
   /// See `Throttle::set_reception`.
