@@ -22,6 +22,9 @@ constexpr LocalTimeUs max_withholding_us = 500 * microseconds_per_second;
 /// delay the release. The second value applies if storage is probably old.
 constexpr float strong_margin_db = 8;
 constexpr float cautious_margin_db = 3;
+/// A neighbor has sent three frames within these rounds, and has been in range for this time.
+constexpr int contact_round_count = 4;
+constexpr LocalTimeUs min_contact_us = 10 * microseconds_per_second;
 /// Equal summaries with this many bits in total are evidence for all tracks.
 constexpr int min_equal_bit_count = 16;
 /// The weight of a summary in `different_share_`, and the share up to which neighbors agree.
@@ -103,6 +106,8 @@ void ReleasePolicy::record_neighbor(LocalTimeUs now_us, float rssi_dbm) {
   const float margin_db =
       radio_.view.may_have_lost_positions() ? cautious_margin_db : strong_margin_db;
   if (rssi_dbm >= radio_.context.provisioning.radio.sensitivity_dbm + margin_db) {
+    contact_us_ =
+        frame_times_us_[0] > now_us - get_rounds_us(contact_round_count) ? contact_us_ : now_us;
     frame_times_us_ = {now_us, frame_times_us_[0], frame_times_us_[1]};
     // A neighbor with scarce airtime skips most of its slots.
     if (has_scarce_airtime(radio_.context.provisioning)) {
@@ -155,16 +160,25 @@ void ReleasePolicy::record_message(LocalTimeUs now_us, const ExchangeMessage& me
 }
 
 ReleasePolicy::Evidence ReleasePolicy::get_expected_evidence(LocalTimeUs now_us) const {
-  // A restart of many radios at once is no restore of a backup.
-  if (!radio_.view.may_have_lost_positions() &&
-      fetcher_.get_restarted_share() > common_restart_share) {
+  // A restart of many radios at once is no restore of a recent backup.
+  const bool is_common_restart = fetcher_.get_restarted_share() > common_restart_share;
+  if (is_common_restart && !radio_.view.may_have_lost_positions()) {
     return Evidence::none;
   }
   // If all neighbors have restarted too, none of them has anything better.
+  if (is_common_restart && fetcher_.has_completed_open_pass()) {
+    return Evidence::shared;
+  }
   return radio_.view.may_have_lost_positions() && different_share_ > max_different_share &&
                  fetcher_.get_peers().has_unchecked_peer(now_us, cautious_margin_db)
              ? Evidence::confirmed
              : Evidence::shared;
+}
+
+bool ReleasePolicy::has_neighbor(LocalTimeUs now_us) const {
+  // A radio that was alone until just now has had no time to ask.
+  return frame_times_us_.back() > now_us - get_rounds_us(contact_round_count) &&
+         (contact_us_ < now_us - min_contact_us || has_scarce_airtime(radio_.context.provisioning));
 }
 
 bool ReleasePolicy::is_undisputed(LocalTimeUs now_us) const {
@@ -187,14 +201,12 @@ std::optional<ReleasePolicy::Evidence> ReleasePolicy::find_required_evidence(
         view.may_have_lost_positions() ? Evidence::confirmed : Evidence::shared;
     return has_agreement ? std::optional(evidence) : std::nullopt;
   }
-  const bool has_neighbor =
-      frame_times_us_.back() > now_us - get_rounds_us(std::ssize(frame_times_us_) + 1);
   // With scarce airtime, neighbors disagree for minutes, so one of them confirms nothing.
   if (view.may_have_lost_positions() && has_scarce_airtime(radio_.context.provisioning) &&
       fetcher_.get_peers().has_differing_peer(now_us)) {
     return std::nullopt;
   }
-  return has_neighbor ? get_expected_evidence(now_us) : Evidence::none;
+  return has_neighbor(now_us) ? get_expected_evidence(now_us) : Evidence::none;
 }
 
 void ReleasePolicy::update_view(LocalTimeUs now_us) {
@@ -217,16 +229,15 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
   bool has_withheld_track = false;
   demand_.is_urgent = demand_.has_dispute = false;
   demand_.lacking_count = 0;
+  int absent_count = 0;
   for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
     const bool is_held_back = is_withheld(subject);
     const Evidence evidence = is_held_back ? get_evidence(now_us, subject) : evidence_[subject];
     demand_.lacks_evidence[subject] =
         !view.is_recovered(subject) && (evidence < expected || has_newer_offer(subject));
-    // A radio that has restarted too may have answered for a subject that others hold.
-    demand_.is_urgent |= evidence < expected && expected == Evidence::confirmed &&
-                         now_us < release_us_ &&
-                         table_.get_held_version(subject) == absent_version &&
-                         subject != radio_.context.get_own_id();
+    const bool is_absent = table_.get_held_version(subject) == absent_version &&
+                           subject != radio_.context.get_own_id();
+    absent_count += is_absent && evidence < expected && view.may_have_lost_positions() ? 1 : 0;
     if (required && evidence >= *required && (is_held_back || is_storage_trusted)) {
       view.show_recovered(subject);
     } else if (is_held_back) {
@@ -236,6 +247,12 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
           evidence < expected || (has_newer_offer(subject) && view.may_have_lost_positions());
       demand_.has_dispute |= has_newer_offer(subject) && view.may_have_lost_positions();
     }
+  }
+  // A radio that has restarted too may have answered for a subject that others hold.
+  if (absent_count > 0 && now_us < release_us_ &&
+      (expected == Evidence::confirmed || !fetcher_.has_completed_pass())) {
+    demand_.is_urgent = true;
+    demand_.lacking_count = demand_.lacking_count > 0 ? demand_.lacking_count : absent_count;
   }
   is_complete_ = !has_withheld_track && (is_complete_ || now_us >= release_us_);
   demand_.is_recovering = is_recovering();

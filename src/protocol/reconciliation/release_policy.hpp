@@ -60,6 +60,7 @@ class ReleasePolicy {
   [[nodiscard]] LocalTimeUs get_rounds_us(std::int64_t round_count) const {
     return round_count * radio_.context.schedule.get_round_s() * microseconds_per_second;
   }
+  [[nodiscard]] bool has_neighbor(LocalTimeUs now_us) const;
   /// True if each neighbor has had the time to state a different summary.
   [[nodiscard]] bool is_undisputed(LocalTimeUs now_us) const;
   /// Returns the least evidence that suffices at the deadline, while a neighbor is in range.
@@ -81,6 +82,8 @@ class ReleasePolicy {
   LocalTimeUs late_release_us_ = 0;
   /// The times of the last frames over strong links, newest first.
   std::array<LocalTimeUs, 3> frame_times_us_{-no_timeout, -no_timeout, -no_timeout};
+  /// The first of those frames after a time without any.
+  LocalTimeUs contact_us_ = 0;
   /// A moving average over the summaries.
   float different_share_ = 1;
   /// The time of the last different summary, and the bits of the equal ones since.

@@ -17,7 +17,9 @@ constexpr LocalTimeUs final_pass_us = 26 * microseconds_per_second;
 constexpr LocalTimeUs recent_difference_us = 30 * microseconds_per_second;
 /// The map is due this long after the deadline.
 constexpr LocalTimeUs deadline_margin_us = 3 * microseconds_per_second;
+/// The most subjects of exempt queries, also as a share of the roster.
 constexpr int max_exempt_count = 48;
+constexpr int exempt_roster_divisor = 8;
 /// A radio that withholds nothing tries to complete its first pass for this long after the
 /// deadline.
 constexpr LocalTimeUs max_overdue_us = 120 * microseconds_per_second;
@@ -67,7 +69,9 @@ bool TrackFetcher::is_deadline_near(LocalTimeUs now_us) const {
 }
 
 bool TrackFetcher::is_exempt(LocalTimeUs now_us) const {
-  return demand_.lacking_count > 0 && demand_.lacking_count <= max_exempt_count &&
+  return demand_.lacking_count > 0 &&
+         demand_.lacking_count <=
+             std::min(max_exempt_count, radio_.table.get_size() / exempt_roster_divisor) &&
          is_deadline_near(now_us);
 }
 

@@ -15,7 +15,7 @@ struct TrackDemand {
   bool is_recovering = false;
   /// A track lacks evidence.
   bool is_urgent = false;
-  /// The number of withheld tracks that lack evidence.
+  /// The number of withheld tracks that lack evidence, or without any, of the absent ones.
   int lacking_count = 0;
   /// A radio has stated a newer track, which has yet to arrive.
   bool has_dispute = false;
@@ -51,6 +51,10 @@ class TrackFetcher {
   [[nodiscard]] LocalTimeUs get_first_pass_end_us() const { return first_pass_end_us_; }
   [[nodiscard]] bool has_completed_pass() const { return first_pass_end_us_ != no_timeout; }
 
+  /// True once a pass that all neighbors may add to has ended.
+  [[nodiscard]] bool has_completed_open_pass() const {
+    return whole_pass_end_us_ > first_pass_end_us_;
+  }
   /// See `QueryPacer::get_restarted_share`.
   [[nodiscard]] float get_restarted_share() const { return pacer_.get_restarted_share(); }
   /// True if a few tracks lack evidence shortly before the deadline. Congestion would have left
