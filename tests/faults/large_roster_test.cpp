@@ -1,5 +1,6 @@
 // The rules that apply from 616 radios, which the fault scenarios and the fault search do not
 // reach.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
@@ -67,6 +68,30 @@ TEST(LargeRosterTest, TwoThousandRadiosKeepEveryPromiseThroughHundredRestarts) {
 // With a 28 s round and unaligned peer exchanges, this seed has 138,381 violations.
 TEST(LargeRosterTest, TwoThousandRadiosKeepEveryPromiseInASecondDeployment) {
   expect_no_violation_through_hundred_restarts(/*seed=*/7);
+}
+
+Report simulate_two_thousand_radios(const std::vector<std::string>& overrides) {
+  const std::filesystem::path path =
+      std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY).parent_path() / "suite" /
+      "evacuation-2000.toml";
+  SimulationOptions options;
+  options.thread_count = 4;
+  return run_simulation(load_scenario(path, overrides), make_protocol(), options);
+}
+
+// The codewords are longest in the last minute.
+TEST(LargeRosterTest, TwoThousandRadiosStayLiveThroughAnEvacuation) {
+  const Report report =
+      simulate_two_thousand_radios({"duration_s=420", "generator.departure_s=170"});
+  EXPECT_EQ(report.violations.get_total_count(), 0) << format_summary(report);
+  EXPECT_GE(report.minutes.back().live_share, 0.99);
+}
+
+TEST(ExpectedFailureLargeRosterTest, TwoThousandRadiosSpreadOverAnAreaAreLive) {
+  const Report report = simulate_two_thousand_radios(
+      {"duration_s=180", "generator.departure_s=180", "generator.layout=area",
+       "generator.length_m=11000", "generator.width_m=9000", "generator.camp_share=0.15"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(report.minutes.back().live_share, 0.95), "live_share");
 }
 
 }  // namespace
