@@ -8,4 +8,4 @@
 - **Comparison:** The first run's faults were repeated on both commits at the same time. `rebuild` had 261 violations at 6805f4c and 78 at aa7e00d. Only aa7e00d had a late flag:
   one clear reached a crew after 159 s, against 107 s. In both runs that crew often showed the subject as stale. One pair of runs cannot tell a regression from chance.
 - **Fix:** None.
-- **Test:** None of its own. The expected failures in tests/faults/suite_recovery_test.cpp and expected_mass_flag_failure_test.cpp show lateness under overload in the simulator.
+- **Test:** None of its own. The expected failures in tests/faults/suite_recovery_test.cpp and expected_coded_failure_test.cpp show lateness under overload in the simulator.

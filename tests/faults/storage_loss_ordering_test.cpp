@@ -286,6 +286,14 @@ TEST_F(LateFirstTrackTest, TrackThatArrivesWithinTwoMinutesOfALateFixIsShownInTi
   expect_newest_position_in_time(draw_scenario(770115));
 }
 
+// The observer is paused during its catch-up, and its deadline passes meanwhile.
+TEST_F(StorageLossOrderingTest, PauseAcrossTheDeadlineReleasesNoStoredPosition) {
+  simulate_seeds(make_scenario(3, 700,
+                               {make_crash({observer}, 380, 1, CrashStorage::old),
+                                make_fault(FaultKind::pause, {observer}, 412, 120)}));
+  EXPECT_EQ(ordering_count, 0);
+}
+
 // 118 radios restart with their storage, while half of the frames are lost or corrupted.
 TEST(ExpectedFailureVanishedTest, StoredPositionsAreShownInTimeUnderCongestion) {
   Scenario scenario = draw_scenario(20001304);

@@ -46,12 +46,16 @@ void NoticeForwarder::queue_changes() {
           ? context_.now_cs / 100 - max_notice_age_s
           : 0;
   since_cs_ = has_demand() ? since_cs_ : context_.now_cs;
+  const bool defers_raises = table_.has_many_deferrable_notices();
   for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
     State& state = states_[subject];
     const auto hash = static_cast<std::uint32_t>(table_.hash_notice(subject));
-    if (std::exchange(state.hash, hash) != hash &&
-        table_.get_notice(subject).notice.time_s >= min_time_s &&
-        (subject == context_.own_id || draw_forwarding())) {
+    if (defers_raises && table_.is_notice_deferrable(subject)) {
+      pending_count_ -= state.demands[0] != 0 ? 1 : 0;
+      state = {.hash = hash};
+    } else if (std::exchange(state.hash, hash) != hash &&
+               table_.get_notice(subject).notice.time_s >= min_time_s &&
+               (subject == context_.own_id || draw_forwarding())) {
       pending_count_ -= state.demands[0] != 0 ? 1 : 0;
       state.demands.fill(static_cast<std::uint32_t>(sites_.get_sites()));
       pending_count_ += state.demands[0] != 0 ? 1 : 0;

@@ -65,8 +65,8 @@ constexpr int max_clear_request_size = 8;
 /// Up to this many versions are no longer than the frames that buckets would add.
 constexpr RadioId max_unbucketed_size = 24;
 
-const Pacing& get_pacing(EntryKind kind) {
-  return kind == EntryKind::track ? track_pacing : urgent_pacing;
+const Pacing& get_pacing(bool is_background) {
+  return is_background ? track_pacing : urgent_pacing;
 }
 
 }  // namespace
@@ -78,12 +78,15 @@ AntiEntropy::AntiEntropy(const Context& context, ReplicatedTable& table, const T
       throttle_(throttle),
       kind_(kind),
       size_(table.get_size(kind)),
+      is_background_(kind == EntryKind::track),
       is_version_due_(size_),
       is_entry_due_(size_),
       is_lacked_(size_) {}
 
 bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_recovering) {
   is_recovering_ = is_recovering;
+  is_background_ = kind_ == EntryKind::track ||
+                   (kind_ == EntryKind::notice && table_.has_many_deferrable_notices());
   const bool is_new = std::exchange(last_hash_, table_.get_hash(kind_)) != table_.get_hash(kind_);
   // Neighbors agree at once on a subject that falls silent.
   const std::size_t resumption_count =
@@ -97,7 +100,7 @@ bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_reco
     if (comparison_ && comparison_->attempt_count == 0 && !comparison_->is_own_need) {
       end_comparison();
     }
-    const Pacing& pacing = get_pacing(kind_);
+    const Pacing& pacing = get_pacing(is_background_);
     if (now_us >= settled_us_) {
       latest_settled_us_ = now_us + pacing.max_settling_us;
     }
@@ -142,7 +145,7 @@ void AntiEntropy::schedule_comparison(LocalTimeUs now_us, const Statement& state
 }
 
 bool AntiEntropy::lacks_notice() const {
-  return kind_ == EntryKind::notice && different_share_ > max_different_share &&
+  return kind_ == EntryKind::notice && !is_background_ && different_share_ > max_different_share &&
          !has_scarce_airtime(context_.provisioning);
 }
 
@@ -154,7 +157,7 @@ void AntiEntropy::record_summary(bool is_equal) {
 }
 
 void AntiEntropy::postpone_comparisons(LocalTimeUs now_us, std::int64_t airtime_us) {
-  const Pacing& pacing = get_pacing(kind_);
+  const Pacing& pacing = get_pacing(is_background_);
   const LocalTimeUs spaced_us = std::max(quiet_until_us_, now_us) + pacing.spacing * airtime_us;
   quiet_until_us_ = std::max(quiet_until_us_, std::clamp(spaced_us, now_us + 3 * min_reply_delay_us,
                                                          now_us + pacing.max_quiet_us));
@@ -526,7 +529,7 @@ void AntiEntropy::record_busy_channel(LocalTimeUs now_us) {
   // A congested channel also hides the frames that would postpone this comparison.
   busy_level_ = std::min(busy_level_ + 1, max_busy_level);
   const LocalTimeUs pause_us =
-      std::min(min_reply_delay_us << busy_level_, get_pacing(kind_).max_quiet_us);
+      std::min(min_reply_delay_us << busy_level_, get_pacing(is_background_).max_quiet_us);
   quiet_until_us_ = std::max(quiet_until_us_, now_us + pause_us);
   comparison_us_ = comparison_ ? now_us + pause_us : no_timeout;
   if (comparison_ && !comparison_->is_own_need && busy_level_ > 1) {
@@ -543,7 +546,7 @@ void AntiEntropy::record_sent(LocalTimeUs now_us, const ExchangeMessage& message
       ++comparison_->attempt_count;
       attempt_us_ = now_us;
       // While the table keeps changing, each comparison waits for the longest time again.
-      latest_settled_us_ = now_us + get_pacing(kind_).max_settling_us;
+      latest_settled_us_ = now_us + get_pacing(is_background_).max_settling_us;
       busy_level_ -= busy_level_ > 0 ? 1 : 0;
       comparison_us_ = now_us + stretch_delay_us(context_.draw_delay_us(attempt_interval_us));
     }

@@ -127,6 +127,8 @@ class AntiEntropy {
   bool is_suspended_ = false;
   LocalTimeUs suspension_end_us_ = -no_timeout;
   bool is_recovering_ = false;
+  /// The entries are tracks, or mostly raises that the maps show without them.
+  bool is_background_ = false;
   bool has_merged_change_ = false;
   /// The table counts as settled from the first time on, and despite changes from the second.
   LocalTimeUs settled_us_ = 0;

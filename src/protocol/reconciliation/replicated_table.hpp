@@ -59,6 +59,9 @@ class ReplicatedTable {
     const Notice& notice = radio_.table.get_notice(index).notice;
     return kind == EntryKind::notice && notice.time_s != 0 && notice.lineage == 0;
   }
+  [[nodiscard]] bool has_many_deferrable_notices() const {
+    return radio_.table.has_many_deferrable_notices();
+  }
   /// True if the subject's notice is a first raise, which a later report does not state.
   [[nodiscard]] bool lacks_clear(RadioId subject) const;
   /// True if the entry belongs to a raised flag.

@@ -71,6 +71,20 @@ void SubjectTable::bound_provisional_raises(IncidentTimeS now_s) {
   }
 }
 
+bool SubjectTable::has_many_deferrable_notices() const {
+  constexpr int min_count = 32;
+  // Tracks that state a raise are probably outdated if many others have been cleared.
+  constexpr int min_count_per_clear = 16;
+  int count = 0;
+  int clear_count = 0;
+  for (RadioId subject = 0; has_notices() && subject < get_size(); ++subject) {
+    count += is_notice_deferrable(subject) ? 1 : 0;
+    clear_count +=
+        notices_[subject].notice.time_s != 0 && !notices_[subject].notice.is_raised ? 1 : 0;
+  }
+  return count >= std::max(min_count, min_count_per_clear * clear_count);
+}
+
 std::uint64_t SubjectTable::hash_notice(RadioId subject) const {
   const Notice& notice = notices_[subject].notice;
   const std::uint64_t lineage_bits = std::uint64_t{notice.lineage} << 17U |

@@ -71,6 +71,14 @@ class SubjectTable {
 
   NoticeState& get_notice(RadioId subject) { return notices_[subject]; }
   [[nodiscard]] const NoticeState& get_notice(RadioId subject) const { return notices_[subject]; }
+  /// True for a raise that the subject's track states, and whose lineage makes it long.
+  [[nodiscard]] bool is_notice_deferrable(RadioId subject) const {
+    const Notice& notice = notices_[subject].notice;
+    return notice.is_first_raise && (notice.lineage != 0 || notice == first_raise_notice) &&
+           subjects_[subject].track.attributes.has_emergency;
+  }
+  /// True if so many are that the reports alone are to spread them at first.
+  [[nodiscard]] bool has_many_deferrable_notices() const;
   [[nodiscard]] bool has_notices() const { return notice_count_ > 0; }
   /// Returns 0 if the subject has no notice.
   [[nodiscard]] std::uint64_t hash_notice(RadioId subject) const;

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
@@ -30,10 +29,10 @@ Report simulate_early_flags(int duration_s, double flag_duration_s) {
   return run_simulation(scenario, make_protocol(), options);
 }
 
-TEST(ExpectedFailureMassFlagTest, AllMapsAreBuiltAfter400FlagsBeforeTheFirstFix) {
+TEST(MassFlagTest, AllMapsAreBuiltAfter400FlagsBeforeTheFirstFix) {
   const std::uint64_t rebuild_count =
       simulate_early_flags(125, 200).violations.get_count(Check::rebuild);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
+  EXPECT_EQ(rebuild_count, 0);
 }
 
 TEST(MassClearTest, ClearsOf400ProvisionalRaisesReachAllMapsWithin120Seconds) {
