@@ -17,6 +17,10 @@ struct Backlog {
   /// Of the own requests for steps.
   float max_request_wait_s = 0;
   float bit_count = 0;
+  /// The held reports that a neighbor has asked for.
+  float requested_count = 0;
+  /// This radio's requests that are due.
+  float own_request_count = 0;
   /// Each unit justifies an extra frame by itself.
   float due_share = 0;
 };

@@ -43,6 +43,10 @@ constexpr float min_backlog_request_wait_s = 3;
 
 /// The priority rises by one for each such wait of an own request or an anchor.
 constexpr float priority_wait_s = 4;
+/// It also rises with the logarithm of the reports that neighbors ask for, in this unit.
+constexpr float priority_report_count = 15;
+/// A radio with more requests probably shares them with its neighbors.
+constexpr float max_urgent_request_count = 4;
 
 float square(float value) { return value * value; }
 
@@ -63,12 +67,22 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
   startup_.add_backlog(time_cs, backlog);
   conflicts_.add_backlog(backlog);
   notices_.add_backlog(time_cs, backlog);
-  const float urgency = get_urgency(backlog);
+  priority_ = select_priority(backlog);
+  return get_urgency(backlog);
+}
+
+Priority DemandScanner::select_priority(const Backlog& backlog) const {
   // Any neighbor can forward a report, but nobody else makes this radio's request.
-  const float own_wait_s = std::max(backlog.max_request_wait_s, backlog.max_anchor_wait_s);
-  priority_ = static_cast<Priority>(std::min<float>(
-      1 + own_wait_s / (priority_wait_s * square(context_.wait_scale)), max_priority));
-  return urgency;
+  float level = std::max(backlog.max_request_wait_s, backlog.max_anchor_wait_s) /
+                (priority_wait_s * square(context_.wait_scale));
+  // With equal slots, each radio can ask in every round, and requesters would starve their
+  // supplier.
+  if (context_.layout.get_group_size() == 1) {
+    level = std::max(
+        backlog.own_request_count > max_urgent_request_count ? std::min(level, 1.0F) : level,
+        std::log2(1 + backlog.requested_count / priority_report_count));
+  }
+  return static_cast<Priority>(std::min<float>(1 + level, max_priority));
 }
 
 inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog) {
@@ -95,6 +109,7 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
   if ((report.demand & site_columns) != 0) {
     backlog.max_site_wait_s = std::max(backlog.max_site_wait_s, wait_s);
   }
+  backlog.requested_count += (report.demand & ~site_columns) != 0 ? 1 : 0;
   backlog.bit_count += width * (report.is_keyframe ? 1 : step_backlog_share);
   return true;
 }
@@ -119,6 +134,7 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
       (status == ReportStatus::baseless && startup_.is_far_behind())) {
     return false;
   }
+  backlog.own_request_count += 1;
   if (status == ReportStatus::baseless) {
     backlog.weighted_wait += wait_s * anchor_request_weight;
     backlog.max_anchor_wait_s = std::max(backlog.max_anchor_wait_s, wait_s);

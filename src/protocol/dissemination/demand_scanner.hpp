@@ -34,6 +34,7 @@ class DemandScanner {
   /// These return true if the report is an item.
   bool add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog);
   bool add_request(ReportIndex index, ReportStatus status, TimeCs time_cs, Backlog& backlog);
+  [[nodiscard]] Priority select_priority(const Backlog& backlog) const;
   [[nodiscard]] float get_urgency(const Backlog& backlog) const;
 
   const GossipContext& context_;

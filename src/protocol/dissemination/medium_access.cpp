@@ -19,21 +19,33 @@ constexpr std::int64_t min_sense_us = 1400;
 constexpr float grouped_attempt_count = 2;
 constexpr float reuse_factor = 2.1;
 constexpr int max_draw_count = 12;
+/// With equal slots, the attempts go to the radios that have recently sent. Many holders would each
+/// repeat the oldest part of one backlog, while a few advance through it.
+constexpr float base_attempt_count = 1.1;
+constexpr float gain_exponent = 1.3;
+/// Among more, owners fill equal slots with digests too; see `reuse_factor`.
+constexpr float max_idle_contender_count = 100;
+constexpr int min_choice_period_count = 8;
 constexpr float max_extension_count = 2;
 /// Among more, extended frames would destroy most of the owners' frames.
 constexpr float max_extension_contender_count = 25;
 /// Owners beyond the range of this radio can still jam its receiver, and then every extended frame
 /// is lost.
 constexpr float unextended_share = 0.4;
-constexpr float activity_decay_s = 15;
+constexpr float activity_decay_s = 6;
+/// Grouped slots are longer, so a radio wins fewer.
+constexpr float grouped_activity_decay_s = 15;
 /// The backoff range is this share of the long slot, or more if carrier sense is slow.
 constexpr float backoff_share = 0.15;
 constexpr float max_backoff_share = 0.33;
-constexpr float backoff_sense_count = 6;
+constexpr float backoff_sense_count = 4;
 
 }  // namespace
 
-void MediumAccess::decay_activity() { activity_ -= activity_ / activity_decay_s; }
+void MediumAccess::decay_activity() {
+  activity_ -= activity_ /
+               (context_.layout.get_group_size() > 1 ? grouped_activity_decay_s : activity_decay_s);
+}
 
 float MediumAccess::get_min_wait_count() const {
   return mean_period_count * std::sqrt(std::max(1.0F, context_.roster_scale)) / get_access_gain();
@@ -51,8 +63,9 @@ float MediumAccess::get_max_attempt_count() const {
 }
 
 bool MediumAccess::draw_attempt(Priority priority, std::int64_t interval_us) const {
-  const float attempt_count =
-      context_.layout.get_group_size() > 1 ? grouped_attempt_count : get_max_attempt_count();
+  const float attempt_count = context_.layout.get_group_size() > 1
+                                  ? grouped_attempt_count
+                                  : base_attempt_count * std::pow(get_access_gain(), gain_exponent);
   const float extra_wait_count =
       contention_.get_contender_count() / get_access_weight(priority) / attempt_count -
       get_min_wait_count();
@@ -70,10 +83,14 @@ bool MediumAccess::may_jam_owner(Period period) const {
 
 Slot MediumAccess::draw_slot(IncidentTimeUs time_us) const {
   const SlotLayout& layout = context_.layout;
-  const int period_count = std::max(2, static_cast<int>(2 * get_min_wait_count()));
+  const bool is_grouped = layout.get_group_size() > 1;
+  const bool is_saturated =
+      !is_grouped && contention_.get_contender_count() > max_idle_contender_count;
+  const int period_count = std::max(is_saturated ? min_choice_period_count : 2,
+                                    static_cast<int>(2 * get_min_wait_count()));
   for (int draw_count = 1;; ++draw_count) {
     const Period period = layout.find_period(time_us) + 1 + context_.node.draw_index(period_count);
-    if (layout.get_group_size() == 1 || draw_count == max_draw_count || !may_jam_owner(period)) {
+    if (!(is_grouped || is_saturated) || draw_count == max_draw_count || !may_jam_owner(period)) {
       return layout.get_extra_slot(period);
     }
   }
