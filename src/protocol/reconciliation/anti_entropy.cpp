@@ -379,22 +379,34 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
     subscription_ = {message.sender, message.power_index, now_us + subscription_time_us,
                      max_subscription_count};
   }
-  if (kind_ == EntryKind::notice && !is_named && message.is_open_query && reply_us_ == no_timeout &&
-      throttle_.draw_participation(0, Throttle::Need::several_copies)) {
-    for (const auto [subject, version] : message.versions) {
-      const Version own_version = table_.get_version(kind_, subject, message.nonce);
-      if (own_version != version && own_version != absent_version && !table_.is_urgent(subject)) {
-        is_entry_due_[subject] = true;
-        schedule_volunteering(now_us + 2 * min_reply_delay_us, message.sender, 0);
-      }
+  if (!is_named && message.versions.size() > 0) {
+    if (kind_ == EntryKind::track) {
+      compare_overheard_versions(now_us, message, statement);
+    } else if (kind_ == EntryKind::notice && message.is_open_query) {
+      volunteer_clears(now_us, message);
     }
-  } else if (kind_ == EntryKind::track && !is_named && message.versions.size() > 0) {
-    compare_overheard_versions(now_us, message, statement);
   }
   // An offer is valid for one peer. Another one repeats its frame.
-  if (!is_named || is_suspended_ || (offer_index_ && peer_ != message.sender)) {
+  if (is_named && !is_suspended_ && (!offer_index_ || peer_ == message.sender)) {
+    schedule_reply(now_us, message, statement);
+  }
+}
+
+void AntiEntropy::volunteer_clears(LocalTimeUs now_us, const ExchangeMessage& request) {
+  if (reply_us_ != no_timeout || !throttle_.draw_participation(0, Throttle::Need::several_copies)) {
     return;
   }
+  for (const auto [subject, version] : request.versions) {
+    const Version own_version = table_.get_version(kind_, subject, request.nonce);
+    if (own_version != version && own_version != absent_version && !table_.is_urgent(subject)) {
+      is_entry_due_[subject] = true;
+      schedule_volunteering(now_us + 2 * min_reply_delay_us, request.sender, 0);
+    }
+  }
+}
+
+void AntiEntropy::schedule_reply(LocalTimeUs now_us, const ExchangeMessage& message,
+                                 const Statement& statement) {
   if (message.step == ExchangeStep::buckets) {
     answer_buckets(message);
     if (kind_ == EntryKind::notice) {

@@ -99,6 +99,10 @@ class AntiEntropy {
                                   const Statement& statement);
   /// Sends the due entries after a delay in which another neighbor may do so.
   void schedule_volunteering(LocalTimeUs due_us, RadioId peer, std::uint8_t power_index);
+  void volunteer_clears(LocalTimeUs now_us, const ExchangeMessage& request);
+  /// `message` names this radio.
+  void schedule_reply(LocalTimeUs now_us, const ExchangeMessage& message,
+                      const Statement& statement);
   void end_comparison();
   void fail_comparison(LocalTimeUs now_us);
   [[nodiscard]] bool has_lacks() const {

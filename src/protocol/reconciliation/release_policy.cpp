@@ -77,7 +77,7 @@ void ReleasePolicy::add_evidence(RadioId begin_index, RadioId end_index, Evidenc
 }
 
 ReleasePolicy::Evidence ReleasePolicy::get_evidence(LocalTimeUs now_us, RadioId subject) const {
-  if (!radio_.view.may_have_lost_positions()) {
+  if (!radio_.view.may_have_lost_positions() || !is_withheld(subject)) {
     return evidence_[subject];
   }
   if (has_newer_offer(subject) && is_disputed_[subject]) {
@@ -209,6 +209,35 @@ std::optional<ReleasePolicy::Evidence> ReleasePolicy::find_required_evidence(
   return has_neighbor(now_us) ? get_expected_evidence(now_us) : Evidence::none;
 }
 
+void ReleasePolicy::update_demand(LocalTimeUs now_us) {
+  const bool may_be_outdated = radio_.view.may_have_lost_positions();
+  const Evidence expected = get_expected_evidence(now_us);
+  demand_.is_recovering = is_recovering();
+  demand_.deadline_us = release_us_;
+  demand_.has_dispute = false;
+  int withheld_count = 0;
+  int absent_count = 0;
+  for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
+    const bool is_lacking = get_evidence(now_us, subject) < expected;
+    demand_.lacks_evidence[subject] =
+        !radio_.view.is_recovered(subject) && (is_lacking || has_newer_offer(subject));
+    if (is_withheld(subject)) {
+      withheld_count += static_cast<int>(is_lacking);
+      demand_.has_dispute |= may_be_outdated && has_newer_offer(subject);
+    } else if (table_.get_held_version(subject) == absent_version &&
+               subject != radio_.context.get_own_id()) {
+      absent_count += static_cast<int>(is_lacking);
+    }
+  }
+  // A radio that has restarted too may have answered for a subject that others hold.
+  const bool needs_absent_tracks =
+      may_be_outdated && now_us < release_us_ &&
+      (expected == Evidence::confirmed || !fetcher_.has_completed_pass());
+  demand_.lacking_count =
+      withheld_count == 0 && needs_absent_tracks ? absent_count : withheld_count;
+  demand_.is_urgent = demand_.lacking_count > 0 || demand_.has_dispute;
+}
+
 void ReleasePolicy::update_view(LocalTimeUs now_us) {
   MapView& view = radio_.view;
   if (!std::exchange(has_change_, false) && is_complete_) {
@@ -223,40 +252,18 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
     }
   }
   const std::optional<Evidence> required = find_required_evidence(now_us);
-  const Evidence expected = get_expected_evidence(now_us);
   // Such a radio has shown nothing newer than what it holds, so it need not check later tracks.
   const bool is_storage_trusted = view.is_first_run() || view.has_original_storage();
   bool has_withheld_track = false;
-  demand_.is_urgent = demand_.has_dispute = false;
-  demand_.lacking_count = 0;
-  int absent_count = 0;
   for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
-    const bool is_held_back = is_withheld(subject);
-    const Evidence evidence = is_held_back ? get_evidence(now_us, subject) : evidence_[subject];
-    demand_.lacks_evidence[subject] =
-        !view.is_recovered(subject) && (evidence < expected || has_newer_offer(subject));
-    const bool is_absent = table_.get_held_version(subject) == absent_version &&
-                           subject != radio_.context.get_own_id();
-    absent_count += is_absent && evidence < expected && view.may_have_lost_positions() ? 1 : 0;
-    if (required && evidence >= *required && (is_held_back || is_storage_trusted)) {
+    if (required && (is_storage_trusted || is_withheld(subject)) &&
+        get_evidence(now_us, subject) >= *required) {
       view.show_recovered(subject);
-    } else if (is_held_back) {
-      has_withheld_track = true;
-      demand_.lacking_count += evidence < expected ? 1 : 0;
-      demand_.is_urgent |=
-          evidence < expected || (has_newer_offer(subject) && view.may_have_lost_positions());
-      demand_.has_dispute |= has_newer_offer(subject) && view.may_have_lost_positions();
     }
-  }
-  // A radio that has restarted too may have answered for a subject that others hold.
-  if (absent_count > 0 && now_us < release_us_ &&
-      (expected == Evidence::confirmed || !fetcher_.has_completed_pass())) {
-    demand_.is_urgent = true;
-    demand_.lacking_count = demand_.lacking_count > 0 ? demand_.lacking_count : absent_count;
+    has_withheld_track = has_withheld_track || is_withheld(subject);
   }
   is_complete_ = !has_withheld_track && (is_complete_ || now_us >= release_us_);
-  demand_.is_recovering = is_recovering();
-  demand_.deadline_us = release_us_;
+  update_demand(now_us);
   if (is_complete_) {
     view.mark_complete();
   }

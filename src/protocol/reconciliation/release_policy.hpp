@@ -61,6 +61,7 @@ class ReleasePolicy {
     return round_count * radio_.context.schedule.get_round_s() * microseconds_per_second;
   }
   [[nodiscard]] bool has_neighbor(LocalTimeUs now_us) const;
+  void update_demand(LocalTimeUs now_us);
   /// True if each neighbor has had the time to state a different summary.
   [[nodiscard]] bool is_undisputed(LocalTimeUs now_us) const;
   /// Returns the least evidence that suffices at the deadline, while a neighbor is in range.
