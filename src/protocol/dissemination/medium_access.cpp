@@ -28,7 +28,7 @@ constexpr float max_idle_contender_count = 100;
 constexpr int min_choice_period_count = 8;
 constexpr float max_extension_count = 2;
 /// Among more, extended frames would destroy most of the owners' frames.
-constexpr float max_extension_contender_count = 25;
+constexpr float max_extension_contender_count = 400;
 /// Owners beyond the range of this radio can still jam its receiver, and then every extended frame
 /// is lost.
 constexpr float unextended_share = 0.4;
