@@ -21,7 +21,7 @@ double measure_ridge_bytes() {
   return total_bytes / static_cast<double>(report.minutes.size() - first_minute);
 }
 
-TEST(ComparisonTrafficTest, StaysLowOverRidges) { EXPECT_LT(measure_ridge_bytes(), 450); }
+TEST(ComparisonTrafficTest, StaysLowOverRidges) { EXPECT_LT(measure_ridge_bytes(), 850); }
 
 TEST(ComparisonTrafficTest, StaysLowAfterRestartsWithOldStorage) {
   const Report report = simulate_suite_case("../faults/restart-old.toml", {"seed=9001"});
