@@ -11,6 +11,8 @@ namespace {
 
 constexpr LocalTimeUs urgent_pass_interval_us = 500'000;
 constexpr LocalTimeUs routine_pass_interval_us = 12 * microseconds_per_second;
+constexpr LocalTimeUs repeated_pass_interval_us = microseconds_per_second;
+constexpr float max_repeating_share = 0.4F;
 /// Evidence ages, so one pass ends within this time before the deadline. Another one at full power
 /// follows if a summary has differed within the second time, unless long slots are scarce.
 constexpr LocalTimeUs final_pass_us = 26 * microseconds_per_second;
@@ -171,12 +173,19 @@ void TrackFetcher::start_pass(LocalTimeUs now_us, const PeerTable::Peer& peer) {
   const bool is_routine =
       peer.is_due && whole_pass_end_us_ < now_us - routine_pass_interval_us &&
       (whole_pass_end_us_ == first_pass_end_us_ || difference_us_ > whole_pass_end_us_);
+  // A peer that is still catching up itself may get newer tracks until the deadline.
+  const bool is_repeated = peer.may_be_outdated && radio_.view.may_have_lost_positions() &&
+                           is_deadline_near(now_us) &&
+                           whole_pass_end_us_ < now_us - repeated_pass_interval_us &&
+                           get_restarted_share() < max_repeating_share;
   const bool is_whole = !has_completed_pass() || is_final || is_broadcast || is_routine;
-  if (!is_whole && (!is_urgent() || pass_end_us_ > now_us - urgent_pass_interval_us)) {
+  if (!is_whole && !is_repeated &&
+      (!is_urgent() || pass_end_us_ > now_us - urgent_pass_interval_us)) {
     return;
   }
-  const bool is_partial = is_exempt(now_us) || !is_whole;
-  pass_ = Pass{is_partial, is_partial ? demand_.has_dispute : is_broadcast};
+  const bool is_partial = is_exempt(now_us) || (!is_whole && is_urgent());
+  pass_ = Pass{is_partial, is_partial ? demand_.has_dispute : is_broadcast,
+               has_completed_pass() && (is_whole || is_partial)};
   broadcast_us_ = !is_partial && is_broadcast ? now_us : broadcast_us_;
   is_open_.assign(is_open_.size(), true);
 }
@@ -228,7 +237,7 @@ bool TrackFetcher::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
   }
   message.step = ExchangeStep::query;
   message.peer = peer->id;
-  message.is_open_query = has_completed_pass();
+  message.is_open_query = pass_->is_open;
   const float margin_db =
       interference_margin_db + margin_db_per_failure * static_cast<float>(std::max<int>(
                                                            failure_level_, peer->failure_count));

@@ -73,6 +73,8 @@ class TrackFetcher {
     bool is_partial = false;
     /// The holder of a newer track may be any neighbor.
     bool needs_full_power = false;
+    /// See `ExchangeMessage::is_open_query`.
+    bool is_open = false;
     /// The peer that has answered last. It is queried until it fails.
     std::optional<RadioId> responder{};
     bool has_several_responders = false;
