@@ -48,29 +48,33 @@ the scenarios and `.ci` were not eased.
 | `ExchangeFrameTest` | Was weaker. Restored: three roster sizes, truncation, another key or roster, values out of range |
 | `LargeRosterRepairTest`, the lossy radio, the power that a frame states, the delay until only summaries are sent | Were weaker. Restored: the frame filter, all observers, the equality, 30 s |
 | `BlackoutTest` | Was weaker. It now bounds the minute after the blackout, at less than the old protocol needed |
-| Crew line traffic, four-hop repair, anchor after an outage | **Weaker, because the protocol is worse**; see the next table. Their limits are tighter than at first, but not the old figures |
+| `ComparisonTrafficTest` over ridges | Same limit as the old default's, 850 bytes |
+| Four-hop repair | As strict at 45% and 60% loss of all frames, with the old means as limits. The loss of all forwarded frames is not survived |
+| Anchor after an outage | As strict without loss and at 50% loss. The loss of all frames in the own slot is not survived |
+| Crew line traffic | **Weaker, because the protocol is worse**: the test allows 4.2% of the channel. The busiest radio keeps the old figure |
 
-| measure | old default | coded gossip at 66d97db |
+| measure | old default | coded gossip at b53ec83 |
 |---|---|---|
-| 25 radios in a line without loss: share of the channel | 2.35% | **3.5 to 3.9%** |
-| The busiest of them | 0.38% | 0.26 to 0.30% |
-| Age at four hops there, mean and maximum | 8 s, 15 s | **11 s, 31 s** |
-| Five radios, four hops, 45% of all frames lost: live seconds of 500, eight seeds | 459 to 498 | 414 to 496 |
-| The same at 60% | 302 to 494 | **52 to 232** |
+| 25 radios in a line without loss: share of the channel | 2.35% | **3.5 to 3.7%** |
+| The busiest of them | 0.38% | 0.29 to 0.36% |
+| Age at four hops there, mean and maximum | 8 s, 15 s | **11 s, 30 s** |
+| Five radios, four hops, 45% of all frames lost: live seconds of 500, eight seeds | 459 to 498 | 498 to 500 |
+| The same at 60% | 302 to 494 | 282 to 493; 52 to 232 when the review began |
+| The same at 70% | 106 to 385 | **45 to 297** |
 | The same with all forwarded frames lost | 415 to 500, by requests | **0** |
 | Two radios after an outage: live again, without loss | within 19 s | within 15 s |
 | The same at 50% loss: runs of 60 that take over 25 s | 33 | 14 |
-| The same if all frames in the own slot are lost | within 19 s | **28 to 44 s if walking, over 200 s if standing** |
-| Blackout of 30 s: bytes per radio in the minute before, of, and the two after it | 119, 96, 776, 220 | 108, 115, 411, 111 |
+| The same if all frames in the own slot are lost | within 19 s | **27 to 44 s if walking, over 200 s if standing** |
+| Blackout of 30 s: bytes per radio in the minute before, of, and the two after it | 119, 96, 776, 220 | 109, 110, 370, 108 |
 
-No test that passed became an expected failure. But four expected failures of `slotted` or `coded` now apply to the default, and the old default kept every promise in their scenarios:
+No test that passed became an expected failure. But four expected failures of `slotted` or `coded` came to apply to the default, and the old default kept every promise in their scenarios:
 
-| scenario | violations at 66d97db |
+| scenario | violations at b53ec83 |
 |---|---|
-| 400 flags before the first fix | 134,001 `rebuild`; 31% live |
+| 400 flags before the first fix | None; 134,001 `rebuild` when the review began |
 | Six radios with `gnss.first_fix_s = 104.5` | 5 `rebuild` on each of ten seeds |
-| Search seed 20002199 | `vanished` on four of six channel seeds |
-| Search seed 31000225 | 54 `emergency`, 48 `vanished` |
+| Search seed 20002199 | `vanished` on three of six channel seeds |
+| Search seed 31000225 | 106 `emergency`, 65 `rebuild`, 52 `vanished` |
 
 Ten mutations of the receiver, demand scanner, contention and notice forwarder each fail at least one of the new or restored tests. Two survived the first version of `FrameReceiverTest`, which was then extended.
 The shortcut for equal entries counts no repeated request for a report that the radio lacks, unlike the general rule. Only radios with a low battery read that flag.

@@ -49,15 +49,17 @@ TEST_F(FourHopRepairTest, ReportsCrossAlthoughNothingForwardedInAnOwnSlotArrives
   EXPECT_EQ(mesh.format_violations(), "");
 }
 
-TEST_F(FourHopRepairTest, ReportsCrossAlthough45PercentOfAllFramesAreLost) {
+TEST_F(FourHopRepairTest, ReportsCrossAlthoughAboutHalfOfAllFramesAreLost) {
   constexpr int seed_count = 8;
-  int live_s = 0;
-  for (int seed = 1; seed <= seed_count; ++seed) {
-    TestMesh mesh(provisioning, spacing_m, seed);
-    mesh.loss = 0.45;
-    live_s += measure_live_s(mesh);
+  for (const auto& [loss, min_live_s] : {std::pair{0.45, 477}, {0.6, 391}}) {
+    int live_s = 0;
+    for (int seed = 1; seed <= seed_count; ++seed) {
+      TestMesh mesh(provisioning, spacing_m, seed);
+      mesh.loss = loss;
+      live_s += measure_live_s(mesh);
+    }
+    EXPECT_GE(live_s / seed_count, min_live_s) << "loss=" << loss;
   }
-  EXPECT_GT(live_s / seed_count, 400);
 }
 
 TEST(RepairTest, NearNeighborRefillsAnEmptyMapAtLowPower) {
