@@ -41,12 +41,11 @@ void NoticeForwarder::queue_changes() {
     return;
   }
   // A notice from a radio without GNSS time looks old, so only a starting radio judges the age.
-  const IncidentTimeS min_time_s =
-      context_.get_elapsed_s(context_.start_cs) < static_cast<float>(max_notice_age_s)
-          ? context_.now_cs / 100 - max_notice_age_s
-          : 0;
+  const bool is_starting =
+      context_.get_elapsed_s(context_.start_cs) < static_cast<float>(max_notice_age_s);
+  const IncidentTimeS min_time_s = is_starting ? context_.now_cs / 100 - max_notice_age_s : 0;
   since_cs_ = has_demand() ? since_cs_ : context_.now_cs;
-  const bool defers_raises = table_.has_many_deferrable_notices();
+  const bool defers_raises = is_starting && table_.has_many_deferrable_notices();
   for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
     State& state = states_[subject];
     const auto hash = static_cast<std::uint32_t>(table_.hash_notice(subject));

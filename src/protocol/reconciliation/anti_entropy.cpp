@@ -55,6 +55,9 @@ constexpr LocalTimeUs max_suspension_us = 20 * microseconds_per_second;
 constexpr LocalTimeUs subscription_time_us = 100 * microseconds_per_second;
 constexpr int max_subscription_count = 8;
 
+/// Deferred notices have spread at the pace of tracks by this time after the boot.
+constexpr LocalTimeUs max_deferral_us = 300 * microseconds_per_second;
+
 /// How often a radio looks for raises whose clear it has missed. The interval doubles after every
 /// fourth request.
 constexpr LocalTimeUs clear_check_interval_us = 4 * microseconds_per_second;
@@ -85,8 +88,9 @@ AntiEntropy::AntiEntropy(const Context& context, ReplicatedTable& table, const T
 
 bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_recovering) {
   is_recovering_ = is_recovering;
-  is_background_ = kind_ == EntryKind::track ||
-                   (kind_ == EntryKind::notice && table_.has_many_deferrable_notices());
+  is_background_ =
+      kind_ == EntryKind::track || (kind_ == EntryKind::notice && now_us < max_deferral_us &&
+                                    table_.has_many_deferrable_notices());
   const bool is_new = std::exchange(last_hash_, table_.get_hash(kind_)) != table_.get_hash(kind_);
   // Neighbors agree at once on a subject that falls silent.
   const std::size_t resumption_count =
@@ -367,7 +371,7 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
   if (message.step == ExchangeStep::summary) {
     return;
   }
-  if (!is_fetch) {
+  if (!is_fetch && !message.is_open_query) {
     // Only the exchanges of tracks that find nothing need to be rare.
     const bool is_productive = has_change && kind_ == EntryKind::track;
     quiet_until_us_ = is_productive ? std::min(quiet_until_us_, now_us) : quiet_until_us_;

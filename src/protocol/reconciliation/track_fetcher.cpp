@@ -54,10 +54,12 @@ void TrackFetcher::restart(LocalTimeUs now_us) {
 }
 
 void TrackFetcher::update_live_subjects() {
+  never_live_count_ = 0;
   for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
     was_live_[subject] = was_live_[subject] || subject == radio_.context.get_own_id() ||
                          (table_.get_version(EntryKind::track, subject, 0) == live_version &&
                           radio_.view.is_confirmed_since_boot(radio_.table[subject].track));
+    never_live_count_ += was_live_[subject] ? 0 : 1;
   }
 }
 
@@ -70,11 +72,15 @@ bool TrackFetcher::is_deadline_near(LocalTimeUs now_us) const {
          now_us + final_pass_us > demand_.deadline_us;
 }
 
+bool TrackFetcher::is_final_remainder(LocalTimeUs now_us, int subject_count) const {
+  return subject_count > 0 && is_deadline_near(now_us) &&
+         subject_count <=
+             std::min(max_exempt_count, radio_.table.get_size() / exempt_roster_divisor);
+}
+
 bool TrackFetcher::is_exempt(LocalTimeUs now_us) const {
-  return demand_.lacking_count > 0 &&
-         demand_.lacking_count <=
-             std::min(max_exempt_count, radio_.table.get_size() / exempt_roster_divisor) &&
-         is_deadline_near(now_us);
+  return is_final_remainder(now_us, demand_.lacking_count) ||
+         (!has_completed_pass() && is_final_remainder(now_us, never_live_count_));
 }
 
 void TrackFetcher::update_timers(LocalTimeUs now_us) {
@@ -183,7 +189,8 @@ void TrackFetcher::start_pass(LocalTimeUs now_us, const PeerTable::Peer& peer) {
       (!is_urgent() || pass_end_us_ > now_us - urgent_pass_interval_us)) {
     return;
   }
-  const bool is_partial = is_exempt(now_us) || (!is_whole && is_urgent());
+  const bool is_partial =
+      is_final_remainder(now_us, demand_.lacking_count) || (!is_whole && is_urgent());
   pass_ = Pass{is_partial, is_partial ? demand_.has_dispute : is_broadcast,
                has_completed_pass() && (is_whole || is_partial)};
   broadcast_us_ = !is_partial && is_broadcast ? now_us : broadcast_us_;
@@ -223,7 +230,7 @@ bool TrackFetcher::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
              ? peer
              : peers_.select_peer(now_us);
   // The subjects that lack evidence come first.
-  if (pass_ && !pass_->is_partial && is_exempt(now_us)) {
+  if (pass_ && !pass_->is_partial && is_final_remainder(now_us, demand_.lacking_count)) {
     pass_.reset();
   }
   if (peer != nullptr && !pass_) {

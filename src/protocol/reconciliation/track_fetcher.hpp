@@ -57,7 +57,7 @@ class TrackFetcher {
   }
   /// See `QueryPacer::get_restarted_share`.
   [[nodiscard]] float get_restarted_share() const { return pacer_.get_restarted_share(); }
-  /// True if a few tracks lack evidence shortly before the deadline. Congestion would have left
+  /// True if a few tracks are still needed shortly before the deadline. Congestion would have left
   /// many, so their queries are exempt from the bounds against it.
   [[nodiscard]] bool is_exempt(LocalTimeUs now_us) const;
 
@@ -87,6 +87,8 @@ class TrackFetcher {
 
   void update_live_subjects();
   [[nodiscard]] bool is_urgent() const;
+  /// True if `subject_count` is a few, and the deadline is near.
+  [[nodiscard]] bool is_final_remainder(LocalTimeUs now_us, int subject_count) const;
   [[nodiscard]] bool is_deadline_near(LocalTimeUs now_us) const;
   /// Sets `pass_` and `is_open_`, unless no pass is needed.
   void start_pass(LocalTimeUs now_us, const PeerTable::Peer& peer);
@@ -104,6 +106,7 @@ class TrackFetcher {
 
   /// By subject: it has been live since the boot, so nothing more is to be fetched.
   std::vector<bool> was_live_;
+  int never_live_count_ = 0;
   std::optional<Pass> pass_;
   /// By subject: no answer of this pass has covered it.
   std::vector<bool> is_open_;

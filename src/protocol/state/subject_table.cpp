@@ -75,6 +75,11 @@ bool SubjectTable::has_many_deferrable_notices() const {
   constexpr int min_count = 32;
   // Tracks that state a raise are probably outdated if many others have been cleared.
   constexpr int min_count_per_clear = 16;
+  // The notices of a smaller roster do not fill the channel.
+  constexpr RadioId min_radio_count = 200;
+  if (get_size() < min_radio_count) {
+    return false;
+  }
   int count = 0;
   int clear_count = 0;
   for (RadioId subject = 0; has_notices() && subject < get_size(); ++subject) {
