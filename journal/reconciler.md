@@ -1,7 +1,7 @@
 # One reconciler for flags and last known positions
 
-[docs/emergency.md](../docs/emergency.md#the-reconciler) describes the result. It costs about 1.1 B per radio per minute when nothing fails.
-**It does not yet keep every promise on `overlapping.toml`,** and about 1 in 300 small fault search scenarios still fails.
+[docs/emergency.md](../docs/emergency.md#the-reconciler) describes the result. This file has the merge and the comparisons.
+[Catch-up after a restart](track-fetcher.md) has the later queries, the throttle, and the present figures and failures.
 
 ## Problem
 
@@ -99,7 +99,7 @@ Coded gossip itself was retuned between the two groups. Small changes move these
 | Any different summary rejects the statements of restarted neighbors | After a common restart, one late summary withheld everything | More than half must differ |
 | Only a withheld track causes a comparison | A radio with empty storage never asked | It asks once |
 
-## Result
+## Result before the queries
 
 Each row is one seed, and from one of the last versions.
 
@@ -112,11 +112,3 @@ Each row is one seed, and from one of the last versions.
 | Fault search, new seeds with up to 60 radios, over the last four versions | 7 of 2,195 fail: all with `vanished`, one also with `ordering` |
 
 The code has about 2,200 lines. It replaces 1,154 lines for flags and corrections, and about 2,300 for the recovery of the two relay protocols.
-
-## Open
-
-- In `overlapping.toml`, the radios that fail lose 60% of their frames, and need 100 to 300 tracks of 8 bytes. A frame between two reports holds six.
-  They spend the time on their strongest neighbor, which is often behind too. Parity over the entries, and a second peer, were not tried.
-- With `budget.airtime = 0.0012`, `HolderWithTheSmallestAirtimeBudgetAnswersDespiteFlags` has 10 `ordering` violations in 200 seeds, after 819 at first. A radio there can send one frame in 30 s.
-- In fault search seed 30269, a statement of 70 s before the release was outdated by then, because the subject had become live at the only neighbor. Evidence does not expire.
-- Rosters above 400 were not tuned.
