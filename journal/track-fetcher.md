@@ -80,9 +80,18 @@ Driving over ridges is a series of real merges. A token bucket for such comparis
   Doing that at any time delayed a raise that no report stated by over 120 s, so it applies only after a boot.
 - Counting a copy of a flooded notice as several while collisions hide most, and forwarding by few radios, cut the late flags of seed 33000569 from 25,000 to 9,000. It still collapses.
 
+## Emergencies during a departure
+
+`range-1500.toml` with the departure at 240 s and the requests at 360 s. Every promise holds, and the live share is 1.0.
+
+| case | 99% of the maps | all |
+|---|---|---|
+| Ten raises, seeds 611 and 612 | 5 s | 5 s |
+| All 400 raise, seed 613 | 18 s | 30 s |
+
 ## Open
 
-- In `overlapping.toml`, a radio whose near neighbors are all lossy can fail most queries, and a holder on a weak link can go unasked.
+- In `overlapping.toml`, a radio whose near neighbors are all lossy can fail most queries, the throttle leaves a lone radio one answer frame per query, and a holder on a weak link can go unasked.
 - Mass restarts or requests where interference reaches far beyond carrier sense: seeds 31000110, 31000225, 32000025 and 33000569. Exchange frames take up to half of the channel there.
 - A radio that hears a neighbor but does not reach it withholds its stored tracks (seed 20002199), by choice.
 - 3 of 40 variants of seed 96 show a cleared flag again, by the limit of lineages in [reconciler.md](reconciler.md#the-merge-of-notices).
