@@ -91,6 +91,8 @@ Driving over ridges is a series of real merges. A token bucket for such comparis
 
 ## Open
 
+The fault search fails 4 of the new seeds 34,000,001 to 34,000,400, all with `vanished` and one also with `rebuild`. Seed 34000278 is a collapse of 370 radios at 50% loss; the others were not traced.
+
 - In `overlapping.toml`, a radio whose near neighbors are all lossy can fail most queries, the throttle leaves a lone radio one answer frame per query, and a holder on a weak link can go unasked.
 - Mass restarts or requests where interference reaches far beyond carrier sense: seeds 31000110, 31000225, 32000025 and 33000569. Exchange frames take up to half of the channel there.
 - A radio that hears a neighbor but does not reach it withholds its stored tracks (seed 20002199), by choice.

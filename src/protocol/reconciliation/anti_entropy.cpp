@@ -167,6 +167,14 @@ void AntiEntropy::postpone_comparisons(LocalTimeUs now_us, std::int64_t airtime_
                                                          now_us + pacing.max_quiet_us));
 }
 
+void AntiEntropy::record_exchange_frame(LocalTimeUs now_us, std::int64_t airtime_us,
+                                        bool has_change) {
+  // Only the exchanges of tracks that find nothing need to be rare.
+  const bool is_productive = has_change && kind_ == EntryKind::track;
+  quiet_until_us_ = is_productive ? std::min(quiet_until_us_, now_us) : quiet_until_us_;
+  postpone_comparisons(now_us, is_productive ? 0 : airtime_us);
+}
+
 void AntiEntropy::fill_buckets(std::size_t bucket_count, ExchangeMessage& message) const {
   message.bucket_hashes.resize(bucket_count);
   RadioId index = 0;
@@ -372,10 +380,7 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
     return;
   }
   if (!is_fetch && !message.is_open_query) {
-    // Only the exchanges of tracks that find nothing need to be rare.
-    const bool is_productive = has_change && kind_ == EntryKind::track;
-    quiet_until_us_ = is_productive ? std::min(quiet_until_us_, now_us) : quiet_until_us_;
-    postpone_comparisons(now_us, is_productive ? 0 : airtime_us);
+    record_exchange_frame(now_us, airtime_us, has_change);
   }
   if (message.step == ExchangeStep::request) {
     request_quiet_until_us_ = now_us + attempt_interval_us;

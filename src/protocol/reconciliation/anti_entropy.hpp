@@ -87,6 +87,8 @@ class AntiEntropy {
   }
   /// True if most neighbors state other notices.
   [[nodiscard]] bool lacks_notice() const;
+  /// Another radio's frame has arrived. `has_change` means that its entries were new.
+  void record_exchange_frame(LocalTimeUs now_us, std::int64_t airtime_us, bool has_change);
   void postpone_comparisons(LocalTimeUs now_us, std::int64_t airtime_us);
   /// Returns true if the hash has changed. `is_named` means that the sender awaits newer entries.
   bool merge_entries(LocalTimeUs now_us, const ExchangeMessage& message, bool is_named);
