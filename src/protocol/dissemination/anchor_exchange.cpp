@@ -11,6 +11,10 @@ constexpr float anchor_backlog_bits = 30;
 /// The responder is a strong and recent holder. A higher margin adds no reliability.
 constexpr float max_responder_margin_db = 20;
 constexpr float responder_decay_db_per_s = 5;
+/// Digests repeat silent tracks until this long after a backlog. A subject is silent if its report
+/// is older than a backlog explains.
+constexpr float silent_anchor_period_s = 60;
+constexpr IncidentTimeS min_silence_s = 105;
 
 }  // namespace
 
@@ -30,7 +34,7 @@ void AnchorExchange::clear() {
   std::ranges::fill(arrivals_cs_, long_ago_cs);
   subjects_.clear();
   responder_.reset();
-  responder_cs_ = long_ago_cs;
+  responder_cs_ = backlog_cs_ = long_ago_cs;
 }
 
 void AnchorExchange::add_demand(RadioId subject, ColumnMask columns, TimeCs due_cs,
@@ -83,19 +87,45 @@ void AnchorExchange::add_backlog(TimeCs time_cs, Backlog& backlog) {
   backlog.due_share += is_answer_due ? 1 : 0;
 }
 
+bool AnchorExchange::append_anchor(RadioId subject, Digest& digest) const {
+  const Track& track = table_[subject].track;
+  // The format counts both times in rounds, back from a report of the digest's window.
+  const std::optional<ReportIndex> index =
+      context_.layout.find_report(subject, track.confirmed_time_s);
+  return !index || *index >= digest.end_index ||
+         (track.confirmed_time_s - track.fix_time_s) % context_.round_s != 0 ||
+         digest.anchors.append({subject, track});
+}
+
+void AnchorExchange::list_silent_anchor(Digest& digest) const {
+  if (context_.get_elapsed_s(backlog_cs_) > silent_anchor_period_s) {
+    return;
+  }
+  const auto is_silent = [&](RadioId subject) {
+    const Track& track = table_[subject].track;
+    return window_.get_next_index(subject) >= 0 && track.attributes.time_error_level == 0 &&
+           context_.now_cs / 100 - track.confirmed_time_s > min_silence_s;
+  };
+  int count = 0;
+  for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
+    count += is_silent(subject) ? 1 : 0;
+  }
+  int rank = count > 0 ? context_.node.draw_index(count) : -1;
+  for (RadioId subject = 0; rank >= 0; ++subject) {
+    if (is_silent(subject) && rank-- == 0) {
+      append_anchor(subject, digest);
+    }
+  }
+}
+
 void AnchorExchange::list_anchors(Digest& digest) {
+  list_silent_anchor(digest);
   std::ranges::sort(subjects_);
   const auto first = std::ranges::min_element(
       subjects_, {}, [this](RadioId subject) { return demands_[subject].due_cs; });
   std::rotate(subjects_.begin(), first, subjects_.end());
   for (const RadioId subject : subjects_) {
-    const Track& track = table_[subject].track;
-    // The format counts both times in rounds, back from a report of the digest's window.
-    const std::optional<ReportIndex> index =
-        context_.layout.find_report(subject, track.confirmed_time_s);
-    if (index && *index < digest.end_index &&
-        (track.confirmed_time_s - track.fix_time_s) % context_.round_s == 0 &&
-        !digest.anchors.append({subject, track})) {
+    if (!append_anchor(subject, digest)) {
       return;
     }
   }

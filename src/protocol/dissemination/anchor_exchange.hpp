@@ -55,6 +55,8 @@ class AnchorExchange {
   }
   /// Drops the served demands, and adds the others as of `time_cs`.
   void add_backlog(TimeCs time_cs, Backlog& backlog);
+  /// The reconciler compares no tracks during a backlog, so digests then repeat the silent ones.
+  void record_backlog() { backlog_cs_ = context_.now_cs; }
   /// Lists the anchors in demand in cyclic order, from the one with the longest wait.
   void list_anchors(Digest& digest);
 
@@ -65,6 +67,11 @@ class AnchorExchange {
     bool is_urgent = false;
     bool is_listed = false;
   };
+
+  /// Returns false if `digest` has no room. Skips a track that its format cannot state.
+  bool append_anchor(RadioId subject, Digest& digest) const;
+  /// Lists the track of one random silent subject.
+  void list_silent_anchor(Digest& digest) const;
 
   const GossipContext& context_;
   const SubjectTable& table_;
@@ -80,6 +87,7 @@ class AnchorExchange {
   std::optional<RadioId> responder_;
   float responder_margin_db_ = 0;
   TimeCs responder_cs_ = long_ago_cs;
+  TimeCs backlog_cs_ = long_ago_cs;
 };
 
 }  // namespace ridgeline::core::gossip

@@ -111,6 +111,10 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
   }
   state_.load.update_means();
   state_.contention.decay_counts();
+  // Among the many silent subjects of a large roster, a random one is rarely of use.
+  if (has_backlog() && state_.context.layout.get_group_size() == 1) {
+    state_.anchors.record_backlog();
+  }
   access_.decay_activity();
 }
 
@@ -160,8 +164,7 @@ const Digest* Disseminator::decode_digest(Period period, std::span<const std::ui
 }
 
 bool Disseminator::has_backlog() const {
-  return state_.context.layout.get_group_size() > 1 &&
-         state_.contention.get_contender_count() > backlog_contender_count;
+  return state_.contention.get_contender_count() > backlog_contender_count;
 }
 
 ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {

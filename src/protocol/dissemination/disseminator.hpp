@@ -53,7 +53,7 @@ class Disseminator {
                                         std::size_t capacity_bytes, Body& body);
   void handle_sent_frame(const Slot& slot, const Body& body);
   [[nodiscard]] const ReportWindow& get_window() const { return state_.window; }
-  /// True if reports are so late in a large roster that each radio finds other subjects silent.
+  /// True if reports are so late that each radio finds other subjects silent.
   [[nodiscard]] bool has_backlog() const;
   [[nodiscard]] float get_price() const { return state_.load.get_price(); }
   [[nodiscard]] int get_neighbor_count() const { return state_.sites.get_neighbor_count(); }
