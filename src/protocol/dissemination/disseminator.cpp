@@ -170,11 +170,15 @@ bool Disseminator::has_backlog() const {
 ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {
   // If no neighbor has echoed the previous report, a keyframe supersedes it and all earlier ones. A
   // backlog also delays echoes, and keyframes would add to it, so that takes silence too.
+  // In a shared slot, a report can collide at every neighbor of a radio that hears them all. Its
+  // sender would then have to win an extra frame among hundreds before any later step applies.
   // A keyframe also repairs the tracks to which a wrong variant of an own report was applied.
   const ReportIndex previous_index = index - state_.context.radio_count;
+  const ReportIndex delivered_index = state_.context.layout.get_lane_count() > 1
+                                          ? state_.echoed_index
+                                          : std::max(state_.echoed_index, audible_index_);
   return {state_.load.get_slack_level(false), state_.load.get_slack_level(true),
-          std::max(state_.echoed_index, audible_index_) < previous_index ||
-              state_.window.has_own_conflict(index)};
+          delivered_index < previous_index || state_.window.has_own_conflict(index)};
 }
 
 void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, Codeword codeword) {
