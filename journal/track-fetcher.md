@@ -43,6 +43,11 @@ Rows are seeds 9001 to 9005, ending at 740 s, each with the changes above it. Co
 A receiver is locked to the first frame that it hears, so a frame that is sent regardless in the middle of a slot is always lost. At the slot's start, a near sender wins by capture.
 Digests were changed in the same period to leave these tracks to the queries.
 
+With a round of 25 s, seeds 1 and 7 failed again, with 38 and 37 `rebuild` violations. The queries were not the cause: the traced subject of each seed was stale on almost every map.
+Its report in a shared short slot had reached at most two neighbors, so its later steps applied nowhere. While the queries filled the channel, the subject of seed 1 waited 87 s for an extra frame.
+It sent no keyframe, because it heard its neighbors. Where slots are shared, a report without an echo is now always followed by a keyframe, and both seeds have no violation.
+Apart from the first reports after a boot, at most 6 of 800 reports per 10 s lack an echo, even in that backlog.
+
 ## Load
 
 The first version turned mass restarts into collapses: 50 kB of queries at full power in 20 s, and a live share of 0.4 in search seed 31000225.
