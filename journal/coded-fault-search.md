@@ -53,6 +53,7 @@ Two sums modulo a prime locate one differing track in 32 bits. At first they cov
 
 - **`overlapping.toml` on seeds 9007 and 9010** breaks `rebuild` in about half of the runs that differ by 0.01 to 0.2 points of loss. Between 4 and 6 km along the perimeter, the mesh carries less than the stream of reports for two minutes,
   while 150 radios lose 60% of their frames. The median age of one starved subject was 25 s before that cut and over 100 s behind it. About 25 settings, and more frequent missing sets, did not change the rate.
+  [Fewer comparisons](track-fetcher.md#in-digests-instead) later did.
 - **A sparse mesh in one interference domain** (seeds 30001635 and 30003230) still collapses. A jammed radio there hears only its few strong neighbors, and all their frames, so it has no evidence of the others.
 - **Restarts cost about 1 kB of anchors each,** in frames that are half framing, because a radio asks as each step arrives. Batching the requests was not tried.
 

@@ -57,6 +57,7 @@ Wrong guess: that crews have consecutive numbers, so that bitmaps would have run
 - **area collapses.** A radio receives about 2 digests a second at any rate of sending, since frames reach 0.9 km under interference. A report must be named
   to a radio 15 to 20 times to cross the mesh. At 900 names per frame, that carries about 100 reports a second if every frame is well aimed, and 80 are made.
   Lists of old reports, at 11 bits each, then take the rest. The remedies are longer hops, by senders that are chosen by position and stay the same, or cheaper names.
+- **2,000 radios on 40 km x 12 km collapse too,** at 40% live; see [their table](where-the-time-goes.md#2000-radios-on-a-perimeter-of-40-km-x-12-km).
 - **fires has about a fifth of spare capacity.** It drains its cold start in two minutes, costs 170 B, and has a median radius of 240 to 400 m. The deleted protocol kept it 97% live at 90 B
   and 141 m, with sweeps that name nothing.
 - **ring costs 100 B at rest.** 29 B are framing, 28 naming and 39 parity. An extra frame has rows for 214 reports, while the median neighbor lacks 8 and the 90th percentile 88:

@@ -1,7 +1,7 @@
 # Catch-up after a restart, and a bound on the reconciler's traffic
 
 [docs/emergency.md](../docs/emergency.md#after-a-restart) describes the result; [reconciler.md](reconciler.md) has the comparisons that it builds on.
-**`overlapping.toml` still fails on about 3 of 11 seeds,** and the reconciler costs more over ridges than before.
+The reconciler costs more over ridges than before.
 
 ## Problem
 
@@ -75,6 +75,23 @@ Flooding each changed track, and four times as many comparisons after a merge, g
 | `ridges-c`, the five minutes from 300 s | 98; 23 with the old limits |
 
 Driving over ridges is a series of real merges. A token bucket for such comparisons, and the old limits outside merges, saved under 10% there and failed `outdated` elsewhere. Promises come first, so the cost stays.
+
+### In digests instead
+
+After all of that, `overlapping.toml` still failed on 4 of 14 seeds, with `rebuild`, `vanished` or `outdated`. During its merge, exchange frames were 40% of the bytes. Each radio then finds other subjects silent, so comparisons mostly move
+tracks that are about to resume. The five that matter, of dead radios, need only one reception per radio in 120 s.
+
+| during a backlog | seeds that fail | mean of the worst minute's live share |
+|---|---|---|
+| Comparisons as before | 4 of 14 | 0.975 |
+| Bitmaps worth more; a wider slack at once | 4 of 14; 2 of 14; together 4 of 12 | 0.979; 0.976 |
+| A tenth of the comparisons | 3 of 12 | 0.986 |
+| Fewer requests and volunteers for large differences too | 7 of 16 | 0.988 |
+| No comparisons | 14 of 14, all with `outdated` | 0.997 |
+| **No comparisons, and one random silent track in each digest** | 0 of 16 | 0.984 |
+| Two tracks, from half as many contenders on | 3 of 16 | 0.921 |
+
+Those seeds include the ten of `FaultSeedTest`. NEWSEEDS
 
 ## Notices
 

@@ -174,8 +174,6 @@ The largest gaps that remain:
 4. **A report** waits for a forwarder: 1.4 of 2.6 s, and 3.8 of 5.4 s. Decoding matters only in the tail, where it is 10 of 23 s and 25 of 55 s in the slowest 1%.
    On flat ground the last map is later than before in the median (7 s against 3), and earlier in the slowest 1% (19 s against 35).
 
-The table for 2,000 radios over 40 km has not been made.
-
 ### One hour on flat ground
 
 `make time-table PROTOCOL=coded SCENARIO=scenarios/suite/reference.toml` took 4 CPU minutes, and 2.3 minutes of wall time.
@@ -289,3 +287,189 @@ A report's mean delay in seconds by cause, and how its last hop carried it:
 | all | 5.39 | 0.51 | 3.80 | 0.12 | 0.45 | 0.00 | 0.51 | 5.0 | 12% | 2% | 86% | 0% |
 | the last | 13.97 | 0.52 | 8.43 | 0.21 | 3.86 | 0.35 | 0.59 | 8.6 | 0% | 10% | 89% | 1% |
 | the last, slowest 1% of reports | 54.60 | 0.52 | 18.49 | 0.19 | 25.48 | 9.54 | 0.37 | 7.8 | 0% | 1% | 53% | 46% |
+
+## The only protocol: commit 2f4739f
+
+A cell is flat / 1,500 m, and times are medians until all radios had finished.
+
+| | b691035 | 2f4739f |
+|---|---|---|
+| Bytes over the oracle's | 1.46 / 2.03 | 1.41 / 1.93 |
+| Cold start, s | 30 / 33 | 33 / 39 |
+| One report, s | 7 / 12 | 6 / 11 |
+| One emergency, s | 1.7 / 2.6 | 1.75 / 2.55 |
+| Restart, own map, s | 23 / 23 | 27 / 27 |
+| Restart, other maps, s | 31 / 34 | 28 / 28 |
+| Merge, s | 57 / 48 | 39 / 37 |
+
+The gaps among 400 radios are the same as before: parity and the bitmap are 67 / 150 B, against 36 / 66 B for all of the oracle's forwarding.
+
+**2,000 radios over 40 km collapse,** where 1,500 stay live. The radios wait for 76% of the time, since a hop carries less than the stream: a report waits 39 s for forwarders and 23 s for repair,
+over 11 frames. Once reports leave the window, anchors replace them, and those are a third of the bytes. [large-roster-gossip.md](large-roster-gossip.md#what-stands-in-the-way) counts the capacity.
+
+### One hour on flat ground, as the only protocol
+
+400 radios, a range of 2500 m, 3600 s, seed 1.
+
+Bytes on air per radio per minute:
+
+| sender | total | by purpose |
+|---|---|---|
+| `ridgeline` | 115.4 (1.41 times the oracle) | overhead 28.4, tag 16.3, header 3.2, confirmation 0.1, delta 45.2, anchor 0.1, repair 0.0, control 22.1 |
+| oracle | 81.8 | uplink 45.6, gather 10.1, spread 26.1, anchor 0.0 |
+
+Live share 1.0000, median foot radius 60 m, channel use 0.31, 0 violations.
+The 3 runs with faults had 0 violations.
+
+Seconds until a share of the radios had finished, as median / 99th percentile:
+
+| phase | samples | half | 90% | all | limit for all |
+|---|---|---|---|---|---|
+| cold start | 3 | 32 / 32 | 33 / 33 | 33 / 34 | 2.31 |
+| one report | 10996 | 2 / 5 | 4 / 7 | 6 / 15 | 0.03 |
+| one emergency | 30 | 0.95 / 1.75 | 1.45 / 2.05 | 1.75 / 2.55 | 0.03 |
+| restart: own map | 3 | 24 / 24 | 26 / 26 | 27 / 28 | 0.58 |
+| restart: other maps | 3 | 18 / 18 | 19 / 19 | 28 / 36 | 0.06 |
+| merge | 3 | 19 / 20 | 24 / 24 | 39 / 49 | 0.31 |
+
+Percent of all radios' time, until 90% had finished:
+
+| phase | sending | receiving | syncing | waiting |
+|---|---|---|---|---|
+| cold start | 0.51 | 16.7 | 0.51 | 82.3 |
+| one report | 0.07 | 6.3 | 0.50 | 93.1 |
+| one emergency | 0.17 | 10.6 | 0.50 | 88.7 |
+| restart: own map | 0.23 | 14.6 | 0.50 | 84.6 |
+| restart: other maps | 0.23 | 15.0 | 0.50 | 84.2 |
+| merge | 0.47 | 19.6 | 0.50 | 79.4 |
+
+The entry that was shown last, as means:
+
+| phase | s to the first map | s from there to a neighbor | s for the last hop | hops | links: last / all radios | cut off | timeouts |
+|---|---|---|---|---|---|---|---|
+| cold start | 29.3 | 1.0 | 3.0 | 3.0 | 93 / 83 | 0% | 0 |
+| one report | 1.0 | 1.0 | 4.6 | 3.2 | 84 / 83 | 0% | 0 |
+| one emergency | 0.5 | 0.3 | 0.9 | 2.9 | 75 / 84 | 0% | 0 |
+| restart: own map | 0.0 | 0.0 | 27.0 | 2.3 | 69 / 82 | 0% | 0 |
+| restart: other maps | 14.3 | 1.0 | 14.7 | 2.7 | 61 / 84 | 0% | 0 |
+| merge | 0.0 | 8.3 | 33.0 | 4.0 | 49 / 83 | 0% | 0 |
+
+A report's mean delay in seconds by cause, and how its last hop carried it:
+
+| maps | total | own slot | forwarding slot | airtime | enough to decode | repair | sync | frames in path | direct | plain | parity | repair |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| all | 2.59 | 0.51 | 1.38 | 0.05 | 0.14 | 0.00 | 0.51 | 2.9 | 22% | 2% | 76% | 0% |
+| the last | 6.73 | 0.51 | 3.56 | 0.08 | 1.92 | 0.04 | 0.63 | 4.8 | 0% | 1% | 99% | 0% |
+| the last, slowest 1% of reports | 18.74 | 0.50 | 10.01 | 0.10 | 6.05 | 1.56 | 0.52 | 5.5 | 0% | 9% | 91% | 0% |
+
+### One hour at six hops, as the only protocol
+
+400 radios, a range of 1500 m, 3600 s, seed 1.
+
+Bytes on air per radio per minute:
+
+| sender | total | by purpose |
+|---|---|---|
+| `ridgeline` | 214.9 (1.93 times the oracle) | overhead 36.4, tag 20.8, header 7.2, confirmation 0.2, delta 83.5, anchor 0.4, repair 0.0, control 66.4 |
+| oracle | 111.3 | uplink 45.6, gather 21.9, spread 43.7, anchor 0.1 |
+
+Live share 1.0000, median foot radius 75 m, channel use 0.57, 0 violations.
+The 3 runs with faults had 0 violations.
+
+Seconds until a share of the radios had finished, as median / 99th percentile:
+
+| phase | samples | half | 90% | all | limit for all |
+|---|---|---|---|---|---|
+| cold start | 3 | 33 / 35 | 35 / 36 | 39 / 39 | 2.33 |
+| one report | 10995 | 5 / 12 | 8 / 21 | 11 / 32 | 0.05 |
+| one emergency | 30 | 1.45 / 2.25 | 2.25 / 3.25 | 2.55 / 3.95 | 0.05 |
+| restart: own map | 3 | 23 / 24 | 26 / 26 | 27 / 27 | 0.60 |
+| restart: other maps | 3 | 21 / 23 | 24 / 26 | 28 / 30 | 0.08 |
+| merge | 3 | 25 / 28 | 27 / 33 | 37 / 85 | 0.32 |
+
+Percent of all radios' time, until 90% had finished:
+
+| phase | sending | receiving | syncing | waiting |
+|---|---|---|---|---|
+| cold start | 0.56 | 13.7 | 0.51 | 85.3 |
+| one report | 0.14 | 6.3 | 0.49 | 93.0 |
+| one emergency | 0.25 | 8.9 | 0.50 | 90.4 |
+| restart: own map | 0.31 | 11.3 | 0.49 | 87.9 |
+| restart: other maps | 0.31 | 11.3 | 0.49 | 87.9 |
+| merge | 0.49 | 14.2 | 0.50 | 84.8 |
+
+The entry that was shown last, as means:
+
+| phase | s to the first map | s from there to a neighbor | s for the last hop | hops | links: last / all radios | cut off | timeouts |
+|---|---|---|---|---|---|---|---|
+| cold start | 28.7 | 4.7 | 4.7 | 5.7 | 49 / 47 | 0% | 0 |
+| one report | 1.0 | 6.4 | 5.4 | 6.2 | 41 / 51 | 1% | 0 |
+| one emergency | 0.5 | 1.2 | 0.9 | 5.6 | 37 / 47 | 0% | 0 |
+| restart: own map | 5.0 | 2.3 | 19.7 | 3.0 | 57 / 47 | 0% | 0 |
+| restart: other maps | 13.0 | 7.0 | 8.0 | 5.0 | 49 / 48 | 0% | 0 |
+| merge | 0.0 | 3.3 | 49.3 | 4.3 | 36 / 47 | 0% | 0 |
+
+A report's mean delay in seconds by cause, and how its last hop carried it:
+
+| maps | total | own slot | forwarding slot | airtime | enough to decode | repair | sync | frames in path | direct | plain | parity | repair |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| all | 5.31 | 0.51 | 3.80 | 0.11 | 0.38 | 0.01 | 0.51 | 5.0 | 13% | 6% | 81% | 0% |
+| the last | 12.79 | 0.51 | 8.51 | 0.21 | 2.87 | 0.10 | 0.60 | 8.5 | 0% | 11% | 89% | 0% |
+| the last, slowest 1% of reports | 36.57 | 0.54 | 29.64 | 0.28 | 4.72 | 1.02 | 0.36 | 10.4 | 0% | 39% | 59% | 2% |
+
+### 2,000 radios on a perimeter of 40 km x 12 km
+
+`make time-table SCENARIO=scenarios/suite/roster-2000.toml`, with that extent, 600 s, no departure and one run with faults, took 18 CPU minutes.
+
+2000 radios, a range of 2500 m, 600 s, seed 1.
+
+Bytes on air per radio per minute:
+
+| sender | total | by purpose |
+|---|---|---|
+| `ridgeline` | 546.6 (8.06 times the oracle) | overhead 32.4, tag 18.5, header 12.1, confirmation 0.2, delta 82.3, anchor 180.5, repair 22.9, control 197.7 |
+| oracle | 67.8 | uplink 25.5, gather 14.2, spread 27.9, anchor 0.1 |
+
+Live share 0.4037, median foot radius inf m, channel use 7.29, 3455824 violations.
+The 1 runs with faults had 13314352 violations.
+
+Seconds until a share of the radios had finished, as median / 99th percentile:
+
+| phase | samples | half | 90% | all | limit for all |
+|---|---|---|---|---|---|
+| cold start | 1 | over 150 / over 150 | over 150 / over 150 | over 150 / over 150 | 11.53 |
+| one report | 4841 | 108 / over 150 | over 150 / over 150 | over 150 / over 150 | 0.10 |
+| one emergency | 10 | 17.8 / 26.3 | 32.8 / 51.3 | 40.8 / 55.3 | 0.10 |
+| restart: own map | 1 | over 150 / over 150 | over 150 / over 150 | over 150 / over 150 | 2.85 |
+| restart: other maps | 1 | over 150 / over 150 | over 150 / over 150 | over 150 / over 150 | 0.23 |
+| merge | 1 | over 150 / over 150 | over 150 / over 150 | over 150 / over 150 | 2.64 |
+
+Percent of all radios' time, until 90% had finished:
+
+| phase | sending | receiving | syncing | waiting |
+|---|---|---|---|---|
+| cold start | 0.39 | 22.9 | 0.50 | 76.2 |
+| one report | 0.38 | 23.5 | 0.50 | 75.6 |
+| one emergency | 0.37 | 21.6 | 0.50 | 77.6 |
+| restart: own map | 0.56 | 21.9 | 0.50 | 77.0 |
+| restart: other maps | 0.56 | 21.9 | 0.50 | 77.0 |
+| merge | 0.43 | 23.4 | 0.50 | 75.7 |
+
+The entry that was shown last, as means:
+
+| phase | s to the first map | s from there to a neighbor | s for the last hop | hops | links: last / all radios | cut off | timeouts |
+|---|---|---|---|---|---|---|---|
+| cold start | - | - | - | 13.0 | 79 / 113 | 0% | 1 |
+| one report | 1.1 | 89.8 | 43.4 | 10.3 | 99 / 111 | 0% | 4787 |
+| one emergency | 0.6 | 35.1 | 7.2 | 12.2 | 72 / 111 | 0% | 0 |
+| restart: own map | - | - | - | 10.0 | 201 / 110 | 100% | 1 |
+| restart: other maps | - | - | - | 5.0 | 120 / 110 | 0% | 1 |
+| merge | - | - | - | 10.0 | 61 / 112 | 0% | 1 |
+
+A report's mean delay in seconds by cause, and how its last hop carried it:
+
+| maps | total | own slot | forwarding slot | airtime | enough to decode | repair | sync | frames in path | direct | plain | parity | repair |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| all | 70.72 | 0.59 | 39.48 | 0.96 | 5.80 | 23.38 | 0.51 | 11.4 | 7% | 24% | 21% | 48% |
+| the last | 134.30 | 0.47 | 46.64 | 1.92 | 5.65 | 79.07 | 0.55 | 21.9 | 0% | 0% | 0% | 100% |
+| the last, slowest 1% of reports | 150.00 | 0.55 | 66.19 | 1.22 | 4.33 | 77.42 | 0.29 | 14.5 | 0% | 0% | 0% | 100% |

@@ -1,4 +1,4 @@
-// Each fault scenario on consecutive seeds on which nothing was tuned.
+// Each fault scenario on ten consecutive seeds.
 #include <gtest/gtest.h>
 
 #include <ostream>
