@@ -91,7 +91,12 @@ tracks that are about to resume. The five that matter, of dead radios, need only
 | **No comparisons, and one random silent track in each digest** | 0 of 16 | 0.984 |
 | Two tracks, from half as many contenders on | 3 of 16 | 0.921 |
 
-Those seeds include the ten of `FaultSeedTest`. NEWSEEDS
+Those seeds include the ten of `FaultSeedTest`, so they are no independent check. Two more causes were traced on them:
+
+- Seeds 9007 and 9010 have a weak section, whose few suppliers paid for a silent track in each extra frame. With the track only in owners' frames, 0 of their 10 timing variants break `rebuild`, against 5.
+- In seed 5008, four disputed subjects kept a radio in partial passes until its deadline, so it never asked the one holder of 13 others. One whole pass at full power now follows an answered partial one.
+
+NEWSEEDS
 
 ## Notices
 

@@ -119,7 +119,6 @@ void AnchorExchange::list_silent_anchor(Digest& digest) const {
 }
 
 void AnchorExchange::list_anchors(Digest& digest) {
-  list_silent_anchor(digest);
   std::ranges::sort(subjects_);
   const auto first = std::ranges::min_element(
       subjects_, {}, [this](RadioId subject) { return demands_[subject].due_cs; });

@@ -57,6 +57,8 @@ class AnchorExchange {
   void add_backlog(TimeCs time_cs, Backlog& backlog);
   /// The reconciler compares no tracks during a backlog, so digests then repeat the silent ones.
   void record_backlog() { backlog_cs_ = context_.now_cs; }
+  /// Lists the track of one random silent subject, if there has been a recent backlog.
+  void list_silent_anchor(Digest& digest) const;
   /// Lists the anchors in demand in cyclic order, from the one with the longest wait.
   void list_anchors(Digest& digest);
 
@@ -70,8 +72,6 @@ class AnchorExchange {
 
   /// Returns false if `digest` has no room. Skips a track that its format cannot state.
   bool append_anchor(RadioId subject, Digest& digest) const;
-  /// Lists the track of one random silent subject.
-  void list_silent_anchor(Digest& digest) const;
 
   const GossipContext& context_;
   const SubjectTable& table_;

@@ -34,7 +34,7 @@ bool DigestBuilder::build_body(Period period, std::optional<Codeword> own_codewo
                                                              std::bit_width(table_summary)
                                                        : 0);
   for (int count = 0; count < max_build_count && capacity_bits > min_payload_bits; ++count) {
-    fill_digest(period, capacity_bits);
+    fill_digest(period, capacity_bits, own_codeword.has_value());
     digest_.table_summary = table_summary;
     digest_.priority = own_codeword ? state_.priority : 0;
     state_.codec.encode_digest(own_codeword, digest_, body);
@@ -63,7 +63,7 @@ bool DigestBuilder::has_baseless_report() const {
   return std::ranges::any_of(items_, is_baseless);
 }
 
-void DigestBuilder::fill_digest(Period period, float capacity_bits) {
+void DigestBuilder::fill_digest(Period period, float capacity_bits, bool is_owned) {
   const MessageCodec& codec = state_.codec;
   digest_.reset(state_.window.get_end());
   digest_.reach_levels = state_.sites.get_reach_levels();
@@ -78,6 +78,10 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits) {
     digest_.track_checksum.emplace();
   }
   state_.notices.list_notices(digest_);
+  // The extra frames of a backlog's few suppliers limit the throughput, and owners' frames do not.
+  if (is_owned) {
+    state_.anchors.list_silent_anchor(digest_);
+  }
   state_.anchors.list_anchors(digest_);
 
   float free_bits = capacity_bits - codec.count_header_bits(digest_) - 1;

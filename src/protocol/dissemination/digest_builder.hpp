@@ -23,7 +23,7 @@ class DigestBuilder {
   void record_sent(const Digest& digest);
 
  private:
-  void fill_digest(Period period, float capacity_bits);
+  void fill_digest(Period period, float capacity_bits, bool is_owned);
   void fill_payload(Period period, const PayloadPlan& plan);
   [[nodiscard]] bool has_baseless_report() const;
 

@@ -172,9 +172,14 @@ void TrackFetcher::receive_message(LocalTimeUs now_us, const ExchangeMessage& me
 void TrackFetcher::start_pass(LocalTimeUs now_us, const PeerTable::Peer& peer) {
   const LocalTimeUs final_us = demand_.deadline_us - final_pass_us;
   const bool is_final = now_us >= final_us && whole_pass_end_us_ < final_us;
-  const bool is_broadcast = !is_final && is_deadline_near(now_us) && broadcast_us_ < final_us &&
-                            difference_us_ > now_us - recent_difference_us &&
-                            radio_.context.layout.get_group_size() == 1;
+  const bool may_broadcast = is_deadline_near(now_us) && broadcast_us_ < final_us &&
+                             radio_.context.layout.get_group_size() == 1;
+  // Subjects that an answered pass has left without evidence show that the neighbors differ, and
+  // must not hold up all other subjects for good.
+  const bool has_open_remainder = may_broadcast && has_completed_pass() &&
+                                  pass_end_us_ > whole_pass_end_us_ && demand_.is_urgent;
+  const bool is_broadcast = has_open_remainder || (may_broadcast && !is_final &&
+                                                   difference_us_ > now_us - recent_difference_us);
   // The second pass is the first one that all neighbors in range may add to.
   const bool is_routine =
       peer.is_due && whole_pass_end_us_ < now_us - routine_pass_interval_us &&
@@ -190,7 +195,8 @@ void TrackFetcher::start_pass(LocalTimeUs now_us, const PeerTable::Peer& peer) {
     return;
   }
   const bool is_partial =
-      is_final_remainder(now_us, demand_.lacking_count) || (!is_whole && is_urgent());
+      (is_final_remainder(now_us, demand_.lacking_count) && !has_open_remainder) ||
+      (!is_whole && is_urgent());
   pass_ = Pass{is_partial, is_partial ? demand_.has_dispute : is_broadcast,
                has_completed_pass() && (is_whole || is_partial)};
   broadcast_us_ = !is_partial && is_broadcast ? now_us : broadcast_us_;
@@ -230,7 +236,8 @@ bool TrackFetcher::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
              ? peer
              : peers_.select_peer(now_us);
   // The subjects that lack evidence come first.
-  if (pass_ && !pass_->is_partial && is_final_remainder(now_us, demand_.lacking_count)) {
+  if (pass_ && !pass_->is_partial && !pass_->needs_full_power &&
+      is_final_remainder(now_us, demand_.lacking_count)) {
     pass_.reset();
   }
   if (peer != nullptr && !pass_) {
