@@ -107,6 +107,25 @@ NEWSEEDS
   Doing that at any time delayed a raise that no report stated by over 120 s, so it applies only after a boot.
 - Counting a copy of a flooded notice as several while collisions hide most, and forwarding by few radios, cut the late flags of seed 33000569 from 25,000 to 9,000. It still collapses.
 
+### A radio that has missed hundreds of clears
+
+In seed 32000025, radio 1 boots at 90 s with about 100 outdated raises, and must lose them by 210 s. It received few of the dozen unslotted frames that a comparison takes,
+and its own attempts were up to 27 s apart, but it heard two or three digests a second. So with more than 32 notices, all who overhear bucket hashes repeat the differing ranges in their digests.
+
+| change | variants with a late flag | last outdated flag |
+|---|---|---|
+| Comparisons only | 6 of 10 | after 215 s |
+| One digest repeats any range after a different slot summary | 1 of 10 | 217 s |
+| All digests do so for 20 s after any different hash | 0 of 2 | 128 s, but the live share fell from 0.78 to under 0.70 |
+| Each differing range is repeated once | 2 of 5 | 229 s |
+| ... and the radio sends its hashes at full power, without backoff on a busy channel | 0 of 5 | 171 s |
+| Differing ranges are repeated for 20 s, without that | 0 of 15 | 198 s |
+| Both | 0 of 15 | 145 s |
+| **Both, for 15 s** | 0 of 15 | 173 s; the median is 123 s |
+
+The live share of the first 215 s falls from 0.83 to 0.79. Seed 12 failed on 3 of 10 variants before, on 3 with 20 s (its own seed among them), and on none with 15 s.
+I chose 15 s on those variants, so part of that difference is chance.
+
 ## Emergencies during a departure
 
 `range-1500.toml` with the departure at 240 s and the requests at 360 s. Every promise holds, and the live share is 1.0.

@@ -22,6 +22,8 @@ class Disseminator {
   void handle_discontinuity(IncidentTimeUs time_us);
   /// Applies the held reports to the tracks that the table has got from elsewhere.
   void refresh_tracks();
+  /// See `NoticeForwarder::repeat_notices`.
+  void repeat_notices(NoticeRangeMask ranges) { state_.notices.repeat_notices(ranges); }
   /// Call once a second. A radio whose battery is low leaves forwarding to others.
   void handle_second(IncidentTimeUs time_us, bool is_battery_low);
   /// Returns false for a malformed frame. Sets `table_summary` if the frame has one.

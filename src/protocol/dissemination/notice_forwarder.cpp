@@ -1,7 +1,10 @@
 #include "protocol/dissemination/notice_forwarder.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
+
+#include "protocol/platform/hash.hpp"
 
 namespace ridgeline::core::gossip {
 namespace {
@@ -15,6 +18,8 @@ constexpr IncidentTimeS max_notice_age_s = 120;
 constexpr int max_unweighted_count = 32;
 constexpr float copy_weight_gain = 1.1F;
 constexpr float jammed_forwarder_count = 4;
+/// A radio hears about two digests a second on a congested channel, and each repeats one range.
+constexpr float repetition_timeout_s = 15;
 
 }  // namespace
 
@@ -34,6 +39,7 @@ void NoticeForwarder::clear() {
   }
   table_hash_ = table_.get_notices_hash();
   pending_count_ = 0;
+  repeated_ranges_ = 0;
 }
 
 void NoticeForwarder::queue_changes() {
@@ -126,7 +132,41 @@ void NoticeForwarder::add_backlog(TimeCs time_cs, Backlog& backlog) const {
   }
 }
 
+void NoticeForwarder::repeat_notices(NoticeRangeMask ranges) {
+  if (context_.now_cs >= repetition_end_cs_) {
+    repeated_ranges_ = 0;
+  }
+  if (ranges != 0 && table_.has_many_notices()) {
+    repeated_ranges_ |= ranges;
+    repetition_end_cs_ = context_.now_cs + to_centiseconds(repetition_timeout_s);
+  }
+}
+
+void NoticeForwarder::list_repeated_range(Digest& digest) const {
+  // Neighbors select independent ranges, so together they cover all.
+  const std::uint64_t hash =
+      mix_bits(static_cast<std::uint64_t>(digest.end_index) * max_radio_count + context_.own_id);
+  unsigned ranges = repeated_ranges_;
+  for (auto count = hash % static_cast<unsigned>(std::popcount(ranges)); count > 0; --count) {
+    ranges &= ranges - 1;
+  }
+  const auto range = static_cast<unsigned>(std::countr_zero(ranges));
+  // A digest may hold only the first part of the list.
+  const std::uint64_t start =
+      (range * table_.get_size() + (hash >> 32U) % table_.get_size()) / notice_range_count;
+  for (RadioId offset = 0; offset < table_.get_size(); ++offset) {
+    const auto subject = static_cast<RadioId>((start + offset) % table_.get_size());
+    const Notice& notice = table_.get_notice(subject).notice;
+    if (subject * notice_range_count / table_.get_size() == range && notice.time_s != 0) {
+      digest.notices.append({subject, notice});
+    }
+  }
+}
+
 void NoticeForwarder::list_notices(Digest& digest) const {
+  if (repeated_ranges_ != 0 && !has_demand()) {
+    list_repeated_range(digest);
+  }
   for (const bool is_raised : {true, false}) {
     for (int offset = 0; has_demand() && offset < context_.radio_count; ++offset) {
       const auto subject = static_cast<RadioId>((next_subject_ + offset) % context_.radio_count);

@@ -23,10 +23,15 @@ class NoticeForwarder {
   /// The frame has reached all sites but `unreached`.
   void record_received(const Digest& digest, ColumnMask unreached);
   void record_sent(const Digest& digest);
+  /// A neighbor has other notices in `ranges`. If the table has many, each digest
+  /// repeats one of them for a while, but no frame is sent for that. A comparison of so many
+  /// notices takes several exchange frames, most of which a congested channel destroys. Call once a
+  /// second.
+  void repeat_notices(NoticeRangeMask ranges);
 
   [[nodiscard]] bool has_demand() const { return pending_count_ > 0; }
   void add_backlog(TimeCs time_cs, Backlog& backlog) const;
-  /// Lists the raises in demand, and then the clears.
+  /// Lists the raises in demand, and then the clears. Without demand, lists a repeated range.
   void list_notices(Digest& digest) const;
 
  private:
@@ -42,6 +47,7 @@ class NoticeForwarder {
   /// Returns the number of copies that one frame stands for.
   [[nodiscard]] std::size_t get_copy_weight() const;
   [[nodiscard]] bool draw_forwarding() const;
+  void list_repeated_range(Digest& digest) const;
   void record_copy(RadioId subject, ColumnMask unreached);
 
   const GossipContext& context_;
@@ -56,6 +62,8 @@ class NoticeForwarder {
   /// The last time at which a frame carried a notice in demand, or the demand began.
   TimeCs since_cs_ = 0;
   int next_subject_ = 0;
+  NoticeRangeMask repeated_ranges_ = 0;
+  TimeCs repetition_end_cs_ = 0;
 };
 
 }  // namespace ridgeline::core::gossip

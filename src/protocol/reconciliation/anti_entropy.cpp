@@ -188,6 +188,23 @@ void AntiEntropy::fill_buckets(std::size_t bucket_count, ExchangeMessage& messag
   }
 }
 
+NoticeRangeMask AntiEntropy::find_lacked_ranges(LocalTimeUs now_us,
+                                                const ExchangeMessage& message) const {
+  const std::size_t bucket_count = message.bucket_hashes.size();
+  if (bucket_count == 0 || is_background_ || lacks_notice() || now_us < settled_us_ ||
+      !is_settled(now_us)) {
+    return 0;
+  }
+  ExchangeMessage own{.nonce = message.nonce};
+  fill_buckets(bucket_count, own);
+  unsigned ranges = 0;
+  for (unsigned range = 0; range < notice_range_count; ++range) {
+    const std::size_t bucket = range * bucket_count / notice_range_count;
+    ranges |= own.bucket_hashes[bucket] != message.bucket_hashes[bucket] ? 1U << range : 0;
+  }
+  return static_cast<NoticeRangeMask>(ranges);
+}
+
 void AntiEntropy::answer_buckets(const ExchangeMessage& message) {
   const std::size_t bucket_count = message.bucket_hashes.size();
   ExchangeMessage own{.nonce = message.nonce};
@@ -515,8 +532,8 @@ bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) 
   }
   message.peer = comparison.statement.sender;
   // While late reports make all summaries differ, only overheard versions show who is behind.
-  message.needs_full_power =
-      comparison.attempt_count >= 2 || failure_count_ > 0 || is_mass_resumption();
+  message.needs_full_power = comparison.attempt_count >= 2 || failure_count_ > 0 ||
+                             is_mass_resumption() || needs_repetition();
   // All who have heard the same summary must hear that this radio answers it.
   message.power_index =
       comparison.is_own_need && !message.needs_full_power
@@ -548,7 +565,7 @@ bool AntiEntropy::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
 
 void AntiEntropy::record_busy_channel(LocalTimeUs now_us) {
   // A congested channel also hides the frames that would postpone this comparison.
-  busy_level_ = std::min(busy_level_ + 1, max_busy_level);
+  busy_level_ = needs_repetition() ? 1 : std::min(busy_level_ + 1, max_busy_level);
   const LocalTimeUs pause_us =
       std::min(min_reply_delay_us << busy_level_, get_pacing(is_background_).max_quiet_us);
   quiet_until_us_ = std::max(quiet_until_us_, now_us + pause_us);

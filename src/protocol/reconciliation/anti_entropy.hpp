@@ -67,6 +67,10 @@ class AntiEntropy {
   void record_sent(LocalTimeUs now_us, const ExchangeMessage& message, std::int64_t airtime_us);
   /// Carrier sense has stopped a frame with bucket hashes.
   void record_busy_channel(LocalTimeUs now_us);
+  /// For notices: returns the ranges in which the sender of the bucket hashes in `message` probably
+  /// lacks an entry of this radio.
+  [[nodiscard]] NoticeRangeMask find_lacked_ranges(LocalTimeUs now_us,
+                                                   const ExchangeMessage& message) const;
   /// Replaces the bucket hashes of `message` with `bucket_count` new ones.
   void fill_buckets(std::size_t bucket_count, ExchangeMessage& message) const;
 
@@ -87,6 +91,11 @@ class AntiEntropy {
   }
   /// True if most neighbors state other notices.
   [[nodiscard]] bool lacks_notice() const;
+  /// True if this radio's bucket hashes must soon reach many neighbors, whose digests then repeat
+  /// the notices that it lacks.
+  [[nodiscard]] bool needs_repetition() const {
+    return lacks_notice() && table_.has_many_notices();
+  }
   /// Another radio's frame has arrived. `has_change` means that its entries were new.
   void record_exchange_frame(LocalTimeUs now_us, std::int64_t airtime_us, bool has_change);
   void postpone_comparisons(LocalTimeUs now_us, std::int64_t airtime_us);

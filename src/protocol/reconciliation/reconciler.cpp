@@ -236,7 +236,9 @@ bool Reconciler::receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame&
   throttle_.record_heard_frame();
   AntiEntropy& exchange = get_exchange(message->kind);
   exchange.receive_message(now_us, *message, statement, airtime_us);
-  if (message->kind == EntryKind::track) {
+  if (message->kind == EntryKind::notice) {
+    lacked_ranges_ |= exchange.find_lacked_ranges(now_us, *message);
+  } else if (message->kind == EntryKind::track) {
     const bool is_equal = exchange.is_equal(statement);
     release_.record_message(now_us, *message, is_equal);
     fetcher_.receive_message(now_us, *message, statement.rssi_dbm, is_equal, airtime_us);

@@ -38,6 +38,8 @@ class Reconciler {
   void handle_discontinuity(LocalTimeUs now_us);
   /// See `ReplicatedTable::take_has_merged_track`.
   bool take_has_merged_track() { return table_.take_has_merged_track(); }
+  /// Returns the union of `AntiEntropy::find_lacked_ranges` since the last call.
+  NoticeRangeMask take_lacked_ranges() { return std::exchange(lacked_ranges_, 0); }
   /// During a backlog of gossip, comparisons of tracks would find only late reports, and jam them.
   void record_backlog(LocalTimeUs now_us) { get_exchange(EntryKind::track).suspend(now_us); }
   /// See `AntiEntropy::set_price`.
@@ -103,6 +105,7 @@ class Reconciler {
   ReleasePolicy release_;
 
   bool has_heard_frame_ = false;
+  NoticeRangeMask lacked_ranges_ = 0;
   /// The next time at which a frame that the throttle has delayed is considered.
   LocalTimeUs throttled_until_us_ = 0;
   /// Until these times, the own slot states the summaries, and a neighbor cannot receive it.

@@ -97,6 +97,10 @@ struct Notice {
   }
 };
 
+/// Selects from `notice_range_count` equal ranges of subjects.
+using NoticeRangeMask = std::uint16_t;
+inline constexpr unsigned notice_range_count = 16;
+
 struct NoticeEntry {
   RadioId subject = 0;
   Notice notice;

@@ -80,6 +80,11 @@ class SubjectTable {
   /// True if so many are that the reports alone are to spread them at first.
   [[nodiscard]] bool has_many_deferrable_notices() const;
   [[nodiscard]] bool has_notices() const { return notice_count_ > 0; }
+  /// True if a comparison of the notices can take several frames.
+  [[nodiscard]] bool has_many_notices() const {
+    constexpr int max_single_frame_count = 32;
+    return notice_count_ > max_single_frame_count;
+  }
   /// Returns 0 if the subject has no notice.
   [[nodiscard]] std::uint64_t hash_notice(RadioId subject) const;
   /// Returns the XOR of the hashes of all subjects.
