@@ -124,7 +124,14 @@ and its own attempts were up to 27 s apart, but it heard two or three digests a 
 | **Both, for 15 s** | 0 of 15 | 173 s; the median is 123 s |
 
 The live share of the first 215 s falls from 0.83 to 0.79. Seed 12 failed on 3 of 10 variants before, on 3 with 20 s (its own seed among them), and on none with 15 s.
-I chose 15 s on those variants, so part of that difference is chance.
+I chose 15 s on those variants, and that difference was chance. On ten new variants each:
+
+| failing variants | before | after |
+|---|---|---|
+| Seed 32000025, `emergency` | 6 | 0; the last outdated flag at 181 s |
+| Seed 12, `rebuild` or `vanished` of a few radios | 1 | **7** |
+
+So the repetition delays the catch-up of tracks after that mass restart; the cause was not traced. A limit of 30% of a digest left 4 of 10, the old backoff 6, and repeating only below 50% reception 7 of 15.
 
 ## Emergencies during a departure
 
