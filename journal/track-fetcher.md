@@ -96,7 +96,8 @@ Those seeds include the ten of `FaultSeedTest`, so they are no independent check
 - Seeds 9007 and 9010 have a weak section, whose few suppliers paid for a silent track in each extra frame. With the track only in owners' frames, 0 of their 10 timing variants break `rebuild`, against 5.
 - In seed 5008, four disputed subjects kept a radio in partial passes until its deadline, so it never asked the one holder of 13 others. One whole pass at full power now follows an answered partial one.
 
-NEWSEEDS
+On the new seeds 7701 to 7720, 4 of 20 still fail: three with `ordering` (one of them also with a wrong flag) and one with `vanished`. So a change of timing can still turn one of the ten in CI red.
+The fault search fails 17 of 2,000 new seeds from 41000001, against 20 before: `vanished` 11, `recovery` 5, `rebuild` 4, `emergency` 2 and `ordering` 2.
 
 ## Notices
 
