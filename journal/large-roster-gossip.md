@@ -31,6 +31,9 @@ At f511c51, ring was 54% live at 585 B, and area 14%. A trace of each digest, an
 | In a backlog, a list names a report for the one site that asked | A bitmap's index is worth 1.33 bits there, not 0.33 | fires 87% live | 99% |
 | In a backlog, each radio finds other subjects silent, and the comparisons jammed the reports | They are suspended then | fires 22% live, 224 B of control | 97% |
 
+A keyframe after every unechoed report, which [the restarts needed](track-fetcher.md), collapsed fires again, to 30% live on channel seed 101: a backlog also delays echoes.
+It now takes six bitmaps that cover the report. fires is then 98.3% live over 900 s on that seed, and both restart tests still pass.
+
 Rules for grouped slots leave rosters of up to about 500 radios bit for bit as they were. They were not tried on equal slots, except for the choice of
 slots, which gained 2% at six hops.
 

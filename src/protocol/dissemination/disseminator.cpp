@@ -23,6 +23,8 @@ constexpr IncidentTimeS max_active_age_s = 600;
 constexpr IncidentTimeS active_count_interval_s = 4;
 /// Most neighbors then contend, and some have waited long for their own requests.
 constexpr float backlog_contender_count = 1000;
+/// A report is lost if this many bitmaps have covered it, and none has named it as held.
+constexpr int min_feedback_count = 6;
 /// Few radios send few bitmaps, so a lost report is requested once it is this late.
 constexpr float min_overdue_s = 6;
 constexpr float overdue_s_per_radio = 0.15;
@@ -145,6 +147,8 @@ bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame
   }
   table_summary = digest->table_summary;
   state_.load.record_digest(frame.body.size());
+  const ReportIndex bitmap_offset = sent_index_ - digest->get_bitmap_begin();
+  feedback_count_ += bitmap_offset >= 0 && bitmap_offset < digest->bitmap_size ? 1 : 0;
   if (is_owned) {
     state_.contention.record_owner_frame(index, digest->priority);
   }
@@ -172,11 +176,13 @@ ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {
   // backlog also delays echoes, and keyframes would add to it, so that takes silence too.
   // In a shared slot, a report can collide at every neighbor of a radio that hears them all. Its
   // sender would then have to win an extra frame among hundreds before any later step applies.
+  // So there, bitmaps that cover it without an echo take the place of silence.
   // A keyframe also repairs the tracks to which a wrong variant of an own report was applied.
   const ReportIndex previous_index = index - state_.context.radio_count;
-  const ReportIndex delivered_index = state_.context.layout.get_lane_count() > 1
-                                          ? state_.echoed_index
-                                          : std::max(state_.echoed_index, audible_index_);
+  const ReportIndex delivered_index =
+      state_.context.layout.get_lane_count() > 1 && feedback_count_ >= min_feedback_count
+          ? state_.echoed_index
+          : std::max(state_.echoed_index, audible_index_);
   return {state_.load.get_slack_level(false), state_.load.get_slack_level(true),
           delivered_index < previous_index || state_.window.has_own_conflict(index)};
 }
@@ -242,6 +248,7 @@ void Disseminator::handle_sent_frame(const Slot& slot, const Body& body) {
   if (is_owned) {
     sent_index_ = get_report_index(slot, context.own_id);
     sent_cs_ = to_time_cs(slot.start_us);
+    feedback_count_ = 0;
     // A report in a shared slot may reach nobody, so its demand remains until a neighbor echoes it.
     if (context.layout.get_lane_count() == 1 || context.layout.has_long_slot(sent_index_)) {
       state_.window[sent_index_].demand = 0;

@@ -98,6 +98,8 @@ class Disseminator {
   ReportIndex sent_index_ = -1;
   ReportIndex audible_index_ = -1;
   TimeCs sent_cs_ = long_ago_cs;
+  /// The received bitmaps that have covered `sent_index_`.
+  int feedback_count_ = 0;
 };
 
 }  // namespace ridgeline::core::gossip
