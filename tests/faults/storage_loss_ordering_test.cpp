@@ -303,7 +303,7 @@ TEST(ExpectedFailureVanishedTest, StoredPositionsAreShownInTimeUnderCongestion) 
 
 // The observer hears the repeater, but does not reach it, and cannot tell its storage from a
 // backup.
-TEST(ExpectedFailureVanishedTest, StoredPositionsAreShownInTimeNearAStrongerRepeater) {
+TEST_F(StorageLossOrderingTest, StoredPositionsAreShownInTimeNearAStrongerRepeater) {
   Scenario scenario = make_scenario(2, 640, {make_crash({observer}, 380, 125)});
   scenario.channel.shadowing_db = 0;
   const Repeater repeater{.name = "Peak",
@@ -312,7 +312,7 @@ TEST(ExpectedFailureVanishedTest, StoredPositionsAreShownInTimeNearAStrongerRepe
                           .tx_power_dbm = 40,
                           .battery_wh = 100};
   append_repeaters(scenario, std::span(&repeater, 1));
-  expect_known_violation(scenario, Check::vanished);
+  expect_newest_position_in_time(scenario);
 }
 
 TEST(ExpectedFailureVanishedTest, StoredPositionsAreShownInTimeOnALossyChannel) {

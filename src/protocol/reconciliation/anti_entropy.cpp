@@ -51,10 +51,6 @@ constexpr float resumption_decay = 0.85F;
 constexpr float max_resumption_level = 8;
 constexpr LocalTimeUs max_suspension_us = 20 * microseconds_per_second;
 
-/// A restarted radio releases its tracks within this time of a query.
-constexpr LocalTimeUs subscription_time_us = 100 * microseconds_per_second;
-constexpr int max_subscription_count = 8;
-
 /// Deferred notices have spread at the pace of tracks by this time after the boot.
 constexpr LocalTimeUs max_deferral_us = 300 * microseconds_per_second;
 
@@ -269,23 +265,11 @@ void AntiEntropy::schedule_volunteering(LocalTimeUs due_us, RadioId peer,
 
 void AntiEntropy::compare_overheard_versions(LocalTimeUs now_us, const ExchangeMessage& message,
                                              const Statement& statement) {
-  const bool may_volunteer =
-      (message.is_open_query || message.step != ExchangeStep::query) &&
-      message.peer != context_.get_own_id() && reply_us_ == no_timeout &&
-      throttle_.draw_participation(message.power_index, message.step == ExchangeStep::offer
-                                                            ? Throttle::Need::one_copy
-                                                            : Throttle::Need::any_holder);
   const bool may_request = !is_recovering_ && !is_suspended_ && !has_lacks();
   bool has_lack = false;
   for (const auto [subject, version] : message.versions) {
     const Version own_version = table_.get_version(kind_, subject, 0);
-    if (may_volunteer && own_version > version &&
-        (message.is_open_query ? own_version != live_version
-                               : table_.is_long_silent(own_version))) {
-      is_entry_due_[subject] = true;
-      // The named neighbor answers first.
-      schedule_volunteering(now_us + 2 * min_reply_delay_us, message.sender, message.power_index);
-    } else if (may_request && own_version < version && table_.is_long_silent(version)) {
+    if (may_request && own_version < version && table_.is_long_silent(version)) {
       is_lacked_[subject] = has_lack = true;
     }
   }
@@ -352,24 +336,13 @@ void AntiEntropy::update_comparison(const ExchangeMessage& message, const Statem
   }
 }
 
-bool AntiEntropy::merge_entries(LocalTimeUs now_us, const ExchangeMessage& message, bool is_named) {
+bool AntiEntropy::merge_entries(const ExchangeMessage& message, bool is_named) {
   const std::uint64_t previous_hash = table_.get_hash(kind_);
-  const bool has_subscriber = now_us < subscription_.end_us && message.peer != subscription_.peer &&
-                              message.sender != subscription_.peer && message.entries.size() > 0 &&
-                              throttle_.draw_participation(subscription_.power_index);
   for (const IndexedEntry& entry : message.entries) {
-    const std::uint64_t entry_hash = table_.hash_entry(kind_, entry.index);
     const bool is_own_newer = table_.merge_entry(entry);
     is_entry_due_[entry.index] = is_own_newer && (is_named || is_entry_due_[entry.index]);
     is_version_due_[entry.index] = is_version_due_[entry.index] && offer_index_;
     is_lacked_[entry.index] = false;
-    if (const std::uint64_t new_hash = table_.hash_entry(kind_, entry.index);
-        has_subscriber && subscription_.remaining_count > 0 && new_hash != 0 &&
-        new_hash != entry_hash) {
-      --subscription_.remaining_count;
-      is_entry_due_[entry.index] = true;
-      schedule_volunteering(now_us, subscription_.peer, subscription_.power_index);
-    }
   }
   if (kind_ == EntryKind::track) {
     table_.update_track_hash();
@@ -382,7 +355,7 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
   const bool is_fetch = message.step == ExchangeStep::query || message.is_answer();
   const bool is_named =
       message.step != ExchangeStep::summary && !is_fetch && message.peer == context_.get_own_id();
-  const bool has_change = merge_entries(now_us, message, is_named);
+  const bool has_change = merge_entries(message, is_named);
   if (has_change) {
     has_merged_change_ = true;
     last_hash_ = table_.get_hash(kind_);
@@ -401,9 +374,6 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
   }
   if (message.step == ExchangeStep::request) {
     request_quiet_until_us_ = now_us + attempt_interval_us;
-  } else if (message.step == ExchangeStep::query && message.peer == context_.get_own_id()) {
-    subscription_ = {message.sender, message.power_index, now_us + subscription_time_us,
-                     max_subscription_count};
   }
   if (!is_named && message.versions.size() > 0) {
     if (kind_ == EntryKind::track) {

@@ -100,7 +100,7 @@ class AntiEntropy {
   void record_exchange_frame(LocalTimeUs now_us, std::int64_t airtime_us, bool has_change);
   void postpone_comparisons(LocalTimeUs now_us, std::int64_t airtime_us);
   /// Returns true if the hash has changed. `is_named` means that the sender awaits newer entries.
-  bool merge_entries(LocalTimeUs now_us, const ExchangeMessage& message, bool is_named);
+  bool merge_entries(const ExchangeMessage& message, bool is_named);
   void update_comparison(const ExchangeMessage& message, const Statement& statement);
   void answer_buckets(const ExchangeMessage& message);
   void answer_versions(LocalTimeUs now_us, const ExchangeMessage& message,
@@ -174,16 +174,6 @@ class AntiEntropy {
   RadioId peer_ = 0;
   std::uint8_t power_index_ = 0;
   LocalTimeUs reply_us_ = no_timeout;
-
-  /// The last radio that has queried this one relies on the answer, so until `end_us` it gets the
-  /// next few silent tracks that arrive.
-  struct Subscription {
-    RadioId peer = 0;
-    std::uint8_t power_index = 0;
-    LocalTimeUs end_us = 0;
-    int remaining_count = 0;
-  };
-  Subscription subscription_;
 };
 
 }  // namespace ridgeline::core

@@ -72,13 +72,6 @@ PeerTable::Peer* PeerTable::select_peer(LocalTimeUs now_us) {
   return is_recent(best.heard_us, now_us) ? &best : nullptr;
 }
 
-bool PeerTable::has_unchecked_peer(LocalTimeUs now_us, float min_margin_db) const {
-  return std::ranges::any_of(peers_, [&](const Peer& peer) {
-    return is_recent(peer.heard_us, now_us) && !peer.was_checked &&
-           get_margin_db(peer) >= min_margin_db;
-  });
-}
-
 bool PeerTable::has_differing_peer(LocalTimeUs now_us) const {
   return std::ranges::any_of(peers_, [&](const Peer& peer) {
     return is_recent(peer.heard_us, now_us) && peer.is_different && !peer.was_checked;

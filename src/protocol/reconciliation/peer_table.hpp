@@ -40,9 +40,7 @@ class PeerTable {
   /// Returns `nullptr` if no neighbor has been heard in the last rounds.
   Peer* select_peer(LocalTimeUs now_us);
 
-  /// True if a neighbor with `min_margin_db` is still heard, and has never been checked.
-  [[nodiscard]] bool has_unchecked_peer(LocalTimeUs now_us, float min_margin_db) const;
-  /// The same for a neighbor at any margin that `is_different`.
+  /// True if a neighbor that `is_different` is still heard, and has never been checked.
   [[nodiscard]] bool has_differing_peer(LocalTimeUs now_us) const;
   /// True if `subject` has `min_margin_db`, and has sent a report in the last rounds.
   [[nodiscard]] bool is_reporting(LocalTimeUs now_us, RadioId subject, float min_margin_db) const;

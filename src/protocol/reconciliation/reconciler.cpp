@@ -72,8 +72,9 @@ Reconciler::Reconciler(RadioState& radio)
                  AntiEntropy(context_, table_, throttle_, EntryKind::track),
                  AntiEntropy(context_, table_, throttle_, EntryKind::time_error)},
       summary_timer_(context_),
-      responder_(context_, table_),
-      fetcher_(radio, table_, demand_),
+      responder_(context_, table_, throttle_),
+      volunteer_(context_, table_, throttle_),
+      fetcher_(radio, table_, throttle_, demand_),
       release_(radio, table_, fetcher_, demand_) {}
 
 void Reconciler::handle_discontinuity(LocalTimeUs now_us) {
@@ -82,8 +83,8 @@ void Reconciler::handle_discontinuity(LocalTimeUs now_us) {
 }
 
 void Reconciler::update_timeout() {
-  LocalTimeUs due_us =
-      std::min({summary_timer_.get_due_us(), responder_.get_due_us(), fetcher_.get_due_us()});
+  LocalTimeUs due_us = std::min({summary_timer_.get_due_us(), responder_.get_due_us(),
+                                 volunteer_.get_due_us(), fetcher_.get_due_us()});
   for (const AntiEntropy& exchange : exchanges_) {
     due_us = std::min(due_us, exchange.get_due_us());
   }
@@ -156,7 +157,12 @@ std::uint32_t Reconciler::make_slot_summary(LocalTimeUs now_us, const Slot& slot
 
 void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm,
                                       std::uint32_t summary) {
-  release_.record_neighbor(now_us, rssi_dbm);
+  if (frame.slot.kind == SlotKind::owned) {
+    throttle_.record_report();
+  }
+  if (!frame.is_beacon) {
+    release_.record_neighbor(now_us, rssi_dbm);
+  }
   const bool has_other_tracks =
       summary != 0 && compare_slot_summary(now_us, frame, rssi_dbm, summary);
   if (radio_.table.has_notices()) {
@@ -232,19 +238,20 @@ bool Reconciler::receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame&
                                          {frame_hash_count, message->hash},
                                          message->nonce};
   const std::int64_t airtime_us = get_airtime_us(radio, frame.payload.size());
-  release_.record_neighbor(now_us, statement.rssi_dbm);
   throttle_.record_heard_frame();
   AntiEntropy& exchange = get_exchange(message->kind);
+  if (message->kind == EntryKind::track) {
+    volunteer_.receive_message(now_us, *message);
+  }
   exchange.receive_message(now_us, *message, statement, airtime_us);
   if (message->kind == EntryKind::notice) {
     lacked_ranges_ |= exchange.find_lacked_ranges(now_us, *message);
   } else if (message->kind == EntryKind::track) {
     const bool is_equal = exchange.is_equal(statement);
+    release_.record_neighbor(now_us, statement.rssi_dbm);
     release_.record_message(now_us, *message, is_equal);
     fetcher_.receive_message(now_us, *message, statement.rssi_dbm, is_equal, airtime_us);
-    if (message->step == ExchangeStep::query && message->peer == context_.get_own_id()) {
-      responder_.receive_query(now_us, *message);
-    }
+    responder_.receive_message(now_us, *message, statement.rssi_dbm);
   }
   if (message->step == ExchangeStep::summary) {
     summary_timer_.record_summary(now_us, airtime_us, exchange.is_equal(statement));
@@ -321,8 +328,7 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
   bool is_throttled = false;
   const auto is_allowed = [&](bool is_filled) {
     const ExchangeMessage& message = *std::get_if<ExchangeMessage>(&message_);
-    const bool is_exempt =
-        message.step == ExchangeStep::query ? fetcher_.is_exempt(now_us) : message.is_open_query;
+    const bool is_exempt = message.step == ExchangeStep::query || message.is_open_query;
     const bool is_early = is_filled && !is_exempt &&
                           now_us < throttle_.get_earliest_us(message.kind, message.power_index);
     is_throttled |= is_early;
@@ -333,8 +339,10 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
            is_allowed(source.fill_message(now_us, start_message(kind)));
   };
   for (const EntryKind kind : entry_kinds) {
+    is_volunteered_ = false;
     if ((kind == EntryKind::track &&
-         (is_selected(kind, responder_) || is_selected(kind, fetcher_))) ||
+         (is_selected(kind, responder_) || is_selected(kind, fetcher_) ||
+          (is_volunteered_ = is_selected(kind, volunteer_)))) ||
         is_selected(kind, get_exchange(kind))) {
       return true;
     }
@@ -563,6 +571,8 @@ void Reconciler::record_sent(LocalTimeUs now_us, std::size_t payload_bytes) {
     fetcher_.record_sent(now_us, *message, airtime_us, was_deferred);
   } else if (message->is_answer()) {
     responder_.record_sent(now_us, *message, airtime_us);
+  } else if (is_volunteered_) {
+    volunteer_.record_sent(now_us, *message);
   } else {
     get_exchange(message->kind).record_sent(now_us, *message, airtime_us);
     // The next summaries reveal an exchange that has failed.

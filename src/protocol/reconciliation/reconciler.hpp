@@ -10,6 +10,7 @@
 #include "protocol/reconciliation/summary_timer.hpp"
 #include "protocol/reconciliation/track_fetcher.hpp"
 #include "protocol/reconciliation/track_responder.hpp"
+#include "protocol/reconciliation/track_volunteer.hpp"
 #include "protocol/wire/unslotted_sender.hpp"
 
 namespace ridgeline::core {
@@ -47,6 +48,7 @@ class Reconciler {
   /// See `Throttle::set_reception`.
   void set_reception(int neighbor_count, float reception_share) {
     throttle_.set_reception(neighbor_count, reception_share);
+    release_.record_reception_share(reception_share);
   }
   /// Returns the summary for the frame in the own `slot`, or 0 if none is due.
   std::uint32_t make_slot_summary(LocalTimeUs now_us, const Slot& slot);
@@ -100,6 +102,7 @@ class Reconciler {
   std::array<AntiEntropy, entry_kinds.size()> exchanges_;
   SummaryTimer summary_timer_;
   TrackResponder responder_;
+  TrackVolunteer volunteer_;
   TrackDemand demand_;
   TrackFetcher fetcher_;
   ReleasePolicy release_;
@@ -122,6 +125,8 @@ class Reconciler {
   LocalTimeUs energy_repaid_us_ = 0;
 
   std::variant<FlagMessage, ExchangeMessage> message_;
+  /// `message_` is from `volunteer_`.
+  bool is_volunteered_ = false;
   UnslottedSender sender_{radio_.link};
   LocalTimeUs timeout_us_ = no_timeout;
 };

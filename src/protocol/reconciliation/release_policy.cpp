@@ -9,6 +9,10 @@ namespace {
 
 /// A map must be whole 120 s after the boot. Until shortly before, newer tracks can still arrive.
 constexpr LocalTimeUs boot_release_us = 116 * microseconds_per_second;
+/// A track that arrives within the first time of the deadline waits until the second, so that
+/// neighbors which have restarted with this radio get it or release theirs first.
+constexpr LocalTimeUs late_arrival_us = 20 * microseconds_per_second;
+constexpr LocalTimeUs last_release_us = 118 * microseconds_per_second;
 constexpr LocalTimeUs rebuild_deadline_us = 120 * microseconds_per_second;
 /// The time for comparisons after a late first fix, a pause or the arrival of a first track.
 constexpr LocalTimeUs comparison_time_us = 40 * microseconds_per_second;
@@ -22,15 +26,12 @@ constexpr LocalTimeUs max_withholding_us = 500 * microseconds_per_second;
 /// delay the release. The second value applies if storage is probably old.
 constexpr float strong_margin_db = 8;
 constexpr float cautious_margin_db = 3;
-/// A neighbor has sent three frames within these rounds, and has been in range for this time.
-constexpr int contact_round_count = 4;
-constexpr LocalTimeUs min_contact_us = 10 * microseconds_per_second;
+/// An offer in this time before the deadline invalidates no confirmation.
+constexpr LocalTimeUs late_offer_us = 30 * microseconds_per_second;
+/// After this many answers without an offered track, its holder counts as out of range.
+constexpr int max_answer_count = 4;
 /// Equal summaries with this many bits in total are evidence for all tracks.
 constexpr int min_equal_bit_count = 16;
-/// The weight of a summary in `different_share_`, and the share up to which neighbors agree.
-constexpr float summary_weight = 0.2F;
-constexpr float max_different_share = 0.5F;
-constexpr float common_restart_share = 0.3F;
 /// Each neighbor has probably been heard after this many rounds.
 constexpr int agreement_round_count = 3;
 
@@ -42,10 +43,12 @@ ReleasePolicy::ReleasePolicy(RadioState& radio, const ReplicatedTable& table,
       table_(table),
       fetcher_(fetcher),
       demand_(demand),
+      contact_(radio.context),
       evidence_(radio.table.get_size(), Evidence::none),
       offered_times_s_(radio.table.get_size(), no_time),
-      is_disputed_(radio.table.get_size()) {
-  demand_.lacks_evidence.resize(radio.table.get_size());
+      is_disputed_(radio.table.get_size()),
+      is_late_arrival_(radio.table.get_size()) {
+  demand_.is_lacking.resize(radio.table.get_size());
 }
 
 void ReleasePolicy::restart_timers(LocalTimeUs now_us) {
@@ -90,14 +93,13 @@ ReleasePolicy::Evidence ReleasePolicy::get_evidence(LocalTimeUs now_us, RadioId 
 }
 
 void ReleasePolicy::record_offer(LocalTimeUs now_us, RadioId subject, Version version) {
-  // No earlier boot has shown a later report, and a holder that speaks only long after the first
-  // pass was probably out of contact before the boot. Neither invalidates a confirmation.
-  const bool is_confirmed = evidence_[subject] == Evidence::confirmed;
-  if (is_confirmed && version > round_up_to_seconds(radio_.clock.get_time_us(0))) {
-    return;
-  }
-  is_disputed_[subject] = (is_disputed_[subject] && has_newer_offer(subject)) || !is_confirmed ||
-                          now_us - response_time_us < fetcher_.get_first_pass_end_us();
+  // No earlier boot has shown a later report, and a holder that speaks only shortly before the
+  // deadline was probably out of contact before the boot. Neither invalidates a confirmation.
+  const bool is_dispute = evidence_[subject] != Evidence::confirmed ||
+                          (version <= round_up_to_seconds(radio_.clock.get_time_us(0)) &&
+                           now_us + late_offer_us < release_us_);
+  answer_count_ = has_newer_offer(subject) ? answer_count_ : 0;
+  is_disputed_[subject] = (is_disputed_[subject] && has_newer_offer(subject)) || is_dispute;
   offered_times_s_[subject] =
       std::max(offered_times_s_[subject], std::min(version - 1, table_.get_cutoff_s()));
 }
@@ -106,18 +108,11 @@ void ReleasePolicy::record_neighbor(LocalTimeUs now_us, float rssi_dbm) {
   const float margin_db =
       radio_.view.may_have_lost_positions() ? cautious_margin_db : strong_margin_db;
   if (rssi_dbm >= radio_.context.provisioning.radio.sensitivity_dbm + margin_db) {
-    contact_us_ =
-        frame_times_us_[0] > now_us - get_rounds_us(contact_round_count) ? contact_us_ : now_us;
-    frame_times_us_ = {now_us, frame_times_us_[0], frame_times_us_[1]};
-    // A neighbor with scarce airtime skips most of its slots.
-    if (has_scarce_airtime(radio_.context.provisioning)) {
-      frame_times_us_.fill(now_us);
-    }
+    contact_.record_frame(now_us);
   }
 }
 
 void ReleasePolicy::record_summary(LocalTimeUs now_us, bool is_equal, std::uint32_t hash_count) {
-  different_share_ += summary_weight * ((is_equal ? 0.0F : 1.0F) - different_share_);
   agreement_start_us_ = is_equal ? agreement_start_us_ : now_us;
   const std::int64_t previous_count = equal_bit_count_;
   equal_bit_count_ = is_equal ? equal_bit_count_ + std::bit_width(hash_count) - 1 : 0;
@@ -128,19 +123,27 @@ void ReleasePolicy::record_summary(LocalTimeUs now_us, bool is_equal, std::uint3
   }
 }
 
+void ReleasePolicy::record_answer(const ExchangeMessage& answer, Evidence evidence) {
+  // A holder in range would have added its track to one of the queries.
+  const bool ends_disputes =
+      ++answer_count_ >= max_answer_count && !has_scarce_airtime(radio_.context.provisioning);
+  for (RadioId subject = answer.begin_index; subject < answer.end_index; ++subject) {
+    if (fetcher_.is_queried(subject)) {
+      evidence_[subject] = std::max(evidence_[subject], evidence);
+      is_disputed_[subject] = is_disputed_[subject] && !ends_disputes;
+    }
+  }
+}
+
 void ReleasePolicy::record_message(LocalTimeUs now_us, const ExchangeMessage& message,
                                    bool is_equal) {
   record_summary(now_us, is_equal, frame_hash_count);
   const Evidence evidence = message.may_be_outdated ? Evidence::shared : Evidence::confirmed;
-  const bool is_named = message.peer == radio_.context.get_own_id();
   if (is_equal && !is_complete_) {
     add_evidence(0, radio_.table.get_size(), evidence);
   }
-  for (RadioId subject = message.begin_index;
-       is_named && message.is_answer() && subject < message.end_index; ++subject) {
-    if (fetcher_.is_queried(subject)) {
-      evidence_[subject] = std::max(evidence_[subject], evidence);
-    }
+  if (message.is_answer() && message.peer == radio_.context.get_own_id()) {
+    record_answer(message, evidence);
   }
   for (const auto [subject, version] : message.versions) {
     if (version > table_.get_version(EntryKind::track, subject, 0)) {
@@ -159,26 +162,14 @@ void ReleasePolicy::record_message(LocalTimeUs now_us, const ExchangeMessage& me
   }
 }
 
-ReleasePolicy::Evidence ReleasePolicy::get_expected_evidence(LocalTimeUs now_us) const {
+ReleasePolicy::Evidence ReleasePolicy::get_expected_evidence() const {
   // A restart of many radios at once is no restore of a recent backup.
-  const bool is_common_restart = fetcher_.get_restarted_share() > common_restart_share;
-  if (is_common_restart && !radio_.view.may_have_lost_positions()) {
-    return Evidence::none;
+  if (!radio_.view.may_have_lost_positions()) {
+    return fetcher_.is_common_restart() ? Evidence::none : Evidence::shared;
   }
   // If all neighbors have restarted too, none of them has anything better.
-  if (is_common_restart && fetcher_.has_completed_open_pass()) {
-    return Evidence::shared;
-  }
-  return radio_.view.may_have_lost_positions() && different_share_ > max_different_share &&
-                 fetcher_.get_peers().has_unchecked_peer(now_us, cautious_margin_db)
-             ? Evidence::confirmed
-             : Evidence::shared;
-}
-
-bool ReleasePolicy::has_neighbor(LocalTimeUs now_us) const {
-  // A radio that was alone until just now has had no time to ask.
-  return frame_times_us_.back() > now_us - get_rounds_us(contact_round_count) &&
-         (contact_us_ < now_us - min_contact_us || has_scarce_airtime(radio_.context.provisioning));
+  return fetcher_.is_common_restart() || fetcher_.has_completed_open_pass() ? Evidence::shared
+                                                                            : Evidence::confirmed;
 }
 
 bool ReleasePolicy::is_undisputed(LocalTimeUs now_us) const {
@@ -202,40 +193,36 @@ std::optional<ReleasePolicy::Evidence> ReleasePolicy::find_required_evidence(
     return has_agreement ? std::optional(evidence) : std::nullopt;
   }
   // With scarce airtime, neighbors disagree for minutes, so one of them confirms nothing.
-  if (view.may_have_lost_positions() && has_scarce_airtime(radio_.context.provisioning) &&
+  const bool is_scarce = has_scarce_airtime(radio_.context.provisioning);
+  if (is_scarce && view.may_have_lost_positions() &&
       fetcher_.get_peers().has_differing_peer(now_us)) {
     return std::nullopt;
   }
-  return has_neighbor(now_us) ? get_expected_evidence(now_us) : Evidence::none;
+  if (!contact_.has_neighbor(now_us, fetcher_.get_unanswered_count())) {
+    return Evidence::disputed;
+  }
+  return std::min(get_expected_evidence(), is_scarce ? Evidence::confirmed : Evidence::shared);
 }
 
 void ReleasePolicy::update_demand(LocalTimeUs now_us) {
   const bool may_be_outdated = radio_.view.may_have_lost_positions();
-  const Evidence expected = get_expected_evidence(now_us);
+  const Evidence expected = get_expected_evidence();
   demand_.is_recovering = is_recovering();
   demand_.deadline_us = release_us_;
   demand_.has_dispute = false;
-  int withheld_count = 0;
-  int absent_count = 0;
+  demand_.lacking_count = 0;
   for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
-    const bool is_lacking = get_evidence(now_us, subject) < expected;
-    demand_.lacks_evidence[subject] =
-        !radio_.view.is_recovered(subject) && (is_lacking || has_newer_offer(subject));
-    if (is_withheld(subject)) {
-      withheld_count += static_cast<int>(is_lacking);
-      demand_.has_dispute |= may_be_outdated && has_newer_offer(subject);
-    } else if (table_.get_held_version(subject) == absent_version &&
-               subject != radio_.context.get_own_id()) {
-      absent_count += static_cast<int>(is_lacking);
-    }
+    const bool is_absent = table_.get_held_version(subject) == absent_version &&
+                           subject != radio_.context.get_own_id() && now_us < release_us_;
+    const bool is_awaited = is_absent || is_withheld(subject);
+    const bool is_offered =
+        is_awaited && has_newer_offer(subject) && (may_be_outdated || is_absent);
+    const bool lacks_evidence =
+        is_awaited && get_evidence(now_us, subject) < expected && (may_be_outdated || !is_absent);
+    demand_.is_lacking[subject] = is_offered || lacks_evidence;
+    demand_.lacking_count += is_offered || lacks_evidence ? 1 : 0;
+    demand_.has_dispute |= is_offered;
   }
-  // A radio that has restarted too may have answered for a subject that others hold.
-  const bool needs_absent_tracks =
-      may_be_outdated && now_us < release_us_ &&
-      (expected == Evidence::confirmed || !fetcher_.has_completed_pass());
-  demand_.lacking_count =
-      withheld_count == 0 && needs_absent_tracks ? absent_count : withheld_count;
-  demand_.is_urgent = demand_.lacking_count > 0 || demand_.has_dispute;
 }
 
 void ReleasePolicy::update_view(LocalTimeUs now_us) {
@@ -254,9 +241,16 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
   const std::optional<Evidence> required = find_required_evidence(now_us);
   // Such a radio has shown nothing newer than what it holds, so it need not check later tracks.
   const bool is_storage_trusted = view.is_first_run() || view.has_original_storage();
+  const bool is_arrival_late = !is_complete_ && now_us + late_arrival_us > release_us_ &&
+                               now_us - microseconds_per_second < release_us_;
+  const bool postpones_late_arrivals =
+      !is_storage_trusted && now_us >= release_us_ && now_us < last_release_us;
   bool has_withheld_track = false;
   for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
-    if (required && (is_storage_trusted || is_withheld(subject)) &&
+    is_late_arrival_[subject] =
+        is_late_arrival_[subject] || (is_arrival_late && radio_.table[subject].is_changed);
+    const bool is_postponed = postpones_late_arrivals && is_late_arrival_[subject];
+    if (required && !is_postponed && (is_storage_trusted || is_withheld(subject)) &&
         get_evidence(now_us, subject) >= *required) {
       view.show_recovered(subject);
     }

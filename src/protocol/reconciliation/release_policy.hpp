@@ -1,10 +1,10 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <optional>
 #include <vector>
 
+#include "protocol/reconciliation/contact_monitor.hpp"
 #include "protocol/reconciliation/replicated_table.hpp"
 #include "protocol/reconciliation/track_fetcher.hpp"
 
@@ -19,7 +19,7 @@ class ReleasePolicy {
 
   /// The clock has been set or has stepped, or a pause has ended.
   void restart_timers(LocalTimeUs now_us);
-  /// Call for each slotted frame and exchange frame, with its signal strength at full power.
+  /// Call for each frame that needs a verified clock, with its signal strength at full power.
   void record_neighbor(LocalTimeUs now_us, float rssi_dbm);
   /// A neighbor has stated a summary of its tracks, which is one of `hash_count`.
   void record_summary(LocalTimeUs now_us, bool is_equal, std::uint32_t hash_count);
@@ -27,6 +27,8 @@ class ReleasePolicy {
   void record_message(LocalTimeUs now_us, const ExchangeMessage& message, bool is_equal);
   /// The tracks of the silent subjects have changed.
   void record_change() { has_change_ = true; }
+  /// See `ContactMonitor::record_reception_share`.
+  void record_reception_share(float share) { contact_.record_reception_share(share); }
   /// Call once a second while the clock has a time.
   void update_view(LocalTimeUs now_us);
 
@@ -60,12 +62,12 @@ class ReleasePolicy {
   [[nodiscard]] LocalTimeUs get_rounds_us(std::int64_t round_count) const {
     return round_count * radio_.context.schedule.get_round_s() * microseconds_per_second;
   }
-  [[nodiscard]] bool has_neighbor(LocalTimeUs now_us) const;
+  void record_answer(const ExchangeMessage& answer, Evidence evidence);
   void update_demand(LocalTimeUs now_us);
   /// True if each neighbor has had the time to state a different summary.
   [[nodiscard]] bool is_undisputed(LocalTimeUs now_us) const;
-  /// Returns the least evidence that suffices at the deadline, while a neighbor is in range.
-  [[nodiscard]] Evidence get_expected_evidence(LocalTimeUs now_us) const;
+  /// Returns the evidence that queries are to obtain.
+  [[nodiscard]] Evidence get_expected_evidence() const;
   /// Returns the least evidence with which a track is shown now.
   [[nodiscard]] std::optional<Evidence> find_required_evidence(LocalTimeUs now_us) const;
 
@@ -73,20 +75,19 @@ class ReleasePolicy {
   const ReplicatedTable& table_;
   const TrackFetcher& fetcher_;
   TrackDemand& demand_;
+  ContactMonitor contact_;
   /// By subject: the evidence, which also holds for each newer track, the newest time that a radio
   /// has stated, and whether the track is withheld until it has that time.
   std::vector<Evidence> evidence_;
   std::vector<IncidentTimeS> offered_times_s_;
   std::vector<bool> is_disputed_;
+  /// By subject: its track has changed shortly before the deadline.
+  std::vector<bool> is_late_arrival_;
   LocalTimeUs release_us_ = no_timeout;
   /// The deadline, counted from the first fix or the end of a pause, for tracks that arrive later.
   LocalTimeUs late_release_us_ = 0;
-  /// The times of the last frames over strong links, newest first.
-  std::array<LocalTimeUs, 3> frame_times_us_{-no_timeout, -no_timeout, -no_timeout};
-  /// The first of those frames after a time without any.
-  LocalTimeUs contact_us_ = 0;
-  /// A moving average over the summaries.
-  float different_share_ = 1;
+  /// The number of answers since the last new offer.
+  int answer_count_ = 0;
   /// The time of the last different summary, and the bits of the equal ones since.
   LocalTimeUs agreement_start_us_ = 0;
   std::int64_t equal_bit_count_ = 0;

@@ -20,16 +20,23 @@ class Throttle {
   }
   /// Call for each unslotted frame that arrives.
   void record_heard_frame() { frame_rate_hz_ += 1 / rate_filter_s; }
+  /// Call for each frame that arrives in its owner's slot.
+  void record_report() { report_count_ += 1; }
   /// Call once a second. `reception_share` is that of the reports of `neighbor_count` neighbors.
   void set_reception(int neighbor_count, float reception_share) {
-    const int crowd_size = std::clamp(neighbor_count - max_sparse_count, 0, max_crowd_size);
+    report_count_ -= report_count_ / static_cast<float>(context_.schedule.get_round_s());
+    // After a partition, most listed neighbors are out of reach, and the channel is idle.
+    const auto listed_count = static_cast<float>(neighbor_count);
+    const float present_count = std::min(
+        listed_count, max_count_per_report * report_count_ + 2 * busy_share_ * listed_count);
+    const float crowd_size = std::clamp<float>(present_count - max_sparse_count, 0, max_crowd_size);
     frame_rate_hz_ -= frame_rate_hz_ / rate_filter_s;
     // The losses may have other causes, unless unslotted frames arrive or the channel is busy.
     const float blame_share =
         std::min(1.0F, frame_rate_hz_ / reception_share / saturating_rate_hz) +
         busy_gain * busy_share_ * busy_share_;
     busy_share_ -= busy_share_ / busy_filter_s;
-    spacing_ = blame_share * spacing_gain * static_cast<float>(crowd_size) *
+    spacing_ = blame_share * spacing_gain * crowd_size *
                std::max(0.0F, min_reception_share / reception_share - 1);
   }
   void record_frame(LocalTimeUs now_us, const ExchangeMessage& message, std::int64_t airtime_us) {
@@ -63,6 +70,8 @@ class Throttle {
   static constexpr int max_sparse_count = 6;
   static constexpr float min_reception_share = 0.6F;
   static constexpr int max_crowd_size = 80;
+  /// On an idle channel, each report in a round stands for at most this many neighbors.
+  static constexpr float max_count_per_report = 4;
   /// In airtimes per neighbor, at half of `min_reception_share`.
   static constexpr float spacing_gain = 8;
   static constexpr float busy_gain = 3;
@@ -85,6 +94,8 @@ class Throttle {
   float busy_share_ = 0;
   /// Of the unslotted frames that arrive.
   float frame_rate_hz_ = 0;
+  /// Of about the last round.
+  float report_count_ = 0;
   /// From the last own frame to the next one at full power.
   struct Pause {
     LocalTimeUs start_us = 0;

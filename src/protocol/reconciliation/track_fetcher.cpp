@@ -9,19 +9,19 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr LocalTimeUs urgent_pass_interval_us = 500'000;
+/// The pauses between passes while neighbors differ, and within `final_pass_us` of the deadline.
 constexpr LocalTimeUs routine_pass_interval_us = 12 * microseconds_per_second;
 constexpr LocalTimeUs repeated_pass_interval_us = microseconds_per_second;
-constexpr float max_repeating_share = 0.4F;
-/// Evidence ages, so one pass ends within this time before the deadline. Another one at full power
+constexpr float common_restart_share = 0.3F;
+/// Evidence ages, so one pass starts within this time before the deadline. One at full power
 /// follows if a summary has differed within the second time, unless long slots are scarce.
 constexpr LocalTimeUs final_pass_us = 26 * microseconds_per_second;
 constexpr LocalTimeUs recent_difference_us = 30 * microseconds_per_second;
 /// The map is due this long after the deadline.
 constexpr LocalTimeUs deadline_margin_us = 3 * microseconds_per_second;
-/// The most subjects of exempt queries, also as a share of the roster.
-constexpr int max_exempt_count = 48;
-constexpr int exempt_roster_divisor = 8;
+/// The most subjects of a short query, also as a share of the roster.
+constexpr int max_short_count = 48;
+constexpr int short_roster_divisor = 8;
 /// A radio that withholds nothing tries to complete its first pass for this long after the
 /// deadline.
 constexpr LocalTimeUs max_overdue_us = 120 * microseconds_per_second;
@@ -35,36 +35,51 @@ constexpr int max_failure_count = 12;
 }  // namespace
 
 TrackFetcher::TrackFetcher(const RadioState& radio, const ReplicatedTable& table,
-                           const TrackDemand& demand)
+                           const Throttle& throttle, const TrackDemand& demand)
     : radio_(radio),
       table_(table),
+      throttle_(throttle),
       demand_(demand),
       peers_(radio.context),
       pacer_(radio),
       was_live_(radio.table.get_size()),
-      is_open_(radio.table.get_size()) {}
+      is_due_(radio.table.get_size()),
+      is_queried_(radio.table.get_size()) {}
 
 void TrackFetcher::restart(LocalTimeUs now_us) {
   peers_.clear();
   pacer_.restart(now_us);
-  pass_.reset();
+  is_queried_.assign(is_queried_.size(), false);
   // A radio that has recovered leaves later gaps to the comparisons.
-  first_pass_end_us_ = demand_.is_recovering ? no_timeout : first_pass_end_us_;
+  if (demand_.is_recovering) {
+    pass_ = {};
+    completed_pass_count_ = 0;
+  }
   due_us_ = no_timeout;
 }
 
-void TrackFetcher::update_live_subjects() {
-  never_live_count_ = 0;
+void TrackFetcher::update_due_subjects(LocalTimeUs now_us) {
+  due_count_ = 0;
   for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
     was_live_[subject] = was_live_[subject] || subject == radio_.context.get_own_id() ||
                          (table_.get_version(EntryKind::track, subject, 0) == live_version &&
                           radio_.view.is_confirmed_since_boot(radio_.table[subject].track));
-    never_live_count_ += was_live_[subject] ? 0 : 1;
+    is_due_[subject] = is_due_[subject] && !was_live_[subject];
+    due_count_ += is_due_[subject] ? 1 : 0;
+  }
+  if (due_count_ == 0 && pass_.end_us == no_timeout) {
+    pass_.end_us = now_us;
+    ++completed_pass_count_;
   }
 }
 
+bool TrackFetcher::is_common_restart() const {
+  return pacer_.get_restarted_share() > common_restart_share;
+}
+
 bool TrackFetcher::is_urgent() const {
-  return demand_.is_urgent || (!has_completed_pass() && radio_.view.may_have_lost_positions());
+  return demand_.lacking_count > 0 ||
+         (!has_completed_pass() && radio_.view.may_have_lost_positions());
 }
 
 bool TrackFetcher::is_deadline_near(LocalTimeUs now_us) const {
@@ -74,27 +89,25 @@ bool TrackFetcher::is_deadline_near(LocalTimeUs now_us) const {
 
 bool TrackFetcher::is_final_remainder(LocalTimeUs now_us, int subject_count) const {
   return subject_count > 0 && is_deadline_near(now_us) &&
-         subject_count <=
-             std::min(max_exempt_count, radio_.table.get_size() / exempt_roster_divisor);
+         subject_count <= std::min(max_short_count, radio_.table.get_size() / short_roster_divisor);
 }
 
-bool TrackFetcher::is_exempt(LocalTimeUs now_us) const {
+bool TrackFetcher::has_final_remainder(LocalTimeUs now_us) const {
   return is_final_remainder(now_us, demand_.lacking_count) ||
-         (!has_completed_pass() && is_final_remainder(now_us, never_live_count_));
+         (!has_completed_pass() && is_final_remainder(now_us, due_count_));
 }
 
 void TrackFetcher::update_timers(LocalTimeUs now_us) {
   const bool is_overdue = !has_completed_pass() && !radio_.view.is_first_run() &&
                           now_us - max_overdue_us < demand_.deadline_us;
   if (!(demand_.is_recovering || is_overdue) || !table_.is_comparable(EntryKind::track)) {
-    pass_.reset();
     due_us_ = no_timeout;
     return;
   }
-  update_live_subjects();
+  update_due_subjects(now_us);
   if (!pacer_.update_start(now_us)) {
     due_us_ = no_timeout;
-  } else if (is_exempt(now_us) && !query_.is_awaiting_answer) {
+  } else if (has_final_remainder(now_us) && !query_.is_awaiting_answer) {
     due_us_ = std::min(due_us_, now_us + radio_.context.draw_delay_us(min_reply_delay_us));
   } else if (due_us_ == no_timeout) {
     due_us_ = now_us + min_reply_delay_us + pacer_.draw_jitter_us();
@@ -128,29 +141,24 @@ void TrackFetcher::record_result(bool is_answered) {
 }
 
 bool TrackFetcher::record_answer(LocalTimeUs now_us, const ExchangeMessage& answer) {
-  if (!pass_) {
-    return false;
-  }
   record_result(true);
+  unanswered_count_ = 0;
   if (!answer.may_be_outdated && answer.entries.size() > 0) {
     pacer_.record_supply();
   }
-  pass_->has_several_responders |= pass_->responder.value_or(answer.sender) != answer.sender;
-  pass_->responder = answer.sender;
-  std::fill(is_open_.begin() + answer.begin_index, is_open_.begin() + answer.end_index, false);
-  next_index_ = answer.end_index;
-  due_us_ = now_us + (answer.end_index < query_.end_index
-                          ? pacer_.draw_answer_timeout_us()
-                          : radio_.context.draw_delay_us(min_reply_delay_us));
-  if (std::ranges::find(is_open_, true) != is_open_.end()) {
-    return false;
+  pass_.has_several_responders |= pass_.responder.value_or(answer.sender) != answer.sender;
+  pass_.responder = answer.sender;
+  for (RadioId subject = answer.begin_index; subject < answer.end_index; ++subject) {
+    is_due_[subject] = is_due_[subject] && !is_queried_[subject];
   }
-  const Pass pass = *pass_;
-  pass_.reset();
-  first_pass_end_us_ = pass.is_partial ? first_pass_end_us_ : std::min(first_pass_end_us_, now_us);
-  pass_end_us_ = now_us;
-  whole_pass_end_us_ = pass.is_partial ? whole_pass_end_us_ : now_us;
-  return !pass.has_several_responders;
+  if (due_us_ != no_timeout) {
+    const bool has_more_frames =
+        answer.end_index < query_.end_index && answer.sender == query_.peer;
+    due_us_ = now_us + (has_more_frames ? pacer_.draw_answer_timeout_us()
+                                        : radio_.context.draw_delay_us(min_reply_delay_us));
+  }
+  update_due_subjects(now_us);
+  return pass_.end_us == now_us && !pass_.has_several_responders;
 }
 
 void TrackFetcher::receive_message(LocalTimeUs now_us, const ExchangeMessage& message,
@@ -165,103 +173,113 @@ void TrackFetcher::receive_message(LocalTimeUs now_us, const ExchangeMessage& me
     peer->failure_count = is_own_answer ? 0 : peer->failure_count;
     peer->is_different = !is_equal;
     peer->was_checked |= is_checked;
-    peer->is_due &= !is_checked;
+    peer->is_due =
+        !is_checked && (peer->is_due || (!is_equal && !is_own_answer && demand_.has_dispute));
   }
 }
 
-void TrackFetcher::start_pass(LocalTimeUs now_us, const PeerTable::Peer& peer) {
+void TrackFetcher::start_pass_if_due(LocalTimeUs now_us, const PeerTable::Peer& peer) {
   const LocalTimeUs final_us = demand_.deadline_us - final_pass_us;
-  const bool is_final = now_us >= final_us && whole_pass_end_us_ < final_us;
-  const bool may_broadcast = is_deadline_near(now_us) && broadcast_us_ < final_us &&
-                             radio_.context.layout.get_group_size() == 1;
-  // Subjects that an answered pass has left without evidence show that the neighbors differ, and
-  // must not hold up all other subjects for good.
-  const bool has_open_remainder = may_broadcast && has_completed_pass() &&
-                                  pass_end_us_ > whole_pass_end_us_ && demand_.is_urgent;
-  const bool is_broadcast = has_open_remainder || (may_broadcast && !is_final &&
-                                                   difference_us_ > now_us - recent_difference_us);
+  const bool is_different = difference_us_ > now_us - recent_difference_us;
+  const bool has_ended = pass_.end_us != no_timeout;
+  const bool is_final = has_ended && now_us >= final_us && pass_.start_us < final_us;
+  const bool is_broadcast = has_ended && pass_.end_us >= final_us && broadcast_us_ < final_us &&
+                            is_deadline_near(now_us) && is_different &&
+                            radio_.context.layout.get_group_size() == 1;
+  const bool is_due = peer.is_due && pass_.end_us < now_us - routine_pass_interval_us;
   // The second pass is the first one that all neighbors in range may add to.
-  const bool is_routine =
-      peer.is_due && whole_pass_end_us_ < now_us - routine_pass_interval_us &&
-      (whole_pass_end_us_ == first_pass_end_us_ || difference_us_ > whole_pass_end_us_);
-  // A peer that is still catching up itself may get newer tracks until the deadline.
-  const bool is_repeated = peer.may_be_outdated && radio_.view.may_have_lost_positions() &&
-                           is_deadline_near(now_us) &&
-                           whole_pass_end_us_ < now_us - repeated_pass_interval_us &&
-                           get_restarted_share() < max_repeating_share;
-  const bool is_whole = !has_completed_pass() || is_final || is_broadcast || is_routine;
-  if (!is_whole && !is_repeated &&
-      (!is_urgent() || pass_end_us_ > now_us - urgent_pass_interval_us)) {
-    return;
+  const bool is_second = completed_pass_count_ == 1 && (is_due || (has_ended && is_urgent()));
+  // A peer that is catching up itself, or is in a merge, may get newer tracks until the deadline.
+  const bool is_repeated = (peer.may_be_outdated || is_different) && is_deadline_near(now_us) &&
+                           radio_.view.may_have_lost_positions() &&
+                           pass_.end_us < now_us - repeated_pass_interval_us;
+  if (pass_.start_us == -no_timeout || is_second || (is_due && difference_us_ > pass_.end_us) ||
+      is_final || is_broadcast || is_repeated) {
+    pass_ = {now_us, no_timeout, is_broadcast};
+    broadcast_us_ = is_broadcast ? now_us : broadcast_us_;
+    is_due_.assign(is_due_.size(), true);
   }
-  const bool is_partial =
-      (is_final_remainder(now_us, demand_.lacking_count) && !has_open_remainder) ||
-      (!is_whole && is_urgent());
-  pass_ = Pass{is_partial, is_partial ? demand_.has_dispute : is_broadcast,
-               has_completed_pass() && (is_whole || is_partial)};
-  broadcast_us_ = !is_partial && is_broadcast ? now_us : broadcast_us_;
-  is_open_.assign(is_open_.size(), true);
 }
 
-bool TrackFetcher::fill_versions(ExchangeMessage& message) {
+const PeerTable::Peer* TrackFetcher::select_peer(LocalTimeUs now_us) {
+  const PeerTable::Peer* peer =
+      pass_.responder && pass_.end_us == no_timeout ? peers_.find_peer(*pass_.responder) : nullptr;
+  return peer != nullptr && peer->failure_count <= 1 && !peer->may_be_outdated
+             ? peer
+             : peers_.select_peer(now_us);
+}
+
+std::uint8_t TrackFetcher::find_query_power_index(const PeerTable::Peer& peer,
+                                                  bool includes_due) const {
+  const float margin_db =
+      interference_margin_db +
+      margin_db_per_failure * static_cast<float>(std::max<int>(failure_level_, peer.failure_count));
+  const RadioParameters& radio = radio_.context.provisioning.radio;
+  // Where long slots are scarce, a frame at full power would wait for an idle one.
+  const bool avoids_full_power =
+      radio_.context.layout.get_group_size() > 1 && find_power_index(radio, peer.rssi_dbm) > 0;
+  const bool is_broadcast = includes_due ? pass_.is_broadcast : demand_.has_dispute;
+  return std::max<std::uint8_t>(
+      avoids_full_power ? 1 : 0,
+      is_broadcast ? 0 : find_power_index(radio, peer.rssi_dbm - margin_db));
+}
+
+void TrackFetcher::fill_versions(bool includes_due, ExchangeMessage& message) const {
   const RadioId size = radio_.table.get_size();
-  const bool is_partial = pass_ && pass_->is_partial;
-  update_live_subjects();
+  const auto is_selected = [&](RadioId subject) {
+    return (includes_due && is_due_[subject]) || demand_.is_lacking[subject];
+  };
+  int count = 0;
+  bool has_later_subject = false;
   for (RadioId subject = 0; subject < size; ++subject) {
-    is_open_[subject] = is_open_[subject] && !was_live_[subject] &&
-                        (!is_partial || demand_.lacks_evidence[subject]);
+    count += is_selected(subject) ? 1 : 0;
+    has_later_subject |= subject >= next_index_ && is_selected(subject);
   }
-  const bool has_later_subject =
-      std::find(is_open_.begin() + next_index_, is_open_.end(), true) != is_open_.end();
-  RadioId subject = message.begin_index = has_later_subject ? next_index_ : 0;
-  while (subject < size && (!is_open_[subject] ||
+  RadioId subject = message.begin_index =
+      has_later_subject && count > max_short_count ? next_index_ : 0;
+  while (subject < size && (!is_selected(subject) ||
                             message.versions.append({subject, table_.get_held_version(subject)}))) {
     ++subject;
   }
   message.end_index = subject;
-  return message.versions.size() > 0;
 }
 
 bool TrackFetcher::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
   record_result(false);
-  if (const LocalTimeUs earliest_us =
-          pacer_.get_earliest_us(is_urgent() && is_deadline_near(now_us));
-      now_us < earliest_us && !is_exempt(now_us)) {
+  const LocalTimeUs earliest_us = pacer_.get_earliest_us(is_urgent() && is_deadline_near(now_us));
+  if (now_us < earliest_us && !has_final_remainder(now_us)) {
     due_us_ = earliest_us + pacer_.draw_jitter_us();
     return false;
   }
-  const PeerTable::Peer* peer =
-      pass_ && pass_->responder ? peers_.find_peer(*pass_->responder) : nullptr;
-  peer = peer != nullptr && peer->failure_count == 0 && !peer->may_be_outdated
-             ? peer
-             : peers_.select_peer(now_us);
-  // The subjects that lack evidence come first.
-  if (pass_ && !pass_->is_partial && !pass_->needs_full_power &&
-      is_final_remainder(now_us, demand_.lacking_count)) {
-    pass_.reset();
+  const PeerTable::Peer* peer = select_peer(now_us);
+  if (peer == nullptr || !table_.is_comparable(EntryKind::track)) {
+    due_us_ = no_timeout;
+    return false;
   }
-  if (peer != nullptr && !pass_) {
-    start_pass(now_us, *peer);
+  start_pass_if_due(now_us, *peer);
+  update_due_subjects(now_us);
+  message.power_index = find_query_power_index(*peer, due_count_ > 0);
+  const bool is_allowed =
+      now_us >=
+      std::max(earliest_us, throttle_.get_earliest_us(EntryKind::track, message.power_index));
+  if (!is_allowed && !has_final_remainder(now_us)) {
+    due_us_ = now_us + radio_.context.draw_delay_us(min_reply_delay_us);
+    return false;
   }
-  if (peer == nullptr || !pass_ || !table_.is_comparable(EntryKind::track) ||
-      !fill_versions(message)) {
-    pass_.reset();
+  // The last few lacking subjects have every other query to themselves.
+  const bool is_short = is_final_remainder(now_us, demand_.lacking_count) &&
+                        (!is_allowed || !query_.is_short) && due_count_ > max_short_count;
+  message.power_index = is_short ? find_query_power_index(*peer, false) : message.power_index;
+  fill_versions(!is_short, message);
+  if (message.versions.size() == 0) {
     due_us_ = no_timeout;
     return false;
   }
   message.step = ExchangeStep::query;
   message.peer = peer->id;
-  message.is_open_query = pass_->is_open;
-  const float margin_db =
-      interference_margin_db + margin_db_per_failure * static_cast<float>(std::max<int>(
-                                                           failure_level_, peer->failure_count));
-  const RadioParameters& radio = radio_.context.provisioning.radio;
-  // Where long slots are scarce, a frame at full power would wait for an idle one.
-  const bool avoids_full_power =
-      radio_.context.layout.get_group_size() > 1 && find_power_index(radio, peer->rssi_dbm) > 0;
-  message.power_index = std::max<std::uint8_t>(
-      avoids_full_power ? 1 : 0,
-      pass_->needs_full_power ? 0 : find_power_index(radio, peer->rssi_dbm - margin_db));
+  message.is_open_query =
+      has_completed_pass() || (is_deadline_near(now_us) && radio_.view.may_have_lost_positions());
+  message.needs_full_power = peer->failure_count > 1;
   return true;
 }
 
@@ -269,8 +287,20 @@ void TrackFetcher::record_sent(LocalTimeUs now_us, const ExchangeMessage& messag
                                std::int64_t airtime_us, bool was_deferred) {
   pacer_.record_query(now_us, airtime_us, message.power_index, was_deferred);
   pacer_.record_frame(now_us, airtime_us, is_urgent());
-  query_ = {message.peer, message.end_index, true};
-  due_us_ = now_us + pacer_.draw_answer_timeout_us();
+  std::fill(is_queried_.begin() + message.begin_index, is_queried_.begin() + message.end_index,
+            false);
+  for (const IndexedVersion& entry : message.versions) {
+    is_queried_[entry.index] = true;
+  }
+  const bool is_whole = message.begin_index == 0 && message.end_index == is_queried_.size();
+  next_index_ = is_whole ? next_index_ : message.end_index;
+  query_ = {message.peer, message.end_index, true,
+            is_whole && message.versions.size() <= max_short_count};
+  ++unanswered_count_;
+  // Little time is left, and on an idle channel a short query costs little.
+  const bool is_hurried = query_.is_short && is_urgent() && is_deadline_near(now_us) &&
+                          throttle_.get_earliest_us(EntryKind::track, 0) <= now_us;
+  due_us_ = now_us + pacer_.draw_answer_timeout_us() / (is_hurried ? 2 : 1);
 }
 
 }  // namespace ridgeline::core

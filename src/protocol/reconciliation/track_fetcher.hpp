@@ -7,31 +7,31 @@
 #include "protocol/reconciliation/peer_table.hpp"
 #include "protocol/reconciliation/query_pacer.hpp"
 #include "protocol/reconciliation/replicated_table.hpp"
+#include "protocol/reconciliation/throttle.hpp"
 
 namespace ridgeline::core {
 
 /// What `ReleasePolicy` needs of the `TrackFetcher`.
 struct TrackDemand {
   bool is_recovering = false;
-  /// A track lacks evidence.
-  bool is_urgent = false;
-  /// The number of withheld tracks that lack evidence, or without any, of the absent ones.
-  int lacking_count = 0;
   /// A radio has stated a newer track, which has yet to arrive.
   bool has_dispute = false;
   LocalTimeUs deadline_us = no_timeout;
-  /// By subject: its evidence would not suffice at the deadline, or a newer track has been stated.
-  std::vector<bool> lacks_evidence;
+  /// By subject: each query is to state it, since it lacks evidence or a newer track.
+  std::vector<bool> is_lacking;
+  int lacking_count = 0;
 };
 
 /// Fetches the tracks that a restarted radio lacks from its neighbors.
 ///
-/// In a *pass*, it states its versions of the subjects that are not live to a peer, whose
-/// `TrackResponder` sends the newer tracks. It repeats the query, also to other peers, for the
-/// ranges that no answer has covered. A *partial* pass has only the subjects that lack evidence.
+/// A query states the radio's versions in a range of subjects, and a neighbor's `TrackResponder`
+/// sends the newer tracks. A *pass* makes each subject that is not live due, until an answer has
+/// covered it. The queries cycle through the due and the lacking subjects, whether or not they are
+/// answered, so that no range waits for another one.
 class TrackFetcher {
  public:
-  TrackFetcher(const RadioState& radio, const ReplicatedTable& table, const TrackDemand& demand);
+  TrackFetcher(const RadioState& radio, const ReplicatedTable& table, const Throttle& throttle,
+               const TrackDemand& demand);
 
   /// The clock has been set or has stepped, or a pause has ended.
   void restart(LocalTimeUs now_us);
@@ -45,24 +45,19 @@ class TrackFetcher {
                        bool is_equal, std::int64_t airtime_us);
 
   [[nodiscard]] const PeerTable& get_peers() const { return peers_; }
-  /// True if the pass in progress awaits an answer about `subject`.
-  [[nodiscard]] bool is_queried(RadioId subject) const { return pass_ && is_open_[subject]; }
-  /// Returns the end of the first pass, or `no_timeout`.
-  [[nodiscard]] LocalTimeUs get_first_pass_end_us() const { return first_pass_end_us_; }
-  [[nodiscard]] bool has_completed_pass() const { return first_pass_end_us_ != no_timeout; }
-
+  /// True if the last query of the subject's range has stated it.
+  [[nodiscard]] bool is_queried(RadioId subject) const { return is_queried_[subject]; }
+  /// Returns the number of queries since the last answer.
+  [[nodiscard]] int get_unanswered_count() const { return unanswered_count_; }
   /// True once a pass that all neighbors may add to has ended.
-  [[nodiscard]] bool has_completed_open_pass() const {
-    return whole_pass_end_us_ > first_pass_end_us_;
-  }
-  /// See `QueryPacer::get_restarted_share`.
-  [[nodiscard]] float get_restarted_share() const { return pacer_.get_restarted_share(); }
-  /// True if a few tracks are still needed shortly before the deadline. Congestion would have left
-  /// many, so their queries are exempt from the bounds against it.
-  [[nodiscard]] bool is_exempt(LocalTimeUs now_us) const;
+  [[nodiscard]] bool has_completed_open_pass() const { return completed_pass_count_ > 1; }
+  [[nodiscard]] bool has_completed_pass() const { return completed_pass_count_ > 0; }
+  /// True if so many neighbors have restarted too that few have anything better.
+  [[nodiscard]] bool is_common_restart() const;
 
   [[nodiscard]] LocalTimeUs get_due_us() const { return due_us_; }
-  /// Returns false, and postpones `get_due_us`, if there is nothing to send now.
+  /// Returns false, and postpones `get_due_us`, if there is nothing to send now. It obeys the
+  /// throttle.
   bool fill_message(LocalTimeUs now_us, ExchangeMessage& message);
   /// `was_deferred` means that carrier sense has delayed the frame.
   void record_sent(LocalTimeUs now_us, const ExchangeMessage& message, std::int64_t airtime_us,
@@ -70,11 +65,11 @@ class TrackFetcher {
 
  private:
   struct Pass {
-    bool is_partial = false;
-    /// The holder of a newer track may be any neighbor.
-    bool needs_full_power = false;
-    /// See `ExchangeMessage::is_open_query`.
-    bool is_open = false;
+    LocalTimeUs start_us = -no_timeout;
+    /// `no_timeout` while a subject is due.
+    LocalTimeUs end_us = -no_timeout;
+    /// It is at full power, since any neighbor may hold a newer track.
+    bool is_broadcast = false;
     /// The peer that has answered last. It is queried until it fails.
     std::optional<RadioId> responder{};
     bool has_several_responders = false;
@@ -83,44 +78,48 @@ class TrackFetcher {
     RadioId peer = 0;
     RadioId end_index = 0;
     bool is_awaiting_answer = false;
+    bool is_short = false;
   };
 
-  void update_live_subjects();
+  /// Updates `was_live_`, and `is_due_` and `due_count_` with it.
+  void update_due_subjects(LocalTimeUs now_us);
   [[nodiscard]] bool is_urgent() const;
-  /// True if `subject_count` is a few, and the deadline is near.
-  [[nodiscard]] bool is_final_remainder(LocalTimeUs now_us, int subject_count) const;
   [[nodiscard]] bool is_deadline_near(LocalTimeUs now_us) const;
-  /// Sets `pass_` and `is_open_`, unless no pass is needed.
-  void start_pass(LocalTimeUs now_us, const PeerTable::Peer& peer);
+  /// True if `subject_count` is a few, and the deadline is near. Congestion would have left many,
+  /// so their queries are exempt from the bounds against it.
+  [[nodiscard]] bool is_final_remainder(LocalTimeUs now_us, int subject_count) const;
+  [[nodiscard]] bool has_final_remainder(LocalTimeUs now_us) const;
+  void start_pass_if_due(LocalTimeUs now_us, const PeerTable::Peer& peer);
   void record_result(bool is_answered);
   /// Returns true if the sender alone has answered the whole pass.
   bool record_answer(LocalTimeUs now_us, const ExchangeMessage& answer);
-  /// Returns false if no subject is open.
-  bool fill_versions(ExchangeMessage& message);
+  const PeerTable::Peer* select_peer(LocalTimeUs now_us);
+  [[nodiscard]] std::uint8_t find_query_power_index(const PeerTable::Peer& peer,
+                                                    bool includes_due) const;
+  void fill_versions(bool includes_due, ExchangeMessage& message) const;
 
   const RadioState& radio_;
   const ReplicatedTable& table_;
+  const Throttle& throttle_;
   const TrackDemand& demand_;
   PeerTable peers_;
   QueryPacer pacer_;
 
   /// By subject: it has been live since the boot, so nothing more is to be fetched.
   std::vector<bool> was_live_;
-  int never_live_count_ = 0;
-  std::optional<Pass> pass_;
-  /// By subject: no answer of this pass has covered it.
-  std::vector<bool> is_open_;
-  /// Where the next query starts, so that frequent failures do not starve the last subjects.
+  std::vector<bool> is_due_;
+  std::vector<bool> is_queried_;
+  int due_count_ = 0;
+  Pass pass_;
+  int completed_pass_count_ = 0;
+  /// Where the next query starts.
   RadioId next_index_ = 0;
   Query query_;
+  int unanswered_count_ = 0;
   /// Rises with each query without an answer, and falls with each answer.
   int failure_level_ = 0;
 
-  LocalTimeUs first_pass_end_us_ = no_timeout;
-  /// The end of the last pass, and of the last one that was not partial.
-  LocalTimeUs pass_end_us_ = -no_timeout;
-  LocalTimeUs whole_pass_end_us_ = -no_timeout;
-  /// The start of the last whole pass at full power.
+  /// The start of the last pass at full power.
   LocalTimeUs broadcast_us_ = -no_timeout;
   /// When a neighbor last stated another summary.
   LocalTimeUs difference_us_ = -no_timeout;

@@ -1,6 +1,9 @@
 #include "protocol/reconciliation/track_responder.hpp"
 
+#include <algorithm>
+
 #include "protocol/reconciliation/delays.hpp"
+#include "protocol/reconciliation/link_power.hpp"
 
 namespace ridgeline::core {
 namespace {
@@ -10,25 +13,62 @@ constexpr int frame_spacing = 1;
 /// After this delay, the peer has asked another radio. With scarce airtime it waits longer, so the
 /// answer only yields to another query.
 constexpr LocalTimeUs max_overdue_us = 2 * microseconds_per_second;
+/// A substitute waits for the named radio's answer for once to twice this time.
+constexpr int substitute_delay_us = 2 * min_reply_delay_us;
+constexpr float interference_margin_db = 14;
 
 }  // namespace
 
-TrackResponder::TrackResponder(const Context& context, const ReplicatedTable& table)
-    : context_(context), table_(table), is_newer_(table.get_size(EntryKind::track)) {}
+TrackResponder::TrackResponder(const Context& context, const ReplicatedTable& table,
+                               const Throttle& throttle)
+    : context_(context),
+      table_(table),
+      throttle_(throttle),
+      is_newer_(table.get_size(EntryKind::track)) {}
 
-void TrackResponder::receive_query(LocalTimeUs now_us, const ExchangeMessage& query) {
-  if (due_us_ != no_timeout && query.sender != peer_ && now_us < due_us_ + max_overdue_us) {
+void TrackResponder::receive_message(LocalTimeUs now_us, const ExchangeMessage& message,
+                                     float rssi_dbm) {
+  if (message.step == ExchangeStep::query) {
+    receive_query(now_us, message, rssi_dbm);
+  } else if (is_substitute_ && message.is_answer() && message.peer == peer_) {
+    due_us_ = no_timeout;
+  }
+}
+
+void TrackResponder::receive_query(LocalTimeUs now_us, const ExchangeMessage& query,
+                                   float rssi_dbm) {
+  const bool is_substitute = query.peer != context_.get_own_id();
+  const bool is_busy = due_us_ != no_timeout && now_us < due_us_ + max_overdue_us;
+  if (is_busy && query.sender != peer_ && (is_substitute || !is_substitute_)) {
+    return;
+  }
+  // At full power, substitutes would not hear each other.
+  if (is_substitute &&
+      (query.power_index == 0 || !throttle_.draw_participation(query.power_index))) {
     return;
   }
   is_newer_.assign(is_newer_.size(), false);
+  bool has_newer_track = false;
   for (const auto [subject, version] : query.versions) {
     is_newer_[subject] = table_.get_held_version(subject) > version;
+    has_newer_track = has_newer_track || is_newer_[subject];
   }
   peer_ = query.sender;
-  power_index_ = query.power_index;
+  is_substitute_ = is_substitute;
+  // A query at full power seeks other holders, which its answer need not reach.
+  const std::uint8_t link_power_index =
+      find_power_index(context_.provisioning.radio, rssi_dbm - interference_margin_db);
+  power_index_ =
+      query.needs_full_power ? query.power_index : std::max(query.power_index, link_power_index);
   begin_index_ = query.begin_index;
   end_index_ = query.end_index;
-  due_us_ = now_us + context_.draw_delay_us(min_reply_delay_us);
+  if (!is_substitute) {
+    due_us_ = now_us + context_.draw_delay_us(min_reply_delay_us);
+  } else {
+    due_us_ = has_newer_track
+                  ? now_us + substitute_delay_us + context_.draw_index(substitute_delay_us)
+                  : no_timeout;
+  }
 }
 
 bool TrackResponder::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
@@ -66,7 +106,7 @@ void TrackResponder::record_sent(LocalTimeUs now_us, const ExchangeMessage& mess
   // A query can arrive between the submission of a frame and its result.
   if (message.peer == peer_ && message.begin_index == begin_index_) {
     begin_index_ = message.end_index;
-    due_us_ = begin_index_ < end_index_
+    due_us_ = begin_index_ < end_index_ && !is_substitute_
                   ? now_us + context_.draw_delay_us((message.power_index > 0 ? 1 : 2) *
                                                     frame_spacing * airtime_us)
                   : no_timeout;

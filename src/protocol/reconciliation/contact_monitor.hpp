@@ -1,0 +1,55 @@
+#pragma once
+
+#include <array>
+
+#include "protocol/platform/budget_guard.hpp"
+#include "protocol/reconciliation/delays.hpp"
+
+namespace ridgeline::core {
+
+/// Judges whether a restarted radio has a neighbor from which it can expect an answer.
+class ContactMonitor {
+ public:
+  explicit ContactMonitor(const Context& context) : context_(context) {}
+
+  /// Call for each frame over a strong link that shows that its sender has a verified clock.
+  void record_frame(LocalTimeUs now_us) {
+    contact_us_ = is_recent(frame_times_us_[0], now_us) ? contact_us_ : now_us;
+    frame_times_us_ = {now_us, frame_times_us_[0], frame_times_us_[1]};
+  }
+  /// Call once a second with the share of the neighbors' reports that arrive.
+  void record_reception_share(float share) {
+    reception_share_ += (share - reception_share_) / reception_filter_s;
+  }
+  /// `unanswered_count` is the number of queries since the last answer.
+  [[nodiscard]] bool has_neighbor(LocalTimeUs now_us, int unanswered_count) const {
+    // A neighbor with scarce airtime skips most of its slots.
+    if (has_scarce_airtime(context_.provisioning)) {
+      return is_recent(frame_times_us_[0], now_us);
+    }
+    return is_recent(frame_times_us_.back(), now_us) && contact_us_ < now_us - min_contact_us &&
+           (reception_share_ >= min_reception_share || unanswered_count < max_unanswered_count);
+  }
+
+ private:
+  /// A neighbor has sent three frames within these rounds, and has been in range for this time.
+  static constexpr int contact_round_count = 4;
+  static constexpr LocalTimeUs min_contact_us = 30 * microseconds_per_second;
+  /// Below this share, so many queries without an answer show that no link is usable.
+  static constexpr float min_reception_share = 0.35F;
+  static constexpr int max_unanswered_count = 8;
+  static constexpr float reception_filter_s = 40;
+
+  [[nodiscard]] bool is_recent(LocalTimeUs time_us, LocalTimeUs now_us) const {
+    return time_us > now_us - contact_round_count * get_round_us(context_);
+  }
+
+  const Context& context_;
+  /// The times of the last frames, newest first.
+  std::array<LocalTimeUs, 3> frame_times_us_{-no_timeout, -no_timeout, -no_timeout};
+  /// The first frame after a time without any.
+  LocalTimeUs contact_us_ = 0;
+  float reception_share_ = 1;
+};
+
+}  // namespace ridgeline::core
