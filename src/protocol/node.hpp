@@ -10,6 +10,7 @@
 #include <span>
 #include <string_view>
 
+#include "protocol/order.hpp"
 #include "protocol/types.hpp"
 
 namespace ridgeline {
@@ -255,6 +256,24 @@ class Node {
   /// Raises or clears this radio's emergency flag.
   virtual void handle_emergency(LocalTimeUs now_us, bool is_raised) = 0;
 
+  /// The next four calls count as `handle_` calls. The first three need the command role.
+  virtual OrderResult give_order(LocalTimeUs /*now_us*/, const OrderRequest& /*request*/) {
+    return {OrderError::unsupported};
+  }
+  /// Ends an order of any command post. A repetition is no error.
+  virtual OrderError cancel_order(LocalTimeUs /*now_us*/, OrderId /*id*/) {
+    return OrderError::unsupported;
+  }
+  /// Tells `subject` that command has seen the raise with this `MapEntry::flag_version`.
+  virtual OrderError acknowledge_emergency(LocalTimeUs /*now_us*/, RadioId /*subject*/,
+                                           std::uint64_t /*flag_version*/) {
+    return OrderError::unsupported;
+  }
+  /// This radio's user has acknowledged the order. A repetition is no error.
+  virtual OrderError acknowledge_order(LocalTimeUs /*now_us*/, OrderId /*id*/) {
+    return OrderError::unsupported;
+  }
+
   [[nodiscard]] virtual LocalTimeUs get_next_timeout() const = 0;
   /// Returns a time before which no frame, timeout or sync result makes the node call `transmit` or
   /// `is_channel_busy`. Any other `handle_` call voids it. A simulator uses it as lookahead.
@@ -274,6 +293,17 @@ class Node {
       LocalTimeUs /*now_us*/, std::span<SettingMismatch> /*mismatches*/) const {
     return 0;
   }
+  /// Fills the start of `orders`, newest first, and returns the number of entries that it has
+  /// written. There are at most `max_order_count`.
+  [[nodiscard]] virtual std::size_t get_orders(std::span<Order> /*orders*/) const { return 0; }
+  /// Fills `receipts[radio]` for all `radio_count` radios. Returns false if `get_orders` lacks the
+  /// order. The receipts of an ended order no longer spread.
+  [[nodiscard]] virtual bool get_roll_call(OrderId /*id*/, std::span<Receipt> /*receipts*/) const {
+    return false;
+  }
+  /// True if the flag of `subject`, which can be this radio, is raised, and a command post has
+  /// acknowledged that raise.
+  [[nodiscard]] virtual bool has_command_acknowledgment(RadioId /*subject*/) const { return false; }
   /// True while the reports of `subject` show that several radios use that number.
   [[nodiscard]] virtual bool is_number_duplicated(RadioId /*subject*/) const { return false; }
   /// True while the node carries a large share of the forwarding.

@@ -4,6 +4,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "protocol/types.hpp"
 
@@ -118,6 +119,9 @@ struct Provisioning {
   /// costs two frames every 30 s, so it is off by default. Turn it on for a radio that may stay
   /// indoors. See journal/mesh-time.md.
   bool uses_mesh_time = false;
+  /// Gives the radio the command role. It is below `max_command_post_count`, and differs between
+  /// the command posts of an incident. Other radios need not know it.
+  std::optional<std::uint8_t> command_post_index = std::nullopt;
 };
 
 constexpr double get_lora_symbol_us(const RadioParameters& radio) {
