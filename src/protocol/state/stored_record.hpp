@@ -7,14 +7,12 @@
 #include <span>
 
 #include "protocol/platform/gnss_clock.hpp"
+#include "protocol/state/storage_layout.hpp"
 #include "protocol/tracking/context.hpp"
 #include "protocol/tracking/sample_filter.hpp"
 
 /// The bytes of the stored records, as docs/wire-format.md lists them.
 namespace ridgeline::core {
-
-inline constexpr std::size_t stored_record_bytes = 48;
-inline constexpr std::size_t version_1_record_bytes = 40;
 
 /// What a radio stores about one subject. Unused bits are written as 0 and ignored, so a field
 /// whose default is 0 needs no new version.

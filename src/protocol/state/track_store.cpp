@@ -6,7 +6,6 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr std::size_t page_bytes = 4096;
 /// Any higher number shows that the migration was durable, and that version 1 may be overwritten.
 constexpr std::uint32_t migration_commit_number = 1;
 
@@ -21,11 +20,8 @@ auto get_version_1_order_key(const StoredRecord& record) {
 TrackStore::TrackStore(const Context& context)
     : context_(context), codec_(context), write_copy_(context.provisioning.radio_count) {}
 
-/// Copy 0 lies in the pages after the records of version 1, and copy 1 replaces those.
 std::size_t TrackStore::get_offset(RadioId subject, bool copy) const {
-  const std::size_t version_1_page_count =
-      (2 * version_1_record_bytes * write_copy_.size() + page_bytes - 1) / page_bytes;
-  return (copy ? 0 : version_1_page_count * page_bytes) + subject * stored_record_bytes;
+  return (copy ? 0 : get_copy_0_offset(write_copy_.size())) + subject * stored_record_bytes;
 }
 
 RecordCodec::Bytes TrackStore::read_bytes(RadioId subject, bool copy) const {
