@@ -24,6 +24,8 @@ after(() => browser.close());
 
 const openMesh = (context, options, device) => openMeshPage(context, browser, options, device);
 
+const isCleared = (entry) => !entry.emergency && entry.emergency_version !== undefined;
+
 async function confirmRequest(page, selector) {
   await page.click(selector);
   await page.click("#dialog-confirm");
@@ -39,13 +41,14 @@ describe("the page of a radio process in a mesh", { concurrency: 6 }, () => {
     const { mesh, page } = await openMesh(context, { radioCount: 2, tracks });
     await mesh.setEmergency(1, true);
     await mesh.setEmergency(1, false);
-    const oldEntry = await mesh.waitForEntry(0, 1, isLive);
+    const oldEntry = await mesh.waitForEntry(0, 1, (entry) => isLive(entry) && isCleared(entry));
     const oldState = mesh.readState(0);
     await mesh.setEmergency(1, true);
     await mesh.waitForEntry(
       0,
       1,
-      (entry) => getConfirmationTimeS(entry) > getConfirmationTimeS(oldEntry) + 5,
+      (entry) =>
+        entry.emergency && getConfirmationTimeS(entry) > getConfirmationTimeS(oldEntry) + 5,
     );
     await waitForRefresh(page);
     await mesh.killRadio(1);
@@ -166,6 +169,7 @@ describe("the page of a radio process in a mesh", { concurrency: 6 }, () => {
     const { mesh, page } = await openMesh(context, { radioCount: 2 });
     await mesh.setEmergency(0, true);
     await mesh.setEmergency(0, false);
+    await mesh.waitForEntry(1, 0, isCleared);
     await waitForRefresh(page);
     await mesh.killRadio(1);
     await confirmRequest(page, "text=Raise emergency");
@@ -185,10 +189,10 @@ describe("the page of a radio process in a mesh", { concurrency: 6 }, () => {
     const { mesh, page } = await openMesh(context, { radioCount: 2 });
     await mesh.waitForEntry(0, 1, isLive);
     await mesh.setEmergency(0, true);
-    await mesh.waitForStorage(0);
+    await mesh.waitForSync(0);
     const oldState = mesh.readState(0);
     await mesh.setEmergency(0, false);
-    await mesh.waitForEntry(1, 0, (entry) => !entry.emergency);
+    await mesh.waitForEntry(1, 0, isCleared);
     await waitForRefresh(page);
     await mesh.killRadio(1);
     await confirmRequest(page, "text=Raise emergency");

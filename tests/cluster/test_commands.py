@@ -76,7 +76,7 @@ def test_map_has_the_roster_of_a_generated_scenario(incident):
 def test_first_radio_sends_cot_and_its_manual_emergency_is_no_wrong_flag(incident):
     incident.write_scenario(duration_s=60)
     with socket.socket(type=socket.SOCK_DGRAM) as receiver:
-        receiver.bind(("127.0.0.1", 0))
+        receiver.bind(("127.0.0.1", *find_free_ports(1)))
         receiver.settimeout(60)
         command = incident.start_command(
             f"--cot=udp://127.0.0.1:{receiver.getsockname()[1]}", "--report=report.json"
@@ -124,8 +124,11 @@ def test_radio_that_dies_by_itself_fails_the_run(incident):
 
 def test_medium_counts_datagrams_from_outside_the_deployment(incident):
     incident.write_scenario(duration_s=5)
-    command = incident.start_command("--port=0", "--key-file=incident.key", subcommand="medium")
-    port = int(command.stderr.readline().split("127.0.0.1:")[1].split()[0])
+    # An automatically assigned port can get the datagrams of other tests to its previous owner.
+    (port,) = find_free_ports(1)
+    command = incident.start_command(
+        f"--port={port}", "--key-file=incident.key", subcommand="medium")
+    assert f"127.0.0.1:{port} " in command.stderr.readline()
     with socket.socket(type=socket.SOCK_DGRAM) as sender:
         for size in (0, 40, 3000):
             sender.sendto(bytes(size), ("127.0.0.1", port))

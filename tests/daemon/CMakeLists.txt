@@ -6,7 +6,7 @@ ridgeline_add_tests(daemon ridgeline_daemon ridgeline_harness nlohmann_json::nlo
 ridgeline_add_process_tests(daemon command_line emergency fixture gpsd mesh)
 ridgeline_add_process_tests(daemon alert_history key_change option_values)
 ridgeline_add_process_tests(daemon gpsd_positions indoor_post radio_kind storage)
-ridgeline_add_process_tests(daemon duplicate_number)
+ridgeline_add_process_tests(daemon duplicate_number setting_mismatch)
 # state_store_fault_test.cpp makes these calls fail.
 target_link_options(daemon_tests PRIVATE LINKER:--wrap=read LINKER:--wrap=fdatasync)
 # network_fault_test.cpp replaces these.

@@ -72,13 +72,18 @@ class FakeMedium(threading.Thread):
         # Another medium, whose radios also receive this one's frames.
         self.peer = None
 
+    def compute_tag(self, body: bytes) -> bytes:
+        return hmac.digest(self.link_key, body, "sha256")[:16]
+
     def send_message(self, message_type, radio_id, fields, address=None):
         body = struct.pack("<BBH", 1, message_type, radio_id) + fields
-        tag = hmac.digest(self.link_key, body, "sha256")[:16]
-        self.socket.sendto(body + tag, address or self.addresses[radio_id])
+        self.socket.sendto(body + self.compute_tag(body), address or self.addresses[radio_id])
 
     def receive_message(self):
         datagram, address = self.socket.recvfrom(1500)
+        # Other tests send datagrams to closed ports, and the kernel can reassign those ports.
+        if datagram[-16:] != self.compute_tag(datagram[:-16]):
+            return
         message_type, fields = datagram[1], datagram[2:-16]
         (radio_id,) = struct.unpack_from("<H", fields)
         if message_type == RADIO_STATUS:
@@ -166,6 +171,11 @@ class Radio:
         """Return the log."""
         self.process.kill()
         return self.process.communicate()[1]
+
+    def stop_process(self) -> str:
+        """Return the complete log. A kill would lose the lines that the radio has only queued."""
+        self.process.terminate()
+        return self.process.communicate(timeout=60)[1]
 
 
 class Incident:

@@ -40,6 +40,7 @@ def test_bad_input_is_named_and_creates_no_state(incident, overrides, expected_t
 def test_state_directory_serves_one_process_and_one_radio(incident):
     radio = incident.start_radio(0)
     assert "another radio process" in run_to_failure(incident.get_arguments(0, id=1))
+    wait_until(incident.get_state_path(0).exists)
     radio.kill_process()
     assert "radio_id=0" in run_to_failure(incident.get_arguments(0, id=1))
     assert incident.start_radio(0).get_json("/api/view")["observer"] == 0
@@ -48,7 +49,9 @@ def test_state_directory_serves_one_process_and_one_radio(incident):
 @pytest.mark.parametrize(
     "assignment", ["origin.latitude_deg=39.51", "motion.boarding_s=5", "gnss.accuracy_m=6"])
 def test_state_directory_of_another_origin_or_limit_is_refused(incident, assignment):
-    incident.start_radio(0).kill_process()
+    radio = incident.start_radio(0)
+    wait_until(incident.get_state_path(0).exists)
+    radio.kill_process()
     error = run_to_failure(incident.get_arguments(0, set=assignment))
     assert f"this radio has {assignment};" in error
     assert incident.start_radio(0).get_json("/api/view")["observer"] == 0

@@ -23,6 +23,9 @@ def test_every_radio_reports_the_duplicate_number(incident: Incident) -> None:
             assert status == 503 and "several radios use the number 1" in body
             assert radio.get_metric("duplicate_numbers") == 1
     finally:
+        # The first medium sends through the socket of the second one.
+        incident.medium.is_stopping = True
+        incident.medium.join()
         other_medium.is_stopping = True
         other_medium.join()
         other_medium.socket.close()

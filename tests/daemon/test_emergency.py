@@ -33,7 +33,10 @@ def test_flag_without_gnss_and_storage_is_pending_until_its_echo(incident, silen
 
     observer = incident.start_radio(0)
     wait_until(lambda: get_emergency_state(subject) == (True, True, "echoed"))
-    assert observer.get_entry(1)["emergency"]
+    # The observer shows a notice after its next sync, which can follow the echo. The kill leaves it
+    # no later source of the notice.
+    subject.kill_process()
+    wait_until(lambda: observer.get_entry(1)["emergency"])
 
 
 def test_old_stored_clear_does_not_cancel_a_later_raise(incident):
@@ -84,7 +87,7 @@ def test_shutdown_repeats_a_raise_until_its_echo(
     time.sleep(2.5)
     incident.medium.unheard_senders.clear()
     assert subject.process.wait(60) == 0
-    wait_until(lambda: observer.get_entry(1)["emergency"], 10)
+    wait_until(lambda: observer.get_entry(1)["emergency"])
     assert "has echoed" not in subject.kill_process()
 
 

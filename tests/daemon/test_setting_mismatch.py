@@ -48,8 +48,5 @@ def test_wrong_start_is_named_and_its_emergency_crosses_until_it_is_fixed(
     incident.start_radio(2)
     wait_until(lambda: post.send_request("/health")[0] == 200, timeout_s=300)
     assert post.get_metric("mismatched_radios") == 0
-    sync_count = post.get_metric("syncs_total")
-    wait_until(lambda: post.get_metric("syncs_total") >= sync_count + 2)
-    log = post.kill_process()
-    assert problem in log
-    assert f"no radio is heard with incident_start={wrong_start} any more" in log
+    for text in problem, f"no radio is heard with incident_start={wrong_start} any more":
+        assert any(text in line for line in post.process.stderr)

@@ -146,7 +146,7 @@ def test_people_are_classified_alerted_and_exported(incident: Incident) -> None:
         export = radio.send_request(path)[1].encode()
         assert write_zone(radio, name, export, format=name, feature=MARKUP_NAME)[0] == 200
         assert get_lists(radio)[name] == [[0, 1], [2], []]
-    assert "danger zone here" in radio.kill_process()
+    assert "danger zone here" in radio.stop_process()
 
 
 def test_each_format_gives_the_same_holes_and_parts(incident: Incident) -> None:

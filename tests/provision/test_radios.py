@@ -30,7 +30,7 @@ def get_exported_names(radio: Radio) -> dict[int, str]:
 
 
 def wait_for_callsign(receiver: socket.socket, name: str) -> None:
-    wait_until(lambda: any(f'callsign="{name}"' in receiver.recv(65536).decode()
+    wait_until(lambda: any(f'callsign="{name}"'.encode() in receiver.recv(65536)
                            for _ in range(10)))
 
 

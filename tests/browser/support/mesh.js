@@ -135,11 +135,22 @@ export class Mesh {
     );
   }
 
+  /** Proves a sync only if no other radio runs, since an echo acknowledges a request too. */
   waitForStorage(radio) {
     return waitUntil(async () => (await this.getView(radio)).own_status.is_emergency_acknowledged);
   }
 
-  /** Raises or clears the flag of `radio`, and waits for the echo. */
+  /** Waits for the end of a sync that starts after this call. */
+  async waitForSync(radio) {
+    const getStartCount = async () => {
+      const metrics = await (await fetch(`${this.radios[radio].url}/metrics`)).text();
+      return Number(/^ridgeline_syncs_total (\S+)/m.exec(metrics)[1]);
+    };
+    const startCount = await getStartCount();
+    await waitUntil(async () => (await getStartCount()) >= startCount + 2);
+  }
+
+  /** Raises or clears the flag of `radio`, and waits for the echo. Other maps can follow later. */
   async setEmergency(radio, isRaised) {
     await fetch(`${this.radios[radio].url}/api/emergency`, { method: isRaised ? "PUT" : "DELETE" });
     await this.waitForEcho(radio);
