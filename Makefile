@@ -4,6 +4,7 @@
 JOBS ?= $(shell nproc)
 INSTALL_PACKAGES ?= scripts/install-packages.sh
 CMAKE_FLAGS ?=
+CTEST_FLAGS ?=
 SCENARIO ?= scenarios/lumen-ridge.toml
 DEMO_SCENARIO ?= scenarios/demo.toml
 FUZZ_RUNS ?= 10000
@@ -11,7 +12,7 @@ RESULTS_FLAGS ?=
 PROTOCOL ?= ridgeline
 TIME_TABLE_FLAGS ?=
 
-CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1200
+CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1200 $(CTEST_FLAGS)
 
 .NOTPARALLEL:
 .PHONY: build run demo build-tests test test-sanitize test-browser test-package fuzz lint format \

@@ -28,7 +28,8 @@ function(ridgeline_add_process_tests label)
     list(TRANSFORM functions REPLACE "\ndef " "")
     foreach(function IN LISTS functions)
       add_test(NAME ${label}.${name}.${function}
-               COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${path}::${function})
+               COMMAND /usr/bin/python3 -B -m pytest -q --tb=short -p no:cacheprovider
+                       ${path}::${function})
       set_tests_properties(
         ${label}.${name}.${function}
         PROPERTIES LABELS ${label} COST 100 ENVIRONMENT RIDGELINE=${PROJECT_BINARY_DIR}/ridgeline)
