@@ -12,4 +12,4 @@ target_link_libraries(
   ridgeline_daemon
   PUBLIC ridgeline_baselines ridgeline_link ridgeline_scenario ridgeline_zones Threads::Threads
   PRIVATE ridgeline_web_assets date::date nlohmann_json::nlohmann_json ridgeline_xml
-          spdlog::spdlog PkgConfig::httplib PkgConfig::libgps)
+          mbedcrypto spdlog::spdlog PkgConfig::httplib PkgConfig::libgps)

@@ -207,7 +207,9 @@ void HttpServer::handle_request(const httplib::Request& request, httplib::Respon
   const std::string host = get_header(request, "Host");
   // HTTP/1.0 needs no `Host`, and a browser always sends one.
   const bool needs_host = request.version != "HTTP/1.0" || request.has_header("Host");
-  if (needs_host && !is_allowed_host(host, options_.host_names)) {
+  if (auto result = std::exchange(deferred_result_, {})) {
+    set_body(response, std::move(result->body), json_type, result->status);
+  } else if (needs_host && !is_allowed_host(host, options_.host_names)) {
     set_error(response, 403, fmt::format("host '{}' is not allowed; see --http-host", host));
   } else if (is_cross_origin(request)) {
     set_error(response, 403, "cross-origin requests are not allowed");
@@ -294,22 +296,24 @@ void HttpServer::serve_zones(const httplib::Request& request, httplib::Response&
   if (zones_ == nullptr) {
     set_error(response, 503, "the radio has not read its state yet");
   } else if (request.method == "GET" || request.method == "HEAD") {
-    JsonResponse result = zones_->read_resource(request.path, incident_);
-    set_body(response, std::move(result.body), json_type, result.status);
+    defer_response(zones_->start_read(request.path, incident_));
   } else if (!ZoneEndpoints::is_write(request)) {
     refuse_method(request, response,
                   request.path.starts_with("/api/zones/") ? "GET, HEAD, PUT, DELETE" : "GET, HEAD");
-  } else if (const auto result = zone_write_result_ ? std::exchange(zone_write_result_, {})
-                                                    : zones_->find_refusal(request)) {
-    set_body(response, result->body, json_type, result->status);
+  } else if (const auto refusal = zones_->find_refusal(request)) {
+    set_body(response, refusal->body, json_type, refusal->status);
   } else {
     current_response_.body_byte_count = request.get_header_value<std::uint64_t>("Content-Length");
-    current_response_.poll_bytes = [this, poll_result = zones_->start_write(request),
-                                    head = std::string(current_request_.head)](std::string& body) {
-      zone_write_result_ = poll_result(body);
-      return zone_write_result_ ? std::optional(codec_->create_response(head)) : std::nullopt;
-    };
+    defer_response(zones_->start_write(request));
   }
+}
+
+void HttpServer::defer_response(ZoneEndpoints::ResponsePoller poll_result) {
+  current_response_.poll_bytes = [this, poll_result = std::move(poll_result),
+                                  head = std::string(current_request_.head)](std::string& body) {
+    deferred_result_ = poll_result(body);
+    return deferred_result_ ? std::optional(codec_->create_response(head)) : std::nullopt;
+  };
 }
 
 void HttpServer::serve_health(httplib::Response& response) {

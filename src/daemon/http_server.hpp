@@ -47,6 +47,8 @@ class HttpServer {
   void serve_resource(const httplib::Request& request, httplib::Response& response);
   void serve_events(const httplib::Request& request, httplib::Response& response);
   void serve_zones(const httplib::Request& request, httplib::Response& response);
+  /// Answers the current request once `poll_result` has a result.
+  void defer_response(ZoneEndpoints::ResponsePoller poll_result);
   [[nodiscard]] ZoneReport create_zone_report() const;
   void serve_health(httplib::Response& response);
   void serve_emergency(const httplib::Request& request, httplib::Response& response);
@@ -59,8 +61,8 @@ class HttpServer {
   /// The request that `codec_` is processing, and its response.
   BoundedHttpServer::Request current_request_;
   BoundedHttpServer::Response current_response_;
-  /// Set while `codec_` processes a write to a zone again, to give it this result.
-  std::optional<JsonResponse> zone_write_result_;
+  /// Set while `codec_` processes a deferred request again, to give it this result.
+  std::optional<JsonResponse> deferred_result_;
   /// The highest `connection_number` of an applied raise.
   std::uint64_t raise_connection_number_ = 0;
   /// Its thread uses the other members, so it is the last one.

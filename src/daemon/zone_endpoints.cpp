@@ -17,25 +17,11 @@ JsonResponse make_error(int status, const std::string& cause) {
   return {status, dump_json({{"error", cause}})};
 }
 
-}  // namespace
-
-bool ZoneEndpoints::is_endpoint(const std::string& path) {
-  return path == "/api/zones" || path == "/api/zone-status" || path == "/api/landmarks" ||
-         path.starts_with(zone_prefix);
-}
-
-// An HTML form can send only GET and POST, and a script needs a preflight for PUT and DELETE.
-bool ZoneEndpoints::is_write(const httplib::Request& request) {
-  return request.path.starts_with(zone_prefix) &&
-         (request.method == "PUT" || request.method == "DELETE");
-}
-
-JsonResponse ZoneEndpoints::read_resource(const std::string& path,
-                                          const IncidentInfo& incident) const {
+JsonResponse read_resource(ZoneMonitor& monitor, const std::string& path, const IncidentInfo& incident) try {
   if (path == "/api/landmarks") {
     return {200, format_landmarks_json(incident)};
   }
-  const ZoneReport report = monitor_.create_report();
+  const ZoneReport report = monitor.create_report();
   if (path == "/api/zones") {
     return {200, format_zones_json(report)};
   }
@@ -49,6 +35,37 @@ JsonResponse ZoneEndpoints::read_resource(const std::string& path,
     }
   }
   return make_error(404, "no zone has the ID " + id);
+} catch (const std::exception& error) {
+  return make_error(500, error.what());
+}
+
+}  // namespace
+
+bool ZoneEndpoints::is_endpoint(const std::string& path) {
+  return path == "/api/zones" || path == "/api/zone-status" || path == "/api/landmarks" ||
+         path.starts_with(zone_prefix);
+}
+
+// An HTML form can send only GET and POST, and a script needs a preflight for PUT and DELETE.
+bool ZoneEndpoints::is_write(const httplib::Request& request) {
+  return request.path.starts_with(zone_prefix) &&
+         (request.method == "PUT" || request.method == "DELETE");
+}
+
+ZoneEndpoints::ResponsePoller ZoneEndpoints::start_read(const std::string& path,
+                                                        const IncidentInfo& incident) const {
+  const auto task = std::make_shared<std::packaged_task<JsonResponse()>>(
+      [&monitor = monitor_, path, incident] { return read_resource(monitor, path, incident); });
+  const auto result = std::make_shared<std::future<JsonResponse>>(task->get_future());
+  // The request of a connection that the server has dropped costs no time.
+  monitor_.post_task([weak_task = std::weak_ptr(task)] {
+    if (const auto pending_task = weak_task.lock()) {
+      (*pending_task)();
+    }
+  });
+  return [task, result](std::string& /*body*/) {
+    return wait_for_result(*result) ? std::optional(result->get()) : std::nullopt;
+  };
 }
 
 std::optional<JsonResponse> ZoneEndpoints::find_refusal(const httplib::Request& request) const {

@@ -14,8 +14,9 @@ struct Request;
 
 namespace ridgeline {
 
-/// The HTTP API of docs/zones.md, for requests that have passed the server's access checks. A write
-/// runs on a detached thread, so that it never delays a view or an emergency request.
+/// The HTTP API of docs/zones.md, for requests that have passed the server's access checks. A read
+/// runs on the monitor's thread and a write on a detached one, so that neither delays a view, an
+/// order or an emergency request.
 class ZoneEndpoints {
  public:
   static constexpr std::size_t max_body_byte_count = 8 << 20;
@@ -32,8 +33,8 @@ class ZoneEndpoints {
 
   [[nodiscard]] ZoneMonitor& get_monitor() const { return monitor_; }
   /// Answers a `GET` or a `HEAD`.
-  [[nodiscard]] JsonResponse read_resource(const std::string& path,
-                                           const IncidentInfo& incident) const;
+  [[nodiscard]] ResponsePoller start_read(const std::string& path,
+                                          const IncidentInfo& incident) const;
   /// Returns the response to a write that must not start.
   [[nodiscard]] std::optional<JsonResponse> find_refusal(const httplib::Request& request) const;
   [[nodiscard]] ResponsePoller start_write(const httplib::Request& request) const;

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "daemon/detached_task.hpp"
-
 namespace ridgeline {
 namespace {
 
@@ -26,11 +24,11 @@ ZoneMonitor::ZoneMonitor(std::shared_ptr<ZoneStore> store, const IncidentInfo& i
                          RadioService& radio)
     : store_(std::move(store)), initial_incident_(incident), radio_(radio) {
   store_->sync_zones(max_read_wait);
-  thread_ = std::thread(&ZoneMonitor::run_checks, this, stop_request_.get_future());
+  schedule_check();
 }
 
 ZoneMonitor::~ZoneMonitor() {
-  stop_request_.set_value();
+  thread_.stop();
   thread_.join();
 }
 
@@ -90,17 +88,22 @@ ZoneStatus ZoneMonitor::update_zone(const ZonePointer& projected, const Incident
   return status;
 }
 
-void ZoneMonitor::run_checks(const std::future<void>& stop_request) {
-  std::vector<std::string> logged_problems;
-  while (!wait_for_result(stop_request, check_interval)) {
-    const ZoneList list = store_->list_zones();
-    if (std::exchange(logged_problems, list.problems) != list.problems && !list.problems.empty()) {
-      spdlog::error("{}", fmt::join(list.problems, "; "));
-    }
-    store_->sync_zones({});
-    if (!list.zones.empty()) {
-      create_report();
-    }
+void ZoneMonitor::schedule_check() {
+  check_timer_.expires_after(check_interval);
+  check_timer_.async_wait([this](const asio::error_code& /*error*/) {
+    check_zones();
+    schedule_check();
+  });
+}
+
+void ZoneMonitor::check_zones() {
+  const ZoneList list = store_->list_zones();
+  if (std::exchange(logged_problems_, list.problems) != list.problems && !list.problems.empty()) {
+    spdlog::error("{}", fmt::join(list.problems, "; "));
+  }
+  store_->sync_zones({});
+  if (!list.zones.empty()) {
+    create_report();
   }
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <future>
-#include <thread>
+#include <asio/post.hpp>
+#include <asio/steady_timer.hpp>
+#include <asio/thread_pool.hpp>
 
 #include "daemon/incident_info.hpp"
 #include "daemon/radio_service.hpp"
@@ -45,6 +46,8 @@ class ZoneMonitor {
   [[nodiscard]] const std::shared_ptr<ZoneStore>& get_store() const { return store_; }
   /// Takes the view at the time of the call. Thread-safe.
   ZoneReport create_report();
+  /// Runs `task`, which must not throw, on the monitor's thread.
+  void post_task(std::function<void()> task) { asio::post(thread_, std::move(task)); }
 
  private:
   struct ZoneState {
@@ -55,7 +58,8 @@ class ZoneMonitor {
 
   ZoneStatus update_zone(const ZonePointer& projected, const IncidentInfo& incident,
                          const ViewSnapshot& view);
-  void run_checks(const std::future<void>& stop_request);
+  void schedule_check();
+  void check_zones();
 
   const std::shared_ptr<ZoneStore> store_;
   const IncidentInfo& initial_incident_;
@@ -65,8 +69,9 @@ class ZoneMonitor {
   std::optional<IncidentInfo> incident_;
   /// By ID.
   std::map<std::string, ZoneState> states_;
-  std::promise<void> stop_request_;
-  std::thread thread_;
+  std::vector<std::string> logged_problems_;
+  asio::thread_pool thread_{1};
+  asio::steady_timer check_timer_{thread_};
 };
 
 }  // namespace ridgeline

@@ -14,3 +14,5 @@ target_link_options(daemon_tests PRIVATE LINKER:--wrap=accept LINKER:--wrap=geta
 # request_order_test.cpp delays this call.
 target_link_options(daemon_tests PRIVATE LINKER:--wrap=getsockopt)
 ridgeline_add_process_tests(daemon zones)
+# zone_power_loss_test.cpp observes this call.
+target_link_options(daemon_tests PRIVATE LINKER:--wrap=fsync)

@@ -1,6 +1,11 @@
 #include "daemon/zone_monitor.hpp"
 
+#include <httplib.h>
+
+#include <future>
+
 #include "daemon/fixtures.hpp"
+#include "daemon/http_server.hpp"
 
 namespace ridgeline {
 namespace {
@@ -12,6 +17,7 @@ using testing::IsEmpty;
 /// The monitor's thread reads the view while the test changes it.
 struct LockedRadio : FakeRadio {
   ViewSnapshot get_view() override {
+    ++view_count;
     const std::scoped_lock lock(mutex);
     return view;
   }
@@ -21,6 +27,7 @@ struct LockedRadio : FakeRadio {
   }
 
   std::mutex mutex;
+  std::atomic<int> view_count = 0;
 };
 
 TEST(ZoneMonitorTest, ListsSomeoneOffDutyWhileLiveOrLastSeenAtTheZone) {
@@ -74,6 +81,31 @@ TEST(ZoneMonitorTest, NewZoneListsSomeoneOffDutyOnlyIfItCoversTheLastKnownPositi
               ElementsAre(Field(&ZoneAlert::cause, ZoneAlertCause::silent)));
   EXPECT_THAT(report.zones.at(1).off_duty, ElementsAre(2, 3));
   EXPECT_THAT(report.zones.at(1).alerts, IsEmpty());
+}
+
+TEST(ZoneMonitorTest, SlowStatusDelaysNoEmergencyRequest) {
+  const IncidentInfo incident = make_incident();
+  LockedRadio radio;
+  ZoneMonitor monitor(std::make_shared<ZoneStore>(testing::TempDir() + "absent-zones",
+                                                  incident.origin, std::vector<Zone>()),
+                      incident, radio);
+  const ZoneEndpoints zones(monitor);
+  const HttpServer server({{"127.0.0.1", 0}, {}}, incident, radio, &zones);
+  const auto send_request = [&](const char* method, const char* path) {
+    httplib::Request request;
+    request.method = method;
+    request.path = path;
+    httplib::Client client("127.0.0.1", server.get_address().port);
+    client.set_read_timeout(std::chrono::seconds(60));
+    const httplib::Result result = client.send(request);
+    return result ? result->status : 0;
+  };
+  std::unique_lock lock(radio.mutex);
+  auto status = std::async(std::launch::async, send_request, "GET", "/api/zone-status");
+  EXPECT_TRUE(wait_until([&] { return radio.view_count > 0; }));
+  EXPECT_EQ(send_request("PUT", "/api/emergency"), 202);
+  lock.unlock();
+  EXPECT_EQ(status.get(), 200);
 }
 
 }  // namespace
