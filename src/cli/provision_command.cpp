@@ -56,6 +56,8 @@ void run_provision(ProvisionOptions options) {
     fmt::print("Wrote {} files to {}. Each bundle holds the key.\n",
                directory.count_written_files(), options.output_directory.string());
   }
+  fmt::print("Giving orders takes the radio's secret from {}.\n",
+             (options.output_directory / "command").string());
   fmt::print("Valid from {}.\nFingerprint {}, roster {}\n",
              format_incident_window(directory.get_record()), directory.get_fingerprint(),
              directory.get_roster_id());

@@ -30,6 +30,8 @@ struct RadioOptions {
   std::string incident_start;
   std::filesystem::path key_path;
   std::optional<std::filesystem::path> previous_key_path;
+  std::optional<std::filesystem::path> command_secret_path;
+  std::optional<int> command_index;
   std::filesystem::path state_directory;
   std::string medium;
   std::string protocol_name{default_protocol_name};
@@ -132,6 +134,25 @@ RadioConfiguration make_configuration(const RadioOptions& options, const RadioSo
   return configuration;
 }
 
+/// `index` and `secret` are those of the scenario or the bundle, which the options replace.
+void set_command_role(const RadioOptions& options, std::optional<std::uint8_t> index,
+                      std::optional<CommandSecret> secret, RadioConfiguration& configuration) {
+  if (options.command_index) {
+    index = static_cast<std::uint8_t>(*options.command_index);
+  }
+  if (options.command_secret_path) {
+    if (!index) {
+      throw InputError(fmt::format(
+          "--command-secret-file: radio {} is not a command radio; add a --command-index that no "
+          "other radio has",
+          options.radio_id));
+    }
+    secret = CommandSecret::read_or_create_file(*options.command_secret_path);
+  }
+  configuration.provisioning.command_post_index = secret ? index : std::nullopt;
+  configuration.command_secret = index ? std::move(secret) : std::nullopt;
+}
+
 RadioConfiguration configure_from_scenario(const CLI::App& command, const RadioOptions& options) {
   for (const char* name : {"--id", "--radio-count", "--incident-start", "--key-file",
                            "--state-directory", "--medium"}) {
@@ -139,7 +160,10 @@ RadioConfiguration configure_from_scenario(const CLI::App& command, const RadioO
       throw CLI::RequiredError(name);
     }
   }
-  return make_configuration(options, read_scenario_source(options));
+  RadioConfiguration configuration = make_configuration(options, read_scenario_source(options));
+  set_command_role(options, configuration.provisioning.command_post_index, std::nullopt,
+                   configuration);
+  return configuration;
 }
 
 RadioConfiguration configure_from_bundle(const CLI::App& command, RadioOptions options) {
@@ -168,6 +192,8 @@ RadioConfiguration configure_from_bundle(const CLI::App& command, RadioOptions o
   if (bundle.keys.previous && !configuration.key_change) {
     configuration.key_change = {*bundle.keys.previous};
   }
+  set_command_role(options, record.assignments.at(bundle.radio_id).command_index,
+                   bundle.command_secret, configuration);
   configuration.incident.fingerprint = format_fingerprint(record, key);
   configuration.incident.roster_id = files->get_roster_id();
   configuration.incident.roster_feed = std::make_shared<RosterFeed>();
@@ -191,6 +217,16 @@ void add_identity_options(CLI::App& command, RadioOptions& options) {
       ->type_name("FILE");
   command.add_option("--state-directory", options.state_directory, "Created if missing")
       ->type_name("DIRECTORY");
+  CLI::Option* secret =
+      command
+          .add_option("--command-secret-file", options.command_secret_path,
+                      "Let whoever has this secret give orders here; created if missing")
+          ->type_name("FILE");
+  command
+      .add_option("--command-index", options.command_index,
+                  "Give this radio the command role; each such radio needs another index")
+      ->check(CLI::Range(0, static_cast<int>(max_command_post_count) - 1))
+      ->needs(secret);
   command.add_option("--protocol", options.protocol_name, "Protocol that the radio runs")
       ->check(make_protocol_validator())
       ->capture_default_str();

@@ -6,7 +6,6 @@
 #include <strings.h>
 
 #include <algorithm>
-#include <charconv>
 #include <nlohmann/json.hpp>
 #include <utility>
 
@@ -25,6 +24,7 @@ constexpr const char* content_security_policy =
     "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; "
     "script-src 'self' 'sha256-AvCQ2PTsx8PHRg2K7rVpM/2FIv1S+4uKNieoMhcIuFs='";
 constexpr const char* json_type = "application/json";
+constexpr const char* unread_state_cause = "the radio has not read its state yet";
 
 void set_body(httplib::Response& response, std::string body, const std::string& content_type,
               int status = 200) {
@@ -33,17 +33,17 @@ void set_body(httplib::Response& response, std::string body, const std::string& 
   response.set_header("Content-Type", content_type);
 }
 
+void set_result(httplib::Response& response, JsonResponse result) {
+  if (result.status == 401) {
+    response.set_header("WWW-Authenticate", "Bearer");
+  }
+  set_body(response, std::move(result.body), json_type, result.status);
+}
+
 void set_error(httplib::Response& response, int status, const std::string& cause) {
   const nlohmann::json body = {{"error", cause}};
   set_body(response, body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace), json_type,
            status);
-}
-
-template <typename Integer>
-bool parse_integer(const std::string& text, int base, Integer& value) {
-  const char* end = std::to_address(text.end());
-  const std::from_chars_result result = std::from_chars(text.data(), end, value, base);
-  return result.ec == std::errc() && result.ptr == end;
 }
 
 std::optional<RequestDeadline> parse_deadline(const httplib::Request& request) {
@@ -159,11 +159,12 @@ void serve_vehicle_signal(const httplib::Request& request, httplib::Response& re
 }  // namespace
 
 HttpServer::HttpServer(HttpOptions options, IncidentInfo incident, RadioService& radio,
-                       const ZoneEndpoints* zones)
+                       const ZoneEndpoints* zones, const OrderEndpoints* orders)
     : options_(std::move(options)),
       incident_(std::move(incident)),
       radio_(radio),
       zones_(zones),
+      orders_(orders),
       codec_(std::make_unique<HttpCodec>()) {
   options_.host_names.push_back(options_.address.host);
   codec_->set_error_handler(describe_parser_error).set_exception_handler(describe_exception);
@@ -208,7 +209,7 @@ void HttpServer::handle_request(const httplib::Request& request, httplib::Respon
   // HTTP/1.0 needs no `Host`, and a browser always sends one.
   const bool needs_host = request.version != "HTTP/1.0" || request.has_header("Host");
   if (auto result = std::exchange(deferred_result_, {})) {
-    set_body(response, std::move(result->body), json_type, result->status);
+    set_result(response, *std::move(result));
   } else if (needs_host && !is_allowed_host(host, options_.host_names)) {
     set_error(response, 403, fmt::format("host '{}' is not allowed; see --http-host", host));
   } else if (is_cross_origin(request)) {
@@ -218,6 +219,8 @@ void HttpServer::handle_request(const httplib::Request& request, httplib::Respon
   } else if (request.get_header_value<std::uint64_t>("Content-Length") >
              BoundedHttpServer::max_request_byte_count) {
     set_error(response, 413, "Content-Length exceeds 32 KiB; only a zone needs a body");
+  } else if (!OrderEndpoints::get_allowed_methods(request.path).empty()) {
+    serve_orders(request, response);
   } else if (request.path == "/api/emergency") {
     serve_emergency(request, response);
   } else if (request.path == "/api/vehicle") {
@@ -294,17 +297,37 @@ ZoneReport HttpServer::create_zone_report() const {
 
 void HttpServer::serve_zones(const httplib::Request& request, httplib::Response& response) {
   if (zones_ == nullptr) {
-    set_error(response, 503, "the radio has not read its state yet");
+    set_error(response, 503, unread_state_cause);
   } else if (request.method == "GET" || request.method == "HEAD") {
     defer_response(zones_->start_read(request.path, incident_));
   } else if (!ZoneEndpoints::is_write(request)) {
     refuse_method(request, response,
                   request.path.starts_with("/api/zones/") ? "GET, HEAD, PUT, DELETE" : "GET, HEAD");
-  } else if (const auto refusal = zones_->find_refusal(request)) {
-    set_body(response, refusal->body, json_type, refusal->status);
+  } else if (const auto refusal = find_zone_write_refusal(request)) {
+    set_result(response, *refusal);
   } else {
     current_response_.body_byte_count = request.get_header_value<std::uint64_t>("Content-Length");
     defer_response(zones_->start_write(request));
+  }
+}
+
+std::optional<JsonResponse> HttpServer::find_zone_write_refusal(
+    const httplib::Request& request) const {
+  // A command radio's zones select the addressees of its orders.
+  const auto refusal = orders_ != nullptr && orders_->has_command_role()
+                           ? orders_->find_command_refusal(request)
+                           : std::nullopt;
+  return refusal ? refusal : zones_->find_refusal(request);
+}
+
+void HttpServer::serve_orders(const httplib::Request& request, httplib::Response& response) {
+  const std::string methods(OrderEndpoints::get_allowed_methods(request.path));
+  if (orders_ == nullptr) {
+    set_error(response, 503, unread_state_cause);
+  } else if (methods.find(request.method) == std::string::npos) {
+    refuse_method(request, response, methods);
+  } else {
+    set_result(response, orders_->serve_request(request, incident_));
   }
 }
 

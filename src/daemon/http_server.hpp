@@ -8,6 +8,7 @@
 #include "daemon/bounded_http_server.hpp"
 #include "daemon/incident_info.hpp"
 #include "daemon/network_address.hpp"
+#include "daemon/order_endpoints.hpp"
 #include "daemon/radio_service.hpp"
 #include "daemon/zone_endpoints.hpp"
 
@@ -32,10 +33,10 @@ class HttpServer {
  public:
   static constexpr int max_event_stream_count = 4;
 
-  /// `radio` and `zones` must outlive the server. `zones` is null while the radio cannot read
-  /// its state. Throws `InputError` if the bind fails.
+  /// `radio`, `zones` and `orders` must outlive the server. The last two are null while the radio
+  /// cannot read its state. Throws `InputError` if the bind fails.
   HttpServer(HttpOptions options, IncidentInfo incident, RadioService& radio,
-             const ZoneEndpoints* zones = nullptr);
+             const ZoneEndpoints* zones = nullptr, const OrderEndpoints* orders = nullptr);
   ~HttpServer();
 
   /// Returns the address with the port that was bound.
@@ -47,6 +48,9 @@ class HttpServer {
   void serve_resource(const httplib::Request& request, httplib::Response& response);
   void serve_events(const httplib::Request& request, httplib::Response& response);
   void serve_zones(const httplib::Request& request, httplib::Response& response);
+  [[nodiscard]] std::optional<JsonResponse> find_zone_write_refusal(
+      const httplib::Request& request) const;
+  void serve_orders(const httplib::Request& request, httplib::Response& response);
   /// Answers the current request once `poll_result` has a result.
   void defer_response(ZoneEndpoints::ResponsePoller poll_result);
   [[nodiscard]] ZoneReport create_zone_report() const;
@@ -57,6 +61,7 @@ class HttpServer {
   IncidentInfo incident_;
   RadioService& radio_;
   const ZoneEndpoints* zones_;
+  const OrderEndpoints* orders_;
   std::unique_ptr<HttpCodec> codec_;
   /// The request that `codec_` is processing, and its response.
   BoundedHttpServer::Request current_request_;

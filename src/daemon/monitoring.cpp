@@ -7,6 +7,7 @@
 #include <iterator>
 
 #include "daemon/duplicate_numbers.hpp"
+#include "daemon/roll_call.hpp"
 #include "daemon/view_formats.hpp"
 
 namespace ridgeline {
@@ -137,6 +138,23 @@ void add_view_gauges(MetricsWriter& writer, const IncidentInfo& incident,
   writer.add_scalar("is_relay", "1 while this radio sends extra frames.", view.is_relay ? 1 : 0);
 }
 
+void add_order_gauges(MetricsWriter& writer, const IncidentInfo& incident,
+                      const ViewSnapshot& view) {
+  writer.add_scalar("active_orders", "Orders that are neither cancelled nor superseded.",
+                    std::ranges::count_if(view.orders, &Order::is_active));
+  writer.add_metric("order_receipts", "People whom an active order addresses, by receipt.");
+  for (const OrderSnapshot& order : view.orders) {
+    if (order.is_active) {
+      const RollCall roll_call = make_roll_call(incident, view, order);
+      for (std::size_t index = 0; index < roll_call_names.size(); ++index) {
+        writer.add_sample(
+            fmt::format(R"({{order="{}",receipt="{}"}})", order.id, roll_call_names.at(index)),
+            roll_call.radios.at(index).size());
+      }
+    }
+  }
+}
+
 void add_mismatch_gauges(MetricsWriter& writer, const std::vector<MismatchGroup>& groups) {
   std::size_t radio_count = 0;
   writer.add_metric("setting_mismatch", "1 for each named radio with another value of a setting.");
@@ -206,6 +224,7 @@ std::string format_metrics(const IncidentInfo& incident, const RadioStatistics& 
       "battery_ratio", "Remaining share of the battery.",
       statistics.last_medium_reply_us ? fmt::to_string(statistics.battery_share) : "NaN");
   add_view_gauges(writer, incident, view);
+  add_order_gauges(writer, incident, view);
   add_mismatch_gauges(writer, statistics.mismatch_groups);
   add_counters(writer, statistics);
   add_timeout_delays(writer, statistics);

@@ -24,7 +24,8 @@ constexpr std::int64_t min_carrier_timeout_us = 1000;
 constexpr std::int64_t medium_silence_warning_s = 5;
 /// An HTTP thread waits no longer for the node's thread, which may have stopped.
 constexpr std::int64_t max_request_wait_us = 5 * microseconds_per_second;
-/// A shutdown waits this long to store and transmit the last emergency request.
+/// A shutdown waits this long to store orders, and to store and transmit the last emergency
+/// request.
 constexpr std::int64_t max_shutdown_delay_us = 2 * microseconds_per_second;
 /// It waits this long for the request's echo, which leaves time to repeat a lost announcement.
 constexpr std::int64_t max_echo_wait_us = 20 * microseconds_per_second;
@@ -147,6 +148,13 @@ ViewSnapshot NodeHost::get_view() {
   node_->get_view(view.uptime_us, view.entries);
   add_unshown_positions(view);
   add_restored_flags(view);
+  view.orders = list_order_snapshots(*node_, view.entries.size());
+  for (std::size_t subject = 0; subject < view.entries.size(); ++subject) {
+    if (view.entries[subject].has_emergency &&
+        node_->has_command_acknowledgment(static_cast<RadioId>(subject))) {
+      view.command_acknowledgments.insert(subject);
+    }
+  }
   return view;
 }
 
@@ -219,36 +227,59 @@ NodeStatus NodeHost::get_own_status(LocalTimeUs now_us) const {
   return status;
 }
 
-EmergencyResult NodeHost::set_emergency(const EmergencyRequest& request) {
-  // Whichever thread sets it first decides whether the request is applied.
-  const auto result = std::make_shared<std::optional<EmergencyResult>>();
-  asio::post(io_context_, [this, request, result] {
+bool NodeHost::run_request(LocalTimeUs deadline_us, std::function<void(LocalTimeUs)> handler) {
+  // Whichever thread sets it first decides whether `handler` runs.
+  const auto is_accepted = std::make_shared<std::optional<bool>>();
+  const auto task = std::make_shared<std::packaged_task<void(LocalTimeUs)>>(std::move(handler));
+  std::future<void> completion = task->get_future();
+  asio::post(io_context_, [this, is_accepted, task] {
     dispatch_event([&](LocalTimeUs now_us) {
       std::unique_lock lock(request_mutex_);
-      *result = result->value_or(check_request(now_us, request));
-      if (*result == EmergencyResult::applied) {
+      *is_accepted = is_accepted->value_or(!is_stopping_);
+      if (**is_accepted) {
         lock.unlock();
-        link_.send(EmergencyLogEntry{options_.provisioning.radio_id, boot_time_us_ + now_us,
-                                     request.is_raised});
-        handle_emergency_request(now_us, request.is_raised);
-        spdlog::warn("emergency flag {} requested", request.is_raised ? "raise" : "clear");
+        (*task)(now_us);
       }
     });
     request_decided_.notify_all();
   });
-  const std::chrono::microseconds timeout(std::clamp<std::int64_t>(
-      (request.deadline ? request.deadline->uptime_us : no_timeout) - get_local_time_us(), 0,
-      max_request_wait_us));
+  const std::chrono::microseconds timeout(
+      std::clamp<std::int64_t>(deadline_us - get_local_time_us(), 0, max_request_wait_us));
   std::unique_lock lock(request_mutex_);
-  request_decided_.wait_for(lock, timeout, [&] { return result->has_value() || is_stopping_; });
-  *result = result->value_or(is_stopping_ ? EmergencyResult::stopping : EmergencyResult::expired);
-  return **result;
+  request_decided_.wait_for(lock, timeout,
+                            [&] { return is_accepted->has_value() || is_stopping_; });
+  *is_accepted = is_accepted->value_or(false);
+  if (!**is_accepted) {
+    return false;
+  }
+  lock.unlock();
+  completion.get();
+  return true;
+}
+
+bool NodeHost::call_node(const std::function<void(Node&, LocalTimeUs)>& call) {
+  return run_request(no_timeout, [&](LocalTimeUs now_us) { call(*node_, now_us); });
+}
+
+EmergencyResult NodeHost::set_emergency(const EmergencyRequest& request) {
+  EmergencyResult result{};
+  const auto apply_request = [&](LocalTimeUs now_us) {
+    result = check_request(now_us, request);
+    if (result == EmergencyResult::applied) {
+      link_.send(EmergencyLogEntry{options_.provisioning.radio_id, boot_time_us_ + now_us,
+                                   request.is_raised});
+      handle_emergency_request(now_us, request.is_raised);
+      spdlog::warn("emergency flag {} requested", request.is_raised ? "raise" : "clear");
+    }
+  };
+  if (run_request(request.deadline ? request.deadline->uptime_us : no_timeout, apply_request)) {
+    return result;
+  }
+  const std::scoped_lock lock(request_mutex_);
+  return is_stopping_ ? EmergencyResult::stopping : EmergencyResult::expired;
 }
 
 EmergencyResult NodeHost::check_request(LocalTimeUs now_us, const EmergencyRequest& request) const {
-  if (is_stopping_) {
-    return EmergencyResult::stopping;
-  }
   if (request.deadline &&
       (request.deadline->boot_id != boot_id_ || now_us > request.deadline->uptime_us)) {
     return EmergencyResult::expired;
@@ -309,8 +340,9 @@ void NodeHost::schedule_shutdown(LocalTimeUs deadline_us) {
   const bool needs_echo = is_pending || status.emergency_delivery == EmergencyDelivery::sent;
   const bool is_request_complete =
       status.is_emergency_acknowledged && !statistics_.sync_start_us && !is_pending;
-  if ((!has_emergency_request_ || is_request_complete || now_us >= deadline_us) &&
-      (!needs_echo || now_us >= echo_deadline_us_)) {
+  const bool is_complete = (!has_emergency_request_ || is_request_complete) &&
+                           std::ranges::all_of(list_orders(*node_), &Order::is_saved);
+  if ((is_complete || now_us >= deadline_us) && (!needs_echo || now_us >= echo_deadline_us_)) {
     if (needs_echo) {
       spdlog::warn("no other radio has echoed the {} of the emergency flag",
                    status.is_emergency_requested ? "raise" : "clear");

@@ -73,6 +73,9 @@ class NodeHost final : public RadioService, private Platform {
   void set_gnss_error(const std::string& cause, bool has_dropped_sample);
   /// Returns `VehicleSignal::get_sample_kind`. Thread-safe.
   RadioKind get_sample_kind();
+  /// Runs `call` on the node's thread, as a `handle_` call. Returns false if it never runs: during
+  /// a shutdown, or if that thread does not respond within 5 s. Thread-safe.
+  bool call_node(const std::function<void(Node&, LocalTimeUs)>& call);
 
   ViewSnapshot get_view() override;
   RadioStatistics get_statistics() override;
@@ -113,6 +116,8 @@ class NodeHost final : public RadioService, private Platform {
   /// Calls `handler(now_us)` with the mutex held, and then follows the node's next timeout.
   template <typename Handler>
   void dispatch_event(const Handler& handler);
+  /// Waits until `handler` has run as an event. Returns false if it never runs.
+  bool run_request(LocalTimeUs deadline_us, std::function<void(LocalTimeUs)> handler);
   void schedule_timeout();
   void schedule_status();
   void schedule_shutdown(LocalTimeUs deadline_us);

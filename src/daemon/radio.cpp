@@ -162,9 +162,11 @@ void run_radio(const RadioConfiguration& configuration) {
                                   configuration.incident.origin, configuration.zones),
       configuration.incident, host);
   const ZoneEndpoints zones(zone_monitor);
+  const OrderEndpoints orders(host, std::bind_front(&NodeHost::call_node, &host), zone_monitor,
+                              configuration.command_secret);
   const HttpServer server(
       {state.http_address.value_or(configuration.http.address), configuration.http.host_names},
-      configuration.incident, host, &zones);
+      configuration.incident, host, &zones, &orders);
   const std::optional<GpsdClient> gpsd = start_gpsd_client(configuration, provisioning, host);
   std::optional<CotSender> cot_sender;
   if (configuration.cot) {

@@ -34,6 +34,8 @@ struct RadioConfiguration {
   std::vector<Zone> zones;
   std::filesystem::path state_directory;
   std::optional<KeyChange> key_change;
+  /// Set together with `provisioning.command_post_index`.
+  std::optional<CommandSecret> command_secret;
   /// See `NodeHost::Options`.
   RadioKind kind = RadioKind::unspecified;
   NetworkAddress medium;

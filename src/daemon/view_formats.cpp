@@ -41,14 +41,6 @@ std::string format_view_time(const IncidentInfo& incident, const ViewSnapshot& v
   return format_utc_time(time_ms.value_or(view.host_unix_time_us / 1000));
 }
 
-void append_position_json(std::string& json, const IncidentInfo& incident, Position position) {
-  const GeodeticPosition geodetic = incident.to_geodetic(position);
-  fmt::format_to(std::back_inserter(json),
-                 FMT_COMPILE(R"("east_m":{},"north_m":{},"latitude_deg":{},"longitude_deg":{})"),
-                 position.east_cm / 100.0, position.north_cm / 100.0,
-                 round_degrees(geodetic.latitude_deg), round_degrees(geodetic.longitude_deg));
-}
-
 /// The view holds no user text and is rendered every second, so it bypasses the JSON library.
 void append_entry_json(std::string& json, const IncidentInfo& incident, const ViewSnapshot& view,
                        std::size_t radio_id) {
@@ -63,6 +55,9 @@ void append_entry_json(std::string& json, const IncidentInfo& incident, const Vi
   if (const IncidentTimeS time_s = core::Notice::get_version_time_s(entry.flag_version);
       entry.has_emergency && time_s > 1) {
     fmt::format_to(output, FMT_COMPILE(R"(,"emergency_time_s":{})"), time_s);
+  }
+  if (view.command_acknowledgments.contains(radio_id)) {
+    json += R"(,"has_command_acknowledgment":true)";
   }
   if (view.restored_clears.contains(radio_id)) {
     json += R"(,"is_clear_restored":true)";
@@ -259,6 +254,14 @@ std::string describe_entry(const MapEntry& entry) {
                      std::ceil(entry.radius_cm / 100.0));
 }
 
+void append_position_json(std::string& json, const IncidentInfo& incident, Position position) {
+  const GeodeticPosition geodetic = incident.to_geodetic(position);
+  fmt::format_to(std::back_inserter(json),
+                 FMT_COMPILE(R"("east_m":{},"north_m":{},"latitude_deg":{},"longitude_deg":{})"),
+                 position.east_cm / 100.0, position.north_cm / 100.0,
+                 round_degrees(geodetic.latitude_deg), round_degrees(geodetic.longitude_deg));
+}
+
 std::string format_incident_json(const IncidentInfo& incident) {
   Json object = {{"version", api_version},
                  {"observer", incident.observer},
@@ -286,6 +289,9 @@ std::string format_incident_json(const IncidentInfo& incident) {
     add_surveyed_position(incident, radio_id, person);
     if (const RadioKind kind = incident.roster[radio_id].kind; kind != RadioKind::unspecified) {
       person["kind"] = get_kind_name(kind);
+    }
+    if (is_repeater(incident.roster[radio_id])) {
+      person["is_repeater"] = true;
     }
     person["division"] = incident.roster[radio_id].division;
     return person;

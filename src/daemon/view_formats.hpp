@@ -22,6 +22,9 @@ inline std::string_view get_status_name(const MapEntry& entry) {
 /// Returns a sentence with the entry's status, age, radius and emergency flag.
 std::string describe_entry(const MapEntry& entry);
 
+/// Appends the four coordinates as members of an object.
+void append_position_json(std::string& json, const IncidentInfo& incident, Position position);
+
 std::string format_incident_json(const IncidentInfo& incident);
 std::string format_view_json(const IncidentInfo& incident, const ViewSnapshot& view);
 std::string format_view_geojson(const IncidentInfo& incident, const ViewSnapshot& view,

@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "daemon/order_snapshot.hpp"
 #include "daemon/setting_mismatches.hpp"
 #include "protocol/node.hpp"
 #include "scenario/roster.hpp"
@@ -51,6 +52,10 @@ struct ViewSnapshot {
   /// Neither is part of the binary encoding.
   std::vector<MismatchGroup> mismatch_groups{};
   std::vector<RadioId> duplicate_numbers{};
+  /// Newest first. Not part of the binary encoding.
+  std::vector<OrderSnapshot> orders{};
+  /// The subjects whose raise a command radio has acknowledged. Not part of the binary encoding.
+  std::set<std::size_t> command_acknowledgments{};
 };
 
 /// The entries of version 1 lack `flag_version`.

@@ -17,7 +17,8 @@ JsonResponse make_error(int status, const std::string& cause) {
   return {status, dump_json({{"error", cause}})};
 }
 
-JsonResponse read_resource(ZoneMonitor& monitor, const std::string& path, const IncidentInfo& incident) try {
+JsonResponse read_resource(ZoneMonitor& monitor, const std::string& path,
+                           const IncidentInfo& incident) try {
   if (path == "/api/landmarks") {
     return {200, format_landmarks_json(incident)};
   }

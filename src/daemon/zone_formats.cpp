@@ -28,12 +28,6 @@ Json describe_zone(const Zone& zone) {
   return {{"id", zone.id}, {"name", zone.name}, {"kind", get_kind_name(zone.kind)}};
 }
 
-void add_radio_lists(const RadioLists& lists, Json& object) {
-  for (std::size_t index = 0; index < lists.size(); ++index) {
-    object[std::string(zone_relation_names.at(index))] = lists.at(index);
-  }
-}
-
 /// Groups the alerts, because a new zone or a lost link raises many at once.
 Json convert_alerts(std::span<const ZoneAlert> alerts) {
   std::map<std::tuple<LocalTimeUs, ZoneAlertCause, bool>, std::vector<RadioId>> groups;
@@ -53,7 +47,7 @@ Json convert_alerts(std::span<const ZoneAlert> alerts) {
 
 Json convert_status(const ZoneStatus& status) {
   Json object = describe_zone(status.projected->zone);
-  add_radio_lists(status.radios, object);
+  add_radio_lists(status.radios, zone_relation_names, object);
   object["off_duty"] = status.off_duty;
   object["certain_for_ms"] = status.certain_for_ms;
   object["alerts"] = convert_alerts(status.alerts);
@@ -113,24 +107,10 @@ std::string format_zone_status_json(const ZoneReport& report) {
 }
 
 std::string format_zone_people_json(const IncidentInfo& incident, const ZoneStatus& status) {
-  std::map<std::string, std::map<std::string, RadioLists>> groups;
-  const RadioLists& lists = status.radios;
-  for (std::size_t index = 0; index < lists.size(); ++index) {
-    for (const RadioId radio_id : lists.at(index)) {
-      const RosterEntry& person = incident.roster.at(radio_id);
-      groups[person.division][person.crew].at(index).push_back(radio_id);
-    }
-  }
   Json object = describe_zone(status.projected->zone);
   object["version"] = api_version;
   object["off_duty"] = status.off_duty;
-  Json& divisions = object["divisions"] = Json::array();
-  for (const auto& [division, crews] : groups) {
-    Json& crew_array = divisions.emplace_back(Json{{"division", division}})["crews"];
-    for (const auto& [crew, crew_lists] : crews) {
-      add_radio_lists(crew_lists, crew_array.emplace_back(Json{{"crew", crew}}));
-    }
-  }
+  object["divisions"] = group_radio_lists(incident, status.radios, zone_relation_names);
   return object.dump();
 }
 
@@ -155,7 +135,7 @@ Json make_zone_feature(const ZoneStatus& status) {
   Json feature = convert_to_feature(status.projected->zone);
   // GDAL would merge the ID `7` with that of radio 7.
   feature.erase("id");
-  add_radio_lists(status.radios, feature["properties"]);
+  add_radio_lists(status.radios, zone_relation_names, feature["properties"]);
   return feature;
 }
 

@@ -5,18 +5,16 @@
 #include <asio/thread_pool.hpp>
 
 #include "daemon/incident_info.hpp"
+#include "daemon/radio_lists.hpp"
 #include "daemon/radio_service.hpp"
 #include "daemon/zone_alerts.hpp"
 #include "daemon/zone_store.hpp"
 
 namespace ridgeline {
 
-/// Indexed by `ZoneRelation`.
-using RadioLists = std::array<std::vector<RadioId>, zone_relation_names.size()>;
-
 struct ZoneStatus {
   ZonePointer projected;
-  /// Everyone but `off_duty` and the unused spare numbers.
+  /// By `ZoneRelation`: everyone but `off_duty` and the unused spare numbers.
   RadioLists radios{};
   /// Those who are silent while off duty.
   std::vector<RadioId> off_duty{};

@@ -45,20 +45,6 @@ class TemporaryDirectory {
   std::string path_;
 };
 
-std::optional<std::string> find_parameter(const ZoneWrite& write, const std::string& name) {
-  const auto parameter = write.parameters.find(name);
-  return parameter == write.parameters.end() ? std::nullopt : std::optional(parameter->second);
-}
-
-void check_parameter_names(const ZoneWrite& write) {
-  for (const auto& [name, value] : write.parameters) {
-    if (std::ranges::count(parameter_names, name) == 0 || write.parameters.count(name) > 1) {
-      throw InputError(fmt::format("the parameter {} is repeated, or is not one of {}",
-                                   quote_text(name), fmt::join(parameter_names, ", ")));
-    }
-  }
-}
-
 std::vector<Vector2> parse_corners_m(const std::string& text) try {
   std::vector<Vector2> corners_m;
   for (const auto& [east_m, north_m] :
@@ -72,10 +58,11 @@ std::vector<Vector2> parse_corners_m(const std::string& text) try {
 
 std::vector<Feature> read_uploaded_features(const ZoneWrite& write, const std::string& format) {
   const TemporaryDirectory directory;
-  const FeatureRequest request{.path = directory.get_path() / ("unnamed." + format),
-                               .crs = find_parameter(write, "crs").value_or(""),
-                               .crs_key = "crs",
-                               .name_field = find_parameter(write, "name_field").value_or("")};
+  const FeatureRequest request{
+      .path = directory.get_path() / ("unnamed." + format),
+      .crs = find_parameter(write.parameters, "crs").value_or(""),
+      .crs_key = "crs",
+      .name_field = find_parameter(write.parameters, "name_field").value_or("")};
   write_text_file(request.path, [&](std::ostream& stream) { stream << write.body; });
   std::vector<fs::path> input_paths;
   try {
@@ -89,7 +76,8 @@ std::vector<Feature> read_uploaded_features(const ZoneWrite& write, const std::s
 }
 
 ZoneAreas read_areas(const ZoneWrite& write, GeodeticPosition origin) {
-  const std::string format = to_lowercase(find_parameter(write, "format").value_or("geojson"));
+  const std::string format =
+      to_lowercase(find_parameter(write.parameters, "format").value_or("geojson"));
   if (std::ranges::count(format_names, format) == 0) {
     throw InputError(
         fmt::format("the format {} is not one of {}; zip a shapefile with its .shx, "
@@ -102,7 +90,8 @@ ZoneAreas read_areas(const ZoneWrite& write, GeodeticPosition origin) {
   if (format == "plane") {
     return {{unproject_corners(parse_corners_m(write.body), origin)}, "", ""};
   }
-  return select_zone_areas(read_uploaded_features(write, format), find_parameter(write, "feature"));
+  return select_zone_areas(read_uploaded_features(write, format),
+                           find_parameter(write.parameters, "feature"));
 }
 
 /// Returns the warning about the file, or an empty string.
@@ -111,7 +100,7 @@ std::string set_zone(const ZoneWrite& write, ZoneStore& store) {
   const ZonePointer previous = list.zones.contains(write.id) ? list.zones.at(write.id) : nullptr;
   ZoneAreas areas;
   std::shared_ptr<ProjectedZone> next;
-  if (previous && write.body.empty() && !find_parameter(write, "format")) {
+  if (previous && write.body.empty() && !find_parameter(write.parameters, "format")) {
     next = std::make_shared<ProjectedZone>(*previous);
   } else {
     areas = read_areas(write, store.get_origin());
@@ -121,8 +110,9 @@ std::string set_zone(const ZoneWrite& write, ZoneStore& store) {
                         areas.polygons},
         store.get_origin());
   }
-  next->zone.name = clean_zone_name(find_parameter(write, "name").value_or(next->zone.name));
-  if (const auto kind = find_parameter(write, "kind")) {
+  next->zone.name =
+      clean_zone_name(find_parameter(write.parameters, "name").value_or(next->zone.name));
+  if (const auto kind = find_parameter(write.parameters, "kind")) {
     next->zone.kind = parse_zone_kind(*kind);
   }
   store.set_zone(next);
@@ -133,7 +123,7 @@ std::string set_zone(const ZoneWrite& write, ZoneStore& store) {
 
 JsonResponse apply_zone_write(const ZoneWrite& write, ZoneStore& store) try {
   check_zone_id(write.id);
-  check_parameter_names(write);
+  check_parameter_names(write.parameters, parameter_names);
   Json body = {{"id", write.id}};
   if (!write.is_removal) {
     if (const std::string warning = set_zone(write, store); !warning.empty()) {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <map>
 #include <string>
 
+#include "daemon/query.hpp"
 #include "daemon/zone_store.hpp"
 
 namespace ridgeline {
@@ -11,8 +11,7 @@ namespace ridgeline {
 struct ZoneWrite {
   bool is_removal = false;
   std::string id;
-  /// The query.
-  std::multimap<std::string, std::string> parameters;
+  Query parameters;
   std::string body;
 };
 

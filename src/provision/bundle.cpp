@@ -17,6 +17,7 @@ namespace {
 constexpr int format_version = 1;
 constexpr std::string_view bundle_type = "ridgeline-bundle";
 constexpr std::string_view roster_type = "ridgeline-roster";
+constexpr std::string_view command_prefix = "ridgeline-command-v1:";
 constexpr std::size_t max_file_size_mib = 256;
 /// The geodata reader refuses a file that has a key within this prefix.
 constexpr std::size_t max_header_bytes = max_key_file_bytes;
@@ -108,12 +109,16 @@ IncidentRecord unseal_record(const SealedRecord& sealed) {
 }
 
 std::string format_bundle_header(RadioId radio_id, const IncidentKeys& keys,
-                                 const SealedRecord& record) {
+                                 const SealedRecord& record,
+                                 const std::optional<CommandSecret>& command_secret) {
   const std::string fields = fmt::format("{} {} revision {} radio {}", bundle_type, format_version,
                                          record.revision, radio_id);
-  const std::string previous_line = keys.previous ? format_key(*keys.previous) : "";
-  return append_tag(fields, keys.current, record.digest + previous_line) +
-         format_key(keys.current) + previous_line;
+  std::string optional_lines = keys.previous ? format_key(*keys.previous) : "";
+  if (command_secret) {
+    optional_lines += fmt::format("{}{}\n", command_prefix, command_secret->get_text());
+  }
+  return append_tag(fields, keys.current, record.digest + optional_lines) +
+         format_key(keys.current) + optional_lines;
 }
 
 std::string format_roster_header(const IncidentKey& key, const SealedRecord& record) {
@@ -134,16 +139,20 @@ Bundle read_bundle(const std::filesystem::path& path) {
   std::string content = read_binary_file(path, max_file_size_mib);
   const Header header = check_header(path, content, bundle_type);
   std::string lines = extract_line(content);
-  const auto extract_key = [&] {
-    const std::string line = content.starts_with(key_prefix) ? extract_line(content) : "";
+  const auto extract_optional_line = [&](std::string_view prefix) {
+    std::string line = content.starts_with(prefix) ? extract_line(content) : "";
     lines += line;
-    return parse_key(line);
+    return line;
   };
+  const auto extract_key = [&] { return parse_key(extract_optional_line(key_prefix)); };
   const IncidentKeys keys{extract_key().value_or(IncidentKey{}), extract_key()};
+  const std::string secret_text =
+      extract_optional_line(command_prefix).erase(0, command_prefix.size());
   Bundle bundle{header.radio_id,
                 keys,
-                {header.revision, content, compute_record_digest(keys.current, content)}};
-  if (lines != format_bundle_header(bundle.radio_id, keys, bundle.record)) {
+                {header.revision, content, compute_record_digest(keys.current, content)},
+                CommandSecret::parse_text(secret_text)};
+  if (lines != format_bundle_header(bundle.radio_id, keys, bundle.record, bundle.command_secret)) {
     throw InputError(fmt::format(
         "{}: the bundle is incomplete or has been altered; copy it again, as a binary file",
         path.string()));

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "daemon/command_secret.hpp"
 #include "provision/incident_record.hpp"
 
 // The two files that carry an `IncidentRecord`; see docs/deployment.md. Errors are `InputError`s.
@@ -32,6 +33,8 @@ struct Bundle {
   RadioId radio_id = 0;
   IncidentKeys keys;
   SealedRecord record;
+  /// Only for a radio with the command role.
+  std::optional<CommandSecret> command_secret;
 };
 
 SealedRecord seal_record(const IncidentRecord& record, const IncidentKey& key);
@@ -39,7 +42,8 @@ IncidentRecord unseal_record(const SealedRecord& sealed);
 
 /// Each file is its header, followed by `record.bytes`.
 std::string format_bundle_header(RadioId radio_id, const IncidentKeys& keys,
-                                 const SealedRecord& record);
+                                 const SealedRecord& record,
+                                 const std::optional<CommandSecret>& command_secret);
 std::string format_roster_header(const IncidentKey& key, const SealedRecord& record);
 
 /// True if the name or the start of `path` is that of a bundle or a roster file.

@@ -115,6 +115,16 @@ std::vector<std::string> list_changes(const IncidentRecord& previous, const Inci
       restart_changes.push_back(fmt::format("radio {}: other repeater settings", radio_id));
     }
   }
+  for (std::size_t radio_id = 0; radio_id < next.assignments.size(); ++radio_id) {
+    const Assignment& assignment = next.assignments[radio_id];
+    if (const Assignment& before = previous.assignments[radio_id];
+        assignment.command_index != before.command_index) {
+      (before.holder_type == HolderType::none ? lines : restart_changes)
+          .push_back(fmt::format("radio {}, {}: {} the command role", radio_id,
+                                 assignment.entry.name,
+                                 assignment.command_index ? "has" : "loses"));
+    }
+  }
   const auto get_elevations_m = [](const IncidentRecord& record) {
     return record.terrain ? record.terrain->elevations_m : std::vector<float>();
   };

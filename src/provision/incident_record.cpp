@@ -28,7 +28,8 @@ Json encode_assignment(const Assignment& assignment) {
           {"holder_type", assignment.holder_type},
           {"group_key", assignment.group_key},
           {"member_key", assignment.member_key},
-          {"member_number", assignment.member_number}};
+          {"member_number", assignment.member_number},
+          {"command_index", assignment.command_index ? Json(*assignment.command_index) : Json()}};
 }
 
 Assignment decode_assignment(const Json& object) {
@@ -44,6 +45,9 @@ Assignment decode_assignment(const Json& object) {
                         .member_number = object.at("member_number")};
   if (const Json& position = object.at("surveyed"); !position.is_null()) {
     assignment.entry.surveyed_position = {position.at(0), position.at(1)};
+  }
+  if (const Json index = object.value("command_index", Json()); !index.is_null()) {
+    assignment.command_index = index.get<std::uint8_t>();
   }
   return assignment;
 }

@@ -27,6 +27,8 @@ struct Assignment {
   std::string member_key{};
   /// Distinguishes the members of a crew, from 1.
   std::uint32_t member_number = 0;
+  /// `Provisioning::command_post_index`.
+  std::optional<std::uint8_t> command_index{};
 
   [[nodiscard]] HolderGroup get_group() const { return {holder_type, group_key}; }
 };

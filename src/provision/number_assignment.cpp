@@ -5,9 +5,11 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <numeric>
 #include <set>
 #include <utility>
 
+#include "protocol/order.hpp"
 #include "scenario/incident/crew_staffing.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/text_file.hpp"
@@ -175,6 +177,25 @@ class NumberAssigner {
   std::deque<Assignment> excess_;
 };
 
+bool is_in_service(const Assignment& assignment) {
+  return assignment.entry.duty == Duty::on_shift || assignment.entry.duty == Duty::off_shift;
+}
+
+Assignment& find_person(std::vector<Assignment>& assignments, const std::string& name) {
+  const std::string key = make_identity_key(name);
+  const auto is_match = [&](const Assignment& assignment) {
+    return assignment.holder_type != HolderType::repeater && is_in_service(assignment) &&
+           make_identity_key(assignment.entry.name) == key;
+  };
+  if (const auto count = std::ranges::count_if(assignments, is_match); count != 1) {
+    throw InputError(fmt::format(
+        "incident.command_role: {} people who are not released are named {}, expected 1; use a "
+        "name as on the sheet, such as \"Ana Ruiz\" or \"E-41 #1\"",
+        count, quote_text(name)));
+  }
+  return *std::ranges::find_if(assignments, is_match);
+}
+
 }  // namespace
 
 void retire_number(std::vector<Assignment>& assignments, std::size_t radio_id) {
@@ -199,9 +220,44 @@ void assign_numbers(std::vector<Assignment>& assignments, GeodeticPosition comma
     assigner.assign_crew(crew);
   }
   for (const Repeater& repeater : repeaters) {
-    assigner.assign_station(HolderType::repeater, {repeater.name, "Repeaters", "Repeater"});
+    assigner.assign_station(HolderType::repeater, make_repeater_entry(repeater.name));
   }
   assigner.check_spare_count();
+}
+
+void assign_command_roles(std::vector<Assignment>& assignments,
+                          std::span<const std::string> names) {
+  std::set<Assignment*> holders;
+  for (const std::string& name : names) {
+    holders.insert(&find_person(assignments, name));
+  }
+  std::deque<std::uint8_t> free_indices(max_command_post_count);
+  std::iota(free_indices.begin(), free_indices.end(), 0);
+  for (Assignment& assignment : assignments) {
+    if (assignment.holder_type == HolderType::command_post && is_in_service(assignment)) {
+      holders.insert(&assignment);
+    }
+    if (assignment.command_index) {
+      std::erase(free_indices, *assignment.command_index);
+      // The radio uses its index until it restarts, so that one is issued last.
+      if (!holders.contains(&assignment)) {
+        free_indices.push_back(*assignment.command_index);
+        assignment.command_index.reset();
+      }
+    }
+  }
+  if (holders.size() > max_command_post_count) {
+    throw InputError(
+        fmt::format("incident.command_role names {} people besides the command post, "
+                    "but the limit is {}",
+                    holders.size() - 1, max_command_post_count - 1));
+  }
+  for (Assignment* holder : holders) {
+    if (!holder->command_index) {
+      holder->command_index = free_indices.front();
+      free_indices.pop_front();
+    }
+  }
 }
 
 }  // namespace ridgeline

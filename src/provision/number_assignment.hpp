@@ -19,4 +19,8 @@ void retire_number(std::vector<Assignment>& assignments, std::size_t radio_id);
 void assign_numbers(std::vector<Assignment>& assignments, GeodeticPosition command_post,
                     std::span<const Crew> crews, std::span<const Repeater> repeaters);
 
+/// Gives the command role to the command post and to the people with these `names`, and takes it
+/// from all others. A radio keeps its index.
+void assign_command_roles(std::vector<Assignment>& assignments, std::span<const std::string> names);
+
 }  // namespace ridgeline

@@ -21,6 +21,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view key_file_name = "incident.key";
 constexpr std::string_view bundle_directory_name = "bundles";
 constexpr std::string_view retired_directory_name = "retired";
+constexpr std::string_view command_directory_name = "command";
 
 bool has_content(const fs::path& path, const std::string& expected) {
   std::string content(expected.size() + 1, '\0');
@@ -59,7 +60,8 @@ void check_bundle_revisions(const fs::path& directory, std::size_t revision) {
 
 /// The bundles that a killed run has staged hold the key, and numbers that were never recorded.
 void remove_staged_bundles(const fs::path& directory) {
-  for (const std::string_view name : {bundle_directory_name, retired_directory_name}) {
+  for (const std::string_view name :
+       {bundle_directory_name, retired_directory_name, command_directory_name}) {
     std::error_code ignored_error;
     for (const fs::path& path : fs::directory_iterator(directory / name, ignored_error)) {
       if (path.extension() == ".partial" && path.filename().native().starts_with("ridgeline-")) {
@@ -148,22 +150,43 @@ void ProvisioningDirectory::add_output(Output output) {
   outputs_.push_back(std::move(output));
 }
 
+void ProvisioningDirectory::remove_existing_file(const fs::path& path) {
+  if (fs::exists(path)) {
+    replaced_paths_.push_back(path);
+    removed_paths_.push_back(path);
+  }
+}
+
+std::optional<CommandSecret> ProvisioningDirectory::add_command_secret(std::size_t radio_id) {
+  const fs::path path =
+      path_ / command_directory_name / fmt::format("radio-{:04}.secret", radio_id);
+  if (!record_.assignments[radio_id].command_index) {
+    remove_existing_file(path);
+    return std::nullopt;
+  }
+  if (fs::exists(path)) {
+    return CommandSecret::read_file(path);
+  }
+  const CommandSecret secret = CommandSecret::generate_secret();
+  add_output({path, secret.get_text() + '\n'});
+  return secret;
+}
+
 // A spare has no bundle, so nobody can be using a number when it is issued.
 void ProvisioningDirectory::add_bundles() {
   for (std::size_t radio_id = 0; radio_id < record_.assignments.size(); ++radio_id) {
     const Duty duty = record_.assignments[radio_id].entry.duty;
     fs::path path = path_ / bundle_directory_name / fmt::format("radio-{:04}.bundle", radio_id);
     if (duty == Duty::retired) {
-      if (fs::exists(path)) {
-        replaced_paths_.push_back(path);
-        removed_paths_.push_back(path);
-      }
+      remove_existing_file(path);
       // Only a radio with this number can clear a flag that it has left raised.
       path = path_ / retired_directory_name / path.filename();
     }
     if (duty != Duty::spare) {
-      add_output(
-          {path, format_bundle_header(static_cast<RadioId>(radio_id), keys_, sealed_), true});
+      add_output({path,
+                  format_bundle_header(static_cast<RadioId>(radio_id), keys_, sealed_,
+                                       add_command_secret(radio_id)),
+                  true});
     }
   }
 }

@@ -62,6 +62,9 @@ class ProvisioningDirectory {
   /// Skips a file that has this content already.
   void add_output(Output output);
   void add_bundles();
+  /// Keeps, creates or removes the file, as the radio's role requires.
+  std::optional<CommandSecret> add_command_secret(std::size_t radio_id);
+  void remove_existing_file(const std::filesystem::path& path);
   void sync_files() const;
 
   std::filesystem::path path_;

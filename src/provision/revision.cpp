@@ -177,6 +177,7 @@ Revision make_revision(const ProvisionRequest& request,
   assign_numbers(record.assignments,
                  LocalProjection(scenario.origin).to_geodetic(incident.command_post_m),
                  incident.crews, scenario.repeaters);
+  assign_command_roles(record.assignments, incident.command_role_names);
   scenario.repeaters =
       list_numbered_repeaters(record.assignments, previous_scenario.repeaters, scenario.repeaters);
   const auto grid = std::exchange(scenario.terrain.grid, nullptr);

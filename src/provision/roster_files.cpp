@@ -19,6 +19,7 @@ RosterFiles::RosterFiles(const std::filesystem::path& bundle_path)
   files_.front().digest = digest_;
   read_changed_file(files_.back());
   initial_zones_text_ = record_.zones_text;
+  initial_command_index_ = record_.assignments.at(bundle_.radio_id).command_index;
   reported_digest_ = digest_;
 }
 
@@ -66,6 +67,11 @@ void RosterFiles::read_changed_file(WatchedFile& file) {
     } else if (const Bundle bundle = read_bundle(file.path);
                bundle.keys == bundle_.keys && bundle.radio_id == bundle_.radio_id) {
       adopt_record(bundle.record, file);
+      if (bundle.command_secret != bundle_.command_secret) {
+        file.error = fmt::format(
+            "{}: the command role or its secret has changed, which applies at the next start",
+            file.path.string());
+      }
     } else {
       file.error = fmt::format(
           "{}: this is now the bundle of another number, key or incident, which applies at the "
@@ -88,6 +94,12 @@ std::string RosterFiles::find_error() const {
     return fmt::format(
         "neither {} nor {} holds roster {} any more, so a restart would lose it; copy it again",
         files_.front().path.string(), files_.back().path.string(), get_roster_id());
+  }
+  if (const auto index = record_.assignments.at(bundle_.radio_id).command_index;
+      index != initial_command_index_ || (index && !bundle_.command_secret)) {
+    return fmt::format(
+        "roster {} changes the command role of this radio; restart it with its new bundle",
+        get_roster_id());
   }
   return record_.zones_text == initial_zones_text_
              ? ""

@@ -49,6 +49,7 @@ class RosterFiles {
   std::string digest_;
   /// The zones with which the radio has started.
   std::string initial_zones_text_;
+  std::optional<std::uint8_t> initial_command_index_;
   /// Of the last result of `poll_update`.
   std::string reported_digest_;
   std::string reported_error_;

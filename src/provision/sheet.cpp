@@ -42,6 +42,16 @@ void append_row(pugi::xml_node section, const char* cell_name,
   }
 }
 
+std::string describe_command_radios(const IncidentRecord& record) {
+  std::vector<std::string> radios;
+  for (std::size_t radio_id = 0; radio_id < record.assignments.size(); ++radio_id) {
+    if (const Assignment& assignment = record.assignments[radio_id]; assignment.command_index) {
+      radios.push_back(fmt::format("{} (radio {})", assignment.entry.name, radio_id));
+    }
+  }
+  return fmt::format("Orders come from: {}.", fmt::join(radios, "; "));
+}
+
 }  // namespace
 
 std::string format_incident_window(const IncidentRecord& record) {
@@ -72,6 +82,7 @@ std::string format_sheet(const IncidentRecord& record, std::string_view fingerpr
       fmt::format(
           "Valid from {}. {} of {} numbers are spare. Never give a number to another person.",
           format_incident_window(record), record.count_spares(), record.assignments.size()));
+  append_element(body, "p", {}, describe_command_radios(record));
   const pugi::xml_node table = append_element(body, "table");
   append_row(append_element(table, "thead"), "th",
              {"Radio", "Name", "Division", "Kind", "Status", "Device, signature"});

@@ -59,6 +59,15 @@ struct RosterEntry {
   friend bool operator==(const RosterEntry&, const RosterEntry&) = default;
 };
 
+inline RosterEntry make_repeater_entry(std::string name) {
+  return {std::move(name), "Repeaters", "Repeater"};
+}
+/// Nobody attends a repeater.
+inline bool is_repeater(const RosterEntry& entry) {
+  const RosterEntry repeater = make_repeater_entry({});
+  return entry.crew == repeater.crew && entry.role == repeater.role;
+}
+
 /// Indexed by `RadioId`.
 using Roster = std::vector<RosterEntry>;
 

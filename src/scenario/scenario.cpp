@@ -37,7 +37,7 @@ void append_repeaters(Scenario& scenario, std::span<const Repeater> repeaters) {
   scenario.roster.resize(tracks->size());
   for (const Repeater& repeater : repeaters) {
     tracks->emplace_back().append_row({0, projection.to_local(repeater.position), false});
-    scenario.roster.push_back({repeater.name, "Repeaters", "Repeater"});
+    scenario.roster.push_back(make_repeater_entry(repeater.name));
     scenario.repeaters.push_back(repeater);
   }
   scenario.tracks = std::move(tracks);

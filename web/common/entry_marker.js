@@ -35,17 +35,18 @@ export function formatLabelName(name) {
 /**
  * Returns the marker of `entry`, or no marker if it has no position.
  * @param {Entry} entry
- * @param {{observer: number, selected?: number, matches?: Set<number>}} focus `matches` is the
- *     result of an active search.
+ * @param {{observer: number, selected?: number, matches?: Set<number>, unanswered?: Set<number>}}
+ *     focus `matches` is the result of an active search, and `unanswered` those missing in a roll call.
  * @returns {import("./scene.js").Marker[]}
  */
-export function createEntryMarkers(entry, { observer, selected, matches }) {
+export function createEntryMarkers(entry, { observer, selected, matches, unanswered }) {
   const { person, position, status, hasEmergency } = entry;
   if (!position) return [];
   const isObserver = person.radio === observer;
   const isSelected = person.radio === selected;
   const isDimmed = matches?.has(person.radio) === false && !hasEmergency && !isSelected;
   const symbols = [getStatusSymbol(entry)];
+  if (unanswered?.has(person.radio)) symbols.push("unanswered");
   if (isObserver) symbols.push("observer");
   if (hasEmergency) symbols.push("emergency");
   if (isSelected) symbols.push("selection");

@@ -129,6 +129,10 @@ export class PlaneMap {
     if (handleClick) this.#holdView();
   }
 
+  getCenter() {
+    return convertToPosition(this.#map.getCenter());
+  }
+
   /** @param {L.Layer} layer */
   addLayer(layer) {
     this.#map.addLayer(layer);

@@ -5,6 +5,7 @@
  * @property {string} crew
  * @property {string} role
  * @property {string} [division]
+ * @property {boolean} [is_repeater]
  * @property {"off_shift" | "released" | "retired" | "spare"} [duty] Absent while on shift.
  * @property {{east_m: number, north_m: number}} [surveyed] From the roster, and never a fix.
  */

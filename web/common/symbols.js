@@ -11,6 +11,7 @@ export const COLORS = {
   unknown: "#66707c",
   emergency: "#c8102e",
   relay: "#0a7a55",
+  order: "#ff8a1e",
   ink: "#16202b",
 };
 
@@ -69,6 +70,8 @@ const SYMBOLS = {
     { path: `${formatCirclePath(9)}M0-13v4M0 13v-4M-13 0h4M13 0h-4`, stroke: COLORS.ink, width: 2 },
   ],
   selection: [{ path: "M-13-7v-6h6M7-13h6v6M13 7v6h-6M-7 13h-6v-6", stroke: COLORS.ink, width: 2 }],
+  unanswered: [{ path: formatCirclePath(10.5), stroke: COLORS.order, width: 3 }],
+  destination: [{ path: "M0 0V-13L11-9 0-5", fill: COLORS.order, stroke: COLORS.ink, width: 2 }],
   relay: [{ path: "M0-11L9.5-5.5v11L0 11-9.5 5.5v-11z", stroke: COLORS.relay, width: 2.2 }],
   truth: [{ path: "M-3.5 0h7M0-3.5v7", stroke: COLORS.ink, width: 1.3 }],
   fault: [{ path: "M-5-5L5 5M5-5L-5 5", stroke: COLORS.emergency, width: 2.4 }],

@@ -23,6 +23,7 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * @property {number} [emergency_time_s]
  * @property {boolean} [is_emergency_restored]
  * @property {boolean} [is_clear_restored]
+ * @property {boolean} [has_command_acknowledgment]
  * @property {boolean} [is_position_withheld]
  *
  * @typedef {object} KnownEntry
@@ -32,6 +33,7 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * @property {number} [emergency_time_s]
  * @property {boolean} [is_emergency_restored]
  * @property {boolean} [is_clear_restored]
+ * @property {boolean} [has_command_acknowledgment]
  * @property {number} east_m
  * @property {number} north_m
  * @property {number} latitude_deg
@@ -89,7 +91,7 @@ async function sendRequest(method, path, timeoutMs = REQUEST_TIMEOUT_MS) {
   throw response.status === 409 ? new ConflictError(message) : new Error(message);
 }
 
-/** @param {"incident" | "view" | "terrain" | "zones" | "zone-status" | "landmarks"} name */
+/** @param {"incident" | "view" | "terrain" | "zones" | "zone-status" | "landmarks" | "orders"} name */
 export async function fetchDocument(name) {
   const body = await (await sendRequest("GET", `api/${name}`)).json();
   if (body.version !== API_VERSION) {

@@ -49,9 +49,9 @@ function describeStatus(entry) {
 /**
  * Returns the row with the distance and bearing, or no row if `to` has no position.
  * @param {MapEntry} from
- * @param {MapEntry} to
+ * @param {Pick<MapEntry, "position" | "coordinates">} to
  */
-function describeRoute(from, to) {
+export function describeRoute(from, to) {
   if (!to.position || !to.coordinates) return [];
   if (!from.position || !from.coordinates) {
     return [["From here", "Unknown: this radio has no position"]];
@@ -83,6 +83,7 @@ export function showDetails(entry, observer) {
   setText(getElement("details-assignment"), formatAssignment(entry.person));
   getElement("details-follow").hidden = !entry.position;
   const rows = [["Status", `${entry.hasEmergency ? "EMERGENCY. " : ""}${describeStatus(entry)}`]];
+  if (entry.hasCommandAcknowledgment) rows.push(["Command", "Has acknowledged the emergency"]);
   if (entry.coordinates) {
     rows.push(
       [

@@ -1,6 +1,7 @@
 import { getElement, setText } from "../common/dom.js";
 import { createEntryMarkers } from "../common/entry_marker.js";
 import { PlaneMap } from "../common/plane_map.js";
+import { NO_RADIO, OrderPage } from "../orders/order_page.js";
 import { ZonePage } from "../zones/zone_page.js";
 import { showDetails, showScrollIndicator } from "./details_card.js";
 import { DirectoryPanel } from "./directory_panel.js";
@@ -19,6 +20,7 @@ export class MapPage {
   #directory;
   #emergencies;
   #zones;
+  #orders;
   /** @type {MapEntry[]} */
   #entries = [];
   /** @type {number | undefined} */
@@ -35,7 +37,7 @@ export class MapPage {
     this.map = new PlaneMap(
       getElement("map"),
       incident.origin,
-      (radio) => this.#selectPerson(radio),
+      (radio) => this.#selectPerson(radio === NO_RADIO ? undefined : radio),
       (isFollowing) => (getElement("details-follow").ariaPressed = String(isFollowing)),
     );
     this.#directory = new DirectoryPanel({
@@ -45,6 +47,10 @@ export class MapPage {
     });
     this.#emergencies = new EmergencyPanel(incident, handleSelection);
     this.#zones = new ZonePage(this.map, handleSelection);
+    this.#orders = new OrderPage(incident, this.map, this.#zones, {
+      handleSelection,
+      handleChange: () => this.#render(),
+    });
     getElement("details-close").addEventListener("click", () => this.#closeCard());
     getElement("details").addEventListener("scroll", showScrollIndicator);
     document.addEventListener("keydown", ({ key, target }) => {
@@ -68,6 +74,7 @@ export class MapPage {
   setRoster(roster) {
     this.#directory.setRoster(roster);
     this.#zones.setRoster(roster);
+    this.#orders.setRoster(roster);
     setText(getElement("observer"), roster[this.#observer].name);
   }
 
@@ -141,7 +148,9 @@ export class MapPage {
   #render() {
     const entries = this.#entries;
     const selected = this.#selected;
-    const focus = { observer: this.#observer, selected, matches: this.#directory.matches };
+    const unanswered = this.#orders.getMissingRadios();
+    const matches = unanswered ?? this.#directory.matches;
+    const focus = { observer: this.#observer, selected, matches, unanswered };
     const isMarked = (/** @type {MapEntry} */ entry) =>
       isActive(entry) || entry.person.radio === selected || focus.matches?.has(entry.person.radio);
     this.map.setMarkers(
@@ -150,11 +159,13 @@ export class MapPage {
         .flatMap((entry) => [
           ...createSurveyedMarkers(entry, selected),
           ...createEntryMarkers(entry, focus),
-        ]),
+        ])
+        .concat(this.#orders.createMarkers()),
     );
     this.#directory.showEntries(entries, selected);
     this.#emergencies.showEntries(entries);
     this.#zones.showEntries(entries);
+    this.#orders.showEntries(entries, selected);
     showPositionNotice(entries, this.#ownStatus);
     showDetails(selected === undefined ? undefined : entries[selected], entries[this.#observer]);
     for (const status of ["live", "stale", "recovered", "unknown"]) {

@@ -19,6 +19,7 @@ const CLEAR_NOTICES = {
   echoed: "Another radio has received your clear.",
 };
 
+const COMMAND_NOTICE = "Command has acknowledged your emergency.";
 const SENDING_NOTICE = "Sending your emergency…";
 const UNCONFIRMED_NOTICE = "The radio has not confirmed your emergency. Call by voice.";
 const LOST_NOTICE =
@@ -54,6 +55,7 @@ export class OwnRequest {
   /** A view that was requested before this time may predate the last clear. */
   #clearTimeMs = 0;
   #keyId = "";
+  #hasCommandAcknowledgment = false;
 
   get isRaised() {
     return this.#status?.is_emergency_requested ?? false;
@@ -116,6 +118,7 @@ export class OwnRequest {
     const hasNewRaise =
       counter && status.raise_count > (counter.bootId === bootId ? counter.raiseCount : 0);
     this.#status = status;
+    this.#hasCommandAcknowledgment = entries[observer].has_command_acknowledgment ?? false;
     this.raiseCounter = { bootId, raiseCount: status.raise_count };
     // Without a raise in this boot, the radio holds the one from its storage.
     const isRaiseRestored = this.isRaised && status.raise_count === 0;
@@ -185,6 +188,7 @@ export class OwnRequest {
     if (!this.isRaised) {
       return { text: CLEAR_NOTICES[delivery] + suffix, isConfirmed: delivery === "echoed" };
     }
+    if (this.#hasCommandAcknowledgment) return { text: COMMAND_NOTICE + suffix, isConfirmed: true };
     const { text, isConfirmed } =
       delivery === "echoed"
         ? describeEcho()

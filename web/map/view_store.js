@@ -4,11 +4,12 @@ import { getReachCm } from "./reach.js";
 /**
  * @typedef {import("../common/entry_marker.js").Entry &
  *     {coordinates?: import("../common/geodesy.js").GeodeticPosition,
- *     isPositionWithheld?: boolean, flagVersion: number, emergencyAge?: Age,
+ *     isPositionWithheld?: boolean, flagVersion: number, emergencyAge?: Age, hasCommandAcknowledgment?: boolean,
  *     positionUnixS?: number, contact?: {unixS: number, radiusM: number}}} MapEntry
  *     `contact` is the last confirmation, with the radius at that time.
  * @typedef {{ageS: number, isLowerBound?: boolean}} Age
- * @typedef {{isRaised: boolean, version: number, bootId: string, timeS?: number, seenTimeMs: number}} Flag
+ * @typedef {{isRaised: boolean, version: number, bootId: string, timeS?: number, seenTimeMs: number,
+ *     hasCommandAcknowledgment?: boolean}} Flag
  *     `timeS` is the incident time of the raise, and `seenTimeMs` when the page first had it.
  * @typedef {{reported: KnownEntry, bootId: string, keyId: string, requestTimeMs: number, responseTimeMs: number}} Report
  */
@@ -40,6 +41,7 @@ function mergeFlag(held, reported, bootId, timeMs) {
     version: reported.emergency_version ?? 0,
     bootId,
     timeS: reported.emergency_time_s,
+    hasCommandAcknowledgment: reported.has_command_acknowledgment,
     seenTimeMs: held?.isRaised ? held.seenTimeMs : timeMs,
   };
   if (!held || next.version > held.version) return next;
@@ -185,6 +187,7 @@ export class ViewStore {
       const hasEmergency = flag?.isRaised ?? false;
       const flagVersion = flag?.version ?? 0;
       const emergencyAge = flag?.isRaised ? this.#getEmergencyAge(flag, timeMs) : undefined;
+      const hasCommandAcknowledgment = flag?.hasCommandAcknowledgment;
       const person = this.#incident.roster[radio];
       if (!known) {
         return {
@@ -192,6 +195,7 @@ export class ViewStore {
           hasEmergency,
           flagVersion,
           emergencyAge,
+          hasCommandAcknowledgment,
           status: "unknown",
           ageS: 0,
           radiusM: 0,
@@ -205,6 +209,7 @@ export class ViewStore {
         hasEmergency,
         flagVersion,
         emergencyAge,
+        hasCommandAcknowledgment,
         isAboard: reported.motion.aboard,
         ...extrapolateEntry(
           this.#incident,

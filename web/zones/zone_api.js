@@ -1,3 +1,5 @@
+import { fetchAsCommand } from "../orders/command_secret.js";
+
 /**
  * The documents of docs/zones.md, as far as the page reads them.
  * @typedef {"danger" | "safety" | "other"} ZoneKind
@@ -56,9 +58,12 @@ export async function writeZone(method, id, parameters, body) {
   if (body && body.size > MAX_BODY_MIB * 2 ** 20) {
     throw new ZoneError(`the file exceeds ${MAX_BODY_MIB} MiB`);
   }
-  const signal = AbortSignal.timeout(WRITE_TIMEOUT_MS);
   const query = new URLSearchParams(parameters);
-  const response = await fetch(`api/zones/${id}?${query}`, { method, body, signal });
+  const response = await fetchAsCommand(
+    `api/zones/${id}?${query}`,
+    { method, body },
+    WRITE_TIMEOUT_MS,
+  );
   const result = await response.json();
   if (!response.ok) throw new ZoneError(result.error, result.features);
   return result;

@@ -1,6 +1,7 @@
 import { createElement, getElement, getTypedElement, showText } from "../common/dom.js";
 import { fetchDocument } from "../map/api.js";
-import { sleep, stopwatch } from "../map/stopwatch.js";
+import { Poller } from "../map/poller.js";
+import { stopwatch } from "../map/stopwatch.js";
 import { showZoneBanner } from "./zone_banner.js";
 import { ZoneDialog } from "./zone_dialog.js";
 import { ZoneDrawing } from "./zone_drawing.js";
@@ -8,7 +9,6 @@ import { drawZoneOverlay, listPositions } from "./zone_overlay.js";
 import { ZonePanel } from "./zone_panel.js";
 import { ZoneStore, getRevisionKey } from "./zone_store.js";
 
-const POLL_INTERVAL_MS = 1000;
 /** The map page refreshes at least this often, so what is shown must hold for this long. */
 const REFRESH_INTERVAL_MS = 1000;
 
@@ -21,7 +21,7 @@ export class ZonePage {
   #panel;
   #drawing;
   #dialog = new ZoneDialog((id, warning) => this.#finishChange(id, warning));
-  #button = createElement("button", "zones-button", "Zones");
+  #button = createElement("button", "panel-button zones-button", "Zones");
   /** @type {import("./zone_api.js").Landmarks | undefined} */
   #landmarks;
   /** @type {import("../map/view_store.js").MapEntry[]} */
@@ -35,7 +35,9 @@ export class ZonePage {
   /** @type {string | undefined} */
   #bannerId;
   #overlayKey = "";
-  #endSleep = () => {};
+  #poller = new Poller(() => this.#updateStatus());
+  /** Called before the panel opens. */
+  handleOpening = () => {};
 
   /**
    * @param {import("../common/plane_map.js").PlaneMap} map
@@ -55,7 +57,6 @@ export class ZonePage {
     this.#button.ariaExpanded = "false";
     map.addControl(this.#button, "topright");
     this.#connectControls();
-    this.#pollStatus();
   }
 
   /** @param {import("../common/roster.js").Person[]} roster */
@@ -67,6 +68,10 @@ export class ZonePage {
   /** Returns the zones as they stand until the next refresh. */
   getZones() {
     return this.#store.getZones(stopwatch.getElapsedMs() + REFRESH_INTERVAL_MS, stopwatch.gapEndMs);
+  }
+
+  getPoints() {
+    return this.#landmarks?.points ?? [];
   }
 
   /** @param {import("../map/view_store.js").MapEntry[]} entries In radio order. */
@@ -82,7 +87,7 @@ export class ZonePage {
   #connectControls() {
     const file = getTypedElement("zone-file", HTMLInputElement);
     const actions = {
-      "zones-close": () => this.#closePanel(),
+      "zones-close": () => this.closePanel(),
       "zones-back": () => this.#openPanel(undefined),
       "zone-summary": () => this.#openPanel(this.#bannerId),
       "zone-acknowledge": () => {
@@ -102,7 +107,7 @@ export class ZonePage {
       getElement(id).addEventListener("click", action);
     }
     this.#button.addEventListener("click", () =>
-      getElement("zones").hidden ? this.#openPanel(undefined) : this.#closePanel(),
+      getElement("zones").hidden ? this.#openPanel(undefined) : this.closePanel(),
     );
     file.addEventListener("change", () => {
       const body = file.files?.[0];
@@ -118,6 +123,7 @@ export class ZonePage {
   #openPanel(id) {
     // The drawing would otherwise replace the shape of the newly selected zone.
     if (this.#drawing.isActive) return;
+    this.handleOpening();
     getElement("zones").hidden = false;
     this.#button.ariaExpanded = "true";
     showText("zone-warning", "");
@@ -125,7 +131,7 @@ export class ZonePage {
     this.#render();
   }
 
-  #closePanel() {
+  closePanel() {
     getElement("zones").hidden = true;
     this.#button.ariaExpanded = "false";
     this.#selectedId = undefined;
@@ -149,16 +155,7 @@ export class ZonePage {
     this.#pendingFitId = this.#drawing.isActive ? undefined : id;
     this.#drawing.stopDrawing();
     showText("zone-warning", warning && `Skipped: ${warning}.`);
-    this.#endSleep();
-  }
-
-  async #pollStatus() {
-    for (;;) {
-      // A change that ends during the update ends the following sleep.
-      const change = new Promise((resolve) => (this.#endSleep = () => resolve(undefined)));
-      await this.#updateStatus().catch(console.warn);
-      await Promise.race([sleep(POLL_INTERVAL_MS), change]);
-    }
+    this.#poller.requestUpdate();
   }
 
   async #updateStatus() {

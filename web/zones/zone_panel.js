@@ -44,7 +44,7 @@ export class ZonePanel {
    * @param {import("../map/view_store.js").MapEntry[]} entries
    */
   showZones(zones, selected, entries) {
-    getElement("zones").dataset.page = selected ? "zone" : "list";
+    getElement("zones").dataset.page = selected ? "item" : "list";
     if (selected && selected.id !== this.#shownId) {
       this.#selectRelation(RELATIONS.find((relation) => selected[relation].length) ?? "inside");
     }

@@ -73,7 +73,8 @@ Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario,
                        CrewColumns columns) {
   for (const std::string_view key :
        {"perimeter", "perimeter_crs", "perimeter_name", "perimeter_name_field", "points",
-        "points_crs", "points_name_field", "crews", "command_post", "confine_movement"}) {
+        "points_crs", "points_name_field", "crews", "command_post", "command_role",
+        "confine_movement"}) {
     table.find_node(key);
   }
   table.reject_unknown_keys();
@@ -91,6 +92,15 @@ Incident read_incident(TableReader& table, bool has_origin, Scenario& scenario,
   const std::string command_post = table.find_string("command_post").value_or("");
   Incident incident;
   table.read_boolean("confine_movement", incident.confines_movement);
+  if (const toml::node* names = table.find_node("command_role")) {
+    if (!names->is_array() ||
+        !(names->as_array()->empty() || names->is_homogeneous(toml::node_type::string))) {
+      table.throw_key_error("command_role", "expected an array of names");
+    }
+    for (const toml::node& name : *names->as_array()) {
+      incident.command_role_names.push_back(name.value_or(std::string()));
+    }
+  }
   incident.perimeter_m =
       table.read_for_key("perimeter", [&] { return sample_perimeter_m(perimeter, locator); });
   incident.command_post_m =

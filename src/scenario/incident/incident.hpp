@@ -15,6 +15,8 @@ struct Incident {
   Vector2 command_post_m;
   std::vector<Crew> crews;
   bool confines_movement = true;
+  /// The people to whom `provision` gives the command role, besides the command post.
+  std::vector<std::string> command_role_names;
 };
 
 /// Reads the `[incident]` table. Unless `has_origin`, sets `scenario.origin` to the center of the
