@@ -1,0 +1,1 @@
+"""Record the clients of real radio processes under faults, and check the record."""
