@@ -15,7 +15,7 @@ using IncidentTimeS = std::int32_t;
 inline constexpr std::int64_t microseconds_per_second = 1'000'000;
 inline constexpr std::size_t max_radio_count = 8192;
 inline constexpr std::size_t max_frame_payload_bytes = 255;
-inline constexpr std::size_t storage_capacity_bytes = std::size_t{1} << 20U;
+inline constexpr std::size_t storage_capacity_bytes = std::size_t{3} << 19U;
 /// Largest supported distance from the origin along either axis.
 inline constexpr std::int32_t max_coordinate_cm = 10'000'000;
 /// An entry is live only while its age is below this.

@@ -67,6 +67,7 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
   startup_.add_backlog(time_cs, backlog);
   conflicts_.add_backlog(backlog);
   notices_.add_backlog(time_cs, backlog);
+  orders_.add_backlog(time_cs, backlog);
   priority_ = select_priority(backlog);
   return get_urgency(backlog);
 }

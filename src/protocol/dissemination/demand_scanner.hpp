@@ -20,6 +20,7 @@ class DemandScanner {
         anchors_(state.anchors),
         startup_(state.startup),
         notices_(state.notices),
+        orders_(state.orders),
         conflicts_(state.conflicts) {}
 
   /// Returns the urgency that the present demand will have at `time_cs`: the sum of waiting time
@@ -44,6 +45,7 @@ class DemandScanner {
   AnchorExchange& anchors_;
   const StartupExchange& startup_;
   const NoticeForwarder& notices_;
+  const OrderForwarder& orders_;
   const ConflictForwarder& conflicts_;
   BoundedList<ReportIndex> items_{get_max_item_count(context_.radio_count)};
   /// The last demand that this scan has weighed, which consecutive reports mostly share.

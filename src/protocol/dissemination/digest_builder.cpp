@@ -9,6 +9,7 @@ namespace {
 
 /// The largest shares of the remaining bits, in the order in which the parts are fitted.
 constexpr float max_notice_share = 0.7;
+constexpr float max_order_share = 0.7;
 constexpr float max_missing_share = 0.9;
 constexpr float max_anchor_share = 0.95;
 /// Holds a payload that names no report.
@@ -40,7 +41,7 @@ bool DigestBuilder::build_body(Period period, std::optional<Codeword> own_codewo
     state_.codec.encode_digest(own_codeword, digest_, body);
     if (body.size <= capacity_bytes) {
       body.is_relayed = !digest_.is_plain || !digest_.codewords.empty() ||
-                        !digest_.anchors.empty() || !digest_.notices.empty();
+                        !digest_.anchors.empty() || !digest_.notices.empty() || digest_.orders.size() > 0;
       return true;
     }
     capacity_bits -= static_cast<float>(8 * (body.size - capacity_bytes) + (4U << (2 * count)));
@@ -78,6 +79,7 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits, bool is_owne
     digest_.track_checksum.emplace();
   }
   state_.notices.list_notices(digest_);
+  state_.orders.list_entries(digest_);
   // The extra frames of a backlog's few suppliers limit the throughput, and owners' frames do not.
   if (is_owned) {
     state_.anchors.list_silent_anchor(digest_);
@@ -89,6 +91,7 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits, bool is_owne
     return std::min(share * free_bits, free_bits - min_payload_bits);
   };
   free_bits -= codec.fit_notices(digest_, get_limit(max_notice_share));
+  free_bits -= codec.fit_orders(digest_, get_limit(max_order_share));
   if (digest_.missing_span > 0) {
     free_bits -= codec.fit_missing_set(digest_, get_limit(max_missing_share));
   }
@@ -162,6 +165,7 @@ void DigestBuilder::record_sent(const Digest& digest) {
     state_.comparator.postpone_checksum();
   }
   state_.notices.record_sent(digest);
+  state_.orders.record_sent(digest);
 }
 
 }  // namespace ridgeline::core::gossip

@@ -58,6 +58,7 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.startup.clear();
   state_.notices.clear();
   state_.conflicts.clear();
+  state_.orders.clear();
   state_.lagging_columns = 0;
   state_.context.substitute_end_cs = long_ago_cs;
   state_.echoed_index = sent_index_ = audible_index_ = -1;
@@ -196,6 +197,7 @@ void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, 
 
 float Disseminator::get_urgency(TimeCs time_cs) {
   state_.notices.queue_changes();
+  state_.orders.queue_changes();
   const float urgency = scanner_.scan_demand(time_cs);
   state_.priority = urgency >= 1 ? scanner_.get_priority() : 0;
   return urgency;

@@ -87,6 +87,7 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   sender.is_near = sites.find_distance_m(sender_id).value_or(near_distance_m) < near_distance_m;
   state_.conflicts.record_received(*digest);
   state_.notices.record_received(*digest, sender.unreached);
+  state_.orders.record_received(*digest, sender.site, sender.unreached);
   read_anchors(*digest, sender);
   if (sender.is_near) {
     clear_omitted_demand(*digest);

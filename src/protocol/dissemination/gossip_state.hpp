@@ -3,6 +3,7 @@
 #include "protocol/dissemination/conflict_forwarder.hpp"
 #include "protocol/dissemination/load_control.hpp"
 #include "protocol/dissemination/notice_forwarder.hpp"
+#include "protocol/dissemination/order_forwarder.hpp"
 #include "protocol/dissemination/startup_exchange.hpp"
 #include "protocol/dissemination/track_comparator.hpp"
 #include "protocol/wire/gossip_codec.hpp"
@@ -32,6 +33,7 @@ struct GossipState {
   AnchorExchange anchors;
   StartupExchange startup;
   NoticeForwarder notices;
+  OrderForwarder orders{context, table.get_orders(), sites};
   ConflictForwarder conflicts{window};
   TrackComparator comparator{context, table, window};
   /// The request columns of nearby radios that lack more old reports than parity could serve.

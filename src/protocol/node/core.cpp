@@ -19,6 +19,9 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
       provisioning.radio_id >= provisioning.radio_count) {
     return "radio_id must be below radio_count, and radio_count at most 8192";
   }
+  if (provisioning.command_post_index >= max_command_post_count) {
+    return "command_post_index must be from 0 to 3";
+  }
   if (provisioning.incident_duration_s <= 0 ||
       provisioning.incident_duration_s > max_incident_duration_s) {
     return "the incident window must be longer than 0 s and at most 40 days";

@@ -27,6 +27,7 @@ RadioNode::RadioNode(const Provisioning& provisioning, const Settings& settings,
 void RadioNode::handle_boot(LocalTimeUs now_us) {
   radio_.context.platform.set_listening(true);
   radio_.clock.restore_record(radio_.view.load_storage());
+  radio_.order_store.load_entries();
   filter_.restore_shift(radio_.view.get_shift_level());
   if (const std::optional<SampleRecord> record = radio_.view.load_sample_record()) {
     filter_.restore_accepted(record->observation);
@@ -166,6 +167,7 @@ void RadioNode::handle_timeout(LocalTimeUs now_us) {
 
 void RadioNode::handle_sync_result(LocalTimeUs now_us, bool is_durable) {
   const bool had_writes = radio_.view.has_synced();
+  radio_.order_store.finish_sync(is_durable);
   radio_.view.finish_commit(is_durable);
   // The loaded notice waits for the first sync that succeeds.
   if (radio_.view.has_synced()) {
@@ -195,9 +197,35 @@ void RadioNode::handle_emergency(LocalTimeUs now_us, bool is_raised) {
   request_commit(now_us);
 }
 
+OrderError RadioNode::commit_order_change(LocalTimeUs now_us, OrderError error) {
+  if (error == OrderError::none) {
+    request_commit(now_us);
+  }
+  return error;
+}
+
+OrderResult RadioNode::give_order(LocalTimeUs now_us, const OrderRequest& request) {
+  const OrderResult result = orders_.give_order(now_us, request);
+  return {commit_order_change(now_us, result.error), result.id};
+}
+
+OrderError RadioNode::cancel_order(LocalTimeUs now_us, OrderId id) {
+  return commit_order_change(now_us, orders_.cancel_order(id));
+}
+
+OrderError RadioNode::acknowledge_emergency(LocalTimeUs now_us, RadioId subject,
+                                            std::uint64_t flag_version) {
+  return commit_order_change(now_us, orders_.acknowledge_emergency(now_us, subject, flag_version));
+}
+
+OrderError RadioNode::acknowledge_order(LocalTimeUs now_us, OrderId id) {
+  return commit_order_change(now_us, orders_.acknowledge_order(id));
+}
+
 void RadioNode::start_commit(LocalTimeUs now_us) {
   radio_.view.store_clock_record(radio_.clock.update_record(now_us));
   if (radio_.view.has_synced()) {
+    radio_.order_store.write_changes();
     radio_.emergency.record_sync_start();
     radio_.clock.get_reservation().record_sync_start();
   }
@@ -216,7 +244,7 @@ void RadioNode::update_storage(LocalTimeUs now_us) {
   MapView& view = radio_.view;
   if (!view.is_committing()) {
     view.store_clock_record(radio_.clock.update_record(now_us));
-    if (radio_.table.has_changes() || !view.has_synced()) {
+    if (radio_.table.has_changes() || radio_.order_store.has_changes() || !view.has_synced()) {
       start_commit(now_us);
     }
     return;
@@ -299,6 +327,7 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
     reconciler_.handle_discontinuity(now_us);
   }
   reconciler_.update_timers(now_us);
+  orders_.update_timers(now_us);
   if (radio_.clock.may_repeat_time()) {
     radio_.clock.advance_time(now_us);
     if (!radio_.clock.may_repeat_time()) {

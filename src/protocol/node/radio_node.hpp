@@ -8,6 +8,7 @@
 #include "protocol/node.hpp"
 #include "protocol/node/radio_state.hpp"
 #include "protocol/node/slot_sender.hpp"
+#include "protocol/orders/order_service.hpp"
 #include "protocol/platform/prefetch.hpp"
 #include "protocol/tracking/sample_filter.hpp"
 #include "protocol/tracking/sample_history.hpp"
@@ -26,6 +27,11 @@ class RadioNode final : public Node {
   void handle_sync_result(LocalTimeUs now_us, bool is_durable) override;
   void handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent) override;
   void handle_emergency(LocalTimeUs now_us, bool is_raised) override;
+  OrderResult give_order(LocalTimeUs now_us, const OrderRequest& request) override;
+  OrderError cancel_order(LocalTimeUs now_us, OrderId id) override;
+  OrderError acknowledge_emergency(LocalTimeUs now_us, RadioId subject,
+                                   std::uint64_t flag_version) override;
+  OrderError acknowledge_order(LocalTimeUs now_us, OrderId id) override;
 
   [[nodiscard]] LocalTimeUs get_next_timeout() const override;
   [[nodiscard]] LocalTimeUs get_earliest_channel_access(LocalTimeUs now_us) const override;
@@ -35,6 +41,15 @@ class RadioNode final : public Node {
   [[nodiscard]] std::size_t get_setting_mismatches(
       LocalTimeUs now_us, std::span<SettingMismatch> mismatches) const override {
     return profiles_.get_mismatches().get_mismatches(now_us, mismatches);
+  }
+  [[nodiscard]] std::size_t get_orders(std::span<Order> orders) const override {
+    return orders_.get_orders(orders);
+  }
+  [[nodiscard]] bool get_roll_call(OrderId id, std::span<Receipt> receipts) const override {
+    return orders_.get_roll_call(id, receipts);
+  }
+  [[nodiscard]] bool has_command_acknowledgment(RadioId subject) const override {
+    return orders_.has_command_acknowledgment(subject);
   }
   [[nodiscard]] bool is_number_duplicated(RadioId subject) const override {
     return slots_.is_number_duplicated(subject);
@@ -52,6 +67,8 @@ class RadioNode final : public Node {
   void start_commit(LocalTimeUs now_us);
   /// Commits now, or as soon as the sync in progress ends.
   void request_commit(LocalTimeUs now_us);
+  /// Commits the change of an accepted call, and returns `error`.
+  OrderError commit_order_change(LocalTimeUs now_us, OrderError error);
   void restart_own_chain();
   void update_storage(LocalTimeUs now_us);
   /// Returns false if the clock refuses the sample's time. See `GnssClock::update`.
@@ -66,6 +83,7 @@ class RadioNode final : public Node {
   TimeExchange mesh_time_{radio_.context, radio_.clock, radio_.link};
   SampleHistory history_{radio_.context.schedule.get_round_s()};
   ProfileExchange profiles_{radio_};
+  OrderService orders_{radio_};
   Reconciler reconciler_{radio_};
   SlotSender slots_{radio_, history_, reconciler_};
   /// Once a second the node commits its changes and checks its energy.

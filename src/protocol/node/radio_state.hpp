@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/orders/order_store.hpp"
 #include "protocol/platform/budget_guard.hpp"
 #include "protocol/platform/gnss_clock.hpp"
 #include "protocol/state/map_view.hpp"
@@ -28,6 +29,7 @@ struct RadioState {
   SubjectTable table;
   OwnEmergency emergency;
   MapView view;
+  OrderStore order_store{context, table.get_orders()};
 };
 
 }  // namespace ridgeline::core

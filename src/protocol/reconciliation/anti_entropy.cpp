@@ -424,7 +424,7 @@ void AntiEntropy::volunteer_clears(LocalTimeUs now_us, const ExchangeMessage& re
   }
   for (const auto [subject, version] : request.versions) {
     const Version own_version = table_.get_version(kind_, subject, request.nonce);
-    if (own_version != version && own_version != absent_version && !table_.is_urgent(subject)) {
+    if (own_version != version && own_version != absent_version && !table_.is_urgent(kind_, subject)) {
       is_entry_due_[subject] = true;
       schedule_volunteering(now_us + 2 * min_reply_delay_us, request.sender, 0);
     }
@@ -473,7 +473,7 @@ bool AntiEntropy::fill_reply(ExchangeMessage& message) {
   message.step = ExchangeStep::entries;
   for (const bool is_urgent : {true, false}) {
     for (RadioId index = 0; index < size_; ++index) {
-      if (is_entry_due_[index] && table_.is_urgent(index) == is_urgent) {
+      if (is_entry_due_[index] && table_.is_urgent(kind_, index) == is_urgent) {
         const std::optional<EntryValue> value = table_.find_value(kind_, index);
         is_entry_due_[index] = value.has_value();
         if (value && !message.entries.append({index, *value})) {

@@ -70,7 +70,8 @@ Reconciler::Reconciler(RadioState& radio)
       announcer_(radio, throttle_),
       exchanges_{AntiEntropy(context_, table_, throttle_, EntryKind::notice),
                  AntiEntropy(context_, table_, throttle_, EntryKind::track),
-                 AntiEntropy(context_, table_, throttle_, EntryKind::time_error)},
+                 AntiEntropy(context_, table_, throttle_, EntryKind::time_error),
+ AntiEntropy(context_, table_, throttle_, EntryKind::order)},
       summary_timer_(context_),
       responder_(context_, table_),
       fetcher_(radio, table_, demand_),
@@ -112,6 +113,13 @@ void Reconciler::update_timers(LocalTimeUs now_us) {
                                           release_.is_recovering())) {
       continue;
     }
+    order_timer_.record_event(now_us);
+    if (kind == EntryKind::order) {
+      if (!radio_.link.has_slots(now_us)) {
+        summary_timer_.restart(now_us);
+      }
+      continue;
+    }
     frequent_summary_end_us_ = now_us + frequent_summary_round_count * get_round_us(context_);
     if (kind == EntryKind::notice) {
       summary_timer_.restart(now_us);
@@ -126,23 +134,44 @@ void Reconciler::update_timers(LocalTimeUs now_us) {
   update_timeout();
 }
 
+std::uint32_t Reconciler::make_order_summary(LocalTimeUs now_us, const Slot& slot) {
+  constexpr std::uint32_t base = slot_hash_count + 1;
+  const AntiEntropy& exchange = get_exchange(EntryKind::order);
+  const std::uint64_t salt = make_slot_salt(context_.get_own_id(), slot);
+  return exchange.is_settled(now_us) && order_timer_.take_is_due(now_us)
+             ? base * base * base * (1 + exchange.make_summary(slot_hash_count, salt).hash)
+             : 0;
+}
+
+void Reconciler::compare_order_hash(LocalTimeUs now_us, const ExchangeMessage& summary,
+                                    AntiEntropy::Statement statement) {
+  AntiEntropy& exchange = get_exchange(EntryKind::order);
+  // No summary is equal to the second one.
+  statement.summary =
+      summary.order_hash ? Summary{frame_hash_count, *summary.order_hash} : Summary{1, 1};
+  if ((summary.order_hash || table_.get_hash(EntryKind::order) != 0) &&
+      !exchange.is_equal(statement)) {
+    exchange.schedule_comparison(now_us, statement);
+  }
+}
+
 std::uint32_t Reconciler::make_slot_summary(LocalTimeUs now_us, const Slot& slot) {
   table_.update_cutoff(now_us);
   slot_summary_expiry_us_ = now_us + 2 * get_round_us(context_);
   const bool is_frequent = now_us < frequent_summary_end_us_ || release_.is_recovering();
   if (!is_frequent && now_us < periodic_summary_us_) {
-    return 0;
+    return make_order_summary(now_us, slot);
   }
   periodic_summary_us_ = now_us + slot_summary_interval_us;
   const std::uint64_t salt = make_slot_salt(context_.get_own_id(), slot);
-  std::uint32_t summary = 0;
+  std::uint32_t summary = make_order_summary(now_us, slot);
   std::uint32_t digit_weight = 1;
   for (const EntryKind kind : entry_kinds) {
     const AntiEntropy& exchange = get_exchange(kind);
     // A restarted neighbor needs the summary of the tracks at any time.
     // A radio without entries learns of the difference from its neighbors' summaries.
     const bool is_stated =
-        table_.is_comparable(kind) &&
+        kind != EntryKind::order && table_.is_comparable(kind) &&
         (exchange.is_settled(now_us) ||
          (kind == EntryKind::track &&
           (!release_.is_recovering() || fetcher_.has_completed_pass()))) &&
@@ -157,6 +186,7 @@ std::uint32_t Reconciler::make_slot_summary(LocalTimeUs now_us, const Slot& slot
 void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm,
                                       std::uint32_t summary) {
   release_.record_neighbor(now_us, rssi_dbm);
+  order_timer_.record_frame(now_us, frame.sender);
   const bool has_other_tracks =
       summary != 0 && compare_slot_summary(now_us, frame, rssi_dbm, summary);
   if (radio_.table.has_notices()) {
@@ -246,7 +276,11 @@ bool Reconciler::receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame&
       responder_.receive_query(now_us, *message);
     }
   }
+  if (message->kind == EntryKind::order || message->step == ExchangeStep::query) {
+    order_timer_.record_event(now_us);
+  }
   if (message->step == ExchangeStep::summary) {
+    compare_order_hash(now_us, *message, statement);
     summary_timer_.record_summary(now_us, airtime_us, exchange.is_equal(statement));
     if (!message->is_in_mesh) {
       slotless_neighbor_expiry_us_ = now_us + slotless_neighbor_timeout_us;
@@ -351,7 +385,12 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
     summary_timer_.start_next_interval(now_us);
     return false;
   }
-  start_message(EntryKind::notice).is_in_mesh = is_in_mesh(now_us);
+  ExchangeMessage& summary = start_message(EntryKind::notice);
+  summary.is_in_mesh = is_in_mesh(now_us);
+  if (table_.get_hash(EntryKind::order) != 0) {
+    summary.order_hash =
+        get_exchange(EntryKind::order).make_summary(frame_hash_count, summary.nonce).hash;
+  }
   return true;
 }
 
@@ -359,7 +398,9 @@ std::size_t Reconciler::get_capacity(LocalTimeUs now_us, const ExchangeMessage& 
   const Provisioning& provisioning = context_.provisioning;
   const bool has_slots = radio_.link.has_slots(now_us);
   const bool disturbs_slots = message.power_index == 0 && has_slots;
-  const std::size_t slot_bytes = has_slots ? find_slot_capacity(now_us) : 0;
+  const bool has_orders = message.kind == EntryKind::order;
+  const std::size_t entry_bytes = has_orders ? min_order_frame_bytes : flag_frame_bytes;
+  const std::size_t slot_bytes = has_slots ? std::max(entry_bytes, find_slot_capacity(now_us)) : 0;
   const std::size_t max_bytes =
       std::min<std::size_t>(provisioning.radio.max_payload_bytes,
                             disturbs_slots ? slot_bytes : std::max(slot_bytes, long_frame_bytes));
@@ -368,7 +409,7 @@ std::size_t Reconciler::get_capacity(LocalTimeUs now_us, const ExchangeMessage& 
   std::size_t allowed_bytes = radio_.budget.get_allowed_bytes(now_us, false, true);
   // Scarce airtime never exceeds what the budget keeps for own reports by a whole frame.
   if (allowed_bytes < min_bytes &&
-      (message.kind == EntryKind::notice || has_scarce_airtime(provisioning)) &&
+      (message.kind == EntryKind::notice || has_orders || has_scarce_airtime(provisioning)) &&
       energy_repaid_us_ - now_us < get_repayment_us(context_, max_borrowed_airtime_us, 0)) {
     allowed_bytes = radio_.link.request_unslotted_capacity(now_us, flag_frame_bytes);
   }
@@ -551,7 +592,7 @@ void Reconciler::record_sent(LocalTimeUs now_us, std::size_t payload_bytes) {
   }
   const std::int64_t airtime_us = get_airtime_us(context_.provisioning.radio, payload_bytes);
   throttle_.record_frame(now_us, *message, airtime_us);
-  if (message->kind == EntryKind::notice) {
+  if (message->kind == EntryKind::notice || message->kind == EntryKind::order) {
     energy_repaid_us_ = std::max(energy_repaid_us_, now_us) +
                         get_repayment_us(context_, airtime_us, message->power_index);
   }

@@ -6,6 +6,7 @@
 
 #include "protocol/reconciliation/announcer.hpp"
 #include "protocol/reconciliation/anti_entropy.hpp"
+#include "protocol/reconciliation/order_summary_timer.hpp"
 #include "protocol/reconciliation/release_policy.hpp"
 #include "protocol/reconciliation/summary_timer.hpp"
 #include "protocol/reconciliation/track_fetcher.hpp"
@@ -47,6 +48,7 @@ class Reconciler {
   /// See `Throttle::set_reception`.
   void set_reception(int neighbor_count, float reception_share) {
     throttle_.set_reception(neighbor_count, reception_share);
+    order_timer_.set_neighbor_count(neighbor_count);
   }
   /// Returns the summary for the frame in the own `slot`, or 0 if none is due.
   std::uint32_t make_slot_summary(LocalTimeUs now_us, const Slot& slot);
@@ -63,6 +65,10 @@ class Reconciler {
   /// Returns true if the sender has stated other tracks.
   bool compare_slot_summary(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm,
                             std::uint32_t summary);
+  /// Returns the part of the slot summary that states the orders, or 0.
+  std::uint32_t make_order_summary(LocalTimeUs now_us, const Slot& slot);
+  void compare_order_hash(LocalTimeUs now_us, const ExchangeMessage& summary,
+                          AntiEntropy::Statement statement);
   bool receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame& frame);
   /// Sets `message_` to the most urgent one that is due. Returns false if there is none.
   bool select_message(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s);
@@ -99,6 +105,7 @@ class Reconciler {
   Announcer announcer_;
   std::array<AntiEntropy, entry_kinds.size()> exchanges_;
   SummaryTimer summary_timer_;
+  OrderSummaryTimer order_timer_{context_, radio_.table.get_orders()};
   TrackResponder responder_;
   TrackDemand demand_;
   TrackFetcher fetcher_;

@@ -58,6 +58,8 @@ std::uint64_t ReplicatedTable::get_hash(EntryKind kind) const {
       return radio_.table.get_notices_hash();
     case EntryKind::time_error:
       return hash_entry(kind, 0);
+    case EntryKind::order:
+      return radio_.table.get_orders().get_hash();
     case EntryKind::track:
       break;
   }
@@ -67,6 +69,9 @@ std::uint64_t ReplicatedTable::get_hash(EntryKind kind) const {
 std::uint64_t ReplicatedTable::hash_entry(EntryKind kind, RadioId index) const {
   if (kind == EntryKind::notice) {
     return radio_.table.hash_notice(index);
+  }
+  if (kind == EntryKind::order) {
+    return radio_.table.get_orders().hash_entry(index);
   }
   const Version version = get_version(kind, index, 0);
   return version == absent_version || version == live_version
@@ -98,6 +103,7 @@ Version ReplicatedTable::get_version(EntryKind kind, RadioId index, std::uint64_
     case EntryKind::track:
       return get_track_version(index);
     case EntryKind::notice:
+    case EntryKind::order:
       break;
   }
   const std::uint64_t hash = hash_entry(kind, index);
@@ -114,6 +120,8 @@ std::optional<EntryValue> ReplicatedTable::find_value(EntryKind kind, RadioId in
       return radio_.table.get_notice(index).notice;
     case EntryKind::time_error:
       return get_version(kind, index, 0);
+    case EntryKind::order:
+      return radio_.table.get_orders().find_shared_value(index);
     case EntryKind::track:
       break;
   }
@@ -143,6 +151,10 @@ bool ReplicatedTable::merge_entry(const IndexedEntry& entry) {
   if (const auto* error_s = std::get_if<IncidentTimeS>(&entry.value)) {
     radio_.clock.record_neighbor_error(*error_s * microseconds_per_second);
     return get_version(EntryKind::time_error, 0, 0) > *error_s;
+  }
+  if (const auto* value = std::get_if<OrderValue>(&entry.value)) {
+    radio_.table.get_orders().merge_entry({entry.index, *value});
+    return radio_.table.get_orders().find_shared_value(entry.index) != *value;
   }
   const Notice& notice = *std::get_if<Notice>(&entry.value);
   if (entry.index == radio_.context.get_own_id()) {

@@ -36,6 +36,9 @@ class ReplicatedTable {
   [[nodiscard]] IncidentTimeS get_cutoff_s() const { return cutoff_s_.value_or(no_time); }
 
   [[nodiscard]] RadioId get_size(EntryKind kind) const {
+    if (kind == EntryKind::order) {
+      return radio_.table.get_orders().get_layout().get_entry_count();
+    }
     return kind == EntryKind::time_error ? 1 : radio_.table.get_size();
   }
   /// Returns the XOR of `hash_entry` over all indices.
@@ -56,6 +59,10 @@ class ReplicatedTable {
   [[nodiscard]] std::optional<EntryValue> find_value(EntryKind kind, RadioId index) const;
   /// True if the entry is hardly longer than its version.
   [[nodiscard]] bool is_short(EntryKind kind, RadioId index) const {
+    if (kind == EntryKind::order) {
+      const OrderTable& orders = radio_.table.get_orders();
+      return !orders.get_layout().is_acknowledgment(index) && orders.is_shared(index);
+    }
     const Notice& notice = radio_.table.get_notice(index).notice;
     return kind == EntryKind::notice && notice.time_s != 0 && notice.lineage == 0;
   }
@@ -66,8 +73,8 @@ class ReplicatedTable {
   /// True if the subject's notice is a first raise, which a later report does not state.
   [[nodiscard]] bool lacks_clear(RadioId subject) const;
   /// True if the entry belongs to a raised flag.
-  [[nodiscard]] bool is_urgent(RadioId index) const {
-    return radio_.table.get_notice(index).notice.is_raised;
+  [[nodiscard]] bool is_urgent(EntryKind kind, RadioId index) const {
+    return kind != EntryKind::order && radio_.table.get_notice(index).notice.is_raised;
   }
   /// Returns true if the held value has something that `entry` lacks. For tracks, call
   /// `update_track_hash` afterwards.

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "protocol/orders/order_table.hpp"
 #include "protocol/tracking/context.hpp"
 
 namespace ridgeline::core {
@@ -90,6 +91,9 @@ class SubjectTable {
   /// Returns the XOR of the hashes of all subjects.
   [[nodiscard]] std::uint64_t get_notices_hash() const { return notices_hash_; }
 
+  OrderTable& get_orders() { return orders_; }
+  [[nodiscard]] const OrderTable& get_orders() const { return orders_; }
+
   /// Lists the subjects whose `is_changed` is set. The consumer clears both.
   std::vector<RadioId>& get_changed() { return changed_; }
   [[nodiscard]] bool has_changes() const { return !changed_.empty(); }
@@ -114,6 +118,7 @@ class SubjectTable {
   int notice_count_ = 0;
   bool has_unbounded_raise_ = false;
   std::uint64_t notices_hash_ = 0;
+  OrderTable orders_{context_.provisioning.radio_count, context_.get_own_id()};
 };
 
 }  // namespace ridgeline::core

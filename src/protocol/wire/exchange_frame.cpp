@@ -2,6 +2,7 @@
 
 #include "protocol/platform/byte_order.hpp"
 #include "protocol/wire/notice_codec.hpp"
+#include "protocol/wire/order_codec.hpp"
 #include "protocol/wire/report_model.hpp"
 
 namespace ridgeline::core {
@@ -28,7 +29,8 @@ class MessageCoder {
       : coder_(coder),
         layout_(context.layout),
         round_s_(context.schedule.get_round_s()),
-        radio_count_(context.provisioning.radio_count) {}
+        radio_count_(context.provisioning.radio_count),
+ index_count_(radio_count_) {}
 
   void code_message(ExchangeMessage& message) {
     code_header(message);
@@ -38,7 +40,7 @@ class MessageCoder {
     } else if (message.step == ExchangeStep::entries) {
       code_list(coder_, message.entries, [&](IndexedEntry& entry) {
         code_next_index(entry.index);
-        code_value(message.kind, entry.value);
+        code_value(message.kind, entry.index, entry.value);
       });
     } else if (message.step != ExchangeStep::summary) {
       code_list(coder_, message.versions, [&](IndexedVersion& entry) {
@@ -49,9 +51,32 @@ class MessageCoder {
   }
 
  private:
+  /// A query for time errors does not exist. It is the escape for messages with orders, so the
+  /// others spend no bit on them.
+  void code_kind_and_step(ExchangeMessage& message) {
+    constexpr auto step_count = static_cast<std::size_t>(ExchangeStep::entries) + 1;
+    const bool has_orders = message.kind == EntryKind::order || message.order_hash;
+    EntryKind kind = has_orders ? EntryKind::time_error : message.kind;
+    ExchangeStep step = has_orders ? ExchangeStep::query : message.step;
+    code_index(coder_, static_cast<std::size_t>(EntryKind::order), kind);
+    code_index(coder_, step_count, step);
+    if (kind != EntryKind::time_error || step != ExchangeStep::query) {
+      message.kind = kind;
+      message.step = step;
+      return;
+    }
+    code_index(coder_, step_count, message.step);
+    if (message.step == ExchangeStep::summary) {
+      message.order_hash = message.order_hash.value_or(0);
+      code_index(coder_, frame_hash_count, *message.order_hash);
+    } else {
+      message.kind = EntryKind::order;
+      index_count_ = OrderLayout(radio_count_).get_entry_count();
+    }
+  }
+
   void code_header(ExchangeMessage& message) {
-    code_index(coder_, entry_kinds.size(), message.kind);
-    code_index(coder_, static_cast<std::size_t>(ExchangeStep::entries) + 1, message.step);
+    code_kind_and_step(message);
     code_index(coder_, radio_count_, message.sender);
     code_index(coder_, frame_hash_count, message.hash);
     if (message.step != ExchangeStep::summary) {
@@ -76,8 +101,8 @@ class MessageCoder {
       coder_.code_flag(2, message.is_open_query);
     }
     if (has_range) {
-      code_index(coder_, radio_count_, message.begin_index);
-      code_index(coder_, radio_count_ + 1, message.end_index);
+      code_index(coder_, index_count_, message.begin_index);
+      code_index(coder_, index_count_ + 1, message.end_index);
       require(coder_, message.begin_index < message.end_index);
       next_index_ = message.begin_index;
     }
@@ -92,9 +117,9 @@ class MessageCoder {
   }
 
   void code_next_index(RadioId& index) {
-    std::uint32_t gap = (index + radio_count_ - next_index_) % radio_count_;
+    std::uint32_t gap = (index + index_count_ - next_index_) % index_count_;
     code_number(coder_, gap_, gap);
-    index = static_cast<RadioId>((next_index_ + gap) % radio_count_);
+    index = static_cast<RadioId>((next_index_ + gap) % index_count_);
     next_index_ = index + 1U;
   }
 
@@ -142,17 +167,11 @@ class MessageCoder {
     }
   }
 
-  template <typename Value>
-  Value& select_value(EntryValue& value) {
-    Value* held = std::get_if<Value>(&value);
-    return held != nullptr ? *held : value.emplace<Value>();
-  }
-
-  void code_value(EntryKind kind, EntryValue& value) {
+  void code_value(EntryKind kind, RadioId index, EntryValue& value) {
     switch (kind) {
       case EntryKind::notice:
         // A subject that knows no time issues the time 1.
-        code_notice(coder_, notices_, max_notice_time_s, select_value<Notice>(value),
+        code_notice(coder_, notices_, max_notice_time_s, select_alternative<Notice>(value),
                     [&](IncidentTimeS& time_s) {
                       code_time_except(1, time_s, [&] {
                         code_series_time(coder_, time_, max_notice_time_s, time_s);
@@ -160,10 +179,13 @@ class MessageCoder {
                     });
         break;
       case EntryKind::time_error:
-        code_series_time(coder_, time_, max_notice_time_s, select_value<IncidentTimeS>(value));
+        code_series_time(coder_, time_, max_notice_time_s, select_alternative<IncidentTimeS>(value));
+        break;
+      case EntryKind::order:
+        orders_.code_value(coder_, index, select_alternative<OrderValue>(value));
         break;
       case EntryKind::track:
-        code_track(select_value<Track>(value));
+        code_track(select_alternative<Track>(value));
         break;
     }
   }
@@ -185,6 +207,7 @@ class MessageCoder {
   const SlotLayout& layout_;
   IncidentTimeS round_s_;
   std::uint32_t radio_count_;
+  std::uint32_t index_count_;
   std::uint32_t next_index_ = 0;
   bool was_present_ = false;
   /// Indexed by `was_present_`.
@@ -198,6 +221,7 @@ class MessageCoder {
   TimeSeriesModel round_;
   NoticeModel notices_;
   ReportModel reports_;
+  OrderModel orders_{radio_count_};
 };
 
 }  // namespace

@@ -7,18 +7,19 @@
 #include <span>
 #include <variant>
 
+#include "protocol/orders/order_entry.hpp"
 #include "protocol/platform/bounded_list.hpp"
 #include "protocol/tracking/context.hpp"
 #include "protocol/wire/frame_cipher.hpp"
 
 namespace ridgeline::core {
 
-/// The kinds of entries in the replicated table, by falling priority.
-enum class EntryKind : std::uint8_t { notice, track, time_error };
+/// The kinds of entries in the replicated table, in the order of their digits in a slot summary.
+enum class EntryKind : std::uint8_t { notice, track, time_error, order };
 inline constexpr std::array entry_kinds = {EntryKind::notice, EntryKind::track,
-                                           EntryKind::time_error};
+                                           EntryKind::time_error, EntryKind::order};
 /// The alternatives are in the order of `EntryKind`.
-using EntryValue = std::variant<Notice, Track, IncidentTimeS>;
+using EntryValue = std::variant<Notice, Track, IncidentTimeS, OrderValue>;
 
 /// Identifies an entry's value in a few bits. If `has_ordered_versions`, the higher one is newer.
 /// Otherwise it is a salted hash from 1 to `max_hashed_version`.
@@ -27,7 +28,7 @@ inline constexpr Version absent_version = 0;
 inline constexpr Version max_hashed_version = 64;
 /// Stands for any track whose subject is not silent.
 inline constexpr Version live_version = max_notice_time_s;
-constexpr bool has_ordered_versions(EntryKind kind) { return kind != EntryKind::notice; }
+constexpr bool has_ordered_versions(EntryKind kind) { return kind == EntryKind::track || kind == EntryKind::time_error; }
 
 /// A salted hash over all entries of one kind, below `hash_count`.
 struct Summary {
@@ -96,6 +97,8 @@ struct ExchangeMessage {
   bool is_in_mesh = false;
   /// The sender's `Summary` with `frame_hash_count`.
   std::uint32_t hash = 0;
+  /// In a summary of notices: the same for the orders, if the sender has any.
+  std::optional<std::uint16_t> order_hash = std::nullopt;
   /// For tracks, the sender's incident time. A radio with another time would misjudge their ages.
   std::uint32_t time = 0;
   /// For tracks, the sender's `MapView::may_have_lost_positions`.

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <variant>
 
 #include "protocol/tracking/track.hpp"
 #include "protocol/wire/range_coder.hpp"
@@ -92,6 +93,13 @@ bool code_presence(Coder& coder, std::uint32_t period, std::optional<Value>& val
     value = Value{};
   }
   return is_present;
+}
+
+/// Returns the alternative that `variant` is to have. A decoder's variant may have another one.
+template <typename Value, typename Variant>
+Value& select_alternative(Variant& variant) {
+  Value* held = std::get_if<Value>(&variant);
+  return held != nullptr ? *held : variant.template emplace<Value>();
 }
 
 /// Codes the length of `list`, and then each entry.

@@ -6,6 +6,7 @@
 
 #include "protocol/platform/byte_order.hpp"
 #include "protocol/wire/notice_codec.hpp"
+#include "protocol/wire/order_codec.hpp"
 #include "protocol/wire/plain_model.hpp"
 #include "protocol/wire/report_model.hpp"
 
@@ -40,6 +41,7 @@ class DigestCoder {
     coder_.account(Purpose::repair);
     const auto depth_limit =
         static_cast<int>(std::min<ReportIndex>(window_size, digest_.end_index));
+    code_orders_and_depth(fits);
     if (!code_bitmap(depth_limit) || !code_list(depth_limit)) {
       return;
     }
@@ -144,6 +146,16 @@ class DigestCoder {
     } while (fits(++count) && code_continuation(count < 4 ? 2 : 0, digest_.notices, count));
   }
 
+  /// The escape announces the order entries, so a digest without any spends no bit on them.
+  template <typename Fits>
+  void code_orders_and_depth(Fits fits) {
+    if (code_depth(digest_.orders.size() > 0)) {
+      OrderModel(radio_count_).code_entries(coder_, digest_.orders, fits);
+      coder_.account(Purpose::header);
+      require(coder_, !code_depth(false));
+    }
+  }
+
   template <typename Fits>
   void code_anchors(Fits fits) {
     if (!code_continuation(8, digest_.anchors, 0)) {
@@ -209,12 +221,19 @@ class DigestCoder {
                : nullptr;
   }
 
-  bool code_bitmap(int depth_limit) {
-    bool is_truncated = digest_.bitmap_depth > 0;
+  /// Returns true for the *escape*: a truncation by a depth of 0.
+  bool code_depth(bool is_escape) {
+    int depth = is_escape ? 0 : digest_.bitmap_depth;
+    bool is_truncated = is_escape || depth > 0;
     coder_.code_flag(6, is_truncated);
     if (is_truncated) {
-      code_count<7>(coder_, digest_.bitmap_depth);
+      code_count<7>(coder_, depth);
     }
+    digest_.bitmap_depth = is_escape ? digest_.bitmap_depth : depth;
+    return is_truncated && depth == 0;
+  }
+
+  bool code_bitmap(int depth_limit) {
     int unit_count = digest_.bitmap_size / bitmap_unit;
     code_count<4>(coder_, unit_count);
     if (!require(coder_, digest_.bitmap_depth <= depth_limit &&
@@ -406,6 +425,17 @@ float MessageCodec::fit_notices(Digest& digest, float capacity_bits) const {
   const auto [count, bit_count] = count_fitting(
       context_, digest, capacity_bits, [](auto& coder, auto fits) { coder.code_notices(fits); });
   digest.notices.truncate(count);
+  return bit_count;
+}
+
+float MessageCodec::fit_orders(Digest& digest, float capacity_bits) const {
+  if (digest.orders.size() == 0) {
+    return 0;
+  }
+  const auto [count, bit_count] =
+      count_fitting(context_, digest, capacity_bits,
+                    [](auto& coder, auto fits) { coder.code_orders_and_depth(fits); });
+  digest.orders.resize(count);
   return bit_count;
 }
 

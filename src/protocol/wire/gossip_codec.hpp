@@ -45,6 +45,7 @@ class MessageCodec {
   float fit_missing_set(Digest& digest, float capacity_bits) const;
   float fit_anchors(Digest& digest, float capacity_bits) const;
   float fit_notices(Digest& digest, float capacity_bits) const;
+  float fit_orders(Digest& digest, float capacity_bits) const;
   /// Returns the bits of the fields that precede the missing set.
   [[nodiscard]] float count_header_bits(Digest& digest) const;
 

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/orders/order_entry.hpp"
 #include "protocol/platform/bounded_list.hpp"
 #include "protocol/tracking/track.hpp"
 #include "protocol/wire/adaptive_bit.hpp"
@@ -68,6 +69,7 @@ inline constexpr std::size_t max_codeword_count = 512;
 inline constexpr std::size_t max_anchor_count = 80;
 inline constexpr std::size_t max_conflict_count = 6;
 inline constexpr std::size_t max_notice_count = 48;
+inline constexpr std::size_t max_order_entry_count = 10;
 
 /// What a frame says about other radios. It names reports by a bitmap of the recent ones and a list
 /// of older ones, and carries either parity over all held ones or some codewords in plain.
@@ -90,6 +92,7 @@ struct Digest {
     codewords.clear();
     anchors.clear();
     notices.clear();
+    orders.resize(0);
     conflict_depths.clear();
   }
   [[nodiscard]] ReportIndex get_index(const DigestEntry& entry) const {
@@ -146,6 +149,7 @@ struct Digest {
 
   BoundedList<AnchorEntry> anchors{max_anchor_count};
   BoundedList<NoticeEntry> notices{max_notice_count};
+  InlineList<OrderEntry, max_order_entry_count> orders;
   /// Reports that exist in two variants; see `DigestEntry::depth`.
   BoundedList<std::uint16_t> conflict_depths{max_conflict_count};
   std::optional<TrackChecksum> track_checksum;

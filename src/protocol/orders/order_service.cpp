@@ -1,0 +1,287 @@
+#include "protocol/orders/order_service.hpp"
+
+#include <algorithm>
+#include <cstdlib>
+#include <functional>
+
+#include "protocol/platform/hash.hpp"
+#include "protocol/reconciliation/delays.hpp"
+
+namespace ridgeline::core {
+namespace {
+
+constexpr OrderId id_slot_count = 32;
+static_assert(max_order_count <= id_slot_count && max_incident_duration_s <= max_order_time_s);
+/// A radio sends no report for this long after a boot. Its neighbors then state their summaries
+/// within a round, and the comparison takes another.
+constexpr LocalTimeUs boot_wait_us = 20 * microseconds_per_second;
+constexpr int catch_up_round_count = 2;
+
+OrderId make_id(OrderIndex slot, OrderKey key) {
+  return (static_cast<OrderId>(key.time_s) << order_nonce_bits | key.nonce) * id_slot_count + slot;
+}
+
+std::int32_t round_to_meters(std::int32_t coordinate_cm) {
+  return (coordinate_cm + (coordinate_cm < 0 ? -50 : 50)) / 100;
+}
+
+OrderBody make_body(RadioId issuer, const OrderRequest& request) {
+  const OrderContent& content = request.content;
+  const Position point = content.point.value_or(Position{});
+  return {.east_m = round_to_meters(point.east_cm),
+          .north_m = round_to_meters(point.north_cm),
+          .issuer = issuer,
+          .audience_label =
+              content.audience == Audience::everyone ? LabelId{0} : content.audience_label,
+          .point_label = content.point ? content.point_label : LabelId{0},
+          .kind = content.kind,
+          .audience = content.audience,
+          .has_point = content.point.has_value(),
+          .is_replacement = request.superseded_id != no_order};
+}
+
+/// Omits the fields that change without a new request or a new time.
+std::uint32_t make_notice_tag(const Notice& notice) {
+  return mix_bits(mix_bits(notice.get_version()) ^ notice.lineage) %
+         (1U << CommandAcknowledgment::tag_bits);
+}
+
+}  // namespace
+
+void OrderService::update_timers(LocalTimeUs now_us) {
+  if (radio_.clock.has_time() && catch_up_end_us_ == no_timeout) {
+    catch_up_end_us_ = now_us + boot_wait_us + catch_up_round_count * get_round_us(radio_.context);
+  }
+}
+
+std::optional<OrderIndex> OrderService::find_slot(OrderId id) const {
+  const auto slot = static_cast<OrderIndex>(id % id_slot_count);
+  return slot < max_order_count && table_.get_header(slot).has_body &&
+                 make_id(slot, table_.get_header(slot).key) == id
+             ? std::optional(slot)
+             : std::nullopt;
+}
+
+bool OrderService::is_own_slot(OrderIndex slot) const {
+  return slot / max_orders_per_post == radio_.context.provisioning.command_post_index;
+}
+
+OrderError OrderService::check_command_role() const {
+  const Provisioning& provisioning = radio_.context.provisioning;
+  if (!provisioning.command_post_index) {
+    return OrderError::no_command_role;
+  }
+  return provisioning.radio.max_payload_bytes < min_order_frame_bytes ? OrderError::unsupported
+                                                                      : OrderError::none;
+}
+
+OrderError OrderService::check_request(LocalTimeUs now_us, const OrderRequest& request) const {
+  const OrderContent& content = request.content;
+  if (const OrderError error = check_command_role(); error != OrderError::none) {
+    return error;
+  }
+  if (content.audience != Audience::everyone &&
+      (request.addressees.empty() ||
+       std::ranges::max(request.addressees) >= radio_.table.get_size())) {
+    return OrderError::invalid_addressees;
+  }
+  if (content.point ? std::max(std::abs(std::int64_t{content.point->east_cm}),
+                               std::abs(std::int64_t{content.point->north_cm})) > max_coordinate_cm
+                    : content.kind == OrderKind::go_to_point) {
+    return OrderError::invalid_point;
+  }
+  if (!radio_.clock.has_time()) {
+    return OrderError::no_time;
+  }
+  // A slot that looks free may hold an active order.
+  if (now_us < catch_up_end_us_ && !radio_.view.has_original_storage() &&
+      !radio_.view.is_first_run()) {
+    return OrderError::catching_up;
+  }
+  if (request.superseded_id == no_order) {
+    return OrderError::none;
+  }
+  const std::optional<OrderIndex> slot = find_slot(request.superseded_id);
+  if (!slot) {
+    return OrderError::unknown_order;
+  }
+  return table_.get_header(*slot).is_ended ? OrderError::order_ended : OrderError::none;
+}
+
+/// Ended orders remain visible for as long as possible. The draw among unused slots limits the harm
+/// that a post does which has lost its storage and hears no radio.
+std::optional<OrderIndex> OrderService::draw_free_slot() const {
+  const std::size_t first_slot =
+      radio_.context.provisioning.command_post_index.value_or(0) * max_orders_per_post;
+  const int offset = radio_.context.draw_index(max_orders_per_post);
+  std::optional<OrderIndex> oldest;
+  for (OrderIndex index = 0; index < max_orders_per_post; ++index) {
+    const auto slot = static_cast<OrderIndex>(first_slot + (offset + index) % max_orders_per_post);
+    const OrderHeader& header = table_.get_header(slot);
+    if ((header.key.time_s == 0 || header.is_ended) &&
+        (!oldest || header.key < table_.get_header(*oldest).key)) {
+      oldest = slot;
+    }
+  }
+  return oldest;
+}
+
+IncidentTimeS OrderService::get_next_time_s(LocalTimeUs now_us, IncidentTimeS held_time_s) const {
+  const std::int64_t now_s = radio_.clock.get_time_us(now_us) / microseconds_per_second;
+  return static_cast<IncidentTimeS>(
+      std::min<std::int64_t>(std::max<std::int64_t>(now_s, held_time_s + 1), max_order_time_s));
+}
+
+void OrderService::end_order(OrderIndex slot) {
+  table_.merge_entry({slot, OrderHeader{.key = table_.get_header(slot).key, .is_ended = true}});
+}
+
+OrderResult OrderService::give_order(LocalTimeUs now_us, const OrderRequest& request) {
+  if (const OrderError error = check_request(now_us, request); error != OrderError::none) {
+    return {error};
+  }
+  const std::optional<OrderIndex> superseded_slot = find_slot(request.superseded_id);
+  const std::optional<OrderIndex> slot =
+      superseded_slot && is_own_slot(*superseded_slot) ? superseded_slot : draw_free_slot();
+  // Only a forged order has the last time.
+  if (!slot || table_.get_header(*slot).key.time_s == max_order_time_s) {
+    return {OrderError::too_many_orders};
+  }
+  if (superseded_slot) {
+    end_order(*superseded_slot);
+  }
+  const OrderKey key{get_next_time_s(now_us, table_.get_header(*slot).key.time_s),
+                     static_cast<std::uint16_t>(radio_.context.draw_index(1U << order_nonce_bits))};
+  table_.merge_entry(
+      {*slot, OrderHeader{key, true, false, make_body(radio_.context.get_own_id(), request)}});
+  if (request.content.audience != Audience::everyone) {
+    for (const RadioId radio : request.addressees) {
+      ReceiptBlock block{key};
+      block.receipts.set_receipt(radio % ReceiptArray::size, Receipt::pending);
+      table_.merge_entry({table_.get_layout().get_block_index(*slot, radio), block});
+    }
+  }
+  return {OrderError::none, make_id(*slot, key)};
+}
+
+OrderError OrderService::cancel_order(OrderId id) {
+  if (const OrderError error = check_command_role(); error != OrderError::none) {
+    return error;
+  }
+  const std::optional<OrderIndex> slot = find_slot(id);
+  if (!slot) {
+    return OrderError::unknown_order;
+  }
+  end_order(*slot);
+  return OrderError::none;
+}
+
+OrderError OrderService::acknowledge_order(OrderId id) {
+  const std::optional<OrderIndex> slot = find_slot(id);
+  if (!slot) {
+    return OrderError::unknown_order;
+  }
+  if (table_.get_header(*slot).is_ended) {
+    return OrderError::order_ended;
+  }
+  if (table_.get_receipt(*slot, radio_.context.get_own_id()) == Receipt::not_addressed) {
+    return OrderError::not_addressed;
+  }
+  table_.raise_own_receipt(*slot, Receipt::acknowledged);
+  return OrderError::none;
+}
+
+OrderError OrderService::acknowledge_emergency(LocalTimeUs now_us, RadioId subject,
+                                               std::uint64_t flag_version) {
+  if (const OrderError error = check_command_role(); error != OrderError::none) {
+    return error;
+  }
+  if (subject >= radio_.table.get_size()) {
+    return OrderError::invalid_addressees;
+  }
+  const Notice& notice = radio_.table.get_notice(subject).notice;
+  // The full notice of a first raise may have arrived since the host has read its version.
+  const bool is_same_raise =
+      notice.get_version() == flag_version ||
+      (notice.is_first_raise && flag_version == first_raise_notice.get_version());
+  if (!notice.is_raised || !is_same_raise) {
+    return OrderError::emergency_changed;
+  }
+  if (!radio_.clock.has_time()) {
+    return OrderError::no_time;
+  }
+  if (!has_command_acknowledgment(subject)) {
+    const IncidentTimeS time_s = get_next_time_s(now_us, table_.get_acknowledgment(subject).time_s);
+    table_.merge_entry({table_.get_layout().get_subject_index(subject),
+                        CommandAcknowledgment{time_s, make_notice_tag(notice)}});
+  }
+  return OrderError::none;
+}
+
+bool OrderService::has_command_acknowledgment(RadioId subject) const {
+  const CommandAcknowledgment acknowledgment = table_.get_acknowledgment(subject);
+  const NoticeState& state = radio_.table.get_notice(subject);
+  const Notice& notice = state.notice;
+  if (acknowledgment.time_s == 0 || !notice.is_raised) {
+    return false;
+  }
+  // The post may have known a first raise only from its subject's reports. After a loss of storage
+  // there can be a second one, so the raise must also precede the acknowledgment.
+  return acknowledgment.notice_tag == make_notice_tag(notice) ||
+         (acknowledgment.notice_tag == make_notice_tag(first_raise_notice) &&
+          notice.is_first_raise && !notice.is_provisional_raise && !state.is_provisional &&
+          notice.time_s <= acknowledgment.time_s);
+}
+
+Order OrderService::make_order(OrderIndex slot) const {
+  const OrderHeader& header = table_.get_header(slot);
+  const OrderBody& body = header.body;
+  const RadioId own_id = radio_.context.get_own_id();
+  const OrderIndex first_index = table_.get_layout().get_block_index(slot, 0);
+  bool is_saved = radio_.order_store.is_saved(slot);
+  // The issuer's blocks are the only record of the addressees.
+  for (OrderIndex index = first_index; index < first_index + table_.get_layout().get_block_count();
+       ++index) {
+    const bool is_needed =
+        body.issuer == own_id || index == table_.get_layout().get_block_index(slot, own_id);
+    is_saved = is_saved && (!is_needed || radio_.order_store.is_saved(index));
+  }
+  return {.id = make_id(slot, header.key),
+          .issuer = body.issuer,
+          .time_s = header.key.time_s,
+          .content = {body.kind, body.audience, body.audience_label,
+                      body.has_point ? std::optional(Position{100 * body.east_m, 100 * body.north_m})
+                                     : std::nullopt,
+                      body.point_label},
+          .is_replacement = body.is_replacement,
+          .is_active = !header.is_ended,
+          .own_receipt = table_.get_receipt(slot, own_id),
+          .is_saved = is_saved};
+}
+
+std::size_t OrderService::get_orders(std::span<Order> orders) const {
+  if (table_.get_hash() == 0) {
+    return 0;
+  }
+  std::array<OrderId, max_order_count> ids{};
+  for (OrderIndex slot = 0; slot < max_order_count; ++slot) {
+    const OrderHeader& header = table_.get_header(slot);
+    ids[slot] = header.has_body ? make_id(slot, header.key) : no_order;
+  }
+  std::ranges::sort(ids, std::greater{});
+  std::size_t count = 0;
+  for (; count < std::min(orders.size(), ids.size()) && ids[count] != no_order; ++count) {
+    orders[count] = make_order(ids[count] % id_slot_count);
+  }
+  return count;
+}
+
+bool OrderService::get_roll_call(OrderId id, std::span<Receipt> receipts) const {
+  const std::optional<OrderIndex> slot = find_slot(id);
+  for (RadioId radio = 0; slot && radio < radio_.table.get_size(); ++radio) {
+    receipts[radio] = table_.get_receipt(*slot, radio);
+  }
+  return slot.has_value();
+}
+
+}  // namespace ridgeline::core

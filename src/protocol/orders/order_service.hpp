@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "protocol/node/radio_state.hpp"
+
+namespace ridgeline::core {
+
+/// Implements the calls of `Node` that concern orders. It only reads and updates the `OrderTable`.
+class OrderService {
+ public:
+  explicit OrderService(RadioState& radio) : radio_(radio), table_(radio.table.get_orders()) {}
+
+  /// Call once a second.
+  void update_timers(LocalTimeUs now_us);
+
+  OrderResult give_order(LocalTimeUs now_us, const OrderRequest& request);
+  OrderError cancel_order(OrderId id);
+  OrderError acknowledge_order(OrderId id);
+  OrderError acknowledge_emergency(LocalTimeUs now_us, RadioId subject, std::uint64_t flag_version);
+
+  [[nodiscard]] std::size_t get_orders(std::span<Order> orders) const;
+  [[nodiscard]] bool get_roll_call(OrderId id, std::span<Receipt> receipts) const;
+  [[nodiscard]] bool has_command_acknowledgment(RadioId subject) const;
+
+ private:
+  /// Returns the slot of the order with `id`, if this radio has its body.
+  [[nodiscard]] std::optional<OrderIndex> find_slot(OrderId id) const;
+  [[nodiscard]] OrderError check_command_role() const;
+  [[nodiscard]] OrderError check_request(LocalTimeUs now_us, const OrderRequest& request) const;
+  [[nodiscard]] bool is_own_slot(OrderIndex slot) const;
+  [[nodiscard]] std::optional<OrderIndex> draw_free_slot() const;
+  /// Returns the current time, or the one after `held_time_s` if that is later.
+  [[nodiscard]] IncidentTimeS get_next_time_s(LocalTimeUs now_us, IncidentTimeS held_time_s) const;
+  void end_order(OrderIndex slot);
+  [[nodiscard]] Order make_order(OrderIndex slot) const;
+
+  RadioState& radio_;
+  OrderTable& table_;
+  /// By then, neighbors have returned the orders that this radio's storage may have lost.
+  LocalTimeUs catch_up_end_us_ = no_timeout;
+};
+
+}  // namespace ridgeline::core
