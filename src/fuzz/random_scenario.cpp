@@ -5,6 +5,7 @@
 
 #include "fuzz/random_choices.hpp"
 #include "fuzz/random_faults.hpp"
+#include "fuzz/random_orders.hpp"
 #include "fuzz/random_tracks.hpp"
 #include "scenario/generator/ridges.hpp"
 
@@ -133,6 +134,9 @@ Scenario draw_scenario(std::uint64_t seed, ScenarioDistribution distribution) {
   scenario.faults = draw_faults(streams.derive(2), radio_count, fault_phase_s);
   if (seed >= first_flag_seed) {
     append_flag_faults(streams.derive(4), radio_count, fault_phase_s, scenario.faults);
+  }
+  if (seed >= first_order_seed && seed < first_hardware_seed) {
+    append_orders(streams.derive(200), fault_phase_s, scenario);
   }
   if (seed >= first_hardware_seed) {
     draw_hardware_effects(streams.derive(100), scenario);

@@ -10,6 +10,8 @@ namespace ridgeline {
 inline constexpr std::uint64_t first_flag_seed = 10'000'000;
 /// Seeds from this one also draw the effects and the faults of real radios.
 inline constexpr std::uint64_t first_hardware_seed = 1'000'000'000;
+/// The seeds in this range also draw orders. They precede the hardware seeds.
+inline constexpr std::uint64_t first_order_seed = 900'000'000;
 
 /// A drawn scenario has no fault in its last seconds: 120 s until connected pairs are scored
 /// again, and then one minute in which recovery is required.

@@ -24,7 +24,8 @@ enum class RandomStream : std::uint8_t {
   bit_errors,
   carrier_miss,
   radio_deviation,
-  foreign_traffic
+  foreign_traffic,
+  person
 };
 
 /// The SplitMix64 finalizer: a bijection with full avalanche.

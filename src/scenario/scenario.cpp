@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "scenario/input_error.hpp"
 
 namespace ridgeline {
@@ -49,6 +51,8 @@ Provisioning make_provisioning(const Scenario& scenario, RadioId radio_id, const
   for (std::size_t index = 0; index < radio.power_level_count; ++index) {
     radio.tx_power_dbm.at(index) = scenario.get_tx_power_dbm(radio_id, index);
   }
+  const std::vector<RadioId>& posts = scenario.command.radios;
+  const auto post = std::ranges::find(posts, radio_id);
   return {.radio_id = radio_id,
           .radio_count = scenario.get_radio_count(),
           .key = key,
@@ -62,7 +66,8 @@ Provisioning make_provisioning(const Scenario& scenario, RadioId radio_id, const
           .budget = scenario.get_budget(radio_id),
           .origin = scenario.origin,
           .uses_mesh_time =
-              radio_id < scenario.roster.size() && scenario.roster[radio_id].surveyed_position};
+              radio_id < scenario.roster.size() && scenario.roster[radio_id].surveyed_position,
+ .command_post_index = post != posts.end() ? std::optional(static_cast<std::uint8_t>(post - posts.begin())) : std::nullopt};
 }
 
 }  // namespace ridgeline

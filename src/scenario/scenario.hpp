@@ -15,6 +15,7 @@
 #include "scenario/fault.hpp"
 #include "scenario/feature_protocol.hpp"
 #include "scenario/geodesy.hpp"
+#include "scenario/order_event.hpp"
 #include "scenario/output_file.hpp"
 #include "scenario/repeater.hpp"
 #include "scenario/roster.hpp"
@@ -134,6 +135,9 @@ struct Scenario {
   std::vector<Repeater> repeaters;
   /// The radio at the command post.
   std::optional<RadioId> command_post;
+  CommandModel command;
+  /// In file order.
+  std::vector<OrderEvent> orders;
   std::vector<Zone> zones;
   /// The lines and named points that the map shows, such as the perimeter.
   std::vector<Feature> landmarks;

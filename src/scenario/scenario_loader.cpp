@@ -15,6 +15,7 @@
 #include "scenario/landmarks.hpp"
 #include "scenario/link_budget.hpp"
 #include "scenario/number_keys.hpp"
+#include "scenario/order_table.hpp"
 #include "scenario/repeater_table.hpp"
 #include "scenario/scenario.hpp"
 #include "scenario/scenario_copy.hpp"
@@ -164,7 +165,7 @@ Scenario read_settings(TableReader& root, const std::filesystem::path& path) {
     scenario.protocol_settings = read_protocol_settings(*table);
   }
   for (const std::string_view key : {"tracks", "generator", "incident", "roster", "fault",
-                                     "repeater", "command_post", "zone", "landmarks"}) {
+                                     "repeater", "command_post", "zone", "landmarks", "command", "order"}) {
     root.find_node(key);
   }
   root.reject_unknown_keys();
@@ -217,6 +218,7 @@ Scenario load_scenario_without_tracks(const std::filesystem::path& path,
   }
   append_repeaters(scenario, repeaters);
   read_command_post(root, scenario);
+  read_command_model(root, scenario);
   if (copy_path.empty()) {
     read_terrain_grid(root, scenario, read_map_grid);
   } else if (root.find_table("terrain")) {
@@ -234,7 +236,7 @@ Incident load_incident(const std::filesystem::path& path, const std::vector<std:
   if (!table) {
     root.throw_key_error("incident", "provisioning needs this table, which names the crew table");
   }
-  for (const std::string_view key : {"roster", "command_post"}) {
+  for (const std::string_view key : {"roster", "command_post", "command"}) {
     if (root.find_node(key) != nullptr) {
       root.throw_key_error(key, "provisioning assigns the radio numbers; remove this key");
     }
@@ -271,9 +273,11 @@ Scenario load_scenario(const std::filesystem::path& path,
   read_roster_file(root, scenario);
   append_repeaters(scenario, read_repeaters(root, scenario));
   read_command_post(root, scenario);
+  read_command_model(root, scenario);
   for (TableReader& table : root.find_tables("fault")) {
     scenario.faults.push_back(read_fault(table, scenario.get_radio_count()));
   }
+  read_orders(root, scenario);
   read_terrain_grid(root, scenario, read_link_grid);
   return scenario;
 }

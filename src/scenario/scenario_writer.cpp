@@ -10,6 +10,7 @@
 #include "scenario/landmarks.hpp"
 #include "scenario/link_budget.hpp"
 #include "scenario/number_keys.hpp"
+#include "scenario/order_table.hpp"
 #include "scenario/output_file.hpp"
 #include "scenario/radio_profile.hpp"
 #include "scenario/scenario.hpp"
@@ -97,7 +98,7 @@ std::string format_scenario(const Scenario& scenario, bool has_roster) {
   for (const Fault& fault : scenario.faults) {
     text.append("\n").append(format_fault(fault));
   }
-  return text;
+  return text + format_command_model(scenario.command) + format_orders(scenario.orders);
 }
 
 std::filesystem::path stage_scenario(const Scenario& scenario,

@@ -257,6 +257,12 @@ Report build_report(const ScoringSetup& setup, const Tally& tally) {
                      summarize_durations(tally.connected_stale_s),
                      tally.unrecovered.count,
                      tally.outdated};
+  for (const OrderTally& order : tally.orders) {
+    report.orders.push_back({order, summarize_durations(order.delivery_s),
+                             summarize_durations(order.receipt_s),
+                             summarize_durations(order.acknowledgment_s)});
+  }
+  report.command_acknowledgment = summarize_durations(tally.command_acknowledgment_s);
   report.emergency_latency = summarize_durations(tally.emergency_latency_s);
   report.limit_faults = summarize_limit_faults(tally);
   for (const RadioTally& radio : tally.radios) {

@@ -121,6 +121,14 @@ struct Visibility {
   DurationSummary flag_latency;
 };
 
+struct OrderReport {
+  OrderTally tally;
+  /// Of the histograms in `tally`.
+  DurationSummary delivery;
+  DurationSummary receipt;
+  DurationSummary acknowledgment;
+};
+
 struct Report {
   /// Returns the roster name, or `Radio N` if there is none.
   [[nodiscard]] std::string get_name(RadioId radio) const;
@@ -130,6 +138,9 @@ struct Report {
   std::vector<Blackout> blackouts;
   std::optional<CommandPostReport> command_post;
   std::vector<ZoneTally> zones;
+  std::vector<OrderReport> orders;
+  /// From a post's acknowledgment of an emergency until its sender shows that.
+  DurationSummary command_acknowledgment;
   std::string protocol_name;
   std::uint64_t seed = 0;
   std::uint32_t radio_count = 0;

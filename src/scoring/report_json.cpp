@@ -180,6 +180,27 @@ Json convert_visibility(const Report& report) {
           {"flag_latency", convert_durations(report.everyone.flag_latency)}};
 }
 
+Json convert_orders(const std::vector<OrderReport>& orders) {
+  Json rows = Json::array();
+  for (const OrderReport& order : orders) {
+    const OrderTally& tally = order.tally;
+    rows.push_back({{"kind", order_kind_names.at(static_cast<std::size_t>(tally.kind))},
+                    {"audience", audience_names.at(static_cast<std::size_t>(tally.audience))},
+                    {"issuer", tally.issuer},
+                    {"given_s", tally.given_s},
+                    {"error", order_error_names.at(static_cast<std::size_t>(tally.error))},
+                    {"ended_s", convert_optional(tally.ended_s)},
+                    {"addressee_count", tally.addressee_count},
+                    {"shown_count", tally.shown_count},
+                    {"delivered_count", tally.delivered_count},
+                    {"acknowledged_count", tally.acknowledged_count},
+                    {"delivery", convert_durations(order.delivery)},
+                    {"receipt", convert_durations(order.receipt)},
+                    {"acknowledgment", convert_durations(order.acknowledgment)}});
+  }
+  return rows;
+}
+
 }  // namespace
 
 Json convert_report_to_json(const Report& report) {
@@ -232,6 +253,12 @@ Json convert_report_to_json(const Report& report) {
   if (!report.zones.empty()) {
     json["zones"] = {{"wrong_count", report.violations.get_count(Check::zone)},
                      {"entries", report.zones}};
+  }
+  if (!report.orders.empty() || report.command_acknowledgment.count > 0) {
+    json["orders"] = {
+        {"wrong_count", report.violations.get_count(Check::order)},
+        {"entries", convert_orders(report.orders)},
+        {"emergency_acknowledgment", convert_durations(report.command_acknowledgment)}};
   }
   return json;
 }

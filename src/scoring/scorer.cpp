@@ -167,6 +167,8 @@ struct Scorer::State {
   std::optional<Recorder> recorder;
   tbb::enumerable_thread_specific<ThreadTally> thread_tallies;
   Tally total;
+  OrderChecker orders{world, total.violations};
+  CommandAcknowledgmentChecker command_acknowledgments{world, total.violations};
   std::optional<std::int64_t> last_heal_us;
 };
 
@@ -196,6 +198,8 @@ void Scorer::record_event(std::int64_t time_us, RadioId radio, RadioEvent event)
   state.emergencies.apply_event(time_us, radio, event, state.total);
   state.flag_reach.apply_event(time_us, radio, event);
   state.flags.apply_event(time_us, radio, event);
+  state.orders.apply_event(radio, event);
+  state.command_acknowledgments.apply_event(time_us, radio, event);
   state.world.apply_event(time_us, radio, event);
 }
 
@@ -296,6 +300,12 @@ void Scorer::end_second() {
   }
 }
 
+OrderChecker& Scorer::get_order_checker() { return state_->orders; }
+
+CommandAcknowledgmentChecker& Scorer::get_command_acknowledgment_checker() {
+  return state_->command_acknowledgments;
+}
+
 Tally Scorer::collect_view_results() { return state_->collect_thread_tallies(); }
 
 void Scorer::add_view_results(const Tally& tally) {
@@ -333,6 +343,8 @@ Tally Scorer::get_tally() {
   if (state.zones) {
     state.zones->fill_tally(tally);
   }
+  tally.orders = state.orders.list_tallies();
+  tally.command_acknowledgment_s = state.command_acknowledgments.get_delays_s();
   tally.blackouts = state.blackouts.list_blackouts();
   if (state.command_post) {
     tally.command_post = state.command_post->get_tally();

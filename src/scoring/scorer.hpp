@@ -4,8 +4,10 @@
 #include <memory>
 
 #include "protocol/types.hpp"
+#include "scoring/command_acknowledgment_checker.hpp"
 #include "scoring/connectivity.hpp"
 #include "scoring/inputs.hpp"
+#include "scoring/order_checker.hpp"
 #include "scoring/tally.hpp"
 
 namespace ridgeline {
@@ -44,6 +46,10 @@ class Scorer {
   /// Hides cache misses of the next `check_view` for `observer`. Thread-safe.
   void prefetch_history(RadioId observer) const;
   void end_second();
+
+  /// A host with orders calls these after step 2, while no other call runs.
+  OrderChecker& get_order_checker();
+  CommandAcknowledgmentChecker& get_command_acknowledgment_checker();
 
   /// Returns the results of `check_view` since the last call or the start of the current minute.
   /// They stay part of this scorer's results. Not during steps 2 to 4.

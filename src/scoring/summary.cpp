@@ -125,6 +125,10 @@ std::string format_promises(const Report& report) {
     text += fmt::format("  zones {}, wrong certainties {}\n", report.zones.size(),
                         violations.get_count(Check::zone));
   }
+  if (!report.orders.empty() || violations.get_count(Check::order) > 0) {
+    text += fmt::format("  orders {}, wrong or missing statements {}\n", report.orders.size(),
+                        violations.get_count(Check::order));
+  }
   for (const std::vector<Violation>& examples : violations.examples) {
     for (const Violation& violation : examples) {
       text += fmt::format("  {}\n", format_violation(violation, report.seed));
@@ -189,8 +193,29 @@ std::string format_recovery(const Report& report) {
       format_durations("connected entry stale", report.recovery.connected_stale) +
       format_durations("flag to every map", report.everyone.flag_latency) +
       format_durations("flag to connected maps", report.emergency_latency) +
+      format_durations("command's answer to sender", report.command_acknowledgment) +
       format_durations("wrong under broken limits", report.limit_faults.wrong_duration);
   return text.empty() ? "" : "\nDurations (p50 / p99 / worst)\n" + text;
+}
+
+std::string format_orders(const Report& report) {
+  std::string text;
+  for (const OrderReport& order : report.orders) {
+    const OrderTally& tally = order.tally;
+    text += fmt::format("  {} at {} s by {}: ",
+                        order_kind_names.at(static_cast<std::size_t>(tally.kind)), tally.given_s,
+                        report.get_name(tally.issuer));
+    text += tally.error != OrderError::none
+                ? fmt::format("REFUSED, {}\n",
+                              order_error_messages.at(static_cast<std::size_t>(tally.error)))
+                : fmt::format("{} addressed, {} delivered, {} acknowledged\n",
+                              tally.addressee_count, tally.delivered_count,
+                              tally.acknowledged_count);
+    text += format_durations("  to connected radios", order.delivery) +
+            format_durations("  receipt at the post", order.receipt) +
+            format_durations("  acknowledgment to post", order.acknowledgment);
+  }
+  return text.empty() ? "" : "\nOrders (p50 / p99 / worst)\n" + text;
 }
 
 }  // namespace
@@ -201,7 +226,7 @@ std::string format_summary(const Report& report) {
       report.radio_count, report.radio_count == 1 ? "radio" : "radios", report.duration_s,
       report.seed, format_verdict(build_verdict(report)),
       format_visibility(report.everyone) + format_command_post(report), format_promises(report),
-      format_accuracy(report), format_traffic(report), format_recovery(report));
+      format_accuracy(report), format_traffic(report), format_recovery(report) + format_orders(report));
 }
 
 }  // namespace ridgeline

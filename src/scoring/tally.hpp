@@ -14,6 +14,7 @@
 #include "scoring/blackout.hpp"
 #include "scoring/command_post_tally.hpp"
 #include "scoring/histogram.hpp"
+#include "scoring/order_tally.hpp"
 #include "scoring/violation.hpp"
 #include "scoring/zone_tally.hpp"
 
@@ -180,6 +181,8 @@ struct Tally {
   std::vector<Blackout> blackouts;
   CommandPostTally command_post;
   std::vector<ZoneTally> zones;
+  std::vector<OrderTally> orders;
+  Histogram command_acknowledgment_s;
 
   // Filled by the host, by reason. Merging adds the counts.
   std::map<std::string, std::uint64_t> dropped_frames;

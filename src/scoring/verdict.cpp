@@ -30,7 +30,8 @@ constexpr std::array<std::string_view, check_names.size()> failure_texts = {
     "a radio drained its battery too fast to last the shift",
     "a last known position was missing after a restart",
     "an emergency flag was missing or false",
-    "a map placed a person on the wrong side of a zone's boundary with certainty"};
+    "a map placed a person on the wrong side of a zone's boundary with certainty",
+    "a radio showed a false order, receipt or acknowledgment, or lacked a true one"};
 
 std::string_view get_default_headline(FindingTopic topic) {
   switch (topic) {

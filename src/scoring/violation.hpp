@@ -14,7 +14,8 @@ namespace ridgeline {
 /// The promises, then the checks that are reported apart from them. `vanished`: a restarted
 /// observer lacks a last known position that its own storage or a connected neighbor held.
 /// `emergency`: a scored entry lost or never got a raised flag, or any entry has a false one.
-/// `zone`: "certainly inside" or "certainly outside" was wrong.
+/// `zone`: "certainly inside" or "certainly outside" was wrong. `order`: a radio showed a false
+/// order, receipt or acknowledgment, or a connected one lacked a true one.
 enum class Check : std::uint8_t {
   radius,
   authenticity,
@@ -25,11 +26,12 @@ enum class Check : std::uint8_t {
   energy,
   vanished,
   emergency,
-  zone
+  zone,
+  order
 };
-inline constexpr std::array<std::string_view, 10> check_names = {
+inline constexpr std::array<std::string_view, 11> check_names = {
     "radius",  "authenticity", "ordering", "staleness", "rebuild",
-    "airtime", "energy",       "vanished", "emergency", "zone"};
+    "airtime", "energy",       "vanished", "emergency", "zone", "order"};
 inline constexpr std::size_t promise_count = 7;
 
 /// For a check of one radio's own log or budget, `observer` equals `subject`.

@@ -72,6 +72,11 @@ struct World {
   [[nodiscard]] RadioId get_radio_count() const { return static_cast<RadioId>(setup.radio_count); }
   [[nodiscard]] std::int64_t get_time_us() const { return time_s * microseconds_per_second; }
   [[nodiscard]] bool is_settled(RadioId radio) const;
+  /// Returns true if each radio is a scored subject of the other.
+  [[nodiscard]] bool are_scored_both_ways(RadioId first, RadioId second) const {
+    return test_bit(connectivity.get_scored_subjects(first), second) &&
+           test_bit(connectivity.get_scored_subjects(second), first);
+  }
   /// Returns true once the `rebuild` promise applies to `observer`.
   [[nodiscard]] bool is_rebuild_due(RadioId observer) const;
   /// Returns the radios that had a scored link to `observer` since its boot, or since then for any

@@ -176,6 +176,12 @@ void SimulatedRadio::apply_fault(const FaultStep& step, const RadioCondition& co
   schedule_next_event();
 }
 
+void SimulatedRadio::handle_input(TrueTimeUs time_us,
+                                  const std::function<void(Node&, LocalTimeUs)>& input) {
+  set_access_time(time_us);
+  call_node(time_us, [&](LocalTimeUs now) { input(*node_, now); });
+}
+
 void SimulatedRadio::save_old_content(std::size_t fault_index) {
   // A `busiest` crash saves the storage of every radio, and consumes only those that it selects.
   std::erase_if(old_contents_, [this](const auto& entry) {

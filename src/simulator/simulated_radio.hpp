@@ -4,6 +4,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <span>
@@ -94,7 +95,12 @@ class SimulatedRadio final : public Platform {
   void receive_frame(const Frame& frame, const Arrival& arrival);
   void sample_gnss(IncidentTimeS time_s, const TrackState& truth);
   void apply_fault(const FaultStep& step, const RadioCondition& condition);
+  /// Passes the user's input to the node. Requires `is_running`.
+  void handle_input(TrueTimeUs time_us, const std::function<void(Node&, LocalTimeUs)>& input);
 
+  /// Requires `is_running`.
+  [[nodiscard]] const Node& get_node() const { return *node_; }
+  [[nodiscard]] bool has_emergency() const { return condition_.has_emergency; }
   [[nodiscard]] bool is_running() const { return condition_.is_running(); }
   [[nodiscard]] bool is_relay() const { return is_running() && node_->is_relay(); }
   [[nodiscard]] double measure_battery_share(TrueTimeUs time_us) {

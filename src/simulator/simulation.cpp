@@ -8,6 +8,7 @@
 #include "scoring/scorer.hpp"
 #include "simulator/event_loop.hpp"
 #include "simulator/huge_pages.hpp"
+#include "simulator/order_driver.hpp"
 #include "simulator/scoring_inputs.hpp"
 
 namespace ridgeline {
@@ -80,7 +81,11 @@ class Simulation {
                       foreign_traffic_.handle_own_frame(queued.frame);
                     }),
         relay_flags_(radio_count_),
-        battery_shares_(radio_count_) {}
+        battery_shares_(radio_count_) {
+    if (!scenario.command.radios.empty()) {
+      order_driver_.emplace(scenario, setup_, scorer_, event_loop_);
+    }
+  }
 
   Report run() {
     for (RadioId radio = 0; radio < radio_count_; ++radio) {
@@ -148,6 +153,9 @@ class Simulation {
     geometry_.links.set_conditions(faults_.get_conditions());
     foreign_traffic_.handle_fault(step);
     for (const ConditionChange& change : step.changes) {
+      if (order_driver_) {
+        order_driver_->record_last_view(change.radio);
+      }
       for (const RadioEvent event : list_radio_events(scenario_, step, change)) {
         scorer_.record_event(step.time_us, change.radio, event);
       }
@@ -241,6 +249,9 @@ class Simulation {
     scorer_.begin_second({time_s, geometry_.scored_positions, geometry_.aboard_flags,
                           battery_shares_, std::move(scored_links_), std::move(links_in_range),
                           find_one_way_links(geometry_.links, radio_count_)});
+    if (order_driver_) {
+      order_driver_->run_second(time_s);
+    }
     for (SimulationObserver* observer : observers_) {
       observer->begin_second({time_s, geometry_.scored_positions, geometry_.aboard_flags,
                               relay_flags_, battery_shares_, faults_.get_conditions(),
@@ -282,6 +293,7 @@ class Simulation {
   BitMatrix scored_links_;
   BackgroundJob geometry_job_;
   EventLoop event_loop_;
+  std::optional<OrderDriver> order_driver_;
   Shard::RadioTask view_task_;
   /// The second whose views the next `run_until` scores.
   std::optional<IncidentTimeS> scored_time_s_;

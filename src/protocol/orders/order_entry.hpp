@@ -34,10 +34,10 @@ struct OrderBody {
   RadioId issuer = 0;
   LabelId audience_label = 0;
   LabelId point_label = 0;
-  OrderKind kind : 2 = OrderKind::evacuate;
-  Audience audience : 2 = Audience::everyone;
-  bool has_point : 1 = false;
-  bool is_replacement : 1 = false;
+  OrderKind kind = OrderKind::evacuate;
+  Audience audience = Audience::everyone;
+  bool has_point = false;
+  bool is_replacement = false;
   friend auto operator<=>(const OrderBody&, const OrderBody&) = default;
 };
 

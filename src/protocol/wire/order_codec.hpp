@@ -97,10 +97,10 @@ class OrderModel {
     }
     OrderBody& body = header.body;
     code_index(coder, layout_.get_radio_count(), body.issuer);
-    body.kind = code_field(coder, order_kind_names.size(), OrderKind{body.kind});
-    body.audience = code_field(coder, audience_names.size(), Audience{body.audience});
-    body.is_replacement = code_field(coder, 2, bool{body.is_replacement});
-    body.has_point = code_field(coder, 2, bool{body.has_point});
+    body.kind = code_field(coder, order_kind_names.size(), body.kind);
+    body.audience = code_field(coder, audience_names.size(), body.audience);
+    body.is_replacement = code_field(coder, 2, body.is_replacement);
+    body.has_point = code_field(coder, 2, body.has_point);
     if (body.audience != Audience::everyone) {
       code_index(coder, UINT16_MAX + 1, body.audience_label);
     }
