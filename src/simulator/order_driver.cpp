@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <memory>
+#include <utility>
 
 #include "scenario/order_table.hpp"
 #include "zones/zone_classifier.hpp"

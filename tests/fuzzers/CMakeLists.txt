@@ -25,6 +25,7 @@ endfunction()
 
 # libFuzzer would otherwise try only inputs of a few bytes in a run of this length.
 set(node_fuzzer_flags -len_control=0 -max_len=256)
+set(order_fuzzer_flags ${node_fuzzer_flags})
 set(plaintext_fuzzer_flags ${node_fuzzer_flags})
 
 ridgeline_add_fuzzer(frame_fuzzer frame_fuzzer.cpp)
@@ -33,4 +34,5 @@ target_compile_definitions(plaintext_fuzzer PRIVATE RIDGELINE_NULL_CIPHER)
 ridgeline_add_fuzzer(storage_fuzzer storage_fuzzer.cpp)
 ridgeline_add_fuzzer(parity_fuzzer parity_fuzzer.cpp)
 ridgeline_add_fuzzer(gossip_codec_fuzzer gossip_codec_fuzzer.cpp)
+ridgeline_add_fuzzer(order_fuzzer order_fuzzer.cpp)
 ridgeline_add_fuzzer(node_fuzzer node_fuzzer.cpp)

@@ -7,6 +7,7 @@
 #include "fuzzers/fuzz_support.hpp"
 #include "protocol/dissemination/payload_planner.hpp"
 #include "protocol/harness/gossip_frame_codec.hpp"
+#include "protocol/orders/order_words.hpp"
 
 namespace ridgeline::harness {
 namespace {
@@ -38,13 +39,19 @@ void check_ranges(const Digest& digest, const core::Context& context) {
   for (const core::NoticeEntry& entry : digest.notices) {
     require(entry.subject < radio_count, "a notice's subject is below radio_count");
   }
+  const core::OrderLayout layout(radio_count);
+  for (const auto& [index, value] : digest.orders) {
+    require(index < layout.get_entry_count() &&
+                core::unpack_order_value(layout, index, core::pack_order_value(value)) == value,
+            "an order entry has the type of its index, and values in range");
+  }
 }
 
 bool has_same_content(const Digest& left, const Digest& right) {
   const auto list_fields = [](const Digest& digest) {
     return std::tie(digest.reach_levels, digest.seen_count, digest.missing_span, digest.is_missing,
                     digest.responder, digest.entries, digest.codewords, digest.parity,
-                    digest.anchors, digest.notices);
+                    digest.anchors, digest.notices, digest.orders);
   };
   return list_fields(left) == list_fields(right);
 }

@@ -13,4 +13,5 @@ target_link_options(protocol_tests PRIVATE LINKER:--wrap=mbedtls_ccm_encrypt_and
 
 add_subdirectory(allocation)
 add_subdirectory(dissemination)
+add_subdirectory(orders)
 add_subdirectory(reconciliation)

@@ -1,23 +1,20 @@
 #include "protocol/dissemination/order_forwarder.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 namespace ridgeline::core::gossip {
 namespace {
 
-float knob(const char* name, float value) { const char* text = std::getenv(name); return text ? std::atof(text) : value; }
-
 /// The owners of the slots in these times can forward an entry without an extra frame.
-const float max_urgent_wait_s = knob("K_URGENT", 0.4);
-const float max_block_wait_s = knob("K_WAIT", 3);
+constexpr float max_urgent_wait_s = 0.4;
+constexpr float max_block_wait_s = 3;
 /// A block collects receipts for this long.
-const float aggregation_s = knob("K_AGG", 1.5);
-const std::size_t block_copy_count = knob("K_COPIES", 2);
+constexpr float aggregation_s = 3;
+constexpr std::size_t block_copy_count = 2;
 /// The own receipt causes an extra frame after this time among the reference roster. With equal
 /// slots, the own slot has passed by then.
-const float own_receipt_wait_s = knob("K_OWN", 19);
+constexpr float own_receipt_wait_s = 19;
 constexpr float min_own_receipt_wait_s = 1;
 /// This share justifies a digest in the own slot, but no extra frame.
 constexpr float slot_share = 0.05;

@@ -115,6 +115,7 @@ void Reconciler::update_timers(LocalTimeUs now_us) {
     }
     order_timer_.record_event(now_us);
     if (kind == EntryKind::order) {
+      order_timer_.record_change(now_us);
       if (!radio_.link.has_slots(now_us)) {
         summary_timer_.restart(now_us);
       }
@@ -218,8 +219,10 @@ bool Reconciler::compare_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
     }
     // In a cold start, a subject is silent only because the first reports are still on their way.
     const bool is_deferred =
-        kind == EntryKind::track &&
-        (release_.is_recovering() || (radio_.view.is_first_run() && now_us < cold_start_us));
+        kind == EntryKind::order
+            ? !order_timer_.is_quiet(now_us)
+            : kind == EntryKind::track && (release_.is_recovering() ||
+                                           (radio_.view.is_first_run() && now_us < cold_start_us));
     if (digit > 0) {
       get_exchange(kind).record_summary(is_equal);
     }

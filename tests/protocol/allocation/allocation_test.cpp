@@ -41,7 +41,7 @@ class DiscardingPlatform : public MemoryPlatform {
   void log_report(const Fix& /*fix*/, IncidentTimeS /*confirmed_time_s*/) override {}
 };
 
-/// Returns the traffic of a line of walking radios, with a restart and an emergency.
+/// Returns the traffic of a line of walking radios, with a restart, an emergency and an order.
 std::vector<AirFrame> record_traffic(const Provisioning& provisioning,
                                      std::span<const SettingValue> settings) {
   TestMesh mesh(provisioning);
@@ -49,7 +49,9 @@ std::vector<AirFrame> record_traffic(const Provisioning& provisioning,
   for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
     mesh.get_radio(radio).track = make_patrol_track({radio * 200.0, 0}, 400);
   }
+  mesh.get_radio(7).provisioning.command_post_index = 0;
   mesh.run_until(150);
+  mesh.call_node(7, [](Node& node, LocalTimeUs now_us) { node.give_order(now_us, {}); });
   mesh.crash_radio(3);
   mesh.crash_radio(4);
   mesh.boot_radio(3, Bytes{});

@@ -77,6 +77,8 @@ class TestMesh {
   /// If `storage` is given, it replaces the radio's own.
   void boot_radio(RadioId radio, std::optional<Bytes> storage = std::nullopt);
   void set_emergency(RadioId radio, bool is_raised);
+  /// Calls `handler` with the radio's node and local time, then schedules the node's timeout.
+  void call_node(RadioId radio, const std::function<void(Node&, LocalTimeUs)>& handler);
   /// Passes a frame to `receiver` now, as if it had started at `start_us`.
   void deliver_frame(RadioId receiver, std::int64_t start_us, std::span<const std::uint8_t> payload,
                      double rssi_dbm = -70);
@@ -116,8 +118,6 @@ class TestMesh {
  private:
   /// `action` is skipped if the radio crashes before `time_us`.
   void schedule_for_radio(RadioId radio, std::int64_t time_us, std::function<void()> action);
-  /// Calls `handler` with the radio's node and local time, then schedules the node's timeout.
-  void call_node(RadioId radio, const std::function<void(Node&, LocalTimeUs)>& handler);
   void queue_transmission(RadioId sender, const Transmission& transmission);
   /// Senses the carrier from `idle_from_us` until now, and tells the sender the result.
   bool decide_conditional_frame(const AirFrame& frame, std::int64_t idle_from_us);

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/harness/gossip_frame_codec.hpp"
+#include "protocol/orders/random_order_entry.hpp"
 #include "protocol/reconciliation/exchange_codec.hpp"
 #include "protocol/reconciliation/random_notice.hpp"
 
@@ -32,6 +33,13 @@ ExchangeMessage draw_message(std::mt19937_64& random, std::uint32_t roster_size 
   const auto draw_radio = [&] { return static_cast<RadioId>(random() % roster_size); };
   ExchangeMessage message{random(), core::entry_kinds.at(random() % core::entry_kinds.size()),
                           static_cast<ExchangeStep>(random() % 6), draw_radio()};
+  // That combination is the escape for orders, and a summary states their hash beside another.
+  if (message.kind == EntryKind::time_error && message.step == ExchangeStep::query) {
+    message.kind = EntryKind::order;
+  } else if (message.kind == EntryKind::order && message.step == ExchangeStep::summary) {
+    message.kind = EntryKind::notice;
+    message.order_hash = random();
+  }
   message.hash = random() % core::frame_hash_count;
   message.time = message.kind == EntryKind::track ? random() % (1U << 24U) : 0;
   if (message.step == ExchangeStep::summary) {
@@ -53,6 +61,10 @@ ExchangeMessage draw_message(std::mt19937_64& random, std::uint32_t roster_size 
   for (std::size_t count = 1 + random() % 10; count > 0; --count) {
     if (message.step == ExchangeStep::buckets) {
       message.bucket_hashes.append(random() % 2 * (random() % 256));
+    } else if (message.step == ExchangeStep::entries && message.kind == EntryKind::order) {
+      const core::OrderEntry entry =
+          core::draw_shared_entry(core::OrderLayout(roster_size), random);
+      message.entries.append({entry.index, entry.value});
     } else if (message.step == ExchangeStep::entries) {
       message.entries.append({draw_radio(), draw_value(message.kind, random)});
     } else {

@@ -1,0 +1,1 @@
+ridgeline_add_tests(protocol_orders ridgeline_harness)

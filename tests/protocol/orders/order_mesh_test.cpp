@@ -1,0 +1,248 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+
+#include "protocol/mesh_test.hpp"
+
+namespace ridgeline::harness {
+namespace {
+
+/// The radios at both ends of the line can have the command role.
+class OrderMeshTest : public MeshTest {
+ protected:
+  static constexpr RadioId post = observer;
+  static constexpr RadioId second_post = neighbor;
+
+  void SetUp() override {
+    mesh.get_radio(post).provisioning.command_post_index = 0;
+    mesh.get_radio(second_post).provisioning.command_post_index = 3;
+    warm_up_mesh();
+  }
+
+  template <typename Call>
+  auto call_node(RadioId radio, Call call) {
+    decltype(call(std::declval<Node&>(), 0)) result{};
+    mesh.call_node(radio, [&](Node& node, LocalTimeUs now_us) { result = call(node, now_us); });
+    return result;
+  }
+  OrderResult request_order(RadioId radio, const OrderRequest& request = {}) {
+    return call_node(radio, [&](Node& node, auto now) { return node.give_order(now, request); });
+  }
+  OrderId give_order(const OrderRequest& request = {}, RadioId radio = post) {
+    const OrderResult result = request_order(radio, request);
+    EXPECT_EQ(result.error, OrderError::none);
+    return result.id;
+  }
+  OrderError cancel_order(RadioId radio, OrderId id) {
+    return call_node(radio, [&](Node& node, auto now) { return node.cancel_order(now, id); });
+  }
+  OrderError acknowledge_order(RadioId radio, OrderId id) {
+    return call_node(radio, [&](Node& node, auto now) { return node.acknowledge_order(now, id); });
+  }
+  OrderError acknowledge_emergency(std::uint64_t version) {
+    return call_node(post, [&](Node& node, auto now) {
+      return node.acknowledge_emergency(now, subject, version);
+    });
+  }
+  bool has_acknowledgment(RadioId radio) {
+    return mesh.get_radio(radio).node->has_command_acknowledgment(subject);
+  }
+  std::optional<Order> find_order(RadioId radio, OrderId id) {
+    std::vector<Order> orders(max_order_count);
+    orders.resize(mesh.get_radio(radio).node->get_orders(orders));
+    const auto order = std::ranges::find(orders, id, &Order::id);
+    return order != orders.end() ? std::optional(*order) : std::nullopt;
+  }
+  bool shows_order(RadioId radio, OrderId id) {
+    const std::optional<Order> order = find_order(radio, id);
+    return order && order->is_active && order->own_receipt >= Receipt::delivered;
+  }
+  /// Returns one digit per radio: the number of its `Receipt`.
+  std::string get_roll_call(OrderId id) {
+    std::vector<Receipt> receipts(mesh.get_radio_count());
+    EXPECT_TRUE(mesh.get_radio(post).node->get_roll_call(id, receipts));
+    std::string digits;
+    for (const Receipt receipt : receipts) {
+      digits += std::to_string(static_cast<int>(receipt));
+    }
+    return digits;
+  }
+  void run_for(double duration_s) { mesh.run_until(mesh.get_time_s() + duration_s); }
+};
+
+TEST_F(OrderMeshTest, OrderReachesEveryoneAndThePostSeesEachReceipt) {
+  const OrderContent content{OrderKind::go_to_point, Audience::everyone, 0,
+                             Position{-123'400, max_coordinate_cm}, hash_label("Drop point 7")};
+  const OrderId id = give_order({content});
+  EXPECT_EQ(get_roll_call(id), "011111");
+  EXPECT_FALSE(find_order(post, id).value().is_saved);
+  run_for(15);
+  EXPECT_EQ(find_order(subject, id),
+            (Order{id, post, 120, content, false, true, Receipt::delivered, true}));
+  EXPECT_EQ(acknowledge_order(subject, id), OrderError::none);
+  run_for(30);
+  EXPECT_EQ(get_roll_call(id), "022223");
+}
+
+TEST_F(OrderMeshTest, OnlyTheAddresseesShowAnOrder) {
+  const std::array<RadioId, 2> crew = {subject, 2};
+  const OrderId id = give_order({{.audience = Audience::crew, .audience_label = 7}, crew});
+  run_for(30);
+  EXPECT_EQ(get_roll_call(id), "002002");
+  EXPECT_TRUE(shows_order(subject, id));
+  EXPECT_FALSE(shows_order(neighbor, id));
+  EXPECT_EQ(acknowledge_order(neighbor, id), OrderError::not_addressed);
+}
+
+TEST_F(OrderMeshTest, InvalidRequestsAreRefusedWithTheirCause) {
+  const std::array<RadioId, 1> outsider = {6};
+  EXPECT_EQ(request_order(subject).error, OrderError::no_command_role);
+  EXPECT_EQ(request_order(post, {{.audience = Audience::zone}}).error,
+            OrderError::invalid_addressees);
+  EXPECT_EQ(request_order(post, {{.audience = Audience::crew}, outsider}).error,
+            OrderError::invalid_addressees);
+  EXPECT_EQ(request_order(post, {{OrderKind::go_to_point}}).error, OrderError::invalid_point);
+  EXPECT_EQ(request_order(post, {{.point = Position{INT32_MIN, 0}}}).error,
+            OrderError::invalid_point);
+  EXPECT_EQ(request_order(post, {.content = {}, .superseded_id = 99}).error,
+            OrderError::unknown_order);
+  const OrderId id = give_order();
+  run_for(15);
+  EXPECT_EQ(cancel_order(subject, id), OrderError::no_command_role);
+  EXPECT_EQ(cancel_order(post, id), OrderError::none);
+  EXPECT_EQ(request_order(post, {.content = {}, .superseded_id = id}).error,
+            OrderError::order_ended);
+  run_for(15);
+  EXPECT_EQ(acknowledge_order(subject, id), OrderError::order_ended);
+}
+
+TEST_F(OrderMeshTest, PostWithAllSlotsInUseCanOnlySupersedeOrCancel) {
+  std::vector<OrderId> ids(max_orders_per_post);
+  std::ranges::generate(ids, [&] { return give_order(); });
+  EXPECT_EQ(request_order(post).error, OrderError::too_many_orders);
+  const OrderId superseded_id = ids[0];
+  ids[0] = give_order({.content = {OrderKind::all_clear}, .superseded_id = superseded_id});
+  EXPECT_EQ(cancel_order(post, ids[1]), OrderError::none);
+  ids[1] = give_order();
+  ids.push_back(give_order({}, second_post));
+  run_for(30);
+  for (const OrderId id : ids) {
+    EXPECT_TRUE(shows_order(subject, id)) << "id=" << id;
+  }
+  EXPECT_TRUE(find_order(subject, ids[0]).value().is_replacement);
+  EXPECT_FALSE(find_order(subject, superseded_id));
+}
+
+TEST_F(OrderMeshTest, PostSupersedesTheOrderOfAnother) {
+  const OrderId first_id = give_order();
+  run_for(15);
+  const OrderId id = give_order({.content = {}, .superseded_id = first_id}, second_post);
+  run_for(15);
+  EXPECT_FALSE(find_order(subject, first_id).value().is_active);
+  EXPECT_TRUE(shows_order(subject, id));
+}
+
+TEST_F(OrderMeshTest, RadioThatWasOffGetsTheOrderLongAfterwards) {
+  mesh.crash_radio(subject);
+  const OrderId id = give_order();
+  run_for(600);
+  EXPECT_EQ(get_roll_call(id), "022221");
+  mesh.boot_radio(subject);
+  run_for(90);
+  EXPECT_EQ(get_roll_call(id), "022222");
+}
+
+TEST_F(OrderMeshTest, RadioWithoutGnssGetsTheOrderAndAnswers) {
+  subject_radio.filter_sample = [](const GnssSample&) { return std::nullopt; };
+  restart_radio(subject, 100);
+  const OrderId id = give_order();
+  run_for(60);
+  EXPECT_EQ(acknowledge_order(subject, id), OrderError::none);
+  run_for(30);
+  EXPECT_EQ(get_roll_call(id), "022223");
+}
+
+TEST_F(OrderMeshTest, OrdersAndReceiptsSurviveARestartOfAllRadios) {
+  const OrderId id = give_order();
+  run_for(15);
+  EXPECT_EQ(acknowledge_order(subject, id), OrderError::none);
+  run_for(30);
+  const std::optional<Order> expected = find_order(subject, id);
+  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+    mesh.crash_radio(radio, /*is_torn=*/true);
+    mesh.boot_radio(radio);
+  }
+  run_for(0.1);
+  EXPECT_EQ(find_order(subject, id), expected);
+  EXPECT_EQ(get_roll_call(id), "022223");
+}
+
+TEST_F(OrderMeshTest, OldStorageDoesNotReviveAnEndedOrderOnOtherRadios) {
+  const OrderId cancelled_id = give_order();
+  const OrderId superseded_id = give_order();
+  run_for(15);
+  const Bytes backup = mesh.get_radio(post).platform.get_durable_storage();
+  EXPECT_EQ(cancel_order(post, cancelled_id), OrderError::none);
+  const OrderId id = give_order({.content = {}, .superseded_id = superseded_id});
+  run_for(300);
+  restart_radio(post, 1, backup);
+  ASSERT_TRUE(find_order(post, cancelled_id).value().is_active);
+  mesh.run_until(mesh.get_time_s() + 90, [&] {
+    ASSERT_FALSE(shows_order(1, cancelled_id) || shows_order(1, superseded_id));
+  });
+  EXPECT_FALSE(find_order(post, cancelled_id).value().is_active);
+  EXPECT_EQ(get_roll_call(id), "022222");
+}
+
+TEST_F(OrderMeshTest, PostWithEmptyStorageFetchesItsOrdersBeforeItGivesAnother) {
+  for (std::size_t count = 0; count < max_orders_per_post; ++count) {
+    give_order();
+  }
+  run_for(400);
+  restart_radio(post, 0.5, Bytes{});
+  EXPECT_EQ(request_order(post).error, OrderError::no_time);
+  OrderError error = OrderError::catching_up;
+  for (int count = 0; count < 100 && error == OrderError::catching_up; ++count) {
+    run_for(1);
+    error = request_order(post).error;
+  }
+  EXPECT_EQ(error, OrderError::too_many_orders);
+}
+
+TEST_F(OrderMeshTest, OrderSpreadsButIsNotSavedWhileSyncsFail) {
+  mesh.get_radio(post).platform.is_sync_failing = true;
+  mesh.get_radio(post).is_view_checked = false;
+  const OrderId id = give_order();
+  run_for(15);
+  EXPECT_TRUE(shows_order(subject, id));
+  EXPECT_FALSE(find_order(post, id).value().is_saved);
+  mesh.get_radio(post).platform.is_sync_failing = false;
+  run_for(30);
+  EXPECT_TRUE(find_order(post, id).value().is_saved);
+}
+
+TEST_F(OrderMeshTest, CommandAcknowledgesOneRaiseOnly) {
+  mesh.set_emergency(subject, true);
+  run_for(15);
+  const std::uint64_t version = get_subject_entry().flag_version;
+  EXPECT_FALSE(has_acknowledgment(subject));
+  EXPECT_EQ(acknowledge_emergency(version), OrderError::none);
+  EXPECT_TRUE(has_acknowledgment(post));
+  run_for(15);
+  EXPECT_TRUE(has_acknowledgment(subject));
+  restart_radio(subject, 1);
+  EXPECT_TRUE(has_acknowledgment(subject));
+  run_for(60);
+  mesh.set_emergency(subject, false);
+  mesh.set_emergency(subject, true);
+  EXPECT_FALSE(has_acknowledgment(subject));
+  run_for(15);
+  EXPECT_EQ(acknowledge_emergency(version), OrderError::emergency_changed);
+  EXPECT_FALSE(has_acknowledgment(post));
+  EXPECT_EQ(acknowledge_emergency(get_subject_entry().flag_version), OrderError::none);
+  run_for(15);
+  EXPECT_TRUE(has_acknowledgment(subject));
+}
+
+}  // namespace
+}  // namespace ridgeline::harness

@@ -1,0 +1,94 @@
+#include "protocol/orders/order_store.hpp"
+
+#include <gtest/gtest.h>
+
+#include "protocol/harness/test_mesh.hpp"
+#include "protocol/orders/random_order_entry.hpp"
+
+namespace ridgeline::core {
+namespace {
+
+using harness::make_provisioning;
+using harness::MemoryPlatform;
+
+/// The table and its store between a boot and a crash.
+struct Boot {
+  Boot(const Provisioning& provisioning, MemoryPlatform& host)
+      : platform(host),
+        context(provisioning, resolve_settings(provisioning, {}), host),
+        table(provisioning.radio_count, std::nullopt) {
+    store.load_entries();
+  }
+
+  bool commit_changes() {
+    store.write_changes();
+    platform.start_sync();
+    const bool is_durable = platform.complete_sync();
+    store.finish_sync(is_durable);
+    return is_durable;
+  }
+
+  MemoryPlatform& platform;
+  Context context;
+  OrderTable table;
+  OrderStore store{context, table};
+};
+
+/// True if `table` has all that `other` has.
+bool includes_table(OrderTable table, const OrderTable& other) {
+  for (OrderIndex index = 0; index < other.get_layout().get_entry_count(); ++index) {
+    if (other.is_shared(index) && table.merge_entry({index, other.get_value(index)})) {
+      return false;
+    }
+  }
+  return true;
+}
+
+TEST(OrderStoreTest, NoSyncedEntryIsLostToTornWritesAndFailedSyncs) {
+  const Provisioning provisioning = make_provisioning(70);
+  for (std::uint64_t seed = 1; seed <= 100; ++seed) {
+    std::mt19937_64 random(seed);
+    MemoryPlatform platform(seed);
+    OrderTable synced(provisioning.radio_count, std::nullopt);
+    OrderTable written = synced;
+    for (int boot_index = 0; boot_index < 8; ++boot_index) {
+      Boot boot(provisioning, platform);
+      ASSERT_TRUE(includes_table(boot.table, synced)) << "seed=" << seed;
+      ASSERT_TRUE(includes_table(written, boot.table)) << "seed=" << seed;
+      for (auto count = random() % 12; count > 0; --count) {
+        const OrderEntry entry = draw_shared_entry(synced.get_layout(), random, 2, 3);
+        boot.table.merge_entry(entry);
+        written.merge_entry(entry);
+        platform.is_sync_failing = random() % 4 == 0;
+        if (random() % 2 == 0 && boot.commit_changes()) {
+          synced = boot.table;
+        }
+      }
+      boot.store.write_changes();
+      platform.lose_power(/*is_torn=*/true);
+    }
+  }
+}
+
+TEST(OrderStoreTest, LargestRosterKeepsAllEntriesAfterTheSubjectsRecords) {
+  Provisioning provisioning = make_provisioning(max_radio_count);
+  MemoryPlatform platform(1);
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Boot first(provisioning, platform);
+  for (int count = 0; count < 3000; ++count) {
+    first.table.merge_entry(draw_shared_entry(first.table.get_layout(), random, max_order_count, 1));
+    ASSERT_TRUE(count % 1000 != 999 || first.commit_changes());
+  }
+  const harness::Bytes& bytes = platform.get_durable_storage();
+  EXPECT_LE(bytes.size(), get_storage_bytes(max_radio_count));
+  EXPECT_TRUE(std::ranges::all_of(std::span(bytes).first(get_track_records_end(max_radio_count)),
+                                  [](std::uint8_t byte) { return byte == 0; }));
+  const Boot second(provisioning, platform);
+  EXPECT_EQ(second.table.get_hash(), first.table.get_hash());
+  EXPECT_FALSE(second.store.has_changes());
+  ++provisioning.key[0];
+  EXPECT_EQ(Boot(provisioning, platform).table.get_hash(), 0);
+}
+
+}  // namespace
+}  // namespace ridgeline::core
