@@ -67,7 +67,9 @@ Provisioning make_provisioning(const Scenario& scenario, RadioId radio_id, const
           .origin = scenario.origin,
           .uses_mesh_time =
               radio_id < scenario.roster.size() && scenario.roster[radio_id].surveyed_position,
- .command_post_index = post != posts.end() ? std::optional(static_cast<std::uint8_t>(post - posts.begin())) : std::nullopt};
+          .command_post_index = post != posts.end()
+                                    ? std::optional(static_cast<std::uint8_t>(post - posts.begin()))
+                                    : std::nullopt};
 }
 
 }  // namespace ridgeline

@@ -164,8 +164,9 @@ Scenario read_settings(TableReader& root, const std::filesystem::path& path) {
   if (auto table = root.find_table("protocol")) {
     scenario.protocol_settings = read_protocol_settings(*table);
   }
-  for (const std::string_view key : {"tracks", "generator", "incident", "roster", "fault",
-                                     "repeater", "command_post", "zone", "landmarks", "command", "order"}) {
+  for (const std::string_view key :
+       {"tracks", "generator", "incident", "roster", "fault", "repeater", "command_post", "zone",
+        "landmarks", "command", "order"}) {
     root.find_node(key);
   }
   root.reject_unknown_keys();

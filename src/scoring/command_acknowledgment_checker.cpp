@@ -7,7 +7,8 @@
 namespace ridgeline {
 namespace {
 
-/// A post that knows a raise only from its subject's reports has this version, the least of a raise.
+/// A post that knows a raise only from its subject's reports has this version, the least of a
+/// raise.
 constexpr std::uint64_t timeless_raise_version = 1U << 17U | 1U;
 
 }  // namespace

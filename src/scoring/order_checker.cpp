@@ -150,8 +150,8 @@ void OrderChecker::check_history(RadioId observer, OrderId id, const Order* show
     add_violation(observer, observer, id, "it is active again after this radio has shown its end");
   }
   // A post that has lost an order can use its slot for another.
-  const bool may_be_replaced = order.tally.ended_s || has_lost_storage_[order.tally.issuer] ||
-                               !order.was_saved_by_issuer;
+  const bool may_be_replaced =
+      order.tally.ended_s || has_lost_storage_[order.tally.issuer] || !order.was_saved_by_issuer;
   if (progress.saved_receipt && !may_be_replaced &&
       (shown == nullptr || shown->own_receipt < *progress.saved_receipt)) {
     progress.saved_receipt.reset();

@@ -202,15 +202,15 @@ std::string format_orders(const Report& report) {
   std::string text;
   for (const OrderReport& order : report.orders) {
     const OrderTally& tally = order.tally;
-    text += fmt::format("  {} at {} s by {}: ",
-                        order_kind_names.at(static_cast<std::size_t>(tally.kind)), tally.given_s,
-                        report.get_name(tally.issuer));
-    text += tally.error != OrderError::none
-                ? fmt::format("REFUSED, {}\n",
-                              order_error_messages.at(static_cast<std::size_t>(tally.error)))
-                : fmt::format("{} addressed, {} delivered, {} acknowledged\n",
-                              tally.addressee_count, tally.delivered_count,
-                              tally.acknowledged_count);
+    text += fmt::format(
+        "  {} at {} s by {}: ", order_kind_names.at(static_cast<std::size_t>(tally.kind)),
+        tally.given_s, report.get_name(tally.issuer));
+    text +=
+        tally.error != OrderError::none
+            ? fmt::format("REFUSED, {}\n",
+                          order_error_messages.at(static_cast<std::size_t>(tally.error)))
+            : fmt::format("{} addressed, {} delivered, {} acknowledged\n", tally.addressee_count,
+                          tally.delivered_count, tally.acknowledged_count);
     text += format_durations("  to connected radios", order.delivery) +
             format_durations("  receipt at the post", order.receipt) +
             format_durations("  acknowledgment to post", order.acknowledgment);
@@ -221,12 +221,13 @@ std::string format_orders(const Report& report) {
 }  // namespace
 
 std::string format_summary(const Report& report) {
-  return fmt::format(
-      "Protocol {}, {} {}, {} s, seed {}\n\n{}\n{}\n{}\n{}\n{}{}", report.protocol_name,
-      report.radio_count, report.radio_count == 1 ? "radio" : "radios", report.duration_s,
-      report.seed, format_verdict(build_verdict(report)),
-      format_visibility(report.everyone) + format_command_post(report), format_promises(report),
-      format_accuracy(report), format_traffic(report), format_recovery(report) + format_orders(report));
+  return fmt::format("Protocol {}, {} {}, {} s, seed {}\n\n{}\n{}\n{}\n{}\n{}{}",
+                     report.protocol_name, report.radio_count,
+                     report.radio_count == 1 ? "radio" : "radios", report.duration_s, report.seed,
+                     format_verdict(build_verdict(report)),
+                     format_visibility(report.everyone) + format_command_post(report),
+                     format_promises(report), format_accuracy(report), format_traffic(report),
+                     format_recovery(report) + format_orders(report));
 }
 
 }  // namespace ridgeline

@@ -30,8 +30,8 @@ enum class Check : std::uint8_t {
   order
 };
 inline constexpr std::array<std::string_view, 11> check_names = {
-    "radius",  "authenticity", "ordering", "staleness", "rebuild",
-    "airtime", "energy",       "vanished", "emergency", "zone", "order"};
+    "radius", "authenticity", "ordering",  "staleness", "rebuild", "airtime",
+    "energy", "vanished",     "emergency", "zone",      "order"};
 inline constexpr std::size_t promise_count = 7;
 
 /// For a check of one radio's own log or budget, `observer` equals `subject`.

@@ -69,7 +69,8 @@ TEST_F(OrderCheckerTest, TrueViewsPassAndGiveTheDelays) {
   cancel_order();
   run_seconds(130);
   EXPECT_EQ(get_violation(), "");
-  const nlohmann::json order = convert_report_to_json(incident.get_report())["orders"]["entries"][0];
+  const nlohmann::json order =
+      convert_report_to_json(incident.get_report())["orders"]["entries"][0];
   EXPECT_EQ(order["acknowledged_count"], 1);
   EXPECT_EQ(order["delivery"]["worst_s"], 3);
   EXPECT_EQ(order["receipt"]["worst_s"], 11);

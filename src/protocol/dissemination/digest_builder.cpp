@@ -41,7 +41,8 @@ bool DigestBuilder::build_body(Period period, std::optional<Codeword> own_codewo
     state_.codec.encode_digest(own_codeword, digest_, body);
     if (body.size <= capacity_bytes) {
       body.is_relayed = !digest_.is_plain || !digest_.codewords.empty() ||
-                        !digest_.anchors.empty() || !digest_.notices.empty() || digest_.orders.size() > 0;
+                        !digest_.anchors.empty() || !digest_.notices.empty() ||
+                        digest_.orders.size() > 0;
       return true;
     }
     capacity_bits -= static_cast<float>(8 * (body.size - capacity_bytes) + (4U << (2 * count)));

@@ -228,8 +228,8 @@ void OrderForwarder::add_backlog(TimeCs time_cs, Backlog& backlog) const {
   if (has_own_receipt_) {
     const float overdue_s = to_seconds(time_cs - own_receipt_cs_) - min_own_receipt_wait_s -
                             own_receipt_wait_s * context_.active_scale;
-    share = std::max(share, slot_share + std::max(0.0F, overdue_s) /
-                                             (max_block_wait_s * context_.active_scale));
+    share = std::max(
+        share, slot_share + std::max(0.0F, overdue_s) / (max_block_wait_s * context_.active_scale));
   }
   backlog.due_share += share;
 }
@@ -237,7 +237,8 @@ void OrderForwarder::add_backlog(TimeCs time_cs, Backlog& backlog) const {
 void OrderForwarder::list_entries(Digest& digest) const {
   const auto list_entry = [&](OrderIndex index) {
     const std::optional<OrderValue> value = table_.find_shared_value(index);
-    if (value && std::ranges::find(digest.orders, index, &OrderEntry::index) == digest.orders.end()) {
+    if (value &&
+        std::ranges::find(digest.orders, index, &OrderEntry::index) == digest.orders.end()) {
       digest.orders.append({index, *value});
     }
   };

@@ -246,17 +246,18 @@ Order OrderService::make_order(OrderIndex slot) const {
         body.issuer == own_id || index == table_.get_layout().get_block_index(slot, own_id);
     is_saved = is_saved && (!is_needed || radio_.order_store.is_saved(index));
   }
-  return {.id = make_id(slot, header.key),
-          .issuer = body.issuer,
-          .time_s = header.key.time_s,
-          .content = {body.kind, body.audience, body.audience_label,
-                      body.has_point ? std::optional(Position{100 * body.east_m, 100 * body.north_m})
-                                     : std::nullopt,
-                      body.point_label},
-          .is_replacement = body.is_replacement,
-          .is_active = !header.is_ended,
-          .own_receipt = table_.get_receipt(slot, own_id),
-          .is_saved = is_saved};
+  return {
+      .id = make_id(slot, header.key),
+      .issuer = body.issuer,
+      .time_s = header.key.time_s,
+      .content = {body.kind, body.audience, body.audience_label,
+                  body.has_point ? std::optional(Position{100 * body.east_m, 100 * body.north_m})
+                                 : std::nullopt,
+                  body.point_label},
+      .is_replacement = body.is_replacement,
+      .is_active = !header.is_ended,
+      .own_receipt = table_.get_receipt(slot, own_id),
+      .is_saved = is_saved};
 }
 
 std::size_t OrderService::get_orders(std::span<Order> orders) const {

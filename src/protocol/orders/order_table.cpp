@@ -108,8 +108,8 @@ bool OrderTable::merge_header(OrderIndex slot, const OrderHeader& header) {
   OrderHeader joined = header.key > held.key ? header : held;
   if (header.key == held.key) {
     // Only a forgery or a collision of nonces gives one key two bodies.
-    joined = std::tie(header.has_body, header.body) > std::tie(held.has_body, held.body) ? header
-                                                                                         : held;
+    joined =
+        std::tie(header.has_body, header.body) > std::tie(held.has_body, held.body) ? header : held;
     joined.is_ended = header.is_ended || held.is_ended;
   }
   if (joined == held) {
@@ -153,10 +153,10 @@ bool OrderTable::merge_acknowledgment(OrderIndex index,
     return false;
   }
   hash_ ^= hash_entry(index);
-  store_little_endian(
-      static_cast<std::uint64_t>(acknowledgment.time_s) << CommandAcknowledgment::tag_bits |
-          acknowledgment.notice_tag,
-      acknowledgments_[subject]);
+  store_little_endian(static_cast<std::uint64_t>(acknowledgment.time_s)
+                              << CommandAcknowledgment::tag_bits |
+                          acknowledgment.notice_tag,
+                      acknowledgments_[subject]);
   hash_ ^= hash_entry(index);
   record_change(index);
   return true;

@@ -100,7 +100,8 @@ std::optional<OrderValue> unpack_order_value(const OrderLayout& layout, OrderInd
   return time_s > 0 && pack_order_value(value) == words ? std::optional(value) : std::nullopt;
 }
 
-std::uint64_t hash_order_words(std::uint64_t seed, OrderIndex index, std::span<const std::uint64_t> words) {
+std::uint64_t hash_order_words(std::uint64_t seed, OrderIndex index,
+                               std::span<const std::uint64_t> words) {
   std::uint64_t hash = mix_bits(seed + index);
   for (const std::uint64_t word : words) {
     hash = mix_bits(hash ^ word);

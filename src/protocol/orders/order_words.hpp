@@ -17,6 +17,7 @@ OrderWords pack_order_value(const OrderValue& value);
 std::optional<OrderValue> unpack_order_value(const OrderLayout& layout, OrderIndex index,
                                              const OrderWords& words);
 /// Returns the checksum of the stored records, which starts from `seed`.
-std::uint64_t hash_order_words(std::uint64_t seed, OrderIndex index, std::span<const std::uint64_t> words);
+std::uint64_t hash_order_words(std::uint64_t seed, OrderIndex index,
+                               std::span<const std::uint64_t> words);
 
 }  // namespace ridgeline::core

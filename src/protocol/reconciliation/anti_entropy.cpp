@@ -424,7 +424,8 @@ void AntiEntropy::volunteer_clears(LocalTimeUs now_us, const ExchangeMessage& re
   }
   for (const auto [subject, version] : request.versions) {
     const Version own_version = table_.get_version(kind_, subject, request.nonce);
-    if (own_version != version && own_version != absent_version && !table_.is_urgent(kind_, subject)) {
+    if (own_version != version && own_version != absent_version &&
+        !table_.is_urgent(kind_, subject)) {
       is_entry_due_[subject] = true;
       schedule_volunteering(now_us + 2 * min_reply_delay_us, request.sender, 0);
     }

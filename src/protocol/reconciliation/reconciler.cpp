@@ -71,7 +71,7 @@ Reconciler::Reconciler(RadioState& radio)
       exchanges_{AntiEntropy(context_, table_, throttle_, EntryKind::notice),
                  AntiEntropy(context_, table_, throttle_, EntryKind::track),
                  AntiEntropy(context_, table_, throttle_, EntryKind::time_error),
- AntiEntropy(context_, table_, throttle_, EntryKind::order)},
+                 AntiEntropy(context_, table_, throttle_, EntryKind::order)},
       summary_timer_(context_),
       responder_(context_, table_),
       fetcher_(radio, table_, demand_),

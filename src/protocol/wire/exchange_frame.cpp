@@ -30,7 +30,7 @@ class MessageCoder {
         layout_(context.layout),
         round_s_(context.schedule.get_round_s()),
         radio_count_(context.provisioning.radio_count),
- index_count_(radio_count_) {}
+        index_count_(radio_count_) {}
 
   void code_message(ExchangeMessage& message) {
     code_header(message);
@@ -179,7 +179,8 @@ class MessageCoder {
                     });
         break;
       case EntryKind::time_error:
-        code_series_time(coder_, time_, max_notice_time_s, select_alternative<IncidentTimeS>(value));
+        code_series_time(coder_, time_, max_notice_time_s,
+                         select_alternative<IncidentTimeS>(value));
         break;
       case EntryKind::order:
         orders_.code_value(coder_, index, select_alternative<OrderValue>(value));

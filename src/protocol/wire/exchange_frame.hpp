@@ -28,7 +28,9 @@ inline constexpr Version absent_version = 0;
 inline constexpr Version max_hashed_version = 64;
 /// Stands for any track whose subject is not silent.
 inline constexpr Version live_version = max_notice_time_s;
-constexpr bool has_ordered_versions(EntryKind kind) { return kind == EntryKind::track || kind == EntryKind::time_error; }
+constexpr bool has_ordered_versions(EntryKind kind) {
+  return kind == EntryKind::track || kind == EntryKind::time_error;
+}
 
 /// A salted hash over all entries of one kind, below `hash_count`.
 struct Summary {

@@ -76,7 +76,8 @@ TEST(OrderStoreTest, LargestRosterKeepsAllEntriesAfterTheSubjectsRecords) {
   std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
   Boot first(provisioning, platform);
   for (int count = 0; count < 3000; ++count) {
-    first.table.merge_entry(draw_shared_entry(first.table.get_layout(), random, max_order_count, 1));
+    first.table.merge_entry(
+        draw_shared_entry(first.table.get_layout(), random, max_order_count, 1));
     ASSERT_TRUE(count % 1000 != 999 || first.commit_changes());
   }
   const harness::Bytes& bytes = platform.get_durable_storage();
