@@ -71,7 +71,7 @@ TEST(Platform, OtherBreachesAreErrorsOnAnyThread) {
   const std::array<std::uint8_t, 2> bytes{};
   expect_contract_error(
       [&](ScriptedNode& node) { node.platform.write_storage(storage_capacity_bytes - 1, bytes); },
-      "offset=1048575");
+      "offset=1572863");
   expect_contract_error(
       [&](ScriptedNode& node) {
         node.platform.start_sync();
