@@ -246,7 +246,7 @@ std::vector<OrderTally> OrderChecker::list_tallies() const {
   std::vector<OrderTally> tallies = refused_orders_;
   for (const auto& [id, order] : orders_) {
     OrderTally& tally = tallies.emplace_back(order.tally);
-    for (RadioId radio = 0; radio < world_.setup.get_person_count(); ++radio) {
+    for (std::size_t radio = 0; radio < world_.setup.get_person_count(); ++radio) {
       const RadioProgress& progress = order.radios[radio];
       tally.addressee_count += progress.is_addressed ? 1 : 0;
       tally.shown_count += progress.shown_s != no_time_s ? 1 : 0;

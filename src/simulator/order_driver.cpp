@@ -17,6 +17,8 @@ OrderDriver::OrderDriver(const Scenario& scenario, const ScoringSetup& setup, Sc
       orders_(scorer.get_order_checker()),
       emergencies_(scorer.get_command_acknowledgment_checker()),
       event_loop_(event_loop),
+      radio_count_(static_cast<RadioId>(scenario.get_radio_count())),
+      person_count_(static_cast<RadioId>(scenario.get_person_count())),
       ids_(scenario.orders.size()),
       entries_(scenario.get_radio_count()),
       receipts_(scenario.get_radio_count()) {}
@@ -43,7 +45,7 @@ std::vector<RadioId> OrderDriver::list_addressees(const OrderEvent& event) {
   ZoneClassifier classifier(std::make_shared<ZoneShape>(zone.polygons_m), scenario_.motion);
   read_map(event.issuer);
   std::vector<RadioId> radios;
-  for (RadioId radio = 0; radio < scenario_.get_person_count(); ++radio) {
+  for (RadioId radio = 0; radio < person_count_; ++radio) {
     if (radio != event.issuer &&
         classifier.classify_entry(radio, entries_[radio]).relation != ZoneRelation::outside) {
       radios.push_back(radio);
@@ -123,7 +125,7 @@ void OrderDriver::acknowledge_emergencies(RadioId post) {
     return;
   }
   read_map(post);
-  for (RadioId subject = 0; subject < scenario_.get_radio_count(); ++subject) {
+  for (RadioId subject = 0; subject < radio_count_; ++subject) {
     const std::uint64_t version = entries_[subject].flag_version;
     if (!entries_[subject].has_emergency || radio.get_node().has_command_acknowledgment(subject)) {
       continue;
@@ -141,8 +143,7 @@ void OrderDriver::acknowledge_emergencies(RadioId post) {
 }
 
 void OrderDriver::check_views() {
-  const std::uint32_t radio_count = scenario_.get_radio_count();
-  for (RadioId radio_id = 0; radio_id < radio_count; ++radio_id) {
+  for (RadioId radio_id = 0; radio_id < radio_count_; ++radio_id) {
     SimulatedRadio& radio = event_loop_.get_radio(radio_id);
     if (!radio.is_running()) {
       continue;
@@ -155,9 +156,9 @@ void OrderDriver::check_views() {
     }
   }
   // Any radio can show a roll call. Beside the posts, one of them is checked in each second.
-  for (RadioId radio_id = 0; radio_id < radio_count; ++radio_id) {
+  for (RadioId radio_id = 0; radio_id < radio_count_; ++radio_id) {
     const SimulatedRadio& radio = event_loop_.get_radio(radio_id);
-    if (!radio.is_running() || (radio_id != time_s_ % radio_count &&
+    if (!radio.is_running() || (radio_id != time_s_ % radio_count_ &&
                                 std::ranges::count(scenario_.command.radios, radio_id) == 0)) {
       continue;
     }
@@ -179,7 +180,7 @@ void OrderDriver::run_second(IncidentTimeS time_s) {
   for (std::size_t index = 0; index < ids_.size(); ++index) {
     cancel_order(index);
   }
-  for (RadioId radio = 0; radio < scenario_.get_person_count(); ++radio) {
+  for (RadioId radio = 0; radio < person_count_; ++radio) {
     if (event_loop_.get_radio(radio).is_running()) {
       acknowledge_orders(radio);
     }

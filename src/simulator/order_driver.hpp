@@ -42,6 +42,8 @@ class OrderDriver {
   OrderChecker& orders_;
   CommandAcknowledgmentChecker& emergencies_;
   EventLoop& event_loop_;
+  RadioId radio_count_;
+  RadioId person_count_;
   IncidentTimeS time_s_ = 0;
   TrueTimeUs time_us_ = 0;
   /// By event: empty until its issuer has answered, and `no_order` if that was a refusal.

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <array>
-#include <compare>
 #include <cstddef>
 #include <cstdint>
+#include <tuple>
 #include <variant>
 
 #include "protocol/order.hpp"
@@ -22,7 +22,10 @@ struct OrderKey {
   /// 0 in an unused slot.
   IncidentTimeS time_s = 0;
   std::uint16_t nonce = 0;
-  friend auto operator<=>(const OrderKey&, const OrderKey&) = default;
+  friend bool operator==(const OrderKey&, const OrderKey&) = default;
+  friend bool operator<(const OrderKey& first, const OrderKey& second) {
+    return std::tie(first.time_s, first.nonce) < std::tie(second.time_s, second.nonce);
+  }
 };
 
 /// What the issuer has stated. It never changes.
@@ -38,7 +41,7 @@ struct OrderBody {
   Audience audience = Audience::everyone;
   bool has_point = false;
   bool is_replacement = false;
-  friend auto operator<=>(const OrderBody&, const OrderBody&) = default;
+  friend bool operator==(const OrderBody&, const OrderBody&) = default;
 };
 
 /// Without a body and not ended, it states that its sender lacks the order.
@@ -83,7 +86,7 @@ struct CommandAcknowledgment {
   IncidentTimeS time_s = 0;
   /// A hash of the raise's notice.
   std::uint32_t notice_tag = 0;
-  friend auto operator<=>(const CommandAcknowledgment&, const CommandAcknowledgment&) = default;
+  friend bool operator==(const CommandAcknowledgment&, const CommandAcknowledgment&) = default;
 };
 
 /// The entry's index determines the alternative; see `OrderLayout`.

@@ -7,6 +7,11 @@
 #include "protocol/platform/byte_order.hpp"
 
 namespace ridgeline::core {
+namespace {
+
+OrderWords pack_body(const OrderBody& body) { return pack_order_value(OrderHeader{.body = body}); }
+
+}  // namespace
 
 OrderTable::OrderTable(std::size_t radio_count, std::optional<RadioId> own_id)
     : layout_(radio_count),
@@ -105,11 +110,13 @@ void OrderTable::set_receipts(OrderIndex index, const ReceiptArray& receipts) {
 
 bool OrderTable::merge_header(OrderIndex slot, const OrderHeader& header) {
   const OrderHeader& held = headers_[slot];
-  OrderHeader joined = header.key > held.key ? header : held;
+  OrderHeader joined = held.key < header.key ? header : held;
   if (header.key == held.key) {
     // Only a forgery or a collision of nonces gives one key two bodies.
-    joined =
-        std::tie(header.has_body, header.body) > std::tie(held.has_body, held.body) ? header : held;
+    joined.has_body = header.has_body || held.has_body;
+    if (header.has_body && (!held.has_body || pack_body(held.body) < pack_body(header.body))) {
+      joined.body = header.body;
+    }
     joined.is_ended = header.is_ended || held.is_ended;
   }
   if (joined == held) {
@@ -149,7 +156,9 @@ bool OrderTable::merge_block(OrderIndex index, const ReceiptBlock& block) {
 bool OrderTable::merge_acknowledgment(OrderIndex index,
                                       const CommandAcknowledgment& acknowledgment) {
   const RadioId subject = index - layout_.get_subject_index(0);
-  if (acknowledgment <= get_acknowledgment(subject)) {
+  const CommandAcknowledgment held = get_acknowledgment(subject);
+  if (std::tie(acknowledgment.time_s, acknowledgment.notice_tag) <=
+      std::tie(held.time_s, held.notice_tag)) {
     return false;
   }
   hash_ ^= hash_entry(index);

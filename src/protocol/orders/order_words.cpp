@@ -11,7 +11,7 @@ namespace {
 
 template <typename Value>
 std::uint64_t pack_field(Value value, unsigned shift) {
-  return std::uint64_t{static_cast<std::uint32_t>(value)} << shift;
+  return static_cast<std::uint32_t>(value) * (std::uint64_t{1} << shift);
 }
 
 template <typename Value>

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -16,7 +17,23 @@ OrderWords pack_order_value(const OrderValue& value);
 /// Returns `nullopt` if a field is out of range, or if an unused bit is set.
 std::optional<OrderValue> unpack_order_value(const OrderLayout& layout, OrderIndex index,
                                              const OrderWords& words);
-/// Returns the checksum of the stored records, which starts from `seed`.
+
+/// An entry's words with the size and alignment of a `Track`, so that they enlarge no message.
+struct PackedOrderValue {
+  PackedOrderValue() = default;
+  explicit PackedOrderValue(const OrderValue& value)
+      : halves(std::bit_cast<decltype(halves)>(pack_order_value(value))) {}
+
+  [[nodiscard]] std::optional<OrderValue> unpack_value(const OrderLayout& layout,
+                                                       OrderIndex index) const {
+    return unpack_order_value(layout, index, std::bit_cast<OrderWords>(halves));
+  }
+
+  std::array<std::uint32_t, 2 * std::tuple_size_v<OrderWords>> halves{};
+  friend bool operator==(const PackedOrderValue&, const PackedOrderValue&) = default;
+};
+
+/// Returns the hash of an entry, or the checksum of a stored record.
 std::uint64_t hash_order_words(std::uint64_t seed, OrderIndex index,
                                std::span<const std::uint64_t> words);
 

@@ -121,7 +121,8 @@ std::optional<EntryValue> ReplicatedTable::find_value(EntryKind kind, RadioId in
     case EntryKind::time_error:
       return get_version(kind, index, 0);
     case EntryKind::order:
-      return radio_.table.get_orders().find_shared_value(index);
+      return PackedOrderValue(
+          radio_.table.get_orders().find_shared_value(index).value_or(OrderValue{}));
     case EntryKind::track:
       break;
   }
@@ -152,9 +153,13 @@ bool ReplicatedTable::merge_entry(const IndexedEntry& entry) {
     radio_.clock.record_neighbor_error(*error_s * microseconds_per_second);
     return get_version(EntryKind::time_error, 0, 0) > *error_s;
   }
-  if (const auto* value = std::get_if<OrderValue>(&entry.value)) {
-    radio_.table.get_orders().merge_entry({entry.index, *value});
-    return radio_.table.get_orders().find_shared_value(entry.index) != *value;
+  if (const auto* packed = std::get_if<PackedOrderValue>(&entry.value)) {
+    OrderTable& orders = radio_.table.get_orders();
+    const std::optional<OrderValue> value = packed->unpack_value(orders.get_layout(), entry.index);
+    if (value) {
+      orders.merge_entry({entry.index, *value});
+    }
+    return orders.find_shared_value(entry.index) != value;
   }
   const Notice& notice = *std::get_if<Notice>(&entry.value);
   if (entry.index == radio_.context.get_own_id()) {

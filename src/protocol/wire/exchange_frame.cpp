@@ -71,7 +71,7 @@ class MessageCoder {
       code_index(coder_, frame_hash_count, *message.order_hash);
     } else {
       message.kind = EntryKind::order;
-      index_count_ = OrderLayout(radio_count_).get_entry_count();
+      index_count_ = orders_.get_layout().get_entry_count();
     }
   }
 
@@ -183,12 +183,18 @@ class MessageCoder {
                          select_alternative<IncidentTimeS>(value));
         break;
       case EntryKind::order:
-        orders_.code_value(coder_, index, select_alternative<OrderValue>(value));
+        code_order_value(index, select_alternative<PackedOrderValue>(value));
         break;
       case EntryKind::track:
         code_track(select_alternative<Track>(value));
         break;
     }
+  }
+
+  void code_order_value(OrderIndex index, PackedOrderValue& packed) {
+    OrderValue value = packed.unpack_value(orders_.get_layout(), index).value_or(OrderValue{});
+    orders_.code_value(coder_, index, value);
+    packed = PackedOrderValue(value);
   }
 
   void code_track(Track& track) {

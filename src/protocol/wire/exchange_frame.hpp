@@ -7,7 +7,7 @@
 #include <span>
 #include <variant>
 
-#include "protocol/orders/order_entry.hpp"
+#include "protocol/orders/order_words.hpp"
 #include "protocol/platform/bounded_list.hpp"
 #include "protocol/tracking/context.hpp"
 #include "protocol/wire/frame_cipher.hpp"
@@ -19,7 +19,7 @@ enum class EntryKind : std::uint8_t { notice, track, time_error, order };
 inline constexpr std::array entry_kinds = {EntryKind::notice, EntryKind::track,
                                            EntryKind::time_error, EntryKind::order};
 /// The alternatives are in the order of `EntryKind`.
-using EntryValue = std::variant<Notice, Track, IncidentTimeS, OrderValue>;
+using EntryValue = std::variant<Notice, Track, IncidentTimeS, PackedOrderValue>;
 
 /// Identifies an entry's value in a few bits. If `has_ordered_versions`, the higher one is newer.
 /// Otherwise it is a salted hash from 1 to `max_hashed_version`.

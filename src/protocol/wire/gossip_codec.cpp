@@ -150,7 +150,8 @@ class DigestCoder {
   template <typename Fits>
   void code_orders_and_depth(Fits fits) {
     if (code_depth(digest_.orders.size() > 0)) {
-      OrderModel(radio_count_).code_entries(coder_, digest_.orders, fits);
+      OrderModel model(radio_count_);
+      model.code_entries(coder_, digest_.orders, fits);
       coder_.account(Purpose::header);
       require(coder_, !code_depth(false));
     }

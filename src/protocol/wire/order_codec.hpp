@@ -13,6 +13,8 @@ class OrderModel {
  public:
   explicit OrderModel(std::size_t radio_count) : layout_(radio_count) {}
 
+  [[nodiscard]] const OrderLayout& get_layout() const { return layout_; }
+
   /// Codes a list that is not empty. Calls `fits` after each entry, and stops if it returns false.
   template <typename Coder, typename List, typename Fits>
   void code_entries(Coder& coder, List& entries, Fits fits) {

@@ -44,7 +44,7 @@ TEST(OrderCodecTest, AnyOneEntryFitsTheLeastExchangeFrame) {
     std::mt19937_64 random(seed);
     const OrderEntry entry = draw_shared_entry(OrderLayout(max_radio_count), random);
     ExchangeMessage message{.kind = EntryKind::order, .step = ExchangeStep::entries};
-    message.entries.append({entry.index, entry.value});
+    message.entries.append({entry.index, PackedOrderValue(entry.value)});
     ASSERT_LE(codec.seal_message(message).size(), min_order_frame_bytes) << "seed=" << seed;
   }
 }
@@ -53,7 +53,7 @@ TEST(OrderCodecTest, EntryWithoutATimeIsRefused) {
   harness::ExchangeFrameCodec codec(make_provisioning(6));
   for (const IncidentTimeS time_s : {0, 1}) {
     ExchangeMessage message{.kind = EntryKind::order, .step = ExchangeStep::entries};
-    message.entries.append({0, OrderValue(OrderHeader{{time_s}})});
+    message.entries.append({0, PackedOrderValue(OrderHeader{{time_s}})});
     EXPECT_EQ(codec.open_message(codec.seal_message(message)).has_value(), time_s > 0);
   }
 }

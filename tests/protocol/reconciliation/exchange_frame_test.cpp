@@ -64,7 +64,7 @@ ExchangeMessage draw_message(std::mt19937_64& random, std::uint32_t roster_size 
     } else if (message.step == ExchangeStep::entries && message.kind == EntryKind::order) {
       const core::OrderEntry entry =
           core::draw_shared_entry(core::OrderLayout(roster_size), random);
-      message.entries.append({entry.index, entry.value});
+      message.entries.append({entry.index, core::PackedOrderValue(entry.value)});
     } else if (message.step == ExchangeStep::entries) {
       message.entries.append({draw_radio(), draw_value(message.kind, random)});
     } else {
