@@ -196,6 +196,9 @@ ReportCode::StepModel ReportCode::get_step_model(const Track& base) const {
     return {is_widened ? report_costs::widened_ranking : report_costs::foot_ranking,
             count_inner_cells(get_first_ring(slack_level))};
   }
+  if (base.motion == speed_limit_motion) {
+    return {report_costs::first_step_ranking};
+  }
   return {is_driving(base.motion) ? report_costs::driving_ranking : report_costs::parked_ranking};
 }
 

@@ -68,8 +68,16 @@ static_assert(keyframe_ranking.count_ranks(4) <=
 // modulo the field's value count. The cell's value is 0 in a confirmation. Otherwise it counts
 // outward from 1, and inward from -1, starting at the ring in which residuals are likeliest.
 
-inline constexpr auto slack_tiers =
-    std::to_array<Tier>({{0, 0, 0}, {3, 4, 7}, {5, get_last_value(slack_field), 9}, {1, 2, 16}});
+/// A subject reports only even levels.
+inline constexpr auto slack_tiers = std::to_array<Tier>({{0, 0, 0},
+                                                         {3, 4, 7},
+                                                         {7, 8, 8},
+                                                         {11, 12, 8},
+                                                         {15, 15, 8},
+                                                         {1, 2, 16},
+                                                         {5, 6, 16},
+                                                         {9, 10, 16},
+                                                         {13, 14, 16}});
 inline constexpr auto gnss_tiers =
     std::to_array<Tier>({{0, 0, 0}, {1, 2, 6}, {3, get_last_value(gnss_field), 9}});
 inline constexpr auto emergency_tiers = std::to_array<Tier>({{0, 0, 0}, {1, 1, 12}});
@@ -145,5 +153,20 @@ inline constexpr auto widened_cell_tiers = std::to_array<Tier>({{0, 0, 0},
                                                                 {-(1 << 19), -8193, 17}});
 inline constexpr Ranking widened_ranking =
     make_step_ranking(zero_tiers, widened_motion_tiers, widened_cell_tiers);
+
+/// For a base at the speed limit with slack level 0, which is nearly always a keyframe. The next
+/// step states the exact class, or under load the level.
+inline constexpr auto first_slack_tiers = std::to_array<Tier>({{0, 0, 0},
+                                                               {3, 4, 3},
+                                                               {7, 8, 3},
+                                                               {11, 12, 3},
+                                                               {15, 15, 3},
+                                                               {1, 2, 16},
+                                                               {5, 6, 16},
+                                                               {9, 10, 16},
+                                                               {13, 14, 16}});
+inline constexpr Ranking first_step_ranking({driving_turn_tiers, widened_motion_tiers,
+                                             first_slack_tiers, gnss_tiers, emergency_tiers,
+                                             lag_tiers, driving_cell_tiers});
 
 }  // namespace ridgeline::core::report_costs
