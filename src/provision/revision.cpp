@@ -60,7 +60,7 @@ IncidentRecord make_first_record(const ProvisionRequest& request, const Incident
       !is_large_roster(scenario, holder_count)) {
     scenario.warnings.push_back(
         fmt::format("with {} spares, the {} radios report at the longer interval of a large "
-                    "roster, which about doubles their radii; fewer --spares avoid that",
+                    "roster, which can double their radii; fewer --spares avoid that",
                     spare_count, holder_count));
   }
   IncidentRecord record;

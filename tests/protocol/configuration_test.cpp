@@ -38,6 +38,21 @@ TEST(ConfigurationTest, RosterIsLargeOnlyAbove400RadiosAndUnderLoad) {
   EXPECT_FALSE(is_large(1000, 100'000));
 }
 
+TEST(ConfigurationTest, DefaultRoundRisesWithTheRosterByAtMostOneSecondPerRadio) {
+  for (const double bitrate_bps : {5000, 9600, 20'000, 100'000}) {
+    double previous_round_s = 15;
+    for (std::uint32_t radio_count = 1; radio_count <= max_radio_count; ++radio_count) {
+      Provisioning provisioning = make_provisioning(radio_count);
+      provisioning.radio.bitrate_bps = bitrate_bps;
+      const core::Settings settings = core::resolve_settings(provisioning, {});
+      const double round_s = settings.cycle_s * settings.shard_count;
+      ASSERT_THAT(round_s - previous_round_s, testing::AnyOf(0, 1))
+          << "radio_count=" << radio_count << " bitrate_bps=" << bitrate_bps;
+      previous_round_s = round_s;
+    }
+  }
+}
+
 TEST(ConfigurationTest, InvalidProvisioningIsNamed) {
   EXPECT_THAT(find_error([](Provisioning& p) { p.radio_id = 400; }), HasSubstr("radio_id"));
   EXPECT_THAT(find_error([](Provisioning& p) { p.radio_count = 0; }), HasSubstr("radio_count"));

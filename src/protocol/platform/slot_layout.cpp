@@ -14,6 +14,9 @@ constexpr std::size_t min_equal_body_bytes = 72;
 /// hidden senders over ridges. With shared short slots, capacity matters more.
 constexpr std::size_t owned_long_body_bytes = 140;
 constexpr std::size_t shared_long_body_bytes = 245;
+/// On a slow channel, the wait for a slot matters more, so the body is limited to this airtime.
+constexpr double max_long_body_s = 0.1;
+constexpr std::size_t min_long_body_bytes = 110;
 /// Lanes keep the short slots within about this share of the round.
 constexpr double max_short_slot_share = 0.25;
 /// An extra frame waits for an owner's frame with a body of this size.
@@ -60,7 +63,9 @@ void SlotLayout::select_group_size(const RadioParameters& radio) {
   if (stride > 0) {
     return;
   }
-  const std::size_t body_bytes = lane_count_ > 1 ? shared_long_body_bytes : owned_long_body_bytes;
+  const std::size_t body_bytes = std::clamp(
+      static_cast<std::size_t>(max_long_body_s * radio.bitrate_bps / 8), min_long_body_bytes,
+      lane_count_ > 1 ? shared_long_body_bytes : owned_long_body_bytes);
   while (get_long_slot_us() < get_min_slot_us(body_bytes) && period_count_ > round_s_) {
     ++group_size_;
     period_count_ = (radio_count_ + group_size_ - 1) / group_size_;
