@@ -76,13 +76,15 @@ Priority DemandScanner::select_priority(const Backlog& backlog) const {
   // Any neighbor can forward a report, but nobody else makes this radio's request.
   float level = std::max(backlog.max_request_wait_s, backlog.max_anchor_wait_s) /
                 (priority_wait_s * square(context_.wait_scale));
-  // With equal slots, each radio can ask in every round, and requesters would starve their
-  // supplier.
-  if (context_.layout.get_group_size() == 1) {
-    level = std::max(
-        backlog.own_request_count > max_urgent_request_count ? std::min(level, 1.0F) : level,
-        std::log2(1 + backlog.requested_count / priority_report_count));
+  // With equal slots, each radio can ask in every round.
+  if (context_.layout.get_group_size() == 1 &&
+      backlog.own_request_count > max_urgent_request_count) {
+    level = std::min(level, 1.0F);
   }
+  // Requesters would otherwise starve their supplier. Among more radios, each holds more reports
+  // that someone asks for, and its own request is harder to get out.
+  const float report_count = priority_report_count * square(std::max(1.0F, context_.active_scale));
+  level = std::max(level, std::log2(1 + backlog.requested_count / report_count));
   return static_cast<Priority>(std::min<float>(1 + level, max_priority));
 }
 
