@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "medium/test_scenario.hpp"
@@ -21,10 +20,9 @@ std::uint64_t count_rebuild_violations(double first_fix_s) {
   return violation_count;
 }
 
-TEST(ExpectedFailureFirstFixTest, MapsAreBuiltAfterTheLatestAcceptedFirstFix) {
-  ASSERT_EQ(count_rebuild_violations(30), 0U);
-  const std::uint64_t violation_count = count_rebuild_violations(104.5);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
+TEST(FirstFixTest, MapsAreBuiltAfterTheLatestAcceptedFirstFix) {
+  EXPECT_EQ(count_rebuild_violations(30), 0U);
+  EXPECT_EQ(count_rebuild_violations(104.5), 0U);
 }
 
 }  // namespace

@@ -61,7 +61,7 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.orders.clear();
   state_.lagging_columns = 0;
   state_.context.substitute_end_cs = long_ago_cs;
-  state_.echoed_index = sent_index_ = audible_index_ = -1;
+  state_.echoed_index = sent_index_ = audible_index_ = unsent_index_ = -1;
   receiver_.clear();
   advance_time(time_us);
   state_.comparator.postpone_checksum();
@@ -81,6 +81,7 @@ void Disseminator::update_active_count() {
       state_.startup.is_in_first_round() ? 1 : count / static_cast<float>(context.radio_count);
   context.active_scale = share * context.roster_scale;
   context.wait_scale = std::min(context.time_scale, 1 + share * (context.time_scale - 1));
+  state_.load.update_driver_share(state_.table, min_time_s);
   // After a round, the subject's next report reveals the loss.
   if (const float delay_s = min_overdue_s + overdue_s_per_radio * count;
       delay_s < static_cast<float>(context.round_s)) {
@@ -108,6 +109,10 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
         window.add_demand(index, first_sites);
       }
     }
+  }
+  // The first radio of a cold start spends its slot on a beacon.
+  if (window.contains(unsent_index_) && state_.sites.get_sites() != 0) {
+    window.add_demand(std::exchange(unsent_index_, -1), state_.sites.get_sites());
   }
   if (time_us / microseconds_per_second % active_count_interval_s == 0) {
     update_active_count();
@@ -193,6 +198,7 @@ void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, 
   advance_time(time_us, layout.get_period(layout.get_report_slot(index)));
   state_.window.store_own_report(index, codeword, state_.sites.get_sites());
   state_.startup.record_track(state_.context.own_id);
+  unsent_index_ = state_.sites.get_sites() == 0 ? index : -1;
 }
 
 float Disseminator::get_urgency(TimeCs time_cs) {
@@ -251,6 +257,7 @@ void Disseminator::handle_sent_frame(const Slot& slot, const Body& body) {
     sent_index_ = get_report_index(slot, context.own_id);
     sent_cs_ = to_time_cs(slot.start_us);
     feedback_count_ = 0;
+    unsent_index_ = -1;
     // A report in a shared slot may reach nobody, so its demand remains until a neighbor echoes it.
     if (context.layout.get_lane_count() == 1 || context.layout.has_long_slot(sent_index_)) {
       state_.window[sent_index_].demand = 0;

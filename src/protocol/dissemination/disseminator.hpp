@@ -97,6 +97,8 @@ class Disseminator {
   /// The last own report that was sent, and the last one that a received frame closely followed.
   ReportIndex sent_index_ = -1;
   ReportIndex audible_index_ = -1;
+  /// The last own report, while it has had neither a frame nor a site to be in demand at.
+  ReportIndex unsent_index_ = -1;
   TimeCs sent_cs_ = long_ago_cs;
   /// The received bitmaps that have covered `sent_index_`.
   int feedback_count_ = 0;

@@ -35,8 +35,7 @@ void FrameReceiver::store_codeword(ReportIndex index, Codeword codeword, ReportE
   record_event(index, event);
   const RadioId subject = state_.window[index].subject;
   if (state_.window.store_report(index, codeword)) {
-    state_.load.record_report(index, state_.window[index].width,
-                              state_.sites.find_distance_m(subject).value_or(0));
+    state_.load.record_report(index, state_.sites.find_distance_m(subject).value_or(0));
   }
   state_.startup.record_track(subject);
 }

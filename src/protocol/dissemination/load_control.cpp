@@ -15,30 +15,38 @@ constexpr float airtime_factor = 1.3;
 constexpr float max_busy_share = 0.9;
 constexpr float price_exponent = 8;
 
-constexpr float latency_filter_round_count = 2;
+constexpr float latency_filter_round_count = 1;
 constexpr float max_latency_sample_s = 45;
-/// The cold start would otherwise raise all slack levels, and those changes cause a second peak.
-constexpr float latency_sample_delay_s = 90;
-constexpr float prior_sample_count = 10;
-constexpr float target_latency_s = 8;
-/// A wider slack cannot reduce the latency on an idle channel, where the target is so much higher.
-/// The difference ends at the following busy share.
-constexpr float idle_latency_s = 10;
-constexpr float congested_busy_share = 0.25;
-/// The mean distance on the perimeter of 10 km x 4 km, for which `target_latency_s` holds.
+/// The keyframes of a cold start queue for about this share of their time at the bit rate.
+constexpr float initial_latency_factor = 12;
+constexpr float keyframe_bits = 32;
+/// The mean distance on the perimeter of 10 km x 4 km. A longer path has more hops that send at
+/// once.
 constexpr float reference_distance_m = 5500;
-/// On an idle channel.
-constexpr float path_latency_s_per_m = 0.001;
-constexpr float slack_gain = 3;
-constexpr float max_slack_m = 1500;
+constexpr float distance_filter_round_count = 2;
+constexpr float prior_sample_count = 10;
 
-/// A mesh forwards codewords at up to about 3.5% of the bit rate. Above this share, the slack
-/// aboard widens by the next constant per unit, before a backlog forms.
-constexpr float free_stream_share = 0.021;
-constexpr float stream_slack_m = 50000;
-constexpr float max_stream_slack_m = 600;
+/// The mean widths of a report at slack level 0.
+constexpr float driver_report_bits = 17;
+constexpr float other_report_bits = 2.8;
+/// A driver's mean width falls about linearly with the level, and would end at this one if the
+/// slack at level 0 were one meter per second of the round.
+constexpr float zero_width_level = 12;
+/// The slack on foot saves fewer bits for its error, so it is this many levels lower.
+constexpr float foot_level_offset = 8;
+/// The limit on the bits in flight, in seconds at the bit rate. It grows with a larger roster,
+/// whose radios wait longer to fill their frames.
+constexpr float window_s = 0.06;
+constexpr float window_exponent = 0.8;
+/// A vehicle counts as parked once it has been slower than this since its last fix.
+constexpr float min_driving_speed_cmps = 300;
 
 }  // namespace
+
+LoadControl::LoadControl(const GossipContext& context)
+    : context_(context),
+      latency_s_(initial_latency_factor * keyframe_bits * static_cast<float>(context.radio_count) /
+                 static_cast<float>(context.node.provisioning.radio.bitrate_bps)) {}
 
 void LoadControl::update_means() {
   const SlotLayout& layout = context_.layout;
@@ -50,57 +58,65 @@ void LoadControl::update_means() {
   busy_share_ = std::min(busy_share_, max_busy_share);
   price_ = std::pow(1 - busy_share_ * busy_share_, -price_exponent);
 
-  const float decay = 1 - 1 / (latency_filter_round_count * static_cast<float>(context_.round_s));
-  for (float* sum : {&latency_sum_s_, &distance_sum_m_, &width_sum_bits_, &sample_count_}) {
-    *sum *= decay;
+  const float decay = 1 - 1 / (distance_filter_round_count * static_cast<float>(context_.round_s));
+  distance_sum_m_ *= decay;
+  sample_count_ *= decay;
+}
+
+void LoadControl::update_driver_share(const SubjectTable& table, IncidentTimeS min_time_s) {
+  float subject_count = 0;
+  float driver_count = 0;
+  for (RadioId subject = 0; subject < table.get_size(); ++subject) {
+    const Track& track = table[subject].track;
+    if (track.confirmed_time_s < min_time_s) {
+      continue;
+    }
+    subject_count += 1;
+    if (track.motion != foot_motion) {
+      const auto bound_cm = static_cast<float>(
+          context_.node.model.get_prediction_bound_cm(track.attributes.slack_level));
+      const auto fix_age_s = static_cast<float>(track.confirmed_time_s - track.fix_time_s);
+      driver_count += bound_cm / std::max(bound_cm, min_driving_speed_cmps * fix_age_s);
+    }
   }
+  driver_share_ = driver_count / std::max(1.0F, subject_count);
 }
 
 void LoadControl::record_digest(std::size_t body_bytes) {
   digest_airtime_us_ += get_airtime_us(context_.node.provisioning.radio, body_bytes + tag_bytes);
 }
 
-void LoadControl::record_report(ReportIndex index, int width_bits, float distance_m) {
-  const TimeCs report_cs = 100 * context_.layout.get_report_time_s(index);
-  if (to_seconds(report_cs - context_.start_cs) < latency_sample_delay_s) {
-    return;
-  }
+void LoadControl::record_report(ReportIndex index, float distance_m) {
   // A slot is half a second after its sample on average.
-  latency_sum_s_ += std::min(max_latency_sample_s, context_.get_elapsed_s(report_cs) - 0.5F);
+  const float latency_s =
+      context_.get_elapsed_s(100 * context_.layout.get_report_time_s(index)) - 0.5F;
+  latency_s_ += (std::min(max_latency_sample_s, latency_s) - latency_s_) /
+                (1 + latency_filter_round_count * context_.active_scale * reference_radio_count);
   distance_sum_m_ += distance_m;
-  width_sum_bits_ += static_cast<float>(width_bits);
   sample_count_ += 1;
 }
 
-float LoadControl::get_mean(float sum) const { return sum / (sample_count_ + prior_sample_count); }
-
 float LoadControl::get_path_factor() const {
-  return std::max(1.0F, get_mean(distance_sum_m_) / reference_distance_m);
+  return std::max(1.0F,
+                  distance_sum_m_ / (sample_count_ + prior_sample_count) / reference_distance_m);
 }
 
-float LoadControl::get_stream_slack_m() const {
-  const float report_count = context_.active_scale * reference_radio_count;
-  const auto round_bits =
-      static_cast<float>(context_.round_s * context_.node.provisioning.radio.bitrate_bps);
-  const float stream_share = get_mean(width_sum_bits_) * report_count / round_bits;
-  return std::clamp(stream_slack_m * (stream_share - free_stream_share), 0.0F, max_stream_slack_m);
-}
-
-/// The slack is proportional to the class's speed limit, and to the mean latency above a target.
-std::uint8_t LoadControl::get_slack_level(bool is_aboard) const {
+float LoadControl::get_slack_level(bool is_aboard) const {
   const Provisioning& provisioning = context_.node.provisioning;
-  const float path_s = path_latency_s_per_m * reference_distance_m * (get_path_factor() - 1);
-  const float latency_s = get_mean(latency_sum_s_) - path_s;
-  const double speed_mps =
-      is_aboard ? provisioning.motion.vehicle_speed_mps : provisioning.motion.foot_speed_mps;
-  const float target_s =
-      target_latency_s + idle_latency_s * std::max(0.0F, 1 - busy_share_ / congested_busy_share);
-  const double slack_m = std::clamp<double>(slack_gain * (latency_s - target_s) * speed_mps,
-                                            is_aboard ? get_stream_slack_m() : 0, max_slack_m);
-  const double base_m = context_.node.settings.error_bound_m + provisioning.gnss.accuracy_m;
+  const float demand_bps = context_.active_scale * reference_radio_count *
+                           std::lerp(other_report_bits, driver_report_bits, driver_share_) /
+                           static_cast<float>(context_.round_s);
+  const float window_bits = window_s *
+                            std::pow(std::max(1.0F, context_.active_scale), window_exponent) *
+                            get_path_factor() * static_cast<float>(provisioning.radio.bitrate_bps);
+  const auto base_slack_m =
+      static_cast<float>(context_.node.settings.error_bound_m + provisioning.gnss.accuracy_m);
   // Two levels double the slack.
-  return static_cast<std::uint8_t>(
-      2 * std::min(slack_level_count / 2 - 1, static_cast<int>(std::log2(1 + slack_m / base_m))));
+  const float max_level =
+      zero_width_level + 2 * std::log2(static_cast<float>(context_.round_s) / base_slack_m);
+  const float level =
+      max_level * (1 - window_bits / std::max(window_bits, demand_bps * latency_s_));
+  return std::max(0.0F, level - (is_aboard ? 0 : foot_level_offset));
 }
 
 }  // namespace ridgeline::core::gossip

@@ -1,21 +1,27 @@
 #pragma once
 
 #include "protocol/dissemination/gossip_context.hpp"
+#include "protocol/state/subject_table.hpp"
 
 namespace ridgeline::core::gossip {
 
 /// Measures the load, and derives two continuous responses from it: a price for frames that rises
-/// with the channel's busy share, and a slack that rises with the latency and the size of reports.
+/// with the channel's busy share, and a slack that limits the bits in flight.
+///
+/// The bits in flight are the rate of all codewords times their latency. The rate is predicted from
+/// the number of drivers, which the slack does not change, so only the latency closes a loop.
 class LoadControl {
  public:
-  explicit LoadControl(const GossipContext& context) : context_(context) {}
+  explicit LoadControl(const GossipContext& context);
 
   /// Call once a second.
   void update_means();
+  /// Counts the moving vehicles among the subjects that have reported since `min_time_s`.
+  void update_driver_share(const SubjectTable& table, IncidentTimeS min_time_s);
   /// A frame with a digest and this body was sent or received.
   void record_digest(std::size_t body_bytes);
-  /// A subject's newest report, of `width_bits`, has arrived from `distance_m` away.
-  void record_report(ReportIndex index, int width_bits, float distance_m);
+  /// A subject's newest report has arrived from `distance_m` away.
+  void record_report(ReportIndex index, float distance_m);
 
   /// Returns the share of the long slots' time in which this radio receives a digest. It stays
   /// below about 0.4, because a saturated channel loses most frames to collisions.
@@ -24,22 +30,17 @@ class LoadControl {
   [[nodiscard]] float get_price() const { return price_; }
   /// Returns the mean distance of the subjects as a multiple of the reference, and at least 1.
   [[nodiscard]] float get_path_factor() const;
-  /// Returns an even slack level for this radio's reports.
-  [[nodiscard]] std::uint8_t get_slack_level(bool is_aboard) const;
+  /// Returns the target of `ReportPolicy` for this radio's reports.
+  [[nodiscard]] float get_slack_level(bool is_aboard) const;
 
  private:
-  /// Returns the mean of a decaying sum, which starts from 0.
-  [[nodiscard]] float get_mean(float sum) const;
-  /// Returns the least slack aboard, which rises with the bits per second of all codewords.
-  [[nodiscard]] float get_stream_slack_m() const;
-
   const GossipContext& context_;
   std::int64_t digest_airtime_us_ = 0;
   float busy_share_ = 0;
   float price_ = 1;
-  float latency_sum_s_ = 0;
+  float latency_s_;
   float distance_sum_m_ = 0;
-  float width_sum_bits_ = 0;
+  float driver_share_ = 0;
   float sample_count_ = 0;
 };
 

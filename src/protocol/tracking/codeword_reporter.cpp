@@ -1,6 +1,7 @@
 #include "protocol/tracking/codeword_reporter.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/tracking/reporter.hpp"
 
@@ -12,18 +13,21 @@ MotionClass widen_motion(MotionClass motion) {
   return motion == foot_motion ? foot_motion : std::max(motion, speed_limit_motion);
 }
 
-/// A change of the level costs bits, so it rises only in place of a delta, and falls only to 0 or
-/// to a quarter of the slack.
+/// A change of the level costs bits, so it rises only in place of a delta, and falls with
+/// hysteresis. Each radio has its own rounding offset, so that the mean level is continuous.
 std::uint8_t select_slack_level(const Context& context, const Track& base,
                                 const Observation& sample, const ReportPolicy& policy) {
-  constexpr int min_level_decrease = 4;
+  constexpr int offset_count = 16;
+  constexpr float min_level_decrease = 1.5;
   const std::uint8_t level = base.attributes.slack_level;
-  const std::uint8_t target_level = std::min<std::uint8_t>(
-      sample.motion == foot_motion ? policy.foot_slack_level : policy.aboard_slack_level,
-      slack_level_count - 2);
+  const float target =
+      (sample.motion == foot_motion ? policy.foot_slack_level : policy.aboard_slack_level) +
+      static_cast<float>(context.get_own_id() % offset_count) / offset_count - 0.5F;
+  const auto target_level = static_cast<std::uint8_t>(
+      std::clamp<long>(2 * std::lround(target / 2), 0, slack_level_count - 2));
   const bool needs_change = target_level > level
                                 ? !can_confirm(context, base, sample, level)
-                                : target_level == 0 || target_level + min_level_decrease <= level;
+                                : target + min_level_decrease < static_cast<float>(level);
   return needs_change ? target_level : level;
 }
 
@@ -50,11 +54,15 @@ std::optional<Codeword> make_own_codeword(const Context& context, const ReportCo
   const Attributes attributes{.has_emergency = has_emergency, .gnss_level = *gnss_level};
   if (!policy.is_keyframe_required && can_step(context, own_track, sample.time_s) &&
       !is_keyframe_due(context, sample.time_s)) {
-    Attributes step_attributes = attributes;
-    step_attributes.slack_level = select_slack_level(context, own_track, sample, policy);
-    if (const std::optional<Codeword> codeword =
-            find_step_codeword(context, code, own_track, sample, step_attributes)) {
-      return codeword;
+    // A far delta may have a codeword only without a change of the level.
+    for (const std::uint8_t level : {select_slack_level(context, own_track, sample, policy),
+                                     std::uint8_t{own_track.attributes.slack_level}}) {
+      Attributes step_attributes = attributes;
+      step_attributes.slack_level = level;
+      if (const std::optional<Codeword> codeword =
+              find_step_codeword(context, code, own_track, sample, step_attributes)) {
+        return codeword;
+      }
     }
   }
   // The next step states the exact class. A radio that nobody hears sends none, so its further

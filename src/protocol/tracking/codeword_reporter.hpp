@@ -11,9 +11,9 @@ namespace ridgeline::core {
 
 /// What the dissemination layer requires of the next own report.
 struct ReportPolicy {
-  /// The target slack levels, which are even. The reported level follows them with hysteresis.
-  std::uint8_t foot_slack_level = 0;
-  std::uint8_t aboard_slack_level = 0;
+  /// The target slack levels. The reported level is even, and follows them with hysteresis.
+  float foot_slack_level = 0;
+  float aboard_slack_level = 0;
   bool is_keyframe_required = false;
 };
 

@@ -99,7 +99,7 @@ TEST(CodewordReporterTest, AttributeChangesNeedNoKeyframe) {
 TEST(CodewordReporterTest, TheSlackLevelFollowsItsTargetWithHysteresis) {
   Reporter reporter;
   reporter.send_report();
-  const auto report_level = [&](std::uint8_t target_level) {
+  const auto report_level = [&](float target_level) {
     reporter.policy.foot_slack_level = target_level;
     reporter.send_report();
     return int{reporter.track.attributes.slack_level};
@@ -107,7 +107,7 @@ TEST(CodewordReporterTest, TheSlackLevelFollowsItsTargetWithHysteresis) {
   EXPECT_EQ(report_level(6), 0);
   reporter.sample.position.east_cm += 2000;
   EXPECT_EQ(report_level(6), 6);
-  EXPECT_EQ(report_level(4), 6);
+  EXPECT_EQ(report_level(5.2F), 6);
   EXPECT_EQ(report_level(2), 2);
   EXPECT_EQ(report_level(0), 0);
 }

@@ -1,0 +1,1 @@
+# Overload without a cliff
