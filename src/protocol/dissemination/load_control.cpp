@@ -37,7 +37,9 @@ constexpr float foot_level_offset = 8;
 /// The limit on the bits in flight, in seconds at the bit rate. It grows with a larger roster,
 /// whose radios wait longer to fill their frames.
 constexpr float window_s = 0.06;
-constexpr float window_exponent = 0.8;
+constexpr float window_exponent = 0.7;
+/// The latency stays low until a mesh is nearly saturated, so the rate has a limit of its own.
+constexpr float max_stream_share = 0.014;
 /// A vehicle counts as parked once it has been slower than this since its last fix.
 constexpr float min_driving_speed_cmps = 300;
 
@@ -106,16 +108,16 @@ float LoadControl::get_slack_level(bool is_aboard) const {
   const float demand_bps = context_.active_scale * reference_radio_count *
                            std::lerp(other_report_bits, driver_report_bits, driver_share_) /
                            static_cast<float>(context_.round_s);
-  const float window_bits = window_s *
-                            std::pow(std::max(1.0F, context_.active_scale), window_exponent) *
-                            get_path_factor() * static_cast<float>(provisioning.radio.bitrate_bps);
+  const float scaled_window_s = window_s * get_path_factor() *
+                                std::pow(std::max(1.0F, context_.active_scale), window_exponent);
+  const float allowed_bps = static_cast<float>(provisioning.radio.bitrate_bps) * scaled_window_s /
+                            std::max(latency_s_, scaled_window_s / max_stream_share);
   const auto base_slack_m =
       static_cast<float>(context_.node.settings.error_bound_m + provisioning.gnss.accuracy_m);
   // Two levels double the slack.
   const float max_level =
       zero_width_level + 2 * std::log2(static_cast<float>(context_.round_s) / base_slack_m);
-  const float level =
-      max_level * (1 - window_bits / std::max(window_bits, demand_bps * latency_s_));
+  const float level = max_level * (1 - allowed_bps / std::max(allowed_bps, demand_bps));
   return std::max(0.0F, level - (is_aboard ? 0 : foot_level_offset));
 }
 
