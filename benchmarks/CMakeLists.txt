@@ -33,3 +33,6 @@ foreach(program codeword_widths oracle time_table)
   target_link_libraries(${program} PRIVATE oracle_scheduler CLI11::CLI11)
   ridgeline_use_geodata_reader(${program})
 endforeach()
+
+add_executable(write_history write_history.cpp)
+target_link_libraries(write_history PRIVATE ridgeline_history CLI11::CLI11)

@@ -26,6 +26,7 @@ void add_sweep_command(CLI::App& app, int& exit_status);
 void add_plan_command(CLI::App& app, int& exit_status);
 void add_provision_command(CLI::App& app);
 void add_radio_command(CLI::App& app, int& exit_status);
+void add_history_command(CLI::App& app);
 void add_keygen_command(CLI::App& app, int& exit_status);
 void add_medium_command(CLI::App& app);
 void add_cluster_command(CLI::App& app, int& exit_status);

@@ -42,6 +42,7 @@ int run_command_line(int argc, char** argv) {
   add_plan_command(app, exit_status);
   add_provision_command(app);
   add_radio_command(app, exit_status);
+  add_history_command(app);
   add_keygen_command(app, exit_status);
   add_medium_command(app);
   add_cluster_command(app, exit_status);

@@ -47,6 +47,10 @@ struct RadioOptions {
   bool is_on_foot = false;
   std::optional<std::string> cot_url;
   int cot_period_s = 5;
+  bool enables_history = false;
+  bool disables_history = false;
+  std::optional<std::filesystem::path> history_directory;
+  std::optional<std::int64_t> history_limit_mb;
 };
 
 std::map<std::string, GnssTimeSource> get_time_sources() {
@@ -201,6 +205,18 @@ RadioConfiguration configure_from_bundle(const CLI::App& command, RadioOptions o
   return configuration;
 }
 
+void configure_history(const RadioOptions& options, RadioConfiguration& configuration) {
+  const bool is_command_radio =
+      configuration.incident.command_post == configuration.incident.observer ||
+      configuration.provisioning.command_post_index;
+  configuration.incident.has_history = options.enables_history || options.history_directory ||
+                                       options.history_limit_mb ||
+                                       (is_command_radio && !options.disables_history);
+  configuration.history = {
+      options.history_directory.value_or(configuration.state_directory / "history"),
+      options.history_limit_mb.value_or(history::default_limit_mb) * history::bytes_per_megabyte};
+}
+
 void add_identity_options(CLI::App& command, RadioOptions& options) {
   command.add_option("--id", options.radio_id, "This radio's number, from 0");
   command.add_option("--radio-count", options.radio_count, "Roster size")
@@ -292,6 +308,26 @@ void add_output_options(CLI::App& command, RadioOptions& options) {
       ->capture_default_str();
 }
 
+void add_history_options(CLI::App& command, RadioOptions& options) {
+  CLI::Option* disabled = command.add_flag("--no-history", options.disables_history,
+                                           "Record no history, even on a command radio");
+  command
+      .add_flag("--history", options.enables_history,
+                "Record positions and events; by default only command radios do")
+      ->excludes(disabled);
+  command
+      .add_option("--history-directory", options.history_directory,
+                  "Record there, instead of in history/ in the state directory")
+      ->type_name("DIRECTORY")
+      ->excludes(disabled);
+  command
+      .add_option("--history-limit-mb", options.history_limit_mb,
+                  "Record, and delete the oldest positions at this size")
+      ->check(CLI::Range(history::min_limit_mb, std::int64_t{1'000'000}))
+      ->excludes(disabled)
+      ->default_str(std::to_string(history::default_limit_mb));
+}
+
 }  // namespace
 
 void add_radio_command(CLI::App& app, int& /*exit_status*/) {
@@ -306,11 +342,15 @@ void add_radio_command(CLI::App& app, int& /*exit_status*/) {
   add_identity_options(command, *options);
   add_input_options(command, *options);
   add_output_options(command, *options);
+  add_history_options(command, *options);
   command.callback([options, &command] {
     // A log pipe without a reader must not stop the radio.
     std::signal(SIGPIPE, SIG_IGN);
-    run_radio(is_bundle_file(options->scenario.path) ? configure_from_bundle(command, *options)
-                                                     : configure_from_scenario(command, *options));
+    RadioConfiguration configuration = is_bundle_file(options->scenario.path)
+                                           ? configure_from_bundle(command, *options)
+                                           : configure_from_scenario(command, *options);
+    configure_history(*options, configuration);
+    run_radio(configuration);
   });
 }
 

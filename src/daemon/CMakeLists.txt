@@ -1,4 +1,3 @@
-find_package(date REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
@@ -10,6 +9,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(ridgeline_daemon STATIC ${sources})
 target_link_libraries(
   ridgeline_daemon
-  PUBLIC ridgeline_baselines ridgeline_link ridgeline_scenario ridgeline_zones Threads::Threads
-  PRIVATE ridgeline_web_assets date::date nlohmann_json::nlohmann_json ridgeline_xml
+  PUBLIC ridgeline_baselines ridgeline_history ridgeline_link ridgeline_scenario ridgeline_zones
+         Threads::Threads
+  PRIVATE ridgeline_web_assets nlohmann_json::nlohmann_json ridgeline_xml
           mbedcrypto spdlog::spdlog PkgConfig::httplib PkgConfig::libgps)

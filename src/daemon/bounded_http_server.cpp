@@ -67,6 +67,7 @@ struct BoundedHttpServer::Connection {
     socket.close(ignored_error);
     timer.cancel();
     response.poll_bytes = nullptr;
+    response.poll_output = nullptr;
   }
 
   asio::ip::tcp::socket socket;
@@ -176,6 +177,10 @@ void BoundedHttpServer::serve_request(const ConnectionPointer& connection) {
   connection->state = Connection::State::responding;
   if (connection->response.poll_bytes) {
     read_body(connection);
+    return;
+  }
+  if (connection->response.poll_output) {
+    poll_output(connection);
     return;
   }
   if (connection->response.get_next_chunk) {
@@ -289,6 +294,23 @@ void BoundedHttpServer::poll_response(const ConnectionPointer& connection) {
       [this, connection](const asio::error_code& /*error*/) { poll_response(connection); });
 }
 
+void BoundedHttpServer::poll_output(const ConnectionPointer& connection) {
+  if (connection->state == Connection::State::closed) {
+    return;
+  }
+  const OutputState state = connection->response.poll_output(connection->response.bytes);
+  if (state == OutputState::pending) {
+    connection->timer.expires_after(poll_interval);
+    connection->timer.async_wait(
+        [this, connection](const asio::error_code& /*error*/) { poll_output(connection); });
+    return;
+  }
+  if (state == OutputState::complete) {
+    connection->response.poll_output = nullptr;
+  }
+  write_output(connection);
+}
+
 void BoundedHttpServer::write_output(const ConnectionPointer& connection) {
   asio::async_write(connection->socket, asio::buffer(connection->response.bytes),
                     [this, connection](const asio::error_code& error, std::size_t /*byte_count*/) {
@@ -301,6 +323,11 @@ void BoundedHttpServer::write_output(const ConnectionPointer& connection) {
 }
 
 void BoundedHttpServer::finish_output(const ConnectionPointer& connection) {
+  if (connection->response.poll_output) {
+    connection->response.bytes.clear();
+    poll_output(connection);
+    return;
+  }
   if (connection->state == Connection::State::streaming) {
     connection->timer.expires_after(chunk_interval);
     connection->timer.async_wait([this, connection](const asio::error_code& /*error*/) {

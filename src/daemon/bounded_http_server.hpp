@@ -30,6 +30,7 @@ class BoundedHttpServer {
     /// The number of open responses with `get_next_chunk`.
     std::ptrdiff_t stream_count = 0;
   };
+  enum class OutputState : std::uint8_t { pending, partial, complete };
   struct Response {
     std::string bytes;
     /// If set, its result is sent after `bytes`, and then once a second.
@@ -38,6 +39,9 @@ class BoundedHttpServer {
     /// `body_byte_count` has arrived, this is called with it until it returns the bytes.
     std::function<std::optional<std::string>(std::string& body)> poll_bytes;
     std::size_t body_byte_count = 0;
+    /// If set, it is called with `bytes` until it returns `complete`, and may change them. They are
+    /// sent and cleared after each result but `pending`.
+    std::function<OutputState(std::string& bytes)> poll_output;
   };
   using Handler = std::function<Response(const Request&)>;
 
@@ -66,6 +70,7 @@ class BoundedHttpServer {
   bool evict_connection();
   void read_body(const ConnectionPointer& connection);
   void poll_response(const ConnectionPointer& connection);
+  void poll_output(const ConnectionPointer& connection);
   void write_output(const ConnectionPointer& connection);
   void finish_output(const ConnectionPointer& connection);
 

@@ -38,4 +38,17 @@ std::string HttpCodec::create_response(std::string_view head) {
   return stream.get_buffer().substr(input.size());
 }
 
+bool is_chunked_request(const httplib::Request& request) { return request.version != "HTTP/1.0"; }
+
+void set_stream_head(const httplib::Request& request, httplib::Response& response,
+                     const std::string& content_type) {
+  response.status = 200;
+  const auto skip_body = [](std::size_t /*offset*/, httplib::DataSink& /*sink*/) { return false; };
+  if (is_chunked_request(request)) {
+    response.set_chunked_content_provider(content_type, skip_body);
+  } else {
+    response.set_content_provider(content_type, skip_body);
+  }
+}
+
 }  // namespace ridgeline

@@ -14,4 +14,10 @@ class HttpCodec : public httplib::Server {
   std::string create_response(std::string_view head);
 };
 
+/// A body of unknown length is chunked, except in HTTP/1.0.
+bool is_chunked_request(const httplib::Request& request);
+/// Makes the library write only the head of a response with such a body.
+void set_stream_head(const httplib::Request& request, httplib::Response& response,
+                     const std::string& content_type);
+
 }  // namespace ridgeline

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "daemon/history_endpoints.hpp"
 #include "daemon/http_codec.hpp"
 #include "daemon/monitoring.hpp"
 #include "daemon/view_formats.hpp"
@@ -159,12 +160,14 @@ void serve_vehicle_signal(const httplib::Request& request, httplib::Response& re
 }  // namespace
 
 HttpServer::HttpServer(HttpOptions options, IncidentInfo incident, RadioService& radio,
-                       const ZoneEndpoints* zones, const OrderEndpoints* orders)
+                       const ZoneEndpoints* zones, const OrderEndpoints* orders,
+                       const HistoryEndpoints* history)
     : options_(std::move(options)),
       incident_(std::move(incident)),
       radio_(radio),
       zones_(zones),
       orders_(orders),
+      history_(history),
       codec_(std::make_unique<HttpCodec>()) {
   options_.host_names.push_back(options_.address.host);
   codec_->set_error_handler(describe_parser_error).set_exception_handler(describe_exception);
@@ -254,6 +257,8 @@ void HttpServer::serve_resource(const httplib::Request& request, httplib::Respon
     set_body(response, format_terrain_json(*incident_.terrain), json_type);
   } else if (path == "/api/events") {
     serve_events(request, response);
+  } else if (HistoryEndpoints::is_endpoint(path)) {
+    serve_history(request, response);
   } else if (path == "/health") {
     serve_health(response);
   } else if (path == "/metrics") {
@@ -272,17 +277,9 @@ void HttpServer::serve_events(const httplib::Request& request, httplib::Response
               fmt::format("{} event streams are open; poll /api/view", max_event_stream_count));
     return;
   }
-  response.status = 200;
-  // The library writes only the headers.
-  const auto skip_body = [](std::size_t /*offset*/, httplib::DataSink& /*sink*/) { return false; };
-  const bool is_chunked = request.version != "HTTP/1.0";
-  if (is_chunked) {
-    response.set_chunked_content_provider("text/event-stream", skip_body);
-  } else {
-    response.set_content_provider("text/event-stream", skip_body);
-  }
+  set_stream_head(request, response, "text/event-stream");
   if (request.method == "GET") {
-    current_response_.get_next_chunk = [this, is_chunked] {
+    current_response_.get_next_chunk = [this, is_chunked = is_chunked_request(request)] {
       incident_.refresh_roster();
       const std::string event =
           "event: view\ndata: " + format_view_json(incident_, radio_.get_view()) + "\n\n";
@@ -339,10 +336,28 @@ void HttpServer::defer_response(ZoneEndpoints::ResponsePoller poll_result) {
   };
 }
 
+void HttpServer::serve_history(const httplib::Request& request, httplib::Response& response) {
+  if (history_ == nullptr) {
+    set_error(response, 404, "this radio is not recording a history; see --history");
+  } else {
+    current_response_.poll_output = history_->serve_request(
+        request, response, [this, head = std::string(current_request_.head)](JsonResponse result) {
+          deferred_result_ = std::move(result);
+          return codec_->create_response(head);
+        });
+  }
+}
+
 void HttpServer::serve_health(httplib::Response& response) {
-  const std::vector<std::string> problems = find_health_problems(radio_.get_statistics());
+  std::vector<std::string> problems = find_health_problems(radio_.get_statistics());
+  if (const std::string problem =
+          history_ == nullptr ? "" : history_->get_monitor().get_status().problem;
+      !problem.empty()) {
+    problems.push_back("history: " + problem);
+  }
   const nlohmann::json body = {{"healthy", problems.empty()}, {"problems", problems}};
-  set_body(response, body.dump(), json_type, problems.empty() ? 200 : 503);
+  set_body(response, body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace), json_type,
+           problems.empty() ? 200 : 503);
 }
 
 // An HTML form can send only GET and POST, and a script needs a preflight for PUT and DELETE.

@@ -19,6 +19,7 @@ struct Response;
 
 namespace ridgeline {
 
+class HistoryEndpoints;
 class HttpCodec;
 
 struct HttpOptions {
@@ -33,10 +34,11 @@ class HttpServer {
  public:
   static constexpr int max_event_stream_count = 4;
 
-  /// `radio`, `zones` and `orders` must outlive the server. The last two are null while the radio
-  /// cannot read its state. Throws `InputError` if the bind fails.
+  /// `radio` and the endpoints must outlive the server. The endpoints are null while the radio
+  /// cannot read its state, and `history` unless it records. Throws `InputError` if the bind fails.
   HttpServer(HttpOptions options, IncidentInfo incident, RadioService& radio,
-             const ZoneEndpoints* zones = nullptr, const OrderEndpoints* orders = nullptr);
+             const ZoneEndpoints* zones = nullptr, const OrderEndpoints* orders = nullptr,
+             const HistoryEndpoints* history = nullptr);
   ~HttpServer();
 
   /// Returns the address with the port that was bound.
@@ -54,6 +56,7 @@ class HttpServer {
   /// Answers the current request once `poll_result` has a result.
   void defer_response(ZoneEndpoints::ResponsePoller poll_result);
   [[nodiscard]] ZoneReport create_zone_report() const;
+  void serve_history(const httplib::Request& request, httplib::Response& response);
   void serve_health(httplib::Response& response);
   void serve_emergency(const httplib::Request& request, httplib::Response& response);
 
@@ -62,6 +65,7 @@ class HttpServer {
   RadioService& radio_;
   const ZoneEndpoints* zones_;
   const OrderEndpoints* orders_;
+  const HistoryEndpoints* history_;
   std::unique_ptr<HttpCodec> codec_;
   /// The request that `codec_` is processing, and its response.
   BoundedHttpServer::Request current_request_;

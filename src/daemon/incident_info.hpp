@@ -12,6 +12,7 @@
 #include "scenario/geodesy.hpp"
 #include "scenario/roster.hpp"
 #include "scenario/terrain.hpp"
+#include "scenario/utc_time.hpp"
 
 namespace ridgeline {
 
@@ -29,6 +30,7 @@ struct IncidentInfo {
   std::shared_ptr<const ElevationGrid> terrain;
   std::optional<RadioId> command_post{};
   std::vector<Feature> landmarks{};
+  bool has_history = false;
   /// These are empty unless the radio runs from a bundle. See also `RosterUpdate`.
   std::string fingerprint{};
   std::string roster_id{};
@@ -46,10 +48,5 @@ struct IncidentInfo {
   [[nodiscard]] std::string get_name(std::size_t radio_id) const;
   [[nodiscard]] GeodeticPosition to_geodetic(Position position) const;
 };
-
-/// Returns ISO 8601 in UTC with milliseconds, rounded down.
-std::string format_utc_time(std::int64_t unix_time_ms);
-/// Parses Unix seconds, or ISO 8601 with `Z` or an offset. Throws `InputError`.
-std::int64_t parse_unix_time_s(const std::string& text);
 
 }  // namespace ridgeline

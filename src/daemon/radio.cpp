@@ -13,6 +13,7 @@
 #include "daemon/background_writer.hpp"
 #include "daemon/detached_task.hpp"
 #include "daemon/gpsd_client.hpp"
+#include "daemon/history_endpoints.hpp"
 #include "daemon/node_host.hpp"
 #include "daemon/radio_lock.hpp"
 #include "daemon/state_store.hpp"
@@ -164,9 +165,15 @@ void run_radio(const RadioConfiguration& configuration) {
   const ZoneEndpoints zones(zone_monitor);
   const OrderEndpoints orders(host, std::bind_front(&NodeHost::call_node, &host), zone_monitor,
                               configuration.command_secret);
+  std::optional<HistoryMonitor> history_monitor;
+  std::optional<HistoryEndpoints> history;
+  if (configuration.incident.has_history) {
+    history.emplace(
+        history_monitor.emplace(configuration.history, configuration.incident, zone_monitor));
+  }
   const HttpServer server(
       {state.http_address.value_or(configuration.http.address), configuration.http.host_names},
-      configuration.incident, host, &zones, &orders);
+      configuration.incident, host, &zones, &orders, history ? &*history : nullptr);
   const std::optional<GpsdClient> gpsd = start_gpsd_client(configuration, provisioning, host);
   std::optional<CotSender> cot_sender;
   if (configuration.cot) {
@@ -182,6 +189,9 @@ void run_radio(const RadioConfiguration& configuration) {
   }
   io_context.run();
   cot_sender.reset();
+  if (history_monitor) {
+    history_monitor->stop_recording();
+  }
   if (!host.wait_for_sync(max_sync_wait)) {
     std::_Exit(EXIT_SUCCESS);
   }

@@ -12,6 +12,7 @@
 #include "daemon/network_address.hpp"
 #include "daemon/roster_reloader.hpp"
 #include "daemon/state_store.hpp"
+#include "history/file_writer.hpp"
 #include "scenario/zone.hpp"
 
 namespace ridgeline {
@@ -33,6 +34,8 @@ struct RadioConfiguration {
   /// Those of the scenario.
   std::vector<Zone> zones;
   std::filesystem::path state_directory;
+  /// Applies if `incident.has_history`.
+  history::StorageOptions history;
   std::optional<KeyChange> key_change;
   /// Set together with `provisioning.command_post_index`.
   std::optional<CommandSecret> command_secret;

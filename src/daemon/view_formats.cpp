@@ -280,6 +280,9 @@ std::string format_incident_json(const IncidentInfo& incident) {
                  {"command_post", incident.command_post ? Json(*incident.command_post) : Json()},
                  {"stale_age_s", stale_age_ms / 1000},
                  {"has_terrain", incident.terrain != nullptr}};
+  if (incident.has_history) {
+    object["has_history"] = true;
+  }
   if (!incident.fingerprint.empty()) {
     object["fingerprint"] = incident.fingerprint;
     object["roster_id"] = incident.roster_id;

@@ -102,6 +102,16 @@ std::string format_zones_json(const ZoneReport& report) {
   return format_document(report, convert_shape);
 }
 
+std::string format_zone_outlines_json(const ZoneReport& report) {
+  std::vector<std::string> zones;
+  for (const ZoneStatus& status : report.zones) {
+    Json zone = convert_shape(status);
+    zone.erase("geometry");
+    zones.push_back(zone.dump());
+  }
+  return fmt::format("[{}]", fmt::join(zones, ","));
+}
+
 std::string format_zone_status_json(const ZoneReport& report) {
   return format_document(report, convert_status);
 }

@@ -14,6 +14,8 @@ namespace ridgeline {
 std::string dump_json(const nlohmann::ordered_json& json);
 
 std::string format_zones_json(const ZoneReport& report);
+/// Returns an array with what a map needs to draw each zone.
+std::string format_zone_outlines_json(const ZoneReport& report);
 std::string format_zone_status_json(const ZoneReport& report);
 /// Returns the zone's people by division and crew.
 std::string format_zone_people_json(const IncidentInfo& incident, const ZoneStatus& status);

@@ -215,6 +215,8 @@ struct NodeStatus {
   TimeSource time_source = TimeSource::none;
   /// Bound on the clock's error, which every age includes. Valid unless `time_source` is `none`.
   std::int64_t time_error_us = 0;
+  /// The incident time from which the ages in a view count back, if the node has one.
+  std::optional<std::int64_t> time_us;
 };
 
 /// A radio with this radio's key and another value of a setting that all radios must share.

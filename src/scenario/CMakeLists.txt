@@ -1,3 +1,4 @@
+find_package(date REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_package(TBB REQUIRED)
@@ -11,4 +12,4 @@ add_library(ridgeline_scenario STATIC ${sources})
 target_link_libraries(
   ridgeline_scenario
   PUBLIC ridgeline_protocol fmt::fmt PkgConfig::geographiclib
-  PRIVATE nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus TBB::tbb PkgConfig::utf8proc)
+  PRIVATE date::date nlohmann_json::nlohmann_json tomlplusplus::tomlplusplus TBB::tbb PkgConfig::utf8proc)

@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <cctype>
 #include <cmath>
-#include <iomanip>
 
 #include "scenario/csv_reader.hpp"
+#include "scenario/csv_writer.hpp"
 #include "scenario/text_file.hpp"
 
 namespace ridgeline {
@@ -130,9 +130,7 @@ void write_roster(std::span<const RosterEntry> roster, std::ostream& stream) {
     const RosterEntry& entry = roster[radio_id];
     stream << radio_id;
     for (const std::string& text : {entry.name, entry.crew, entry.role, entry.division}) {
-      // A leading space, which the reader trims, stops a spreadsheet from evaluating the text.
-      const bool is_formula = text.find_first_of("=+-@") == 0;
-      stream << ',' << std::quoted(is_formula ? ' ' + text : text, '"', '"');
+      stream << ',' << quote_csv_text(text);
     }
     if (has_equipment) {
       const std::optional<GeodeticPosition>& position = entry.surveyed_position;

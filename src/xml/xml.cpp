@@ -40,10 +40,11 @@ pugi::xml_node append_gpx_root(pugi::xml_document& document) {
                          {"xmlns", "http://www.topografix.com/GPX/1/1"}});
 }
 
-pugi::xml_node append_gpx_waypoint(pugi::xml_node gpx, GeodeticPosition position) {
+pugi::xml_node append_gpx_waypoint(pugi::xml_node parent, GeodeticPosition position,
+                                   const char* name) {
   // GPX 1.1 excludes a longitude of 180.
   const std::string longitude = fmt::format("{:.7f}", position.longitude_deg);
-  return append_element(gpx, "wpt",
+  return append_element(parent, name,
                         {{"lat", fmt::format("{:.7f}", position.latitude_deg)},
                          {"lon", longitude.starts_with("180") ? "-" + longitude : longitude}});
 }

@@ -4,7 +4,7 @@ ridgeline_add_process_tests(daemon cot cot_server http own_status)
 ridgeline_add_tests(daemon ridgeline_daemon ridgeline_harness nlohmann_json::nlohmann_json pugixml::pugixml
                     PkgConfig::httplib)
 ridgeline_add_process_tests(daemon command_line emergency fixture gpsd mesh)
-ridgeline_add_process_tests(daemon alert_history key_change option_values)
+ridgeline_add_process_tests(daemon alert_history history key_change option_values)
 ridgeline_add_process_tests(daemon gpsd_positions indoor_post radio_kind storage)
 ridgeline_add_process_tests(daemon duplicate_number setting_mismatch)
 # state_store_fault_test.cpp makes these calls fail.

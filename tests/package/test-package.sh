@@ -40,6 +40,7 @@ mv installed relocated
 check_prefix "$work_directory/relocated"
 
 package=$(echo "$build_directory"/ridgeline_*.deb)
-dpkg-deb --field "$package" Depends | grep libmbedcrypto || fail "$package lacks its dependencies"
+dpkg-deb --field "$package" Depends | grep libmbedcrypto | grep libsqlite3 ||
+  fail "$package lacks its dependencies"
 dpkg-deb --extract "$package" extracted
 check_prefix "$work_directory/extracted/usr"

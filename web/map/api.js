@@ -10,6 +10,7 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * @property {import("./reach.js").MotionLimits} motion
  * @property {number} stale_age_s
  * @property {boolean} has_terrain
+ * @property {boolean} [has_history]
  * @property {import("../common/roster.js").Person[]} roster
  * @property {string} [fingerprint]
  * @property {string} [roster_id]

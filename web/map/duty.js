@@ -1,9 +1,9 @@
-/** @typedef {import("./view_store.js").MapEntry} MapEntry */
+/** @typedef {import("../common/entry_marker.js").Entry} Entry */
 
 /**
  * True if the person's silence would matter: they are on shift, have an emergency, or use a spare
  * number, which this radio's roster may be too old to name.
- * @param {MapEntry} entry
+ * @param {Entry} entry
  */
 export function isExpected({ person: { duty }, hasEmergency, status }) {
   return !duty || hasEmergency || (duty === "spare" && status !== "unknown");
@@ -11,7 +11,7 @@ export function isExpected({ person: { duty }, hasEmergency, status }) {
 
 /**
  * True if the entry belongs on the map and in the counts.
- * @param {MapEntry} entry
+ * @param {Entry} entry
  */
 export function isActive(entry) {
   return entry.status === "live" || isExpected(entry);
@@ -19,7 +19,7 @@ export function isActive(entry) {
 
 /**
  * False for a spare number that this radio has not heard, which no list or export shows.
- * @param {MapEntry} entry
+ * @param {Entry} entry
  */
 export function isInUse(entry) {
   return entry.person.duty !== "spare" || isExpected(entry);

@@ -1,6 +1,7 @@
 import { getElement, setText } from "../common/dom.js";
 import { formatDuration } from "../common/format.js";
 import { insertLegendSymbols } from "../common/symbols.js";
+import { HistoryPage } from "../history/history_page.js";
 import { fetchDocument } from "./api.js";
 import { MapPage } from "./map_page.js";
 import { showMismatches } from "./mismatch_notice.js";
@@ -86,6 +87,7 @@ setInterval(showConnection, REFRESH_INTERVAL_MS);
 const incident = await retryUntilSuccess(() => fetchDocument("incident"));
 const store = new ViewStore(incident);
 const page = new MapPage(incident);
+if (incident.has_history) new HistoryPage(incident, page);
 let refreshTimer = 0;
 
 /** Shows the entries as they will stand at the next refresh, so that they hold until then. */

@@ -70,6 +70,10 @@ export class MapPage {
     this.setRoster(incident.roster);
   }
 
+  get selectedRadio() {
+    return this.#selected;
+  }
+
   /** @param {import("../common/roster.js").Person[]} roster */
   setRoster(roster) {
     this.#directory.setRoster(roster);

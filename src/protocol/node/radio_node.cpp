@@ -298,6 +298,9 @@ NodeStatus RadioNode::get_status(LocalTimeUs now_us) const {
   status.visibility_fault = find_visibility_fault(radio_, filter_.get_observation(), now_us);
   status.time_source = radio_.clock.get_source(now_us);
   status.time_error_us = radio_.clock.has_time() ? radio_.clock.get_age_margin_us(now_us) : 0;
+  if (const auto reference = radio_.clock.find_age_reference(now_us)) {
+    status.time_us = reference->time_us;
+  }
   status.lockout_remaining_s = radio_.clock.get_lockout_remaining_s();
   radio_.emergency.fill_status(status);
   profiles_.update_delivery(now_us, status);

@@ -66,7 +66,12 @@ export async function startServer(directory, commandLine, parentDeathSignal = "I
 }
 
 /** Starts radio 0 of `people`. Its medium discards everything, so it hears nobody. */
-export async function startRadio(people, files = {}) {
+export async function startRadio(
+  people,
+  files = {},
+  options = "",
+  startUnixS = Math.floor(Date.now() / 1000),
+) {
   const medium = createSocket("udp4").bind(0, "127.0.0.1").unref();
   await once(medium, "listening");
   const directory = createDirectory({
@@ -78,7 +83,7 @@ export async function startRadio(people, files = {}) {
   return startServer(
     directory,
     `radio scenario.toml --id 0 --radio-count ${people.length} --roster roster.csv ` +
-      `--incident-start ${Math.floor(Date.now() / 1000)} --key-file incident.key ` +
+      `--incident-start ${startUnixS} --key-file incident.key ${options && `${options} `}` +
       `--state-directory state --medium 127.0.0.1:${medium.address().port} --http 127.0.0.1:0`,
     "KILL",
   );

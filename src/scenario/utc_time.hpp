@@ -1,0 +1,13 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace ridgeline {
+
+/// Returns ISO 8601 in UTC with milliseconds, rounded down.
+std::string format_utc_time(std::int64_t unix_time_ms);
+/// Parses Unix seconds, or ISO 8601 with `Z` or an offset. Throws `InputError`.
+std::int64_t parse_unix_time_s(const std::string& text);
+
+}  // namespace ridgeline
