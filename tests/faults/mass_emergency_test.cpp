@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <string>
 #include <vector>
 
 #include "faults/suite_case.hpp"
@@ -48,6 +49,27 @@ TEST(MassEmergencyTest, FortyRaisesCrossCrewsWithoutGnssWithin120Seconds) {
     worst_delay_s = std::max(worst_delay_s, report.everyone.flag_latency.worst_s);
   }
   EXPECT_LE(worst_delay_s, 120);
+}
+
+/// 400 radios at six to eight hops raise `raise_count` flags two minutes into the mass departure.
+Report simulate_raises_during_departure(std::uint32_t raise_count) {
+  return simulate_suite_case(
+      "range-1500.toml",
+      {"duration_s=440", "generator.departure_s=240",
+       "fault=[{at_s=360,kind='emergency',random=" + std::to_string(raise_count) + "}]"});
+}
+
+TEST(DepartureEmergencyTest, RaiseIsOn99PercentOfTheConnectedMapsWithin10Seconds) {
+  const Report report = simulate_raises_during_departure(10);
+  EXPECT_GT(report.emergency_latency.count, 3800);
+  EXPECT_LE(report.emergency_latency.p99_s, 10);
+}
+
+TEST(DepartureEmergencyTest, RaisesOfAllRadiosAreOnEveryConnectedMapWithin60Seconds) {
+  const Report report = simulate_raises_during_departure(400);
+  EXPECT_GT(report.emergency_latency.count, 150'000);
+  EXPECT_LE(report.emergency_latency.worst_s, 60);
+  EXPECT_GE(report.accuracy.worst_minute_live_share, 0.99);
 }
 
 }  // namespace

@@ -156,14 +156,6 @@ TEST_F(ExpectedFailureFlagTest, ClearEndsAMergeThatOtherRadiosMadeWhileTheSubjec
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
 }
 
-TEST_F(ExpectedFailureFlagTest, ClearOnAFullDiskEndsALaterProvisionalRaiseOfAnEarlierBoot) {
-  start_mesh_without_gnss();
-  subject_radio.platform.is_sync_failing = true;
-  request_flags_until_echoed({true, false});
-  clear_flag_in_the_boot_after_a_holder_left();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_maps_with_flag(), 0), "count_maps_with_flag");
-}
-
 /// The observer holds an earlier raise, and the clear passes it before the last raise does.
 TEST_F(ExpectedFailureFlagTest, LateClearHidesNoLaterRaise) {
   raise_flag_after_warm_up();

@@ -390,6 +390,14 @@ TEST_F(NoticeReconciliationTest, ClearOnAFullDiskEndsTheFirstProvisionalRaiseOfA
   EXPECT_EQ(count_maps_with_flag(), 0);
 }
 
+TEST_F(NoticeReconciliationTest, ClearOnAFullDiskEndsALaterProvisionalRaiseOfAnEarlierBoot) {
+  start_mesh_without_gnss();
+  subject_radio.platform.is_sync_failing = true;
+  request_flags_until_echoed({true, false});
+  clear_flag_in_the_boot_after_a_holder_left();
+  EXPECT_EQ(count_maps_with_flag(), 0);
+}
+
 TEST_F(NoticeReconciliationTest, ReissuedClearIsSyncedWithoutWaitingForTheNextTick) {
   raise_flag_after_warm_up();
   subject_radio.is_isolated = true;

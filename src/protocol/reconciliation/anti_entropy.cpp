@@ -54,13 +54,6 @@ constexpr LocalTimeUs max_suspension_us = 20 * microseconds_per_second;
 /// Deferred notices have spread at the pace of tracks by this time after the boot.
 constexpr LocalTimeUs max_deferral_us = 300 * microseconds_per_second;
 
-/// How often a radio looks for raises whose clear it has missed. The interval doubles after every
-/// fourth request.
-constexpr LocalTimeUs clear_check_interval_us = 4 * microseconds_per_second;
-constexpr unsigned max_clear_backoff_count = 32;
-/// Buckets find more differences sooner.
-constexpr int max_clear_request_size = 8;
-
 /// Up to this many versions are no longer than the frames that buckets would add.
 constexpr RadioId max_unbucketed_size = 24;
 
@@ -253,16 +246,6 @@ void AntiEntropy::answer_versions(LocalTimeUs now_us, const ExchangeMessage& mes
   }
 }
 
-void AntiEntropy::schedule_volunteering(LocalTimeUs due_us, RadioId peer,
-                                        std::uint8_t power_index) {
-  if (reply_us_ == no_timeout) {
-    reply_us_ = due_us + draw_contention_delay_us(context_);
-    peer_ = peer;
-    power_index_ = power_index;
-  }
-  power_index_ = std::min(power_index_, power_index);
-}
-
 void AntiEntropy::compare_overheard_versions(LocalTimeUs now_us, const ExchangeMessage& message,
                                              const Statement& statement) {
   const bool may_request = !is_recovering_ && !is_suspended_ && !has_lacks();
@@ -276,30 +259,6 @@ void AntiEntropy::compare_overheard_versions(LocalTimeUs now_us, const ExchangeM
   if (has_lack) {
     comparison_ = Comparison{statement, 1, true, now_us, true};
     comparison_us_ = now_us + attempt_interval_us + draw_contention_delay_us(context_);
-  }
-}
-
-void AntiEntropy::request_lacking_clears(LocalTimeUs now_us, RadioId neighbor, float rssi_dbm) {
-  // Neighbors that state the same notices have no clear either.
-  if (now_us < clear_check_us_ || different_share_ < summary_weight || has_lacks()) {
-    return;
-  }
-  int lack_count = 0;
-  for (RadioId subject = 0; subject < size_; ++subject) {
-    lack_count += table_.lacks_clear(subject) ? 1 : 0;
-  }
-  // A subject that has lost its storage does not state its raise either, so requests back off.
-  const bool has_lack = lack_count > 0 && lack_count <= max_clear_request_size;
-  clear_request_count_ = has_lack ? std::min(clear_request_count_ + 1, max_clear_backoff_count) : 0;
-  clear_check_us_ = now_us + (clear_check_interval_us << (clear_request_count_ / 4));
-  if (has_lack) {
-    for (RadioId subject = 0; subject < size_; ++subject) {
-      is_lacked_[subject] = table_.lacks_clear(subject);
-    }
-    // No summary is equal to this one.
-    const Statement statement{neighbor, rssi_dbm, {1, 1}};
-    comparison_ = Comparison{statement, overheard_attempt_count - 1, true, now_us, true};
-    comparison_us_ = now_us + draw_contention_delay_us(context_);
   }
 }
 
@@ -369,36 +328,18 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
   if (message.step == ExchangeStep::summary) {
     return;
   }
-  if (!is_fetch && !message.is_open_query) {
+  if (!is_fetch) {
     record_exchange_frame(now_us, airtime_us, has_change);
   }
   if (message.step == ExchangeStep::request) {
     request_quiet_until_us_ = now_us + attempt_interval_us;
   }
-  if (!is_named && message.versions.size() > 0) {
-    if (kind_ == EntryKind::track) {
-      compare_overheard_versions(now_us, message, statement);
-    } else if (kind_ == EntryKind::notice && message.is_open_query) {
-      volunteer_clears(now_us, message);
-    }
+  if (!is_named && kind_ == EntryKind::track) {
+    compare_overheard_versions(now_us, message, statement);
   }
   // An offer is valid for one peer. Another one repeats its frame.
   if (is_named && !is_suspended_ && (!offer_index_ || peer_ == message.sender)) {
     schedule_reply(now_us, message, statement);
-  }
-}
-
-void AntiEntropy::volunteer_clears(LocalTimeUs now_us, const ExchangeMessage& request) {
-  if (reply_us_ != no_timeout || !throttle_.draw_participation(0, Throttle::Need::several_copies)) {
-    return;
-  }
-  for (const auto [subject, version] : request.versions) {
-    const Version own_version = table_.get_version(kind_, subject, request.nonce);
-    if (own_version != version && own_version != absent_version &&
-        !table_.is_urgent(kind_, subject)) {
-      is_entry_due_[subject] = true;
-      schedule_volunteering(now_us + 2 * min_reply_delay_us, request.sender, 0);
-    }
   }
 }
 
@@ -512,7 +453,6 @@ bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) 
           : 0;
   fill_versions(is_lacked_, message);
   message.step = message.versions.size() > 0 ? ExchangeStep::request : ExchangeStep::buckets;
-  message.is_open_query = comparison.is_overheard && kind_ == EntryKind::notice;
   if (message.step == ExchangeStep::buckets) {
     fill_buckets(size_ <= max_unbucketed_size ? 1 : decltype(message.bucket_hashes)::capacity,
                  message);

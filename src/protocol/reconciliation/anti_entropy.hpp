@@ -50,9 +50,6 @@ class AntiEntropy {
   /// Schedules a comparison with the sender, unless one with another neighbor takes precedence.
   /// It is dropped once the summary is equal.
   void schedule_comparison(LocalTimeUs now_us, const Statement& statement);
-  /// For notices: asks `neighbor`, and all who overhear it, for what
-  /// `ReplicatedTable::lacks_clear`.
-  void request_lacking_clears(LocalTimeUs now_us, RadioId neighbor, float rssi_dbm);
   /// Call for each summary in a neighbor's slot.
   void record_summary(bool is_equal);
   /// `statement` is the summary of `message`, and `airtime_us` the length of its frame.
@@ -81,7 +78,7 @@ class AntiEntropy {
     /// This radio is probably the one that is behind, so no other one does the comparison for it.
     bool is_own_need = false;
     LocalTimeUs since_us = 0;
-    /// It only asks for entries that are known to be newer, from overheard versions or reports.
+    /// It only asks for entries that are known to be newer, from overheard versions.
     bool is_overheard = false;
   };
 
@@ -108,9 +105,6 @@ class AntiEntropy {
   /// Acts on the versions of tracks in a frame that names another radio.
   void compare_overheard_versions(LocalTimeUs now_us, const ExchangeMessage& message,
                                   const Statement& statement);
-  /// Sends the due entries after a delay in which another neighbor may do so.
-  void schedule_volunteering(LocalTimeUs due_us, RadioId peer, std::uint8_t power_index);
-  void volunteer_clears(LocalTimeUs now_us, const ExchangeMessage& request);
   /// `message` names this radio.
   void schedule_reply(LocalTimeUs now_us, const ExchangeMessage& message,
                       const Statement& statement);
@@ -157,8 +151,6 @@ class AntiEntropy {
   LocalTimeUs quiet_until_us_ = 0;
   /// The same for a request that follows from overheard versions.
   LocalTimeUs request_quiet_until_us_ = 0;
-  LocalTimeUs clear_check_us_ = 0;
-  unsigned clear_request_count_ = 0;
   /// The number of consecutive comparisons that did not end with equal hashes.
   int failure_count_ = 0;
   /// Rises with each busy channel, and falls with each idle one.

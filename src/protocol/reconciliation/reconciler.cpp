@@ -196,10 +196,6 @@ void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
   order_timer_.record_frame(now_us, frame.sender);
   const bool has_other_tracks =
       summary != 0 && compare_slot_summary(now_us, frame, rssi_dbm, summary);
-  if (radio_.table.has_notices()) {
-    get_exchange(EntryKind::notice).request_lacking_clears(now_us, frame.sender, rssi_dbm);
-    update_timeout();
-  }
   if (!radio_.view.is_first_run()) {
     fetcher_.record_slotted_frame(now_us, frame, rssi_dbm, has_other_tracks);
   }
@@ -365,7 +361,7 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
   bool is_throttled = false;
   const auto is_allowed = [&](bool is_filled) {
     const ExchangeMessage& message = *std::get_if<ExchangeMessage>(&message_);
-    const bool is_exempt = message.step == ExchangeStep::query || message.is_open_query;
+    const bool is_exempt = message.step == ExchangeStep::query;
     const bool is_early = is_filled && !is_exempt &&
                           now_us < throttle_.get_earliest_us(message.kind, message.power_index);
     is_throttled |= is_early;

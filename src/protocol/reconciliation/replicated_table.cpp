@@ -86,16 +86,6 @@ Version ReplicatedTable::get_track_version(RadioId subject) const {
   return version == absent_version || version <= cutoff_s_ ? version : live_version;
 }
 
-bool ReplicatedTable::lacks_clear(RadioId subject) const {
-  // The report must be later than the raise, and the clear has had time to spread.
-  constexpr IncidentTimeS min_age_s = 20;
-  const Notice& notice = radio_.table.get_notice(subject).notice;
-  const Track& track = radio_.table[subject].track;
-  return notice.is_raised && notice.is_first_raise && !track.attributes.has_emergency &&
-         subject != radio_.context.get_own_id() &&
-         track.confirmed_time_s - min_age_s > std::max(notice.time_s, notice.latest_time_s);
-}
-
 Version ReplicatedTable::get_version(EntryKind kind, RadioId index, std::uint64_t salt) const {
   switch (kind) {
     case EntryKind::time_error:

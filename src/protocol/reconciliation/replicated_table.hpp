@@ -70,8 +70,6 @@ class ReplicatedTable {
     return radio_.table.has_many_deferrable_notices();
   }
   [[nodiscard]] bool has_many_notices() const { return radio_.table.has_many_notices(); }
-  /// True if the subject's notice is a first raise, which a later report does not state.
-  [[nodiscard]] bool lacks_clear(RadioId subject) const;
   /// True if the entry belongs to a raised flag.
   [[nodiscard]] bool is_urgent(EntryKind kind, RadioId index) const {
     return kind != EntryKind::order && radio_.table.get_notice(index).notice.is_raised;

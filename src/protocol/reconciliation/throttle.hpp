@@ -55,8 +55,8 @@ class Throttle {
     return pause.start_us + (pause.end_us - pause.start_us) / (1U << (2U * power_index));
   }
   /// The spacing at which half of the neighbors take part. Every neighbor can echo an announcement,
-  /// few may hold a track, and a missed clear is rare and urgent.
-  enum class Need : std::uint8_t { one_copy = 8, any_holder = 30, several_copies = 120 };
+  /// and few may hold a track.
+  enum class Need : std::uint8_t { one_copy = 8, any_holder = 30 };
   /// Returns true if this radio is to prepare a frame that its neighbors may prepare too.
   [[nodiscard]] bool draw_participation(std::uint8_t power_index,
                                         Need need = Need::any_holder) const {

@@ -147,9 +147,9 @@ inline std::optional<Notice> reissue_concurrent_raise(const Notice& first, const
   raise.time_s = newer.time_s;
   raise.sequence = newer.sequence;
   raise.is_first_raise = false;
+  raise.lineage_root |= newer.is_raised ? merged_root_bit : 0;
   if (newer.is_provisional_raise) {
     const auto [low_s, high_s] = std::minmax(newer.latest_time_s, older.latest_time_s);
-    raise.lineage_root |= merged_root_bit;
     raise.latest_time_s = low_s > 0 ? high_s : 0;
   }
   return raise;

@@ -91,8 +91,9 @@ void OwnEmergency::receive_notice(const Notice& notice, bool is_fresh) {
     return;
   }
   if (table_.merge_notice(context_.get_own_id(), notice)) {
-    get_notice_state().is_provisional &= request_.is_raised && joined.is_raised;
-    request_ = acknowledged_ = {0, joined.is_raised, joined.get_version()};
+    const Notice& merged = get_notice();
+    get_notice_state().is_provisional &= request_.is_raised && merged.is_raised;
+    request_ = acknowledged_ = {0, merged.is_raised, merged.get_version()};
     delivery_ = EmergencyDelivery::sent;
   }
   // An older clear would replace an unmarked raise on the radio that has echoed it.

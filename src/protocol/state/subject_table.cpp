@@ -40,7 +40,8 @@ bool SubjectTable::merge_anchor(RadioId subject, const Track& track) {
 
 bool SubjectTable::merge_notice(RadioId subject, const Notice& notice) {
   NoticeState& state = notices_[subject];
-  const Notice joined = merge_notices(state.notice, notice);
+  const Notice joined =
+      cleared_lineages_.resolve_merge(subject, state.notice, merge_notices(state.notice, notice));
   has_unbounded_raise_ |= joined.is_provisional_raise && joined.latest_time_s == 0;
   if (joined == state.notice || joined.time_s == 0) {
     if (joined.latest_time_s != state.notice.latest_time_s ||

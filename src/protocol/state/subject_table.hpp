@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/orders/order_table.hpp"
+#include "protocol/state/cleared_lineages.hpp"
 #include "protocol/tracking/context.hpp"
 
 namespace ridgeline::core {
@@ -115,6 +116,7 @@ class SubjectTable {
   std::vector<RadioId> changed_;
   /// Indexed by subject: its track had the current time until a leap-second correction.
   std::vector<bool> is_corrected_base_;
+  ClearedLineages cleared_lineages_;
   int notice_count_ = 0;
   bool has_unbounded_raise_ = false;
   std::uint64_t notices_hash_ = 0;

@@ -97,7 +97,7 @@ class MessageCoder {
                      message.is_answer();
     if (message.step == ExchangeStep::entries) {
       coder_.code_flag(2, has_range);
-    } else if (message.step == ExchangeStep::query || message.step == ExchangeStep::request) {
+    } else if (message.step == ExchangeStep::query) {
       coder_.code_flag(2, message.is_open_query);
     }
     if (has_range) {

@@ -93,7 +93,7 @@ struct ExchangeMessage {
   std::uint8_t power_index = 0;
   /// Earlier attempts have failed, so `peer` must answer at full power.
   bool needs_full_power = false;
-  /// In a query or a request: every neighbor may add its newer entries.
+  /// In a query: every neighbor may add its newer entries.
   bool is_open_query = false;
   /// In a summary: the sender receives digests.
   bool is_in_mesh = false;

@@ -48,9 +48,7 @@ ExchangeMessage draw_message(std::mt19937_64& random, std::uint32_t roster_size 
   }
   message.peer = draw_radio();
   message.power_index = random() % max_power_level_count;
-  message.is_open_query =
-      (message.step == ExchangeStep::query || message.step == ExchangeStep::request) &&
-      random() % 2 == 0;
+  message.is_open_query = message.step == ExchangeStep::query && random() % 2 == 0;
   if (message.step == ExchangeStep::offer || message.step == ExchangeStep::query ||
       (message.step == ExchangeStep::entries && random() % 2 == 0)) {
     message.end_index = draw_radio() + 1;
