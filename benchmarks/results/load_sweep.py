@@ -66,17 +66,15 @@ def write_scenario(program: Path, directory: Path, seed: int) -> Path:
                                               rows[indexes, column])
     np.savetxt(tracks_path, rows, fmt="%d,%d,%.2f,%.2f,%d", comments="",
                header="time_s,radio,east_m,north_m,aboard")
-    scenario_path = output_directory / "scenario.toml"
-    # Interpolation cuts corners, which adds to the acceleration.
-    with scenario_path.open("a") as scenario:
-        scenario.write("[motion]\nvehicle_acceleration_mps2 = 10\n")
-    return scenario_path
+    return output_directory / "scenario.toml"
 
 
 def run_simulation(program: Path, scenario_path: Path, overrides: tuple[str, ...]) -> Report:
     with tempfile.NamedTemporaryFile(suffix=".json") as report_file:
         process = subprocess.run(
             [program, "simulate", scenario_path, "--threads", "1", "--report", report_file.name,
+             # Interpolation cuts corners, which adds to the acceleration.
+             "--set=motion.vehicle_acceleration_mps2=10",
              *(f"--set={override}" for override in overrides)],
             stdout=subprocess.DEVNULL, check=False)
         # Status 1 is a violated promise, which the report counts.

@@ -8,6 +8,10 @@
 namespace ridgeline::core {
 namespace {
 
+/// A vehicle that has stood for this many samples is parked. A wide slack then saves no bits, and
+/// would keep others from seeing that it adds no load.
+constexpr int min_parked_sample_count = 60;
+
 /// Returns the class of `motion` that has the shortest codewords and a ceiling at least as high.
 MotionClass widen_motion(MotionClass motion) {
   return motion == foot_motion ? foot_motion : std::max(motion, speed_limit_motion);
@@ -20,8 +24,9 @@ std::uint8_t select_slack_level(const Context& context, const Track& base,
   constexpr int offset_count = 16;
   constexpr float min_level_decrease = 1.5;
   const std::uint8_t level = base.attributes.slack_level;
+  const bool is_slow = sample.motion == foot_motion || sample.slow_count >= min_parked_sample_count;
   const float target =
-      (sample.motion == foot_motion ? policy.foot_slack_level : policy.aboard_slack_level) +
+      (is_slow ? policy.foot_slack_level : policy.aboard_slack_level) +
       static_cast<float>(context.get_own_id() % offset_count) / offset_count - 0.5F;
   const auto target_level = static_cast<std::uint8_t>(
       std::clamp<long>(2 * std::lround(target / 2), 0, slack_level_count - 2));

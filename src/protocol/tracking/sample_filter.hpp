@@ -18,6 +18,8 @@ struct Observation {
   MotionClass motion = foot_motion;
   Velocity velocity;
   std::uint8_t lag_s = 0;
+  /// The accepted samples since the last one above the foot speed, up to 255.
+  std::uint8_t slow_count = 0;
 };
 
 /// Checks a radio's own samples against the motion limits. It refuses an isolated jump, accepts a

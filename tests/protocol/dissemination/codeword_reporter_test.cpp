@@ -112,6 +112,20 @@ TEST(CodewordReporterTest, TheSlackLevelFollowsItsTargetWithHysteresis) {
   EXPECT_EQ(report_level(0), 0);
 }
 
+TEST(CodewordReporterTest, AParkedVehicleLeavesTheSlackLevelAboard) {
+  Reporter reporter;
+  reporter.policy.aboard_slack_level = 8;
+  reporter.sample.motion = foot_motion + 1;
+  reporter.send_report();
+  reporter.sample.position.east_cm += 2000;
+  reporter.sample.slow_count = 30;
+  reporter.send_report();
+  EXPECT_EQ(reporter.track.attributes.slack_level, 8);
+  reporter.sample.slow_count = 90;
+  reporter.send_report();
+  EXPECT_EQ(reporter.track.attributes.slack_level, 0);
+}
+
 TEST(CodewordReporterTest, ASampleBeyondAllGnssLevelsHasNoCodeword) {
   Reporter reporter;
   reporter.sample.accuracy_cm = reporter.context.model.get_accuracy_cm(gnss_level_count - 1) + 1;
