@@ -39,7 +39,7 @@ constexpr float foot_level_offset = 8;
 constexpr float window_s = 0.06;
 constexpr float window_exponent = 0.7;
 /// The latency stays low until a mesh is nearly saturated, so the rate has a limit of its own.
-constexpr float max_stream_share = 0.014;
+constexpr float max_stream_share = 0.016;
 /// A vehicle counts as parked once it has been slower than this since its last fix.
 constexpr float min_driving_speed_cmps = 300;
 

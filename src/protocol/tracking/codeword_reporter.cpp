@@ -59,9 +59,10 @@ std::optional<Codeword> make_own_codeword(const Context& context, const ReportCo
   const Attributes attributes{.has_emergency = has_emergency, .gnss_level = *gnss_level};
   if (!policy.is_keyframe_required && can_step(context, own_track, sample.time_s) &&
       !is_keyframe_due(context, sample.time_s)) {
-    // A far delta may have a codeword only without a change of the level.
-    for (const std::uint8_t level : {select_slack_level(context, own_track, sample, policy),
-                                     std::uint8_t{own_track.attributes.slack_level}}) {
+    // A far delta may have a codeword only without a rise of the level. A keyframe serves a fall.
+    const std::uint8_t new_level = select_slack_level(context, own_track, sample, policy);
+    for (const std::uint8_t level :
+         {new_level, std::min(new_level, std::uint8_t{own_track.attributes.slack_level})}) {
       Attributes step_attributes = attributes;
       step_attributes.slack_level = level;
       if (const std::optional<Codeword> codeword =

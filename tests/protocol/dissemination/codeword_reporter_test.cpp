@@ -117,7 +117,7 @@ TEST(CodewordReporterTest, AParkedVehicleLeavesTheSlackLevelAboard) {
   reporter.policy.aboard_slack_level = 8;
   reporter.sample.motion = foot_motion + 1;
   reporter.send_report();
-  reporter.sample.position.east_cm += 2000;
+  reporter.sample.position.east_cm += 20'000;
   reporter.sample.slow_count = 30;
   reporter.send_report();
   EXPECT_EQ(reporter.track.attributes.slack_level, 8);
