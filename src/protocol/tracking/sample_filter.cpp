@@ -136,9 +136,10 @@ bool SampleFilter::add_sample(IncidentTimeS time_s, const GnssSample& sample, bo
     checkpoint_ = {};
   }
   observation.motion = classify_motion(time_s, ceiling_mps, is_aboard);
-  observation.slow_count = is_driving(observation.motion)
-                               ? 0
-                               : static_cast<std::uint8_t>(std::min(accepted_.slow_count + 1, UINT8_MAX));
+  observation.slow_count =
+      is_driving(observation.motion)
+          ? 0
+          : static_cast<std::uint8_t>(std::min(accepted_.slow_count + 1, UINT8_MAX));
   accepted_ = observation;
   refused_count_ = 0;
   if (checkpoint_.time_s == no_time || time_s - checkpoint_.time_s >= checkpoint_interval_s) {

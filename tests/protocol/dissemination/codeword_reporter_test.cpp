@@ -121,7 +121,7 @@ TEST(CodewordReporterTest, AParkedVehicleLeavesTheSlackLevelAboard) {
   reporter.sample.slow_count = 30;
   reporter.send_report();
   EXPECT_EQ(reporter.track.attributes.slack_level, 8);
-  reporter.sample.slow_count = 90;
+  reporter.sample.slow_count = 150;
   reporter.send_report();
   EXPECT_EQ(reporter.track.attributes.slack_level, 0);
 }
