@@ -113,6 +113,10 @@ RadioConfiguration make_configuration(const RadioOptions& options, const RadioSo
                             .command_post = scenario.command_post,
                             .landmarks = scenario.landmarks};
   configuration.zones = scenario.zones;
+  if (!options.scenario_copy_path.empty() && !scenario.command.radios.empty()) {
+    // `cluster` adds these over HTTP.
+    std::erase_if(configuration.zones, [](const Zone& zone) { return zone.at_s.has_value(); });
+  }
   configuration.state_directory = options.state_directory;
   if (options.previous_key_path) {
     configuration.key_change = {read_key_file(*options.previous_key_path)};

@@ -19,8 +19,10 @@
 #include "cluster/record_replicator.hpp"
 #include "cluster/run_history.hpp"
 #include "cluster/run_replay.hpp"
+#include "cluster/scripted_users.hpp"
 #include "cluster/view_poller.hpp"
 #include "cluster/view_store.hpp"
+#include "daemon/detached_task.hpp"
 #include "link/datagram.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/scenario_copy.hpp"
@@ -250,6 +252,30 @@ class Launcher {
     }
   }
 
+  void start_users() {
+    if (scenario_.command.radios.empty()) {
+      return;
+    }
+    const fs::path path = settings_.work_directory / "command.secret";
+    users_ = std::make_shared<ScriptedUsers>(scenario_, CommandSecret::read_or_create_file(path),
+                                             last_recorded_s_.value_or(-1) + 1);
+    for (const RadioId post : scenario_.command.radios) {
+      supervisor_->add_options(post, {"--command-secret-file", path.string()});
+    }
+    spdlog::info("the command secret of radio {} is in {}",
+                 fmt::join(scenario_.command.radios, ", "), path.string());
+  }
+
+  /// Skips `second` while the radios have yet to answer the requests of an earlier one.
+  void run_users(const HostSecond& second) {
+    if (user_task_.valid() && wait_for_result(user_task_)) {
+      user_task_.get();
+    }
+    if (users_ && !user_task_.valid()) {
+      user_task_ = std::async(std::launch::async, &ScriptedUsers::run_second, users_, second);
+    }
+  }
+
   void handle_record(HostJoin& join) {
     check_join(join);
     // The peers may have resumed their run only after this host's start.
@@ -283,7 +309,8 @@ class Launcher {
                     fmt::format("127.0.0.1:{}", join.radio_port), "--incident-start",
                     std::to_string(join.timebase.incident_start_unix_s)});
     supervisor_.emplace(std::move(command), settings_.work_directory, sink_);
-    supervisor_->set_options(join.host_index, settings_.first_radio_options);
+    supervisor_->add_options(join.host_index, settings_.first_radio_options);
+    start_users();
     if (join.time_us > 0) {
       store_storage_losses(join.time_us);
     }
@@ -331,9 +358,10 @@ class Launcher {
     }
     medium_usage_ = medium_->measure_usage();
     print_map_address(second);
+    run_users(second);
   }
 
-  /// Prints the address again whenever the radio whose map was printed stops serving it.
+  /// Prefers a command radio. Prints again whenever the radio whose map was printed stops serving.
   void print_map_address(const HostSecond& second) {
     const auto begin = second.radios.begin();
     const auto end = second.radios.end();
@@ -341,8 +369,12 @@ class Launcher {
     const auto is_printed = [&](const RadioSecond& radio) {
       return is_serving(radio) && radio.http_port == printed_port_;
     };
-    const auto radio = std::find_if(begin, end, is_serving);
-    if (radio != end && std::none_of(begin, end, is_printed)) {
+    const auto is_post = [&](const RadioSecond& radio) {
+      return is_serving(radio) && std::ranges::count(scenario_.command.radios, radio.radio_id) > 0;
+    };
+    const auto radio = std::any_of(begin, end, is_post) ? std::find_if(begin, end, is_post)
+                                                        : std::find_if(begin, end, is_serving);
+    if (radio != end && (is_post(*radio) ? !is_printed(*radio) : std::none_of(begin, end, is_printed))) {
       printed_port_ = radio->http_port;
       fmt::print("Map of radio {}: http://127.0.0.1:{}/\n", radio->radio_id, printed_port_);
       std::fflush(stdout);
@@ -361,6 +393,9 @@ class Launcher {
   ProcessUsage medium_usage_;
   std::optional<RadioSupervisor> supervisor_;
   std::deque<std::future<void>> polls_;
+  /// Null without a command radio.
+  std::shared_ptr<ScriptedUsers> users_;
+  std::future<void> user_task_;
   std::optional<IncidentTimeS> last_recorded_s_;
   std::optional<std::int64_t> incident_start_unix_s_;
   std::uint16_t printed_port_ = 0;

@@ -20,8 +20,8 @@ class RadioSupervisor {
                   RecordSink sink);
 
   /// Appends `options` to the command of each later boot of `radio`.
-  void set_options(RadioId radio, std::vector<std::string> options) {
-    options_[radio] = std::move(options);
+  void add_options(RadioId radio, const std::vector<std::string>& options) {
+    options_[radio].insert(options_[radio].end(), options.begin(), options.end());
   }
   /// A restart of `radio` will listen on the same `port`.
   void record_http_port(RadioId radio, std::uint16_t port);

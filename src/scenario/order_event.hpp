@@ -1,11 +1,13 @@
 #pragma once
 
+#include <cmath>
 #include <cstddef>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "protocol/order.hpp"
+#include "scenario/random.hpp"
 #include "scenario/vector2.hpp"
 
 namespace ridgeline {
@@ -20,6 +22,16 @@ struct CommandModel {
   double max_acknowledge_delay_s = 60;
   /// Each post acknowledges an emergency once it has shown it for this long. Empty means never.
   std::optional<double> emergency_delay_s;
+
+  /// Returns how long a person takes to acknowledge the order `order_key`, or `nullopt` for never.
+  [[nodiscard]] std::optional<double> draw_acknowledge_delay_s(std::uint64_t seed, RadioId radio,
+                                                               std::uint64_t order_key) const {
+    RandomGenerator random =
+        RandomGenerator(seed, RandomStream::person).derive(radio).derive(order_key);
+    const double delay_s =
+        std::lerp(min_acknowledge_delay_s, max_acknowledge_delay_s, random.draw_uniform());
+    return random.draw_uniform() < acknowledge_share ? std::optional(delay_s) : std::nullopt;
+  }
   friend bool operator==(const CommandModel&, const CommandModel&) = default;
 };
 

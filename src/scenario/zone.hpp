@@ -3,11 +3,13 @@
 #include <array>
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "protocol/types.hpp"
 #include "scenario/geodesy.hpp"
 #include "zones/plane_polygon.hpp"
 
@@ -36,6 +38,8 @@ struct Zone {
   std::string name;
   ZoneKind kind = ZoneKind::danger;
   std::vector<GeodeticPolygon> polygons;
+  /// In a cluster, only the command radios get the zone, and at this time.
+  std::optional<IncidentTimeS> at_s{};
 };
 
 // These functions throw an `InputError` with only the cause.

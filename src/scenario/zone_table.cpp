@@ -42,6 +42,9 @@ Zone read_zone(TableReader& table, Scenario& scenario, std::size_t& vertex_count
                                .name_field = table.find_string("name_field").value_or("")};
   const std::optional<std::string> feature_name = table.find_string("feature");
   const toml::node* corners = table.find_node("vertices_m");
+  if (table.find_node("at_s") != nullptr) {
+    table.read_number("at_s", zone.at_s.emplace(), {0, max_incident_duration_s});
+  }
   table.reject_unknown_keys();
   table.require_key("id");
   if (request.path.empty() == (corners == nullptr)) {
@@ -91,6 +94,7 @@ std::string stage_zones(const Scenario& scenario, const std::filesystem::path& o
     // The file holds the name.
     text += fmt::format("\n[[zone]]\nid = \"{}\"\nkind = \"{}\"\nfile = \"{}\"\n", zone.id,
                         get_kind_name(zone.kind), file_name);
+    text += zone.at_s ? fmt::format("at_s = {}\n", *zone.at_s) : "";
   }
   return text;
 }

@@ -106,11 +106,8 @@ void OrderDriver::acknowledge_orders(RadioId radio_id) {
     }
     const auto shown = shown_times_s_.try_emplace({radio_id, order.id}, time_s_).first;
     const auto index = static_cast<std::uint64_t>(std::ranges::find(ids_, order.id) - ids_.begin());
-    RandomGenerator random =
-        RandomGenerator(scenario_.seed, RandomStream::person).derive(radio_id).derive(index);
-    const double delay_s = std::lerp(model.min_acknowledge_delay_s, model.max_acknowledge_delay_s,
-                                     random.draw_uniform());
-    if (random.draw_uniform() < model.acknowledge_share && time_s_ >= shown->second + delay_s) {
+    const auto delay_s = model.draw_acknowledge_delay_s(scenario_.seed, radio_id, index);
+    if (delay_s && time_s_ >= shown->second + *delay_s) {
       shown_times_s_.erase(shown);
       orders_.record_acknowledgment(radio_id, order.id);
       event_loop_.get_radio(radio_id).handle_input(

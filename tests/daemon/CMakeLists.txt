@@ -16,3 +16,4 @@ target_link_options(daemon_tests PRIVATE LINKER:--wrap=getsockopt)
 ridgeline_add_process_tests(daemon zones)
 # zone_power_loss_test.cpp observes this call.
 target_link_options(daemon_tests PRIVATE LINKER:--wrap=fsync)
+ridgeline_add_process_tests(daemon orders)
