@@ -13,6 +13,7 @@ import {
 } from "./ridgeline.js";
 
 export const DELIVERY_TIMEOUT_MS = 200_000;
+export const COMMAND_SECRET = "0123-4567-89ab-cdef-f00d";
 
 /** Returns the first truthy result of `getValue`. */
 export async function waitUntil(getValue) {
@@ -46,11 +47,22 @@ export class Mesh {
   #directory;
   #options;
   #radioCount;
+  #commandRadio;
   #medium;
   #mediumAddress;
 
   /** `tracks` has the rows of tracks.csv. By default, the radios stand 100 m apart, and have no names. */
-  static async start(context, { radioCount, tables = "", tracks = undefined, people = undefined }) {
+  static async start(
+    context,
+    {
+      radioCount,
+      tables = "",
+      tracks = undefined,
+      people = undefined,
+      commandRadio = undefined,
+      files = {},
+    },
+  ) {
     const mesh = new Mesh();
     const ids = [...Array(radioCount).keys()];
     const rows = tracks ?? ids.map((radio) => `0,${radio},${100 * radio},0,0`);
@@ -59,10 +71,13 @@ export class Mesh {
       "scenario.toml": `duration_s = 3600\ntracks = "tracks.csv"\ngnss.first_fix_s = 0\nchannel.loss = 0\n${rosterKey}${tables}`,
       "tracks.csv": `time_s,radio,east_m,north_m,aboard\n${rows.join("\n")}\n`,
       ...(people && { "roster.csv": formatRosterCsv(people) }),
+      "command.secret": COMMAND_SECRET,
+      ...files,
     });
     runRidgeline(mesh.#directory, "keygen incident.key");
     mesh.#options = `scenario.toml --key-file incident.key --transmit-lead-ms 50 --incident-start ${Math.floor(Date.now() / 1000)}`;
     mesh.#radioCount = radioCount;
+    mesh.#commandRadio = commandRadio;
     context.after(() => {
       for (const child of [mesh.#medium, ...mesh.radios.map((radio) => radio.child)])
         child?.kill("SIGKILL");
@@ -98,7 +113,10 @@ export class Mesh {
     this.radios[radio] = await startServer(
       this.#directory,
       `radio ${this.#options} --radio-count ${this.#radioCount} --medium ${this.#mediumAddress} ` +
-        `--id ${radio} --state-directory state${radio} --http ${address}`,
+        `--id ${radio} --state-directory state${radio} --http ${address}` +
+        (radio === this.#commandRadio
+          ? " --command-secret-file command.secret --command-index 0"
+          : ""),
       "KILL",
     );
   }
