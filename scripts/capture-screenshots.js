@@ -1,11 +1,12 @@
 // Writes docs/images/map.png from a real cluster, or docs/images/report.png from a simulation, both
 // with 400 radios. The map takes 4 minutes. docs/images/zones.png shows the example incident.
-// Usage: node scripts/capture-screenshots.js map|zones|report
+// docs/images/orders.png shows an evacuation in it, at the post and on a phone.
+// Usage: node scripts/capture-screenshots.js map|zones|orders|report
 
-import { readFileSync } from "node:fs";
+import { appendFileSync, cpSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath, pathToFileURL } from "node:url";
-import { launchBrowser } from "../tests/browser/support/browser.js";
+import { PHONE, launchBrowser } from "../tests/browser/support/browser.js";
 import { createDirectory, runRidgeline, startServer } from "../tests/browser/support/ridgeline.js";
 
 const REPOSITORY_DIRECTORY = fileURLToPath(new URL("..", import.meta.url));
@@ -32,6 +33,22 @@ fault = [
   { at_s = 1700, kind = "crash", busiest = 3, duration_s = 300 },
   { at_s = 1750, kind = "emergency", radios = [143], duration_s = 600 },
 ]
+`;
+
+const ORDER_TABLES = `
+[command]
+radios = [63]
+acknowledge_share = 0.8
+acknowledge_delay_s = [5, 30]
+[[zone]]
+id = "wind-shift"
+name = "Wind shift"
+at_s = 70
+vertices_m = [[300, -2200], [3500, -1500], [3800, 1500], [900, 2200], [0, 0]]
+[[fault]]
+at_s = 30
+kind = "crash"
+radios = [40, 41]
 `;
 
 async function captureMap(page, path) {
@@ -75,6 +92,53 @@ async function captureZones(page, path) {
   }
 }
 
+/** Returns the address of `radio` in the cluster that runs in `directory`. */
+function readRadioUrl(directory, radio) {
+  return /http:\S+/.exec(readFileSync(join(directory, `work/logs/radio-${radio}.log`), "utf8"))[0];
+}
+
+async function captureOrders(page, path) {
+  const directory = createDirectory({});
+  cpSync(join(REPOSITORY_DIRECTORY, "scenarios/incident"), directory, { recursive: true });
+  appendFileSync(join(directory, "incident.toml"), ORDER_TABLES);
+  const options = "--set gnss.first_fix_s=2 --work-directory work";
+  const cluster = await startServer(directory, `cluster incident.toml ${options}`);
+  try {
+    await page.waitForTimeout(90_000);
+    await page.setViewportSize({ width: 1000, height: 700 });
+    await page.goto(readRadioUrl(directory, 63));
+    await page.click("#zone-acknowledge");
+    await page.click(".orders-button");
+    await page.click("#order-new");
+    await page.selectOption("#order-audience", "Wind shift");
+    await page.selectOption("#order-point", "ICP");
+    await page.click("#order-confirm");
+    await page.click("#order-confirm");
+    await page.fill("#secret-input", readFileSync(join(directory, "work/command.secret"), "utf8"));
+    await page.click("#secret-confirm");
+    await page.waitForTimeout(90_000);
+    const { orders } = await (await fetch(`${readRadioUrl(directory, 63)}/api/orders`)).json();
+    const phone = await browser.newPage({ ...PHONE, viewport: { width: 360, height: 700 } });
+    await phone.goto(readRadioUrl(directory, orders[0].delivered[0]));
+    await phone.click("#own-orders button", { trial: true });
+    await phone.click("#observer");
+    await page.click(".fit-button");
+    await page.click("#delivered-tab");
+    await page.waitForResponse("**/api/view");
+    const images = await Promise.all([page.screenshot(), phone.screenshot()]);
+    const sheet = await browser.newPage({ viewport: { width: 1380, height: 700 } });
+    const tags = images.map(
+      (image) => `<img src="data:image/png;base64,${image.toString("base64")}">`,
+    );
+    await sheet.setContent(
+      `<body style="display: flex; gap: 20px; height: 700px; margin: 0">${tags.join("")}`,
+    );
+    await sheet.screenshot({ path });
+  } finally {
+    await cluster.stop();
+  }
+}
+
 async function captureReport(page, path) {
   const directory = createDirectory({ "incident.toml": REPORT_SCENARIO });
   const { stdout, stderr } = runRidgeline(
@@ -89,8 +153,13 @@ async function captureReport(page, path) {
 }
 
 const name = process.argv[2];
-const capture = { map: captureMap, zones: captureZones, report: captureReport }[name];
-if (!capture) throw new Error(`argument is ${name}, expected map, zones or report`);
+const capture = {
+  map: captureMap,
+  zones: captureZones,
+  orders: captureOrders,
+  report: captureReport,
+}[name];
+if (!capture) throw new Error(`argument is ${name}, expected map, zones, orders or report`);
 const browser = await launchBrowser();
 await capture(await browser.newPage(), join(REPOSITORY_DIRECTORY, `docs/images/${name}.png`));
 await browser.close();

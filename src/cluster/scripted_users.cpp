@@ -88,6 +88,8 @@ void ScriptedUsers::add_zones(RadioId post) {
       added_zones_.emplace(post, zone.id);
       spdlog::log(reply.is_success() ? spdlog::level::info : spdlog::level::err,
                   "zone {} at radio {}: {}", zone.id, post, reply.body.value("error", "added"));
+    } else {
+      busy_posts_.insert(post);
     }
   }
 }
@@ -95,9 +97,11 @@ void ScriptedUsers::add_zones(RadioId post) {
 void ScriptedUsers::give_order(std::size_t index) {
   const OrderEvent& event = scenario_.orders[index];
   OrderState& state = orders_[index];
-  if (state.id || event.at_s < start_s_ || time_s_ < event.at_s) {
+  if (state.id || event.at_s < start_s_ || time_s_ < event.at_s ||
+      busy_posts_.contains(event.issuer)) {
     return;
   }
+  busy_posts_.insert(event.issuer);
   if (!state.query) {
     const Reply list = send_request(event.issuer, "GET", "/api/orders");
     if (!list.is_success()) {
@@ -119,6 +123,7 @@ void ScriptedUsers::give_order(std::size_t index) {
     state.query.reset();
     return;
   }
+  busy_posts_.erase(event.issuer);
   state.id = reply.body.value("id", no_order);
   spdlog::log(reply.is_success() ? spdlog::level::info : spdlog::level::err,
               "order {} at radio {}: {}", index, event.issuer, reply.body.value("error", "given"));
@@ -177,6 +182,7 @@ void ScriptedUsers::acknowledge_emergencies(RadioId post) {
 void ScriptedUsers::run_second(const HostSecond& second) {
   time_s_ = second.time_s;
   ports_.clear();
+  busy_posts_.clear();
   for (const RadioSecond& radio : second.radios) {
     if (radio.http_port != 0) {
       ports_[radio.radio_id] = radio.http_port;

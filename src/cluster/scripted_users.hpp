@@ -61,6 +61,8 @@ class ScriptedUsers {
   IncidentTimeS time_s_ = 0;
   /// Of the radios that run in this second.
   std::map<RadioId, std::uint16_t> ports_;
+  /// Those with a zone or an order to repeat, on which their later orders may depend.
+  std::set<RadioId> busy_posts_;
   /// By index in `Scenario::orders`.
   std::vector<OrderState> orders_;
   std::set<std::pair<RadioId, std::string>> added_zones_;
