@@ -22,6 +22,11 @@ const PREVIEW_INTERVAL_MS = 1000;
 /** The second tap of a double tap on "Review" must not send the order. */
 const TAP_GUARD_MS = 500;
 
+/** @param {{text: string}} order */
+function quoteOrder({ text }) {
+  return `“${isolateText(text)}”`;
+}
+
 /**
  * @param {import("./order_api.js").Preview} preview
  * @param {Order | undefined} superseded
@@ -38,7 +43,7 @@ function describeAddressees({ audience, addressees, off_duty: offDuty }, superse
     `It addresses ${formatPeople(addressees.length)}`,
     offDuty.length > 0 ? `, and ${offDuty.length} off duty and silent.` : ".",
     audience === "zone" && !isKept && " That is everyone who may be in the zone when you send it.",
-    superseded && ` It ends ${isolateText(superseded.text)}.`,
+    superseded && ` It ends ${quoteOrder(superseded)}.`,
     droppedCount > 0 && ` That leaves ${formatPeople(droppedCount)} without a replacement.`,
   ]
     .filter(Boolean)
@@ -81,7 +86,7 @@ export class OrderDialog {
   /** @param {Order} order */
   confirmCancellation(order) {
     if (this.#isSending) return this.#dialog.showModal();
-    this.#showStep(`Cancel ${isolateText(order.text)}?`, ["Keep it", "Cancel the order"], {
+    this.#showStep(`Cancel ${quoteOrder(order)}?`, ["Keep it", "Cancel the order"], {
       confirm: () => this.#sendChange(() => cancelOrder(order.id).then(() => order)),
       leave: () => this.#dialog.close(),
     });
@@ -113,7 +118,7 @@ export class OrderDialog {
 
   /** @param {Order | undefined} superseded */
   #showForm(superseded) {
-    const heading = superseded ? `Replace ${isolateText(superseded.text)}` : "New order";
+    const heading = superseded ? `Replace ${quoteOrder(superseded)}` : "New order";
     this.#showStep(heading, ["Close", "Review"], {
       confirm: () => this.#reviewOrder(superseded),
       leave: () => this.#dialog.close(),
@@ -165,7 +170,7 @@ export class OrderDialog {
    */
   #showPreview(preview, superseded, isKept) {
     const audience = isKept ? "the same people" : isolateText(preview.audience_text);
-    setText(getElement("order-heading"), `Send “${isolateText(preview.text)}” to ${audience}?`);
+    setText(getElement("order-heading"), `Send ${quoteOrder(preview)} to ${audience}?`);
     showText("order-summary", describeAddressees(preview, superseded, isKept));
     setText(this.#confirm, `Send to ${formatPeople(preview.addressees.length)}`);
   }
