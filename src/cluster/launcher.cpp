@@ -374,7 +374,8 @@ class Launcher {
     };
     const auto radio = std::any_of(begin, end, is_post) ? std::find_if(begin, end, is_post)
                                                         : std::find_if(begin, end, is_serving);
-    if (radio != end && (is_post(*radio) ? !is_printed(*radio) : std::none_of(begin, end, is_printed))) {
+    if (radio != end &&
+        (is_post(*radio) ? !is_printed(*radio) : std::none_of(begin, end, is_printed))) {
       printed_port_ = radio->http_port;
       fmt::print("Map of radio {}: http://127.0.0.1:{}/\n", radio->radio_id, printed_port_);
       std::fflush(stdout);

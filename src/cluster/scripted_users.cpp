@@ -116,10 +116,11 @@ void ScriptedUsers::give_order(std::size_t index) {
     }
   }
   const Reply reply = send_request(event.issuer, "POST", "/api/orders", *state.query);
+  state.has_unanswered_attempt |= reply.status == 0 && ports_.contains(event.issuer);
   if (!reply.is_final()) {
     return;
   }
-  if (reply.body.value("code", "") == "revision_changed") {
+  if (reply.body.value("code", "") == "revision_changed" && !state.has_unanswered_attempt) {
     state.query.reset();
     return;
   }
@@ -196,8 +197,10 @@ void ScriptedUsers::run_second(const HostSecond& second) {
     give_order(index);
     cancel_order(index);
   }
-  for (RadioId radio = 0; radio < scenario_.get_person_count(); ++radio) {
-    acknowledge_orders(radio);
+  for (const auto& [radio, port] : ports_) {
+    if (radio < scenario_.get_person_count()) {
+      acknowledge_orders(radio);
+    }
   }
 }
 

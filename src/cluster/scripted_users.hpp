@@ -38,6 +38,8 @@ class ScriptedUsers {
     /// All attempts share it, and so give at most one order.
     std::optional<Query> query;
     std::optional<OrderId> id;
+    /// That attempt may have given the order.
+    bool has_unanswered_attempt = false;
     bool is_cancelled = false;
   };
 

@@ -69,7 +69,8 @@ def test_role_and_secret_change_with_a_new_bundle(incident: Incident) -> None:
 
 
 def test_bad_command_role_is_refused(incident: Incident) -> None:
-    incident.write_crews(f"Alpha,A,4,{LOCATION}", f"B,B,1,{LOCATION},,,Bo", f"C,B,1,{LOCATION},,,Bo")
+    incident.write_crews(f"Alpha,A,4,{LOCATION}", f"B,B,1,{LOCATION},,,Bo",
+                         f"C,B,1,{LOCATION},,,Bo")
     for names, cause in [
         ('"Bo"', "expected an array of names"),
         ("[1]", "expected an array of names"),
