@@ -220,7 +220,7 @@ test("the export links download the radio's view", async (context) => {
   const downloadText = async (label) => {
     const [download] = await Promise.all([
       page.waitForEvent("download"),
-      page.click(`text=${label}`),
+      page.click(`footer >> text=${label}`),
     ]);
     return readFileSync(await download.path(), "utf8");
   };

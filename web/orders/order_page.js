@@ -39,7 +39,6 @@ export class OrderPage {
   /** @type {import("./order_api.js").OrderList} */
   #list = { boot_id: "", has_command_role: false, orders: [] };
   #listTimeMs = 0;
-  #listText = "";
   /** @type {number | undefined} */
   #selectedId;
   /** @type {number | undefined} The order whose people to show once the radio has listed it. */
@@ -237,12 +236,11 @@ export class OrderPage {
 
   async #updateList() {
     const requestTimeMs = stopwatch.getElapsedMs();
+    const previousOrders = this.#list.orders;
     this.#list = await fetchDocument("orders");
     this.#listTimeMs = requestTimeMs;
     this.#banner.applyList(this.#list);
     // The map page refreshes once a second anyway.
-    const text = JSON.stringify(this.#list.orders);
-    if (text !== this.#listText) this.#handleChange();
-    this.#listText = text;
+    if (JSON.stringify(this.#list.orders) !== JSON.stringify(previousOrders)) this.#handleChange();
   }
 }
