@@ -11,12 +11,16 @@ FUZZ_RUNS ?= 10000
 RESULTS_FLAGS ?=
 PROTOCOL ?= ridgeline
 TIME_TABLE_FLAGS ?=
+REPLAY_RADIOS ?= 400
+REPLAY_S ?= 180
 
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1200 $(CTEST_FLAGS)
+QEMU := timeout 600 qemu-system-arm -machine mps2-an386 -nodefaults -nic none -display none \
+	-icount shift=0 -semihosting -kernel build-firmware/firmware.elf
 
 .NOTPARALLEL:
 .PHONY: build run demo build-tests test test-sanitize test-browser test-package fuzz lint format \
-	results time-table package firmware clean help
+	results time-table package firmware firmware-replay clean help
 
 build: ## Build build/ridgeline
 	@$(INSTALL_PACKAGES) build
@@ -91,8 +95,16 @@ firmware: build-firmware/mbedtls ## Build the core for a Cortex-M4 and measure i
 	cmake -S examples/cortex-m4 -B build-firmware -G Ninja --no-warn-unused-cli --toolchain toolchain.cmake \
 		-DCMAKE_BUILD_TYPE=MinSizeRel -DMBEDTLS_SOURCE_DIR="$(CURDIR)/$<" $(CMAKE_FLAGS)
 	cmake --build build-firmware --parallel $(JOBS)
-	timeout 600 qemu-system-arm -machine mps2-an386 -nodefaults -nic none -display none \
-		-icount shift=0 -semihosting -kernel build-firmware/firmware.elf
+	$(QEMU)
+
+firmware-replay: firmware ## Replay a busy relay's calls on the Cortex-M4 and count their instructions
+	@$(INSTALL_PACKAGES) build test
+	cmake --preset release -DBUILD_TESTING=ON $(CMAKE_FLAGS)
+	cmake --build build --parallel $(JOBS) --target record_relay
+	build/benchmarks/record_relay scenarios/suite/ridges-a.toml --trace build-firmware/relay.trace \
+		--set generator.radio_count=$(REPLAY_RADIOS) --set duration_s=$(REPLAY_S) \
+		--set generator.departure_s=$$(($(REPLAY_S) / 2))
+	$(QEMU) -append build-firmware/relay.trace
 
 clean: ## Remove all build directories
 	rm -rf build build-sanitize build-fuzz build-firmware node_modules

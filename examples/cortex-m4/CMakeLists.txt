@@ -15,7 +15,8 @@ target_compile_definitions(mbedcrypto
 add_subdirectory(../../src/protocol protocol)
 target_include_directories(ridgeline_protocol PUBLIC ../../src)
 
-add_executable(firmware.elf decoder_load.cpp main.cpp startup.cpp ../embed/two_radios.cpp)
+add_executable(firmware.elf decoder_load.cpp main.cpp measurement.cpp replay.cpp startup.cpp
+                            ../embed/two_radios.cpp)
 # The definition makes newlib declare sbrk.
 target_compile_definitions(firmware.elf PRIVATE _DEFAULT_SOURCE)
 target_link_libraries(firmware.elf PRIVATE ridgeline_protocol)

@@ -6,7 +6,7 @@
 #include <numeric>
 #include <vector>
 
-#include "linker_symbols.hpp"
+#include "measurement.hpp"
 #include "protocol/wire/parity_decoder.hpp"
 
 namespace example {
@@ -63,17 +63,8 @@ struct ArrayStore final : core::CodewordStore {
 
 /// Calls `function`, and raises `max_count` to its instructions.
 template <typename Function>
-void count_instructions(unsigned& max_count, Function function) {
-  // QEMU executes one instruction per nanosecond, and the board's clock has 25 MHz.
-  constexpr unsigned instructions_per_tick = 40;
-  constexpr std::uint32_t max_tick_count = 0xff'ffff;
-  constexpr std::uint32_t enable_with_processor_clock = 0x5;
-  system_tick.reload_value = max_tick_count;
-  system_tick.control = enable_with_processor_clock;
-  const std::uint32_t start = system_tick.current_value;
-  function();
-  const std::uint32_t tick_count = (start - system_tick.current_value) & max_tick_count;
-  max_count = std::max<unsigned>(max_count, tick_count * instructions_per_tick);
+void update_max_instructions(unsigned& max_count, Function function) {
+  max_count = std::max(max_count, count_instructions(function));
 }
 
 void run_workload(const Workload& workload, DecoderLoad& load) {
@@ -98,12 +89,12 @@ void run_workload(const Workload& workload, DecoderLoad& load) {
     for (const ReportIndex index : indexes) {
       block.toggle_report(seed, index, *sender.find_codeword(index));
     }
-    count_instructions(load.max_add_frame_instructions, [&] {
+    update_max_instructions(load.max_add_frame_instructions, [&] {
       decoder->add_frame(seed, block, {0, indexes}, receiver);
     });
     while (decoder->has_pending_work()) {
       core::SliceResult result;
-      count_instructions(load.max_slice_instructions,
+      update_max_instructions(load.max_slice_instructions,
                          [&] { result = decoder->run_slice(receiver); });
       if (result.conflict_index == indexes.back()) {
         receiver.codewords.back() = sender.codewords.back();

@@ -94,6 +94,7 @@ class NodeHost final : public RadioService, private Platform {
   bool may_have_unsynced_writes() override { return store_.has_loaded_unsynced_writes(); }
   bool may_keep_failed_writes() override { return store_.has_last_sync_written(); }
   bool has_original_storage() override { return store_.has_loaded_original_file(); }
+  bool has_damaged_storage() override { return store_.has_loaded_damaged_file(); }
   void store_outdated_marker(const OutdatedMarker& marker) override {
     store_.get_outdated_marker_file().store_marker(marker);
   }

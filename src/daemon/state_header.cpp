@@ -14,7 +14,6 @@
 namespace ridgeline {
 namespace {
 
-constexpr int format_version = 3;
 constexpr std::string_view fingerprint_key = "key_fingerprint=";
 constexpr std::string_view checksum_key = "checksum=";
 /// Version 1 has its parameters in a second block, which its first release did not write.
@@ -121,8 +120,8 @@ StateHeader StateHeader::adopt_protocol_fields(std::span<const std::uint8_t> pag
   return result;
 }
 
-std::string StateHeader::format_text() const {
-  return append_checksum(format_version_field(format_version) + format_identity_fields() +
+std::string StateHeader::format_text(int version) const {
+  return append_checksum(format_version_field(version) + format_identity_fields() +
                          format_parameter_fields());
 }
 
@@ -131,22 +130,19 @@ bool StateHeader::has_same_key(std::span<const std::uint8_t> page) const {
          std::string::npos;
 }
 
-StateHeader::Version StateHeader::check_page(const std::filesystem::path& path,
+std::optional<int> StateHeader::check_page(const std::filesystem::path& path,
                                              std::span<const std::uint8_t> page) const {
   const std::string header = read_text(page);
   if (!has_valid_checksum(header)) {
-    return Version::corrupt;
-  }
-  // Version 3 only gives a meaning to bits of the records that version 2 wrote as 0.
-  if (header.starts_with(format_version_field(2))) {
-    check_header(path, header,
-                 append_checksum(format_version_field(2) + format_identity_fields() +
-                                 format_parameter_fields()));
-    return Version::outdated;
+    return std::nullopt;
   }
   if (!header.starts_with(format_version_field(1))) {
-    check_header(path, header, format_text());
-    return Version::current;
+    int version = 2;
+    while (version < current_version && !header.starts_with(format_version_field(version))) {
+      ++version;
+    }
+    check_header(path, header, format_text(version));
+    return version;
   }
   check_header(path, header, append_checksum(format_version_field(1) + format_identity_fields()));
   const std::string parameter_fields = format_parameter_fields();
@@ -166,7 +162,7 @@ StateHeader::Version StateHeader::check_page(const std::filesystem::path& path,
         "is unchanged",
         path.string());
   }
-  return Version::outdated;
+  return 1;
 }
 
 }  // namespace ridgeline

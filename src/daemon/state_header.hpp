@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -14,7 +15,9 @@ namespace ridgeline {
 /// The text in the first page of a state file, for one radio.
 class StateHeader {
  public:
-  enum class Version : std::uint8_t { corrupt, outdated, current };
+  static constexpr int current_version = 4;
+  /// The last version whose file has the storage itself, and not a log of it.
+  static constexpr int last_in_place_version = 3;
 
   StateHeader(const Provisioning& provisioning, std::string_view protocol_name,
               std::span<const SettingValue> parameters);
@@ -27,12 +30,12 @@ class StateHeader {
     return format_parameter_fields() == other.format_parameter_fields();
   }
 
-  [[nodiscard]] std::string format_text() const;
+  [[nodiscard]] std::string format_text(int version = current_version) const;
   /// True if `page` has the fingerprint of this header's key.
   [[nodiscard]] bool has_same_key(std::span<const std::uint8_t> page) const;
-  /// Throws `InputError`, which names `path` and the field, if `page` is an intact header of an
+  /// Returns the version, or `nullopt` for a corrupt header. Throws `InputError`, which names `path` and the field, if `page` is an intact header of an
   /// unknown version or with other values.
-  [[nodiscard]] Version check_page(const std::filesystem::path& path,
+  [[nodiscard]] std::optional<int> check_page(const std::filesystem::path& path,
                                    std::span<const std::uint8_t> page) const;
 
  private:

@@ -132,6 +132,9 @@ class Platform {
   /// Starts a sync of all earlier writes, which ends with `Node::handle_sync_result`.
   /// The node neither writes nor starts another sync until then.
   virtual void start_sync() = 0;
+  /// Returns how many subjects' records the node may write before one sync, at least 2. It writes the
+  /// others as soon as that sync has succeeded.
+  virtual std::size_t get_max_commit_record_count() { return max_radio_count; }
   /// True if, at the boot, storage may return writes that no successful sync followed. That takes a
   /// write cache that outlives the node, such as an operating system's.
   virtual bool may_have_unsynced_writes() { return false; }
@@ -140,6 +143,8 @@ class Platform {
   /// True if, at the boot, the host knows that storage is as the last boot left it, and no backup.
   /// A backup counts as original once a sync has made a write to it durable.
   virtual bool has_original_storage() { return false; }
+  /// True if, at the boot, the host has found corrupt data, and so may return outdated bytes.
+  virtual bool has_damaged_storage() { return false; }
   /// Starts to replace the marker, which the host keeps outside the storage for later boots. The
   /// node calls it while syncs fail or hang, and repeats it until `get_outdated_marker` has the
   /// value. Without that, subjects with a stored track do not become live until a sync succeeds.

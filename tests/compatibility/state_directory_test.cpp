@@ -210,7 +210,7 @@ TEST_P(ReleasedStateTest, UpgradeChangesTheVersion) {
   restart_radio(0);
   std::string line;
   std::getline(std::ifstream(first_path), line);
-  EXPECT_EQ(line, "ridgeline_state_version=3");
+  EXPECT_EQ(line, "ridgeline_state_version=4");
 }
 
 TEST_P(ReleasedStateTest, OnlyAStateWithoutItsOriginCausesAWarning) {

@@ -295,7 +295,8 @@ TEST_F(NodeHostTest, ChannelIsBusyIfTheMediumIsSilentOrDown) {
 TEST_F(NodeHostTest, ReportsASyncOnlyAfterTheFileHasTheData) {
   EXPECT_CALL(*node, handle_sync_result(_, true)).WillOnce([&] {
     std::ifstream file(directory.get_path() / StateStore::file_name);
-    EXPECT_EQ(file.seekg(StateStore::page_bytes + 10).get(), 42);
+    // The log's first entry follows the 8 bytes of its sector's header.
+    EXPECT_EQ(file.seekg(StateStore::page_bytes + 8 + 10).get(), 42);
   });
   run_in_node([&](LocalTimeUs) {
     platform->write_storage(10, std::array<std::uint8_t, 1>{42});

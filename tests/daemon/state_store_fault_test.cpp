@@ -1,5 +1,4 @@
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <gtest/gtest-spi.h>
 #include <sys/stat.h>
 
@@ -7,9 +6,10 @@
 #include <fstream>
 #include <thread>
 
+#include "baselines/registry.hpp"
+#include "daemon/key_file.hpp"
 #include "daemon/state_header.hpp"
 #include "daemon/state_store_fixture.hpp"
-#include "link/datagram.hpp"
 #include "protocol/harness/test_mesh.hpp"
 #include "protocol/platform/position_parameters.hpp"
 #include "protocol/state/track_store.hpp"
@@ -26,6 +26,8 @@ struct DiskFaults {
   /// `fdatasync` throws `ProcessStop`, after `sync_count_before_stop` calls.
   bool stops_in_sync = false;
   int sync_count_before_stop = 0;
+  /// The first `fsync` of a directory throws `ProcessStop`.
+  bool stops_after_rename = false;
 };
 
 struct ProcessStop : std::exception {};
@@ -42,11 +44,13 @@ int fail_call(int error_number) {
 
 }  // namespace
 
-// These replace the C library's functions. The linker option --wrap routes the first two.
+// These replace the C library's functions. The linker option --wrap routes the first three.
 ssize_t read_without_fault(int file, void* bytes, std::size_t size) asm("__real_read");
 ssize_t read_with_fault(int file, void* bytes, std::size_t size) asm("__wrap_read");
 int sync_without_fault(int file) asm("__real_fdatasync");
 int sync_with_fault(int file) asm("__wrap_fdatasync");
+int sync_directory_without_fault(int file) asm("__real_fsync");
+int sync_directory_with_fault(int file) asm("__wrap_fsync");
 int rename_with_fault(const char* old_path, const char* new_path) asm("rename");
 int mkdir_with_fault(const char* path, mode_t mode) asm("mkdir");
 
@@ -60,6 +64,13 @@ int sync_with_fault(int file) {
     throw ProcessStop();
   }
   return get_faults().sync != 0 ? fail_call(get_faults().sync) : sync_without_fault(file);
+}
+
+int sync_directory_with_fault(int file) {
+  if (get_faults().stops_after_rename) {
+    throw ProcessStop();
+  }
+  return sync_directory_without_fault(file);
 }
 
 int rename_with_fault(const char* old_path, const char* new_path) {
@@ -85,16 +96,6 @@ class StateStoreFaultTest : public StateStoreTest {
     std::string line;
     std::getline(std::ifstream(path), line);
     return line;
-  }
-
-  void write_version_2_header() const {
-    std::string text = StateHeader(provisioning, "ridgeline", {}).format_text();
-    text.erase(text.find("checksum="));
-    text[text.find('\n') - 1] = '2';
-    const DerivedKey digest = derive_key({}, text);
-    std::fstream(path, std::ios::in | std::ios::out)
-        << fmt::format("{}checksum={:02x}\n", text, fmt::join(std::span(digest).first(8), ""));
-    ASSERT_EQ(read_first_line(), "ridgeline_state_version=2");
   }
 
   /// Requires that the store opens and fails to sync, and that it syncs once `faults` have ended.
@@ -152,17 +153,75 @@ TEST_F(StateStoreFaultTest, UnreadableAndUnwritableDiskDelaysAFixByOneSync) {
 }
 
 TEST_F(StateStoreFaultTest, UpgradeNeedsNoSpaceForASecondFile) {
-  store_durably(0, {9, 8});
-  write_version_2_header();
-  faults.rename = ENOSPC;
-  store_durably(0, {4});
-  EXPECT_EQ(read_after_restart(0, 2), (Bytes{4, 8}));
-  EXPECT_EQ(read_first_line(), "ridgeline_state_version=3");
+  for (const int version : {2, 3}) {
+    write_in_place_file(version, {9, 8});
+    faults.rename = ENOSPC;
+    store_durably(0, {4});
+    EXPECT_EQ(read_after_restart(0, 2), (Bytes{4, 8}));
+    EXPECT_EQ(read_first_line(), "ridgeline_state_version=3");
+    EXPECT_EQ(std::filesystem::file_size(path), 2 * StateStore::page_bytes);
+  }
+}
+
+TEST_F(StateStoreFaultTest, UpgradeOfEachReleasedStateSurvivesEachInterruption) {
+  const std::filesystem::path fixture_directory = FIXTURE_DIRECTORY;
+  int upgrade_count = 0;
+  for (const auto& entry : std::filesystem::directory_iterator(fixture_directory)) {
+    if (!entry.path().filename().string().starts_with("state-")) {
+      continue;
+    }
+    SCOPED_TRACE(entry.path());
+    const auto restore_state = [&] {
+      std::filesystem::remove_all(directory);
+      std::filesystem::create_directories(directory);
+      std::filesystem::copy(entry.path() / "0", directory);
+    };
+    faults = {};
+    restore_state();
+    const std::string content = read_file();
+    const std::string_view start_key = "incident_start_unix_s=";
+    provisioning = make_provisioning(
+        load_scenario(fixture_directory / "scenario.toml"), 0,
+        read_key_file(fixture_directory / "test.key"),
+        std::stoll(content.substr(content.find(start_key) + start_key.size())));
+    const auto parameters = Protocol(default_protocol_name).list_stored_parameters(provisioning);
+    const auto open_released_store = [&] {
+      return StateStore(directory, provisioning, default_protocol_name, parameters);
+    };
+    const auto read_storage = [&] {
+      Bytes storage(2 * StateStore::page_bytes);
+      open_released_store().read(0, storage);
+      return storage;
+    };
+    const Bytes expected_storage = read_storage();
+    ASSERT_GT(std::ranges::max(expected_storage), 0);
+    const OutdatedMarker expected_marker =
+        open_released_store().get_outdated_marker_file().get_marker();
+    for (const DiskFaults& fault : {DiskFaults{.sync = EIO}, DiskFaults{.rename = EIO},
+                                    DiskFaults{.stops_in_sync = true},
+                                    DiskFaults{.stops_after_rename = true}}) {
+      restore_state();
+      faults = fault;
+      if (fault.stops_in_sync || fault.stops_after_rename) {
+        EXPECT_THROW(std::ignore = open_released_store().sync(), ProcessStop);
+      } else {
+        EXPECT_TRUE(open_released_store().sync());
+      }
+      faults = {};
+      EXPECT_EQ(read_file() == content, !fault.stops_after_rename);
+      EXPECT_EQ(read_storage(), expected_storage);
+      EXPECT_FALSE(open_released_store().sync());
+      EXPECT_EQ(read_first_line(), "ridgeline_state_version=4");
+      EXPECT_EQ(read_storage(), expected_storage);
+      EXPECT_EQ(open_released_store().get_outdated_marker_file().get_marker(), expected_marker);
+    }
+    ++upgrade_count;
+  }
+  EXPECT_GE(upgrade_count, 10);
 }
 
 TEST_F(StateStoreFaultTest, NoRecordIsWrittenBeforeTheUpgradedHeaderIsDurable) {
-  store_durably(0, {9});
-  write_version_2_header();
+  write_in_place_file(2, {9});
   faults.sync = ENOSPC;
   StateStore store = open_store();
   store.write(0, Bytes{4});
@@ -259,10 +318,9 @@ TEST_F(StateStoreFaultTest, KeyChangeAppliesTheShownFixTimesOnce) {
   EXPECT_NE(tracks.load_record(2).track, core::Track{});
 }
 
-TEST_F(StateStoreFaultTest, KeyChangeOnAFullDiskKeepsTheFileOfThePreviousKey) {
-  store_durably(0, {9});
-  write_version_2_header();
-  faults.rename = ENOSPC;
+TEST_F(StateStoreFaultTest, KeyChangeThatCannotWriteKeepsTheFileOfThePreviousKey) {
+  write_in_place_file(2, {9});
+  faults.sync = ENOSPC;
   Provisioning changed = provisioning;
   ++changed.key[0];
   EXPECT_TRUE(StateStore(directory, changed, "ridgeline", {}, KeyChange{provisioning.key}).sync());
@@ -272,12 +330,14 @@ TEST_F(StateStoreFaultTest, KeyChangeOnAFullDiskKeepsTheFileOfThePreviousKey) {
 /// What differs from the start that wrote the state.
 enum class StateChange : std::uint8_t { key, protocol_name, settings };
 
+/// The second parameter is the version of the state.
 class StateChangeFaultTest : public StateStoreFaultTest,
-                             public testing::WithParamInterface<StateChange> {};
+                             public testing::WithParamInterface<std::tuple<StateChange, int>> {};
 
 TEST_P(StateChangeFaultTest, NeedsNoFreeSpaceAndSurvivesEachInterruption) {
+  const auto [change, version] = GetParam();
   harness::TestMesh mesh(harness::make_provisioning(6));
-  if (GetParam() == StateChange::settings) {
+  if (change == StateChange::settings) {
     mesh.settings = {{"cycle_s", 4}, {"shard_count", 5}};
   }
   mesh.run_until(60);
@@ -289,7 +349,7 @@ TEST_P(StateChangeFaultTest, NeedsNoFreeSpaceAndSurvivesEachInterruption) {
     return core::list_track_parameters(core::resolve_settings(provisioning, settings));
   };
   Provisioning changed = provisioning;
-  changed.key[0] += GetParam() == StateChange::key ? 1 : 0;
+  changed.key[0] += change == StateChange::key ? 1 : 0;
   const auto open_changed_store = [&] {
     return StateStore(directory, changed, "ridgeline", list_parameters({}),
                       KeyChange{provisioning.key});
@@ -311,18 +371,20 @@ TEST_P(StateChangeFaultTest, NeedsNoFreeSpaceAndSurvivesEachInterruption) {
   ASSERT_TRUE(expected_records[0].second.is_raised);
   ASSERT_NE(expected_records.back().first, core::Track{});
   // The syncs are those of the second file, the combined records, the header and the new records.
-  const int total_sync_count = GetParam() == StateChange::protocol_name ? 3 : 4;
+  const int total_sync_count = change == StateChange::protocol_name ? 3 : 4;
   for (int sync_count = 0; sync_count <= total_sync_count; ++sync_count) {
     SCOPED_TRACE(testing::Message() << "sync_count=" << sync_count);
     faults = {};
     std::filesystem::remove_all(directory);
-    {
-      StateStore store(directory, provisioning,
-                       GetParam() == StateChange::key ? "ridgeline" : "slotted",
-                       list_parameters(mesh.settings));
+    const std::string_view name = change == StateChange::key ? "ridgeline" : "slotted";
+    if (version == StateHeader::current_version) {
+      StateStore store(directory, provisioning, name, list_parameters(mesh.settings));
       store.write(0, storage);
       ASSERT_FALSE(store.sync());
+    } else {
+      write_in_place_file(version, storage, name, list_parameters(mesh.settings));
     }
+    const std::uintmax_t file_bytes = std::filesystem::file_size(path);
     faults = {.rename = ENOSPC, .stops_in_sync = true, .sync_count_before_stop = sync_count};
     if (sync_count < total_sync_count) {
       EXPECT_THROW(std::ignore = open_changed_store().sync(), ProcessStop);
@@ -330,8 +392,9 @@ TEST_P(StateChangeFaultTest, NeedsNoFreeSpaceAndSurvivesEachInterruption) {
       EXPECT_FALSE(open_changed_store().sync());
       std::string header;
       std::getline(std::ifstream(path), header, '\0');
-      EXPECT_EQ(header, StateHeader(changed, "ridgeline", list_parameters({})).format_text());
+      EXPECT_EQ(header, StateHeader(changed, "ridgeline", list_parameters({})).format_text(std::max(version, 3)));
     }
+    EXPECT_EQ(std::filesystem::file_size(path), file_bytes);
     Bytes converted(storage.size());
     open_changed_store().read(0, converted);
     EXPECT_EQ(load_records(changed, {}, converted), expected_records);
@@ -339,21 +402,8 @@ TEST_P(StateChangeFaultTest, NeedsNoFreeSpaceAndSurvivesEachInterruption) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Changes, StateChangeFaultTest,
-                         testing::Values(StateChange::key, StateChange::protocol_name,
-                                         StateChange::settings));
-
-using ExpectedFailureStateStoreTest = StateStoreFaultTest;
-
-TEST_F(ExpectedFailureStateStoreTest, KeyChangeWithAnUpgradeNeedsNoFreeSpace) {
-  store_durably(0, {9});
-  write_version_2_header();
-  faults.rename = ENOSPC;
-  Provisioning changed = provisioning;
-  ++changed.key[0];
-  StateStore store(directory, changed, "ridgeline", {}, KeyChange{provisioning.key});
-  const std::error_code error = store.sync();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(error), "error");
-}
+                         testing::Combine(testing::Values(StateChange::key, StateChange::protocol_name,
+                                         StateChange::settings), testing::Values(2, 3, 4)));
 
 TEST_F(StateStoreFaultTest, FailedSyncReportsWhetherItHasChangedTheFile) {
   faults.rename = ENOSPC;
@@ -453,12 +503,15 @@ TEST_F(StateStoreFaultTest, StartsWithoutADirectoryOnAFullDisk) {
 }
 
 TEST_F(StateStoreFaultTest, SecondCorruptionKeepsTheFirstBackup) {
+  std::vector<std::string> contents;
   for (const std::size_t offset : {10'000, 0}) {
     store_durably(offset, {9});
     corrupt_header();
+    contents.push_back(read_file());
   }
   EXPECT_EQ(read_after_restart(0, 1), Bytes{0});
-  EXPECT_EQ(std::filesystem::file_size(path.string() + ".corrupt"), 4 * StateStore::page_bytes);
+  std::filesystem::rename(path.string() + ".corrupt", path);
+  EXPECT_EQ(read_file(), contents.front());
   EXPECT_TRUE(std::filesystem::exists(path.string() + ".corrupt.2"));
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <fstream>
+
 #include "daemon/fixtures.hpp"
 #include "daemon/state_store.hpp"
 
@@ -26,6 +28,23 @@ class StateStoreTest : public testing::Test {
     Bytes bytes(byte_count, 0xEE);
     open_store().read(offset, bytes);
     return bytes;
+  }
+
+  [[nodiscard]] std::string read_file() const {
+    std::ifstream file(path);
+    return {std::istreambuf_iterator<char>(file), {}};
+  }
+
+  /// Writes a file of version 2 or 3, which has `storage` itself after the header.
+  void write_in_place_file(int version, const Bytes& storage,
+                           std::string_view protocol_name = "ridgeline",
+                           std::span<const SettingValue> parameters = {}) const {
+    std::string content = StateHeader(provisioning, protocol_name, parameters).format_text(version);
+    content.resize(StateStore::page_bytes);
+    content.append(storage.begin(), storage.end());
+    content.resize(content.size() + -storage.size() % StateStore::page_bytes);
+    std::filesystem::create_directories(directory);
+    std::ofstream(path) << content;
   }
 
   TemporaryDirectory parent_directory;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/mesh_test.hpp"
+#include "protocol/state/track_store.hpp"
 
 namespace ridgeline::harness {
 namespace {
@@ -27,6 +28,21 @@ TEST_F(OriginalStorageTest, PositionIsShownInTimeAfterALongOutageOfAllRadiosWith
   mesh.run_until(550);
   EXPECT_EQ(get_subject_entry().status, EntryStatus::recovered);
   EXPECT_EQ(get_subject_entry().fix_time_s, shown_s);
+}
+
+TEST_F(OriginalStorageTest, DamageThatTheHostReportsIsStoredAsAPossibleLoss) {
+  warm_up_mesh();
+  TestRadio& radio = mesh.get_radio(observer);
+  const core::Context context(radio.provisioning, core::resolve_settings(radio.provisioning, {}),
+                              radio.platform);
+  for (const bool is_damaged : {false, true}) {
+    radio.platform.reports_damage = is_damaged;
+    restart_radio(observer, 1);
+    mesh.run_until(mesh.get_time_s() + 3);
+    core::TrackStore store(context);
+    store.scan_records();
+    EXPECT_EQ(store.load_record(observer).is_incomplete, is_damaged);
+  }
 }
 
 }  // namespace

@@ -179,7 +179,8 @@ void RadioNode::handle_sync_result(LocalTimeUs now_us, bool is_durable) {
     radio_.clock.get_reservation().record_sync_result(is_durable &&
                                                       now_us - commit_start_us_ < overdue_sync_us);
   }
-  if (std::exchange(is_commit_requested_, false)) {
+  if (std::exchange(is_commit_requested_, false) ||
+      (is_durable && radio_.view.has_deferred_records())) {
     start_commit(now_us);
   }
 }

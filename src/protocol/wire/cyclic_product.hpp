@@ -18,6 +18,22 @@ constexpr std::uint64_t sum_rotations(std::uint64_t value, std::uint32_t factor)
   return sum;
 }
 
+/// Returns `sum_rotations(value, factor)` with 32-bit registers: the product of a half and a power of
+/// two has both parts of the rotated half.
+constexpr std::uint64_t sum_rotations_of_halves(std::uint64_t value, std::uint32_t factor) {
+  const auto low_half = static_cast<std::uint32_t>(value);
+  const auto high_half = static_cast<std::uint32_t>(value >> 32U);
+  std::uint64_t low_sum = 0;
+  std::uint64_t high_sum = 0;
+  while (factor != 0) {
+    const std::uint32_t lowest_bit = factor & -factor;
+    low_sum ^= std::uint64_t{low_half} * lowest_bit;
+    high_sum ^= std::uint64_t{high_half} * lowest_bit;
+    factor ^= lowest_bit;
+  }
+  return low_sum ^ (high_sum << 32U | high_sum >> 32U);
+}
+
 /// Returns `sum_rotations(value, factor)`, which is a carry-less product modulo x^64 + 1. On x86-64
 /// one instruction replaces the loop, whose branch is unpredictable.
 inline std::uint64_t multiply_cyclic(std::uint64_t value, std::uint32_t factor) {
@@ -30,7 +46,7 @@ inline std::uint64_t multiply_cyclic(std::uint64_t value, std::uint32_t factor) 
         _mm_cvtsi128_si64(_mm_xor_si128(product, _mm_unpackhi_epi64(product, product))));
   }
 #endif
-  return sum_rotations(value, factor);
+  return sizeof(void*) == 4 ? sum_rotations_of_halves(value, factor) : sum_rotations(value, factor);
 }
 
 }  // namespace ridgeline::core

@@ -37,6 +37,7 @@ TEST(CyclicProduct, EqualsTheFirmwaresSumOfRotations) {
   for (int trial = 0; trial < 2000; ++trial) {
     const std::uint64_t value = random();
     const auto factor = static_cast<std::uint32_t>(random()) >> trial % 32;
+    ASSERT_EQ(sum_rotations_of_halves(value, factor), sum_rotations(value, factor));
     ASSERT_EQ(multiply_cyclic(value, factor), sum_rotations(value, factor)) << "trial=" << trial;
   }
 }

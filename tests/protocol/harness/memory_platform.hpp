@@ -36,6 +36,7 @@ class MemoryPlatform : public Platform {
   bool may_have_unsynced_writes() override { return has_write_cache; }
   bool may_keep_failed_writes() override { return keeps_failed_writes; }
   bool has_original_storage() override { return has_original_storage_; }
+  bool has_damaged_storage() override { return reports_damage; }
   void store_outdated_marker(const OutdatedMarker& marker) override {
     outdated_marker_ = is_read_only ? outdated_marker_ : marker;
   }
@@ -91,6 +92,8 @@ class MemoryPlatform : public Platform {
   bool has_read_error = false;
   /// While true, unsynced writes stay readable after `lose_power`, as when only a process ends.
   bool has_write_cache = false;
+  /// The result of `has_damaged_storage`.
+  bool reports_damage = false;
 
  private:
   struct Write {

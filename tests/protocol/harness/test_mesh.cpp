@@ -141,7 +141,7 @@ void TestMesh::boot_radio(RadioId radio, std::optional<Bytes> storage) {
   state.boot_us = now_us_;
   state.scheduled_timeout_us = -1;
   state.transmit_end_us = 0;
-  state.node = create_node(state.provisioning, settings, state.platform);
+  state.node = state.create_node(state.provisioning, settings, state.platform);
   call_node(radio, [](Node& node, LocalTimeUs now) { node.handle_boot(now); });
 }
 

@@ -52,6 +52,7 @@ struct TestRadio {
   bool is_view_checked = true;
   std::int64_t sync_duration_us = 5'000;
   MemoryPlatform platform;
+  std::function<decltype(ridgeline::create_node)> create_node = ridgeline::create_node;
 
   /// Null while the radio is crashed.
   std::unique_ptr<Node> node;

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+
+#include "linker_symbols.hpp"
+
+namespace example {
+
+inline constexpr unsigned ram_limit_bytes = 192 * 1024;
+
+/// Calls `function`, and returns its instructions. That is valid in QEMU with `-icount shift=0`.
+template <typename Function>
+unsigned count_instructions(Function function) {
+  // QEMU executes one instruction per nanosecond, and the board's clock has 25 MHz.
+  constexpr unsigned instructions_per_tick = 40;
+  constexpr std::uint32_t max_tick_count = 0xff'ffff;
+  constexpr std::uint32_t enable_with_processor_clock = 0x5;
+  if (system_tick.reload_value != max_tick_count) {
+    system_tick.reload_value = max_tick_count;
+    system_tick.control = enable_with_processor_clock;
+  }
+  const std::uint32_t start = system_tick.current_value;
+  function();
+  return ((start - system_tick.current_value) & max_tick_count) * instructions_per_tick;
+}
+
+/// Measures the RAM that the code after its construction uses, with the allocator's overhead.
+class MemoryMeter {
+ public:
+  /// Requires a heap without large free blocks.
+  MemoryMeter();
+  /// Ends the heap's measurement, and starts that of the stack below the caller's frame.
+  void start_stack_measurement();
+  /// Prints the RAM, and returns its total.
+  [[nodiscard]] unsigned print_ram_bytes() const;
+
+ private:
+  unsigned heap_bytes_;
+  volatile std::uint8_t* painted_stack_ = nullptr;
+};
+
+/// Returns the size of the whole image.
+unsigned get_flash_bytes();
+
+}  // namespace example
