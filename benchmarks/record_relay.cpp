@@ -110,9 +110,10 @@ void record_relay(const Arguments& arguments) {
 
   const auto duration_s = static_cast<double>(scenario.duration_s);
   const auto [min_erase_count, max_erase_count] = std::ranges::minmax(flash.erase_counts);
-  fmt::print("radio={} of {}, {} s: sent_frames={} late_frames={} late_timeouts={} max_delay_us={}\n",
-             radio, radio_count, duration_s, statistics.sent_frame_count,
-             statistics.late_frame_count, statistics.late_timeout_count, statistics.max_delay_us);
+  fmt::print(
+      "radio={} of {}, {} s: sent_frames={} late_frames={} late_timeouts={} max_delay_us={}\n",
+      radio, radio_count, duration_s, statistics.sent_frame_count, statistics.late_frame_count,
+      statistics.late_timeout_count, statistics.max_delay_us);
   fmt::print(
       "written_bytes_per_s={:.0f} programmed_bytes_per_s={:.0f} erases_per_sector={} to {} "
       "stall_percent={:.1f} syncs={} mean_sync_us={} max_sync_us={}\n",

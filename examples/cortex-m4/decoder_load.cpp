@@ -95,7 +95,7 @@ void run_workload(const Workload& workload, DecoderLoad& load) {
     while (decoder->has_pending_work()) {
       core::SliceResult result;
       update_max_instructions(load.max_slice_instructions,
-                         [&] { result = decoder->run_slice(receiver); });
+                              [&] { result = decoder->run_slice(receiver); });
       if (result.conflict_index == indexes.back()) {
         receiver.codewords.back() = sender.codewords.back();
       }

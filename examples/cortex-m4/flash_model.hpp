@@ -51,7 +51,9 @@ class FlashModel : public ridgeline::Flash {
   [[nodiscard]] std::int64_t get_max_stall_us(ridgeline::LogStore::Step step) const {
     constexpr std::int64_t entry_word_count = 14;
     using Step = ridgeline::LogStore::Step;
-    return step == Step::erase ? erase_slice_us_ : step == Step::program ? entry_word_count * word_program_us : 0;
+    return step == Step::erase     ? erase_slice_us_
+           : step == Step::program ? entry_word_count * word_program_us
+                                   : 0;
   }
   /// Call after a power loss.
   void abort_erase() { erase_progress_us_ = 0; }

@@ -11,8 +11,9 @@
 #include "protocol/platform/hash.hpp"
 #include "protocol/provisioning.hpp"
 
-/// A trace of one radio is a `TraceHeader`, and then for each call a `RecordedCall`, its payload and
-/// its query results of 8 bytes each. All have the same layout on x86-64, AArch64 and 32-bit Arm.
+/// A trace of one radio is a `TraceHeader`, and then for each call a `RecordedCall`, its payload
+/// and its query results of 8 bytes each. All have the same layout on x86-64, AArch64 and 32-bit
+/// Arm.
 namespace example {
 
 enum class CallType : std::uint8_t {

@@ -95,8 +95,11 @@ bool has_matching_marker(const std::filesystem::path& path) {
 std::error_code write_bytes(const FileDescriptor& file, std::span<const std::uint8_t> content,
                             std::size_t& offset, std::size_t end_offset) {
   while (offset < end_offset) {
+    // Linux caches a longer write in larger units, of which a later write marks a whole one dirty.
+    const std::size_t page_rest = StateFile::page_bytes - offset % StateFile::page_bytes;
     const ssize_t byte_count =
-        pwrite(file.get(), &content[offset], end_offset - offset, static_cast<off_t>(offset));
+        pwrite(file.get(), &content[offset], std::min(end_offset - offset, page_rest),
+               static_cast<off_t>(offset));
     if (byte_count < 0) {
       return get_last_error();
     }
@@ -174,6 +177,8 @@ std::error_code StateFile::read_file(std::size_t max_bytes) {
     return get_last_error();
   }
   file_status_ = get_file_status(file);
+  // Readahead would also cache the file in units larger than a page.
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
   content_.resize(get_page_count(std::min<std::uintmax_t>(file_bytes, max_bytes)) * page_bytes);
   for (std::span<std::uint8_t> unread(content_); !unread.empty();) {
     const ssize_t byte_count = ::read(file.get(), unread.data(), unread.size());
@@ -243,7 +248,8 @@ bool StateFile::is_file_unchanged() const {
 }
 
 void StateFile::update_marker_time() const {
-  const timespec time = is_original_ && is_file_unchanged() ? compute_marker_time(path_) : timespec{};
+  const timespec time =
+      is_original_ && is_file_unchanged() ? compute_marker_time(path_) : timespec{};
   const std::array times = {time, time};
   // After an error the times differ, which only delays what the next process shows.
   utimensat(AT_FDCWD, (path_.parent_path() / marker_name).c_str(), times.data(), 0);

@@ -15,8 +15,8 @@
 
 namespace ridgeline {
 
-/// The bytes of a state file, and the lock on its directory. Only the constructor, `discard_content`
-/// and the methods that sync touch the disk.
+/// The bytes of a state file, and the lock on its directory. Only the constructor,
+/// `discard_content` and the methods that sync touch the disk.
 ///
 /// The file `unsynced` beside it is empty unless the state file may read differently than it did at
 /// the last successful sync. Its modification time is a hash of the status of the state file and
@@ -44,7 +44,8 @@ class StateFile {
   /// Makes the writes durable in place. It replaces a file that is missing, or that somebody else
   /// has changed. After an error, the writes are undone, in the file as far as that is possible.
   [[nodiscard]] std::error_code sync();
-  /// The same, but it always replaces the file, which is atomic. An error after that undoes nothing.
+  /// The same, but it always replaces the file, which is atomic. An error after that undoes
+  /// nothing.
   [[nodiscard]] std::error_code sync_atomically();
   /// Rises with each sync that changes the file, also if that is undone.
   [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
@@ -67,7 +68,8 @@ class StateFile {
   /// True if the file that this process has last read or written is unchanged at `path_`.
   [[nodiscard]] bool is_file_unchanged() const;
   [[nodiscard]] std::error_code replace_file();
-  /// Writes and syncs the changed pages and `dirty_pages_`, and appends those that reach the file to `written_pages`.
+  /// Writes and syncs the changed pages and `dirty_pages_`, and appends those that reach the file
+  /// to `written_pages`.
   [[nodiscard]] std::error_code update_file(std::vector<std::size_t>& written_pages);
   [[nodiscard]] std::error_code sync_directories();
   [[nodiscard]] std::error_code finish_sync(std::error_code error,

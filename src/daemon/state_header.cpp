@@ -131,7 +131,7 @@ bool StateHeader::has_same_key(std::span<const std::uint8_t> page) const {
 }
 
 std::optional<int> StateHeader::check_page(const std::filesystem::path& path,
-                                             std::span<const std::uint8_t> page) const {
+                                           std::span<const std::uint8_t> page) const {
   const std::string header = read_text(page);
   if (!has_valid_checksum(header)) {
     return std::nullopt;

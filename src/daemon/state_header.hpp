@@ -33,10 +33,11 @@ class StateHeader {
   [[nodiscard]] std::string format_text(int version = current_version) const;
   /// True if `page` has the fingerprint of this header's key.
   [[nodiscard]] bool has_same_key(std::span<const std::uint8_t> page) const;
-  /// Returns the version, or `nullopt` for a corrupt header. Throws `InputError`, which names `path` and the field, if `page` is an intact header of an
-  /// unknown version or with other values.
+  /// Returns the version, or `nullopt` for a corrupt header. Throws `InputError`, which names
+  /// `path` and the field, if `page` is an intact header of an unknown version or with other
+  /// values.
   [[nodiscard]] std::optional<int> check_page(const std::filesystem::path& path,
-                                   std::span<const std::uint8_t> page) const;
+                                              std::span<const std::uint8_t> page) const;
 
  private:
   [[nodiscard]] std::string format_identity_fields() const;

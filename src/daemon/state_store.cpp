@@ -78,8 +78,7 @@ void StateStore::load_storage(const Provisioning& provisioning, std::string_view
   if (has_loaded_damaged_file_) {
     spdlog::warn("{}: ignoring torn or corrupt entries", path.string());
   }
-  has_loaded_original_file_ =
-      file_.is_original() && *version >= StateHeader::last_in_place_version;
+  has_loaded_original_file_ = file_.is_original() && *version >= StateHeader::last_in_place_version;
   file_.set_original(has_loaded_original_file_ && has_current_parameters());
   const bool needs_conversion = has_other_key || !file_header.has_same_parameters(header);
   can_convert_in_place_ =
@@ -191,7 +190,8 @@ std::error_code StateStore::write_file() {
     return update_file(storage_);
   }
   std::error_code error = replace_file();
-  const bool is_disk_full = error.value() == ENOSPC || error.value() == EDQUOT || error.value() == EFBIG;
+  const bool is_disk_full =
+      error.value() == ENOSPC || error.value() == EDQUOT || error.value() == EFBIG;
   if (!is_disk_full || !(has_current_parameters() || can_convert_in_place_)) {
     return error;
   }

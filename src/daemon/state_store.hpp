@@ -40,9 +40,9 @@ class StateStore {
   /// the storage starts empty. Throws `InputError` if the path or its permissions are wrong, if
   /// another process holds the lock, or if the state belongs to a later format version, to another
   /// incident or radio, or has other `parameters` of the scenario. A failing disk only fails
-  /// `sync`. A file that could not be read is never overwritten. The state of an earlier version, of `key_change`'s key,
-  /// or of other `protocol.` parameters, is converted for the protocol's `settings`, and the first
-  /// successful sync replaces its file atomically.
+  /// `sync`. A file that could not be read is never overwritten. The state of an earlier version,
+  /// of `key_change`'s key, or of other `protocol.` parameters, is converted for the protocol's
+  /// `settings`, and the first successful sync replaces its file atomically.
   StateStore(const std::filesystem::path& directory, const Provisioning& provisioning,
              std::string_view protocol_name, std::span<const SettingValue> parameters = {},
              const std::optional<KeyChange>& key_change = std::nullopt,
@@ -72,12 +72,14 @@ class StateStore {
   [[nodiscard]] bool has_loaded_original_file() const { return has_loaded_original_file_; }
   /// True if the log had a torn or corrupt entry.
   [[nodiscard]] bool has_loaded_damaged_file() const { return has_loaded_damaged_file_; }
-  /// Records the status of the file and the directory for `has_loaded_original_file`. Each sync does so; call it if the
-  /// directory may have changed since the last one. Requires that no sync is in progress.
+  /// Records the status of the file and the directory for `has_loaded_original_file`. Each sync
+  /// does so; call it if the directory may have changed since the last one. Requires that no sync
+  /// is in progress.
   void update_marker_time() const { file_.update_marker_time(); }
   /// See `Platform`. The next sync writes the time. Both require that none is in progress.
   bool store_shown_fix_time(RadioId subject, IncidentTimeS time_s) {
-    return (has_current_parameters() && !file_.get_read_error()) || shown_fix_file_.add_time(subject, time_s);
+    return (has_current_parameters() && !file_.get_read_error()) ||
+           shown_fix_file_.add_time(subject, time_s);
   }
   [[nodiscard]] IncidentTimeS get_shown_fix_time_s(RadioId subject) const {
     return shown_fix_file_.get_time_s(subject);

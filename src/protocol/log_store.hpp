@@ -53,8 +53,8 @@ class LogStore {
                                                         std::size_t min_storage_bytes = 0);
 
   /// Reads all of `flash`, which must outlive the store and may have any content. It needs at least
-  /// `get_min_sector_count` sectors for the blocks that are written. The capacity is what a node needs, or `min_storage_bytes` if that is more. `radio_count` must be the same at
-  /// each boot.
+  /// `get_min_sector_count` sectors for the blocks that are written. The capacity is what a node
+  /// needs, or `min_storage_bytes` if that is more. `radio_count` must be the same at each boot.
   LogStore(Flash& flash, std::size_t radio_count, std::size_t min_storage_bytes = 0);
 
   /// Both require a range within the capacity.

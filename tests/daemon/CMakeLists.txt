@@ -8,8 +8,7 @@ ridgeline_add_process_tests(daemon alert_history history key_change option_value
 ridgeline_add_process_tests(daemon gpsd_positions indoor_post radio_kind storage)
 ridgeline_add_process_tests(daemon duplicate_number setting_mismatch)
 # state_store_fault_test.cpp makes these calls fail.
-target_link_options(daemon_tests PRIVATE LINKER:--wrap=read LINKER:--wrap=fdatasync
-                    LINKER:--wrap=fsync)
+target_link_options(daemon_tests PRIVATE LINKER:--wrap=read LINKER:--wrap=fdatasync)
 target_compile_definitions(
   daemon_tests PRIVATE FIXTURE_DIRECTORY="${PROJECT_SOURCE_DIR}/tests/compatibility/fixtures")
 # network_fault_test.cpp replaces these.

@@ -26,8 +26,8 @@ struct DiskFaults {
   /// `fdatasync` throws `ProcessStop`, after `sync_count_before_stop` calls.
   bool stops_in_sync = false;
   int sync_count_before_stop = 0;
-  /// The first `fsync` of a directory throws `ProcessStop`.
-  bool stops_after_rename = false;
+  /// If not empty, `rename` copies its target's directory there, as a crash would leave it.
+  std::filesystem::path copy_after_rename{};
 };
 
 struct ProcessStop : std::exception {};
@@ -44,13 +44,11 @@ int fail_call(int error_number) {
 
 }  // namespace
 
-// These replace the C library's functions. The linker option --wrap routes the first three.
+// These replace the C library's functions. The linker option --wrap routes the first two.
 ssize_t read_without_fault(int file, void* bytes, std::size_t size) asm("__real_read");
 ssize_t read_with_fault(int file, void* bytes, std::size_t size) asm("__wrap_read");
 int sync_without_fault(int file) asm("__real_fdatasync");
 int sync_with_fault(int file) asm("__wrap_fdatasync");
-int sync_directory_without_fault(int file) asm("__real_fsync");
-int sync_directory_with_fault(int file) asm("__wrap_fsync");
 int rename_with_fault(const char* old_path, const char* new_path) asm("rename");
 int mkdir_with_fault(const char* path, mode_t mode) asm("mkdir");
 
@@ -66,16 +64,16 @@ int sync_with_fault(int file) {
   return get_faults().sync != 0 ? fail_call(get_faults().sync) : sync_without_fault(file);
 }
 
-int sync_directory_with_fault(int file) {
-  if (get_faults().stops_after_rename) {
-    throw ProcessStop();
-  }
-  return sync_directory_without_fault(file);
-}
-
 int rename_with_fault(const char* old_path, const char* new_path) {
-  return get_faults().rename != 0 ? fail_call(get_faults().rename)
-                                  : renameat(AT_FDCWD, old_path, AT_FDCWD, new_path);
+  if (get_faults().rename != 0) {
+    return fail_call(get_faults().rename);
+  }
+  const int result = renameat(AT_FDCWD, old_path, AT_FDCWD, new_path);
+  if (!get_faults().copy_after_rename.empty()) {
+    std::filesystem::copy(std::filesystem::path(new_path).parent_path(),
+                          get_faults().copy_after_rename);
+  }
+  return result;
 }
 
 int mkdir_with_fault(const char* path, mode_t mode) {
@@ -180,10 +178,10 @@ TEST_F(StateStoreFaultTest, UpgradeOfEachReleasedStateSurvivesEachInterruption) 
     restore_state();
     const std::string content = read_file();
     const std::string_view start_key = "incident_start_unix_s=";
-    provisioning = make_provisioning(
-        load_scenario(fixture_directory / "scenario.toml"), 0,
-        read_key_file(fixture_directory / "test.key"),
-        std::stoll(content.substr(content.find(start_key) + start_key.size())));
+    provisioning =
+        make_provisioning(load_scenario(fixture_directory / "scenario.toml"), 0,
+                          read_key_file(fixture_directory / "test.key"),
+                          std::stoll(content.substr(content.find(start_key) + start_key.size())));
     const auto parameters = Protocol(default_protocol_name).list_stored_parameters(provisioning);
     const auto open_released_store = [&] {
       return StateStore(directory, provisioning, default_protocol_name, parameters);
@@ -197,18 +195,23 @@ TEST_F(StateStoreFaultTest, UpgradeOfEachReleasedStateSurvivesEachInterruption) 
     ASSERT_GT(std::ranges::max(expected_storage), 0);
     const OutdatedMarker expected_marker =
         open_released_store().get_outdated_marker_file().get_marker();
-    for (const DiskFaults& fault : {DiskFaults{.sync = EIO}, DiskFaults{.rename = EIO},
-                                    DiskFaults{.stops_in_sync = true},
-                                    DiskFaults{.stops_after_rename = true}}) {
+    for (const DiskFaults& fault :
+         {DiskFaults{.sync = EIO}, DiskFaults{.rename = EIO}, DiskFaults{.stops_in_sync = true},
+          DiskFaults{.copy_after_rename = parent_directory.get_path() / "copy"}}) {
       restore_state();
       faults = fault;
-      if (fault.stops_in_sync || fault.stops_after_rename) {
+      const bool is_replaced = !fault.copy_after_rename.empty();
+      if (fault.stops_in_sync) {
         EXPECT_THROW(std::ignore = open_released_store().sync(), ProcessStop);
       } else {
-        EXPECT_TRUE(open_released_store().sync());
+        EXPECT_EQ(!open_released_store().sync(), is_replaced);
       }
       faults = {};
-      EXPECT_EQ(read_file() == content, !fault.stops_after_rename);
+      if (is_replaced) {
+        std::filesystem::remove_all(directory);
+        std::filesystem::rename(fault.copy_after_rename, directory);
+      }
+      EXPECT_EQ(read_file() != content, is_replaced);
       EXPECT_EQ(read_storage(), expected_storage);
       EXPECT_FALSE(open_released_store().sync());
       EXPECT_EQ(read_first_line(), "ridgeline_state_version=4");
@@ -392,7 +395,9 @@ TEST_P(StateChangeFaultTest, NeedsNoFreeSpaceAndSurvivesEachInterruption) {
       EXPECT_FALSE(open_changed_store().sync());
       std::string header;
       std::getline(std::ifstream(path), header, '\0');
-      EXPECT_EQ(header, StateHeader(changed, "ridgeline", list_parameters({})).format_text(std::max(version, 3)));
+      EXPECT_EQ(
+          header,
+          StateHeader(changed, "ridgeline", list_parameters({})).format_text(std::max(version, 3)));
     }
     EXPECT_EQ(std::filesystem::file_size(path), file_bytes);
     Bytes converted(storage.size());
@@ -402,8 +407,10 @@ TEST_P(StateChangeFaultTest, NeedsNoFreeSpaceAndSurvivesEachInterruption) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Changes, StateChangeFaultTest,
-                         testing::Combine(testing::Values(StateChange::key, StateChange::protocol_name,
-                                         StateChange::settings), testing::Values(2, 3, 4)));
+                         testing::Combine(testing::Values(StateChange::key,
+                                                          StateChange::protocol_name,
+                                                          StateChange::settings),
+                                          testing::Values(2, 3, 4)));
 
 TEST_F(StateStoreFaultTest, FailedSyncReportsWhetherItHasChangedTheFile) {
   faults.rename = ENOSPC;

@@ -36,8 +36,8 @@ TEST_F(StateStoreTest, KeepsSyncedWritesAndReadsZeroElsewhere) {
 TEST_F(StateStoreTest, FileGrowsOnlyForWritesBeyondTheStorageOfANode) {
   store_durably(100, {1});
   const std::uintmax_t file_bytes = std::filesystem::file_size(path);
-  EXPECT_EQ(file_bytes,
-            (1 + LogStore::get_min_sector_count(provisioning.radio_count)) * StateStore::page_bytes);
+  EXPECT_EQ(file_bytes, (1 + LogStore::get_min_sector_count(provisioning.radio_count)) *
+                            StateStore::page_bytes);
   const std::size_t storage_bytes = core::get_storage_bytes(provisioning.radio_count);
   for (std::uint8_t value = 1; value < 30; ++value) {
     store_durably(0, Bytes(storage_bytes, value));

@@ -30,7 +30,8 @@ class FaultyFlash final : public example::FlashModel {
       // Either the words are programmed in order, or all of them at once.
       const bool is_ordered = random_() % 2 == 0;
       const std::size_t complete_bytes = is_ordered ? random_() % (bytes.size() / 4 + 1) * 4 : 0;
-      const std::size_t end = is_ordered ? std::min(complete_bytes + 4, bytes.size()) : bytes.size();
+      const std::size_t end =
+          is_ordered ? std::min(complete_bytes + 4, bytes.size()) : bytes.size();
       for (std::size_t index = 0; index < end; ++index) {
         torn[address + index] &= bytes[index] | (index < complete_bytes ? 0 : draw_sparse_bits());
       }
@@ -46,8 +47,9 @@ class FaultyFlash final : public example::FlashModel {
       Content torn = content;
       // Few bits have changed, nearly all have, or they are random. The header may be intact.
       const std::uint64_t kind = random_() % 3;
-      for (std::uint8_t& byte :
-           std::span(torn).subspan(sector * sector_bytes, sector_bytes).subspan(random_() % 2 * 8)) {
+      for (std::uint8_t& byte : std::span(torn)
+                                    .subspan(sector * sector_bytes, sector_bytes)
+                                    .subspan(random_() % 2 * 8)) {
         const std::uint8_t bits = draw_sparse_bits();
         byte = kind == 0 ? byte | bits : kind == 1 ? byte | ~bits : random_();
       }

@@ -91,7 +91,8 @@ TEST_F(LogStoreTest, BehavesAsByteAddressedStorageAcrossBoots) {
     EXPECT_FALSE(store.has_found_damage());
     for (int write_count = 0; write_count < 20; ++write_count) {
       const std::size_t offset = random() % expected.size();
-      const Bytes bytes = draw_bytes(std::min<std::size_t>(random() % 700, expected.size() - offset));
+      const Bytes bytes =
+          draw_bytes(std::min<std::size_t>(random() % 700, expected.size() - offset));
       store.write(offset, bytes);
       std::ranges::copy(bytes, &expected[offset]);
       ASSERT_EQ(read_bytes(store, 0, expected.size()), expected);
@@ -155,7 +156,8 @@ TEST_F(LogStoreTest, RepeatedPowerLossesNeitherLoseAWriteNorFillTheLog) {
         flash.lose_power(std::move(torn));
       }
     };
-    EXPECT_THROW(while (!HasFailure()) { commit_random_blocks(store); }, PowerLoss);
+    EXPECT_THROW(
+        while (!HasFailure()) { commit_random_blocks(store); }, PowerLoss);
   }
   flash.on_operation = {};
   LogStore store(flash, radio_count);
@@ -222,6 +224,29 @@ TEST_F(LogStoreTest, FailsEachSyncWhileProgrammingFails) {
   flash.is_dead = false;
   commit_blocks(store, 0, block_count);
   check_blocks(LogStore(flash, radio_count));
+}
+
+/// Each subject reports once in 15 s, and the radio stores its clock and its sample every 3 s.
+TEST(LogStoreWearTest, ShiftOf400RadiosErasesNoSectorOfOneMebibyteOver100Times) {
+  constexpr std::size_t radio_count = 400;
+  constexpr std::size_t round_s = 15;
+  FlashModel flash(256, FlashModel::sector_erase_us);
+  LogStore store(flash, radio_count);
+  for (std::size_t time_s = 0; time_s < 50'400; ++time_s) {
+    const Bytes record(block_bytes, time_s % 251 + 1);
+    const std::size_t copy_offset = time_s / round_s % 2 * core::get_copy_0_offset(radio_count);
+    for (std::size_t subject = time_s % round_s; subject < radio_count; subject += round_s) {
+      store.write(copy_offset + subject * block_bytes, record);
+    }
+    if (time_s % 3 == 0) {
+      store.write(copy_offset, record);
+      store.write(radio_count * block_bytes, record);
+    }
+    ASSERT_TRUE(sync_store(store));
+    run_idle_steps(store);
+  }
+  EXPECT_GE(std::ranges::min(flash.erase_counts), 70U);
+  EXPECT_LE(std::ranges::max(flash.erase_counts), 100U);
 }
 
 /// The subjects fall silent one by one, so that their records would pin ever more sectors.

@@ -155,9 +155,9 @@ void LogStore::visit_blocks(std::size_t offset, std::size_t byte_count, Visitor 
     const bool is_realigned = position >= realignment_offset_;
     const std::size_t padded_position =
         position + (is_realigned ? get_padding_bytes(realignment_offset_) : 0);
-    const std::size_t count = std::min({byte_count - visited_bytes,
-                                        block_bytes - padded_position % block_bytes,
-                                        is_realigned ? block_bytes : realignment_offset_ - position});
+    const std::size_t count =
+        std::min({byte_count - visited_bytes, block_bytes - padded_position % block_bytes,
+                  is_realigned ? block_bytes : realignment_offset_ - position});
     assert(padded_position / block_bytes < newest_entries_.size() && "the range exceeds the log");
     visit(static_cast<std::uint16_t>(padded_position / block_bytes), padded_position % block_bytes,
           visited_bytes, count);
@@ -239,8 +239,9 @@ std::optional<std::size_t> LogStore::find_used_sector(std::size_t distance) cons
 
 std::optional<std::size_t> LogStore::find_sector_to_relocate() const {
   const bool is_idle = queue_.empty() && !is_syncing_;
-  return find_used_sector(std::max(
-      required_free_sector_count, is_idle ? used_entry_counts_.size() / idle_free_sector_divisor : 0));
+  return find_used_sector(
+      std::max(required_free_sector_count,
+               is_idle ? used_entry_counts_.size() / idle_free_sector_divisor : 0));
 }
 
 LogStore::Step LogStore::get_next_step() const {
@@ -251,10 +252,11 @@ LogStore::Step LogStore::get_next_step() const {
   if (queue_.empty() && (has_failed_ || consecutive_failure_count_ > 0)) {
     return Step::none;
   }
-  if (!is_next_sector_erased_ && (queue_.empty() || head_entry_count_ == entries_per_sector)) {
-    return Step::erase;
+  if (queue_.empty() && !find_sector_to_relocate()) {
+    return is_next_sector_erased_ ? Step::none : Step::erase;
   }
-  return !queue_.empty() || find_sector_to_relocate() ? Step::program : Step::none;
+  return is_next_sector_erased_ || head_entry_count_ < entries_per_sector ? Step::program
+                                                                          : Step::erase;
 }
 
 std::optional<bool> LogStore::run_step() {
@@ -344,7 +346,8 @@ bool LogStore::program_bytes(std::size_t address, std::span<const std::uint8_t> 
   if (std::memcmp(programmed_bytes.data(), bytes.data(), bytes.size()) == 0) {
     return true;
   }
-  consecutive_failure_count_ = std::min(consecutive_failure_count_ + 1, max_consecutive_failure_count);
+  consecutive_failure_count_ =
+      std::min(consecutive_failure_count_ + 1, max_consecutive_failure_count);
   if (consecutive_failure_count_ == max_consecutive_failure_count) {
     fail_sync();
   }

@@ -18,8 +18,8 @@ constexpr std::uint64_t sum_rotations(std::uint64_t value, std::uint32_t factor)
   return sum;
 }
 
-/// Returns `sum_rotations(value, factor)` with 32-bit registers: the product of a half and a power of
-/// two has both parts of the rotated half.
+/// Returns `sum_rotations(value, factor)` with 32-bit registers: the product of a half and a power
+/// of two has both parts of the rotated half.
 constexpr std::uint64_t sum_rotations_of_halves(std::uint64_t value, std::uint32_t factor) {
   const auto low_half = static_cast<std::uint32_t>(value);
   const auto high_half = static_cast<std::uint32_t>(value >> 32U);

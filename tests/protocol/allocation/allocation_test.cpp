@@ -2,6 +2,7 @@
 
 #include <cstddef>
 
+#include "cortex-m4/flash_model.hpp"
 #include "protocol/harness/node_driver.hpp"
 #include "protocol/harness/test_mesh.hpp"
 
@@ -91,6 +92,26 @@ void check_allocations(std::span<const SettingValue> settings) {
 }
 
 TEST(AllocationTest, NodeAllocatesOnlyDuringStartUp) { check_allocations({}); }
+
+TEST(AllocationTest, LogStoreAllocatesOnlyInItsConstructor) {
+  constexpr std::size_t radio_count = 100;
+  example::FlashModel flash(LogStore::get_min_sector_count(radio_count));
+  LogStore store(flash, radio_count);
+  Bytes bytes(radio_count * LogStore::block_bytes);
+  const std::size_t count_after_construction = allocation_count;
+  for (std::uint8_t value = 1; value < 30; ++value) {
+    std::ranges::fill(bytes, value);
+    store.write(value == 1 ? bytes.size() : 0, bytes);
+    store.start_sync();
+    while (store.get_next_step() != LogStore::Step::none) {
+      store.run_step();
+    }
+    store.read(bytes.size(), bytes);
+  }
+  EXPECT_EQ(allocation_count, count_after_construction);
+  EXPECT_GE(std::ranges::min(flash.erase_counts), 2U);
+  EXPECT_EQ(bytes.back(), 1);
+}
 
 }  // namespace
 }  // namespace ridgeline::harness
