@@ -8,6 +8,7 @@ namespace ridgeline {
 namespace {
 
 static_assert(Flash::sector_bytes == StateFile::page_bytes);
+static_assert(storage_capacity_bytes < LogStore::max_sector_count * Flash::sector_bytes / 2);
 constexpr std::size_t header_bytes = StateFile::page_bytes;
 
 std::size_t count_sectors(const StateFile& file) {

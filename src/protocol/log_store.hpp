@@ -41,7 +41,7 @@ class LogStore {
  public:
   static constexpr std::size_t block_bytes = 48;
   /// The value for `Platform::get_max_commit_record_count`, with which a commit fits the queue.
-  static constexpr std::size_t max_commit_record_count = 32;
+  static constexpr std::size_t max_commit_record_count = 24;
   /// Later sectors stay unused.
   static constexpr std::size_t max_sector_count = 897;
 

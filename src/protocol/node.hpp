@@ -132,9 +132,11 @@ class Platform {
   /// Starts a sync of all earlier writes, which ends with `Node::handle_sync_result`.
   /// The node neither writes nor starts another sync until then.
   virtual void start_sync() = 0;
-  /// Returns how many subjects' records the node may write before one sync, at least 2. It writes
-  /// the others as soon as that sync has succeeded.
-  virtual std::size_t get_max_commit_record_count() { return max_radio_count; }
+  /// Returns how many subjects' records the node may write before one sync, at least 2. It may add
+  /// half as many records of orders, and one of its last sample. The others follow in later syncs.
+  virtual std::size_t get_max_commit_record_count() {
+    return std::numeric_limits<std::size_t>::max();
+  }
   /// True if, at the boot, storage may return writes that no successful sync followed. That takes a
   /// write cache that outlives the node, such as an operating system's.
   virtual bool may_have_unsynced_writes() { return false; }

@@ -57,6 +57,7 @@ const Release slotted_release{"f511c51-slotted",
                               {184, {120'060, 17'910}, 184},
                               {8, {240'120, 0}, 188},
                               {20, {0, 0}, 200}};
+const Release log_release{"version-4", 1'799'602'099};
 
 /// Opens copies of the state directories that a released commit wrote.
 class ReleasedStateTest : public testing::TestWithParam<Release> {
@@ -226,7 +227,8 @@ TEST_P(ReleasedStateTest, OnlyAStateWithoutItsOriginCausesAWarning) {
 INSTANTIATE_TEST_SUITE_P(Releases, ReleasedStateTest,
                          testing::Values(first_release, second_release, third_release,
                                          fourth_release, fifth_release, tuned_release,
-                                         coded_release, full_fix_release, slotted_release));
+                                         coded_release, full_fix_release, slotted_release,
+                                         log_release));
 
 using ConvertedStateTest = ReleasedStateTest;
 

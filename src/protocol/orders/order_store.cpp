@@ -119,7 +119,8 @@ void OrderStore::load_entries() {
 }
 
 void OrderStore::write_changes() {
-  for (OrderIndex index = 0; has_changes(); ++index) {
+  std::size_t free_record_count = context_.platform.get_max_commit_record_count() / 2;
+  for (OrderIndex index = 0; has_changes() && free_record_count > 0; ++index) {
     if (!table_.get_changes().unstored.erase(index) ||
         syncing_records_.contains(get_record(index))) {
       continue;
@@ -134,6 +135,7 @@ void OrderStore::write_changes() {
                         std::span(bytes).last(word_bytes));
     context_.platform.write_storage(get_offset(record, write_copy_[record]), bytes);
     syncing_records_.insert(record);
+    --free_record_count;
   }
 }
 

@@ -24,8 +24,8 @@ constexpr Word erased_word = ~Word{0};
 constexpr std::uint16_t no_entry = std::numeric_limits<std::uint16_t>::max();
 static_assert(LogStore::max_sector_count * entries_per_sector <= no_entry);
 
-/// A commit also has the last sample, and orders.
-constexpr std::size_t queue_capacity = LogStore::max_commit_record_count + 16;
+/// See `Platform::get_max_commit_record_count`.
+constexpr std::size_t queue_capacity = LogStore::max_commit_record_count * 3 / 2 + 1;
 /// The sectors after the head are emptied up to this distance before any new entry is programmed,
 /// so that there is always room to empty another one.
 constexpr std::size_t required_free_sector_count = 2;
@@ -85,9 +85,9 @@ std::array<std::uint8_t, sizeof(Value)> convert_to_bytes(const Value& value) {
 
 std::size_t LogStore::get_min_sector_count(std::size_t radio_count, std::size_t min_storage_bytes) {
   // With half of the entries superseded, a write causes at most one copy on average.
-  return 2 * divide_rounding_up(get_block_count(radio_count, min_storage_bytes),
-                                entries_per_sector) +
-         required_free_sector_count + 2;
+  const std::size_t used_sector_count =
+      divide_rounding_up(get_block_count(radio_count, min_storage_bytes), entries_per_sector);
+  return std::min(2 * used_sector_count + required_free_sector_count + 2, max_sector_count);
 }
 
 LogStore::LogStore(Flash& flash, std::size_t radio_count, std::size_t min_storage_bytes)

@@ -70,6 +70,32 @@ TEST(OrderStoreTest, NoSyncedEntryIsLostToTornWritesAndFailedSyncs) {
   }
 }
 
+TEST(OrderStoreTest, HostLimitsTheRecordsOfACommitAndAllBecomeDurable) {
+  struct LimitedPlatform final : MemoryPlatform {
+    using MemoryPlatform::MemoryPlatform;
+    std::size_t get_max_commit_record_count() override { return 8; }
+    void write_storage(std::size_t offset, std::span<const std::uint8_t> bytes) override {
+      ++write_count;
+      MemoryPlatform::write_storage(offset, bytes);
+    }
+    int write_count = 0;
+  } platform(1);
+  const Provisioning provisioning = make_provisioning(70);
+  std::mt19937_64 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  Boot first(provisioning, platform);
+  for (int count = 0; count < 100; ++count) {
+    first.table.merge_entry(
+        draw_shared_entry(first.table.get_layout(), random, max_order_count, 1));
+  }
+  int commit_count = 0;
+  for (; first.store.has_changes(); ++commit_count) {
+    ASSERT_TRUE(first.commit_changes());
+    EXPECT_LE(std::exchange(platform.write_count, 0), 4);
+  }
+  EXPECT_GT(commit_count, 3);
+  EXPECT_EQ(Boot(provisioning, platform).table.get_hash(), first.table.get_hash());
+}
+
 TEST(OrderStoreTest, LargestRosterKeepsAllEntriesAfterTheSubjectsRecords) {
   Provisioning provisioning = make_provisioning(max_radio_count);
   MemoryPlatform platform(1);
