@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "baselines/registry.hpp"
@@ -148,6 +149,10 @@ int run_cluster_command(ClusterOptions options) {
   if (!options.is_score_only) {
     Protocol(options.host.protocol_name, scenario.protocol_settings)
         .check_scenario(scenario, to_microseconds(options.host.medium.transmit_lead_ms / 1000));
+  }
+  if (std::ranges::any_of(scenario.faults,
+                          [](const Fault& fault) { return fault.duplicate_number.has_value(); })) {
+    throw InputError("a fault with duplicate_number runs only in `simulate`");
   }
   if (scenario.storage != StorageParameters{}) {
     spdlog::warn("storage.sync_ms = {} is ignored: radio processes sync to the real disk",

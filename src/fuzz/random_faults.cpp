@@ -146,6 +146,23 @@ void append_flag_faults(RandomGenerator random, std::uint32_t radio_count, doubl
   }
 }
 
+void append_duplicate_faults(RandomGenerator random, std::uint32_t radio_count, double end_s,
+                             std::vector<Fault>& faults) {
+  for (std::uint32_t count = draw_count(random, 1, std::min(3U, radio_count - 1)); count > 0;
+       --count) {
+    Fault fault;
+    fault.kind = FaultKind::crash;
+    fault.storage = CrashStorage::empty;
+    const std::uint32_t device = random.draw_index(radio_count);
+    fault.radios = {static_cast<RadioId>(device)};
+    fault.duplicate_number =
+        static_cast<RadioId>((device + draw_count(random, 1, radio_count - 1)) % radio_count);
+    fault.duration_s = std::min(end_s, draw_choice(random, {40.0, 50.0, 65.0, 120.0, 300.0}));
+    fault.at_s = std::floor(draw_between(random, 0, end_s - fault.duration_s));
+    faults.push_back(std::move(fault));
+  }
+}
+
 void append_hardware_faults(RandomGenerator random, double end_s, Scenario& scenario) {
   const std::uint32_t radio_count = scenario.get_radio_count();
   for (std::uint32_t count = draw_count(random, 1, 4); count > 0; --count) {

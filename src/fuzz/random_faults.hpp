@@ -18,6 +18,11 @@ std::vector<Fault> draw_faults(RandomGenerator random, std::uint32_t radio_count
 void append_flag_faults(RandomGenerator random, std::uint32_t radio_count, double end_s,
                         std::vector<Fault>& faults);
 
+/// Appends times in which a device runs with another radio's number. The shortest ones leave a
+/// single report with two codewords. All end by `end_s`.
+void append_duplicate_faults(RandomGenerator random, std::uint32_t radio_count, double end_s,
+                             std::vector<Fault>& faults);
+
 /// Appends deaf receivers, stuck transmitters, foreign carriers, second incidents and flights.
 /// All end by `end_s`.
 void append_hardware_faults(RandomGenerator random, double end_s, Scenario& scenario);

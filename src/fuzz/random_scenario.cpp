@@ -36,6 +36,10 @@ std::uint32_t draw_wide_radio_count(RandomGenerator& random) {
                          : draw_count(random, 1001, max_drawn_radio_count);
 }
 
+std::uint32_t draw_large_radio_count(RandomGenerator& random) {
+  return draw_chance(random, 0.7) ? draw_count(random, 200, 400) : draw_count(random, 401, 1000);
+}
+
 ChannelParameters draw_channel(RandomGenerator& random) {
   return {.range_m = draw_choice(random, {600.0, 1500.0, 2500.0, 2500.0, 4000.0}),
           .path_loss_exponent = draw_choice(random, {2.5, 3.0, 3.5, 3.5, 4.5}),
@@ -113,8 +117,10 @@ Scenario draw_scenario(std::uint64_t seed, ScenarioDistribution distribution) {
   const bool is_wide = distribution == ScenarioDistribution::wide;
   const RandomGenerator streams(seed, RandomStream::fault_search);
   RandomGenerator random = streams.derive(0);
+  const bool is_large = seed >= first_large_seed && seed < first_duplicate_seed;
+  const auto draw_small_count = is_wide ? draw_wide_radio_count : draw_radio_count;
   const std::uint32_t radio_count =
-      is_wide ? draw_wide_radio_count(random) : draw_radio_count(random);
+      is_large ? draw_large_radio_count(random) : draw_small_count(random);
   const IncidentTimeS fault_phase_s = 60 * draw_choice(random, {3, 5, 7, 10, 10, 15});
   Scenario scenario;
   scenario.seed = seed;
@@ -129,11 +135,18 @@ Scenario draw_scenario(std::uint64_t seed, ScenarioDistribution distribution) {
   if (draw_chance(random, 0.25)) {
     scenario.motion = draw_motion(random);
   }
-  scenario.tracks = std::make_shared<Tracks>(draw_tracks(streams.derive(1), scenario, radio_count));
+  scenario.tracks = std::make_shared<Tracks>(
+      (is_large ? draw_multihop_tracks : draw_tracks)(streams.derive(1), scenario, radio_count));
+  if (is_large && draw_chance(random, 0.3)) {
+    scenario.terrain = draw_terrain(random, *scenario.tracks);
+  }
   scenario.roster.resize(radio_count);
   scenario.faults = draw_faults(streams.derive(2), radio_count, fault_phase_s);
   if (seed >= first_flag_seed) {
     append_flag_faults(streams.derive(4), radio_count, fault_phase_s, scenario.faults);
+  }
+  if (seed >= first_duplicate_seed && seed < first_order_seed) {
+    append_duplicate_faults(streams.derive(300), radio_count, fault_phase_s, scenario.faults);
   }
   if (seed >= first_order_seed && seed < first_hardware_seed) {
     append_orders(streams.derive(200), fault_phase_s, scenario);

@@ -8,6 +8,10 @@ namespace ridgeline {
 
 /// Seeds from this one draw more emergency requests. Lower seeds keep their scenarios.
 inline constexpr std::uint64_t first_flag_seed = 10'000'000;
+/// From this seed to the next one, rosters have 200 to 1,000 radios, over several hops.
+inline constexpr std::uint64_t first_large_seed = 700'000'000;
+/// From this seed to `first_order_seed`, devices also run with the numbers of other radios.
+inline constexpr std::uint64_t first_duplicate_seed = 800'000'000;
 /// Seeds from this one also draw the effects and the faults of real radios.
 inline constexpr std::uint64_t first_hardware_seed = 1'000'000'000;
 /// The seeds in this range also draw orders. They precede the hardware seeds.

@@ -38,9 +38,26 @@ std::vector<Vector2> draw_layout(RandomGenerator& random, std::uint32_t radio_co
     }
     layout.push_back(position);
   }
-  // Radio numbers decide slots, so they must not follow the geometry.
-  for (std::uint32_t index = radio_count - 1; index > 0; --index) {
-    std::swap(layout[index], layout[random.draw_index(index + 1)]);
+  return layout;
+}
+
+/// The same for crews of up to 20.
+std::vector<Vector2> draw_multihop_layout(RandomGenerator& random, std::uint32_t radio_count) {
+  const Geometry geometry =
+      draw_choice(random, {Geometry::chain, Geometry::ring, Geometry::squads});
+  const double length = draw_between(random, 4, 6.5);
+  const double width = geometry == Geometry::squads ? draw_between(random, 0.5, 2) : 0;
+  const std::uint32_t crew_count = std::max(radio_count / 20, 18U);
+  const double spread = draw_choice(random, {0.02, 0.05, 0.2});
+  const RandomGenerator crews = random.derive(0);
+  std::vector<Vector2> layout;
+  for (std::uint32_t radio = 0; radio < radio_count; ++radio) {
+    const double share = 1.0 * (radio % crew_count) / crew_count;
+    const double side = crews.derive(radio % crew_count).draw_uniform() - 0.5;
+    const Vector2 center = geometry == Geometry::ring
+                               ? get_direction(share) * (length / std::numbers::pi)
+                               : Vector2{length * (share - 0.5), width * side};
+    layout.push_back(center + draw_offset(random, spread));
   }
   return layout;
 }
@@ -127,15 +144,19 @@ class TrackBuilder {
   Track track_;
 };
 
-}  // namespace
-
-Tracks draw_tracks(RandomGenerator random, const Scenario& scenario, std::uint32_t radio_count) {
+Tracks build_tracks(RandomGenerator random, const Scenario& scenario, std::uint32_t radio_count,
+                    decltype(draw_layout)& draw_positions) {
   const double range_m = scenario.channel.range_m;
   const Vector2 center_m = draw_offset(random, draw_choice(random, {0.0, 5'000.0, 40'000.0}));
   const double driver_share = draw_choice(random, {0.0, 0.1, 0.3, 1.0});
   const double roaming_radius_m = range_m * draw_choice(random, {0.02, 0.1, 0.1, 0.5, 2.0});
+  std::vector<Vector2> layout = draw_positions(random, radio_count);
+  // Radio numbers decide slots, so they must not follow the geometry.
+  for (std::uint32_t index = radio_count - 1; index > 0; --index) {
+    std::swap(layout[index], layout[random.draw_index(index + 1)]);
+  }
   Tracks tracks;
-  for (const Vector2 position : draw_layout(random, radio_count)) {
+  for (const Vector2 position : layout) {
     const double aboard_probability =
         draw_chance(random, driver_share) ? draw_choice(random, {0.3, 0.7, 1.0}) : 0;
     TrackBuilder builder(random.derive(tracks.size()), scenario.motion,
@@ -143,6 +164,17 @@ Tracks draw_tracks(RandomGenerator random, const Scenario& scenario, std::uint32
     tracks.push_back(builder.build_track(scenario.duration_s, aboard_probability));
   }
   return tracks;
+}
+
+}  // namespace
+
+Tracks draw_tracks(RandomGenerator random, const Scenario& scenario, std::uint32_t radio_count) {
+  return build_tracks(random, scenario, radio_count, draw_layout);
+}
+
+Tracks draw_multihop_tracks(RandomGenerator random, const Scenario& scenario,
+                            std::uint32_t radio_count) {
+  return build_tracks(random, scenario, radio_count, draw_multihop_layout);
 }
 
 }  // namespace ridgeline

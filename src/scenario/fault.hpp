@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <limits>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -61,6 +62,8 @@ struct Fault {
   std::uint32_t selection_count = 0;
   /// For `crash` only.
   CrashStorage storage = CrashStorage::kept;
+  /// For `crash` with `empty` storage only: until the boot, the device runs with this radio number.
+  std::optional<RadioId> duplicate_number;
   /// For `loss` only.
   double loss = 0;
   /// The keys `east_m` and `north_m`.

@@ -68,6 +68,17 @@ void read_selection(TableReader& table, std::uint32_t radio_count, Fault& fault)
   }
 }
 
+void read_duplicate_number(TableReader& table, std::uint32_t radio_count, Fault& fault) {
+  constexpr std::string_view key = "duplicate_number";
+  if (table.find_node(key) == nullptr) {
+    return;
+  }
+  table.read_number(key, fault.duplicate_number.emplace(), {0, radio_count - 1.0});
+  if (fault.storage != CrashStorage::empty) {
+    table.throw_key_error(key, "a device that changes its number needs storage = \"empty\"");
+  }
+}
+
 std::string format_selection(const Fault& fault) {
   switch (fault.selection) {
     case RadioSelection::all:
@@ -102,6 +113,7 @@ Fault read_fault(TableReader& table, std::uint32_t radio_count) {
   }
   if (fault.kind == FaultKind::crash) {
     table.read_choice("storage", fault.storage, crash_storage_names);
+    read_duplicate_number(table, radio_count, fault);
   } else if (fault.kind == FaultKind::loss) {
     table.require_key("loss");
   } else if (fault.kind == FaultKind::airborne) {
@@ -134,6 +146,9 @@ std::string format_fault(const Fault& fault) {
   if (fault.kind == FaultKind::crash) {
     text += fmt::format("storage = \"{}\"\n",
                         crash_storage_names.at(static_cast<std::size_t>(fault.storage)));
+  }
+  if (fault.duplicate_number) {
+    text += fmt::format("duplicate_number = {}\n", *fault.duplicate_number);
   }
   visit_kind_keys(fault, [&](std::string_view key, double value, ValueRange /*range*/) {
     if (std::isfinite(value)) {

@@ -9,7 +9,8 @@ void FinalPositionChecker::update_silent_subjects() {
   constexpr IncidentTimeS min_silence_s = live_age_limit_ms / 1000;
   for (RadioId subject = 0; subject < world_.get_radio_count(); ++subject) {
     const auto& report = world_.newest_reports[subject].front();
-    if (report && world_.time_s - report->confirmed_time_s >= min_silence_s) {
+    if (report && world_.time_s - report->confirmed_time_s >= min_silence_s &&
+        std::ranges::count(world_.setup.duplicated_subjects, subject) == 0) {
       positions_by_subject_[subject].resize(world_.get_radio_count());
     } else {
       positions_by_subject_.erase(subject);

@@ -60,6 +60,8 @@ struct ScoringSetup {
   std::vector<ZoneSetup> zones;
   /// Only for the classification of `zones`.
   MotionLimits motion;
+  /// The numbers that a second device uses at some time. See `ViolationLog::duplicated_subjects`.
+  std::vector<RadioId> duplicated_subjects;
 
   [[nodiscard]] std::uint32_t get_person_count() const {
     return radio_count - static_cast<std::uint32_t>(repeater_budgets.size());

@@ -250,6 +250,13 @@ Json convert_report_to_json(const Report& report) {
                  {"wrong_duration", convert_durations(report.limit_faults.wrong_duration)}}},
                {"radios", convert_radios(report.radios)},
                {"minutes", convert_minutes(report.minutes)}};
+  if (const ViolationLog& log = report.violations; !log.duplicated_subjects.empty()) {
+    json["duplicate_numbers"] = {
+        {"subjects", log.duplicated_subjects},
+        {"violation_count", log.duplicated_count},
+        {"last_wrong_position_s",
+         static_cast<double>(log.duplicated_position_us) / microseconds_per_second}};
+  }
   if (!report.zones.empty()) {
     json["zones"] = {{"wrong_count", report.violations.get_count(Check::zone)},
                      {"entries", report.zones}};

@@ -32,13 +32,14 @@ constexpr std::int64_t microseconds_per_minute = 60 * microseconds_per_second;
 
 /// One thread's results within the current minute.
 struct ThreadTally {
-  explicit ThreadTally(std::size_t radio_count) : caches(radio_count) {
-    clear_results(radio_count);
+  explicit ThreadTally(const ScoringSetup* setup) : caches(setup->radio_count) {
+    clear_results(*setup);
   }
 
-  void clear_results(std::size_t radio_count) {
+  void clear_results(const ScoringSetup& setup) {
     tally = {};
-    tally.radios.resize(radio_count);
+    tally.radios.resize(setup.radio_count);
+    tally.violations.duplicated_subjects = setup.duplicated_subjects;
     relay_view_count = 0;
   }
 
@@ -80,12 +81,13 @@ struct Scorer::State {
         emergencies(setup.radio_count),
         visibility(world),
         flag_reach(setup),
-        thread_tallies(std::size_t{setup.radio_count}) {
+        thread_tallies(&setup) {
     for (ObserverHistory& history : histories) {
       history.pairs.resize(setup.radio_count);
       history.held_before_live_s.resize(setup.radio_count);
     }
     total.radios.resize(setup.radio_count);
+    total.violations.duplicated_subjects = setup.duplicated_subjects;
     total.minutes.resize(static_cast<std::size_t>(std::max(1.0, std::ceil(setup.duration_s / 60))));
     if (!setup.record_directory.empty()) {
       recorder.emplace(setup);
@@ -144,7 +146,7 @@ struct Scorer::State {
       thread.caches.steady.flush_counts(thread.tally);
       merge_tally(collected, thread.tally);
       minute.relay_view_count += thread.relay_view_count;
-      thread.clear_results(setup.radio_count);
+      thread.clear_results(setup);
     }
     add_to_minute(minute, collected);
     merge_tally(total, collected);
@@ -260,7 +262,10 @@ void Scorer::check_view(const ObserverView& view) {
   }
   ThreadTally& thread = state.thread_tallies.local();
   ObserverHistory& history = state.histories[view.observer];
-  const RadioSet scored_subjects = state.world.connectivity.get_scored_subjects(view.observer);
+  RadioSet scored_subjects = state.world.connectivity.get_scored_subjects(view.observer);
+  for (const RadioId subject : state.setup.duplicated_subjects) {
+    clear_bit(scored_subjects, subject);
+  }
   ++thread.tally.view_count;
   thread.relay_view_count += view.is_relay ? 1 : 0;
   check_entries(state.world, view, scored_subjects, history, thread.caches, thread.tally);

@@ -19,6 +19,18 @@ bool is_earlier(const Violation& first, const Violation& second) {
 
 }  // namespace
 
+bool ViolationLog::count_if_duplicated(const Violation& violation) {
+  if (violation.observer == violation.subject ||
+      std::ranges::count(duplicated_subjects, violation.subject) == 0) {
+    return false;
+  }
+  ++duplicated_count;
+  if (violation.check == Check::radius) {
+    duplicated_position_us = std::max(duplicated_position_us, violation.time_us);
+  }
+  return true;
+}
+
 bool ViolationLog::is_early_enough(const Violation& violation) const {
   const auto& kept = examples.at(static_cast<std::size_t>(violation.check));
   return kept.size() < example_limit || is_earlier(violation, kept.back());
@@ -31,6 +43,8 @@ void ViolationLog::insert_example(const Violation& violation) {
 }
 
 void ViolationLog::merge_log(const ViolationLog& other) {
+  duplicated_count += other.duplicated_count;
+  duplicated_position_us = std::max(duplicated_position_us, other.duplicated_position_us);
   for (std::size_t index = 0; index < counts.size(); ++index) {
     counts.at(index) += other.counts.at(index);
     for (const Violation& violation : other.examples.at(index)) {

@@ -51,10 +51,18 @@ struct ViolationLog {
   std::array<std::uint64_t, check_names.size()> counts{};
   /// For each check, sorted by time, observer and subject.
   std::array<std::vector<Violation>, check_names.size()> examples;
+  /// Two devices use each of these numbers, so violations in their entries on other radios' maps
+  /// are only counted below. The time is that of the last one in `radius`.
+  std::vector<RadioId> duplicated_subjects;
+  std::uint64_t duplicated_count = 0;
+  std::int64_t duplicated_position_us = 0;
 
   /// Counts `violation`. Calls `format_detail` only if it is kept as an example.
   template <typename Formatter>
   void add_violation(Violation violation, Formatter format_detail) {
+    if (count_if_duplicated(violation)) {
+      return;
+    }
     ++counts.at(static_cast<std::size_t>(violation.check));
     if (is_early_enough(violation)) {
       violation.detail = format_detail();
@@ -71,6 +79,7 @@ struct ViolationLog {
   [[nodiscard]] std::uint64_t get_failure_count() const;
 
  private:
+  bool count_if_duplicated(const Violation& violation);
   [[nodiscard]] bool is_early_enough(const Violation& violation) const;
   void insert_example(const Violation& violation);
 };

@@ -91,7 +91,7 @@ void EventLoop::refresh_radios() {
     queue_submitted_frames(*shard);
   }
   std::erase_if(queued_frames_, [this](const QueuedFrame& queued) {
-    return !get_radio(queued.frame.sender).is_running();
+    return !get_radio(queued.frame.sender).is_active();
   });
   std::make_heap(queued_frames_.begin(), queued_frames_.end(), starts_later);
 }

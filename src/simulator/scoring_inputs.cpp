@@ -88,6 +88,11 @@ ScoringSetup make_scoring_setup(const Scenario& scenario, std::string protocol_n
     setup.zones.push_back({zone.id, project_polygons(zone.polygons, scenario.origin)});
   }
   setup.motion = scenario.motion;
+  for (const Fault& fault : scenario.faults) {
+    if (fault.duplicate_number) {
+      setup.duplicated_subjects.push_back(*fault.duplicate_number);
+    }
+  }
   setup.has_terrain = scenario.terrain.grid != nullptr;
   setup.command_post = scenario.command_post;
   if (scenario.command_post) {

@@ -69,8 +69,8 @@ void SimulatedRadio::check_channel_access() const {
 
 void SimulatedRadio::schedule_next_event() {
   environment_->next_events_us[receiver_index_] =
-      is_running() ? std::max(now_us_, std::min({timeout_us_, sync_end_us_, get_decision_us()}))
-                   : end_of_time_us;
+      is_active() ? std::max(now_us_, std::min({timeout_us_, sync_end_us_, get_decision_us()}))
+                  : end_of_time_us;
 }
 
 void SimulatedRadio::run_next_event() {
@@ -90,7 +90,7 @@ void SimulatedRadio::run_next_event() {
   }
 }
 
-void SimulatedRadio::boot(TrueTimeUs time_us) {
+void SimulatedRadio::start_node(TrueTimeUs time_us, RadioId number) {
   const Scenario& scenario = environment_->scenario;
   now_us_ = time_us;
   clock_ = LocalClock(scenario.seed, radio_id_, scenario.gnss.drift_ppm, time_us);
@@ -98,7 +98,7 @@ void SimulatedRadio::boot(TrueTimeUs time_us) {
   timeout_us_ = end_of_time_us;
   local_queue_end_us_ = 0;
   Provisioning provisioning = make_provisioning(
-      scenario, radio_id_, derive_incident_key(scenario.seed), simulated_start_unix_s);
+      scenario, number, derive_incident_key(scenario.seed), simulated_start_unix_s);
   set_transmit_lead(provisioning, environment_->transmit_lead_us);
   node_ = environment_->create_node(provisioning, *this);
   set_access_time(time_us);
@@ -119,11 +119,15 @@ void SimulatedRadio::receive_frame(const Frame& frame, const Arrival& arrival) {
 }
 
 void SimulatedRadio::sample_gnss(IncidentTimeS time_s, const TrackState& truth) {
-  const auto measurement = gnss_.measure(time_s, truth, condition_, clock_.get_boot_us());
+  RadioCondition condition = condition_;
+  condition.is_crashed = node_ == nullptr;
+  const auto measurement = gnss_.measure(time_s, truth, condition, clock_.get_boot_us());
   if (!measurement) {
     return;
   }
-  environment_->scorer.record_gnss_sample(radio_id_, time_s, measurement->position);
+  if (is_running()) {
+    environment_->scorer.record_gnss_sample(radio_id_, time_s, measurement->position);
+  }
   const Roster& roster = environment_->scenario.roster;
   const GnssSample sample{
       .unix_time_s = simulated_start_unix_s + time_s,
@@ -147,16 +151,22 @@ void SimulatedRadio::apply_fault(const FaultStep& step, const RadioCondition& co
   }
   set_access_time(now_us_);
   const RadioCondition before = std::exchange(condition_, condition);
-  if (step.phase == FaultPhase::battery_empty ||
-      (step.phase == FaultPhase::begin &&
-       environment_->scenario.faults[step.fault_index].kind == FaultKind::crash)) {
+  const bool is_crash = step.phase == FaultPhase::battery_empty ||
+                        (step.phase == FaultPhase::begin &&
+                         environment_->scenario.faults[step.fault_index].kind == FaultKind::crash);
+  const bool is_boot = before.is_crashed && !condition.is_crashed;
+  if (is_crash) {
     crash(step);
-  } else if (before.is_crashed && !condition.is_crashed) {
+  } else if (is_boot) {
+    if (node_ != nullptr) {
+      stop_node();
+      storage_.replace_content({});
+    }
     boot(now_us_);
-  } else if (!before.is_running() && condition.is_running()) {
+  } else if (before.is_paused && is_active()) {
     transceiver_.set_listening(now_us_, was_listening_before_pause_);
   }
-  if (condition.is_paused && !condition.is_crashed && (before.is_crashed || !before.is_paused)) {
+  if (condition.is_paused && node_ != nullptr && (is_crash || is_boot || !before.is_paused)) {
     was_listening_before_pause_ = transceiver_.is_listening();
     stop_transceiver();
   }
@@ -170,7 +180,7 @@ void SimulatedRadio::apply_fault(const FaultStep& step, const RadioCondition& co
     call_node(now_us_,
               [&](LocalTimeUs now) { node_->handle_emergency(now, condition.has_emergency); });
   }
-  if (!is_running()) {
+  if (!is_active()) {
     set_access_time(end_of_time_us);
   }
   schedule_next_event();
@@ -190,11 +200,15 @@ void SimulatedRadio::save_old_content(std::size_t fault_index) {
   old_contents_[fault_index] = storage_.get_durable_content();
 }
 
-void SimulatedRadio::crash(const FaultStep& step) {
-  const Scenario& scenario = environment_->scenario;
+void SimulatedRadio::stop_node() {
   node_.reset();
   stop_transceiver();
   sync_end_us_ = end_of_time_us;
+}
+
+void SimulatedRadio::crash(const FaultStep& step) {
+  const Scenario& scenario = environment_->scenario;
+  stop_node();
   storage_.lose_power(
       RandomGenerator(scenario.seed, RandomStream::storage).derive(radio_id_).derive(now_us_));
   if (step.phase == FaultPhase::begin &&
@@ -202,6 +216,9 @@ void SimulatedRadio::crash(const FaultStep& step) {
     // Nothing was saved for `empty` storage, or for a crash before `old_storage_age_us`.
     storage_.replace_content(std::move(old_contents_[step.fault_index]));
     old_contents_.erase(step.fault_index);
+    if (const std::optional<RadioId> number = scenario.faults[step.fault_index].duplicate_number) {
+      start_node(now_us_, *number);
+    }
   }
 }
 
@@ -351,6 +368,9 @@ void SimulatedRadio::start_sync() {
 }
 
 void SimulatedRadio::log_report(const Fix& fix, IncidentTimeS confirmed_time_s) {
+  if (!is_running()) {
+    return;
+  }
   environment_->queued_reports.push_back({radio_id_, fix, confirmed_time_s});
   if (NodeObserver* observer = environment_->node_observer) {
     observer->handle_own_report(radio_id_, confirmed_time_s);

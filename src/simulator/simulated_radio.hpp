@@ -90,7 +90,7 @@ class SimulatedRadio final : public Platform {
       node_->prefetch_state(senders);
     }
   }
-  void boot(TrueTimeUs time_us);
+  void boot(TrueTimeUs time_us) { start_node(time_us, radio_id_); }
   /// Call it after the events before the frame's end.
   void receive_frame(const Frame& frame, const Arrival& arrival);
   void sample_gnss(IncidentTimeS time_s, const TrackState& truth);
@@ -102,6 +102,8 @@ class SimulatedRadio final : public Platform {
   [[nodiscard]] const Node& get_node() const { return *node_; }
   [[nodiscard]] bool has_emergency() const { return condition_.has_emergency; }
   [[nodiscard]] bool is_running() const { return condition_.is_running(); }
+  /// True if it is running, or if its device runs with `Fault::duplicate_number`.
+  [[nodiscard]] bool is_active() const { return node_ != nullptr && !condition_.is_paused; }
   [[nodiscard]] bool is_relay() const { return is_running() && node_->is_relay(); }
   [[nodiscard]] double measure_battery_share(TrueTimeUs time_us) {
     return transceiver_.get_battery_share(time_us);
@@ -141,6 +143,7 @@ class SimulatedRadio final : public Platform {
   void call_node(TrueTimeUs time_us, Handler handler);
   /// Replaces the node's last `get_earliest_channel_access`.
   void set_access_time(TrueTimeUs time_us);
+  void start_node(TrueTimeUs time_us, RadioId number);
   void check_channel_access() const;
   void schedule_next_event();
   void run_next_event();
@@ -150,6 +153,7 @@ class SimulatedRadio final : public Platform {
   void check_transmission(const Transmission& transmission) const;
   void check_storage_range(std::size_t offset, std::size_t size) const;
   void save_old_content(std::size_t fault_index);
+  void stop_node();
   void crash(const FaultStep& step);
   /// Completes a sync that ended while the node could not get its result.
   void settle_sync();
@@ -180,7 +184,8 @@ class SimulatedRadio final : public Platform {
   Storage storage_;
   /// By index of the crash that restores it.
   std::map<std::size_t, Storage::Content> old_contents_;
-  /// Null while crashed. Declared last, because a node may use the platform until it is destroyed.
+  /// Null while crashed, except with a duplicate number. Declared last, because a node may use the
+  /// platform until it is destroyed.
   std::unique_ptr<Node> node_;
 };
 

@@ -315,8 +315,9 @@ TEST_F(StorageLossOrderingTest, StoredPositionsAreShownInTimeNearAStrongerRepeat
   expect_newest_position_in_time(scenario);
 }
 
-TEST(ExpectedFailureVanishedTest, StoredPositionsAreShownInTimeOnALossyChannel) {
-  expect_known_violation(draw_scenario(20002199), Check::vanished);
+TEST_F(StorageLossOrderingTest, StoredPositionsAreShownInTimeOnALossyChannel) {
+  simulate_seeds(draw_scenario(20002199), 5);
+  EXPECT_EQ(vanished_count, 0);
 }
 
 TEST(ExpectedFailureVanishedTest, PositionsAreShownInTimeWithASmallAirtimeBudget) {

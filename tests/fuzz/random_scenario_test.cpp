@@ -106,6 +106,22 @@ TEST(RandomScenarioTest, HardwareSeedsDrawEffectsThatAWrittenScenarioReproduces)
   EXPECT_GT(std::ranges::min(sums), 0);
 }
 
+TEST(RandomScenarioTest, LargeSeedsHaveHundredsOfRadiosOverSeveralRanges) {
+  std::uint32_t largest_count = 0;
+  int terrain_count = 0;
+  for (std::uint64_t seed = first_large_seed; seed < first_large_seed + 12; ++seed) {
+    const Scenario scenario = draw_scenario(seed);
+    EXPECT_GE(scenario.get_radio_count(), 200);
+    EXPECT_LE(scenario.get_radio_count(), 1000);
+    const auto [low_m, high_m] = get_track_bounds(*scenario.tracks);
+    EXPECT_GT(high_m.east - low_m.east, 2.5 * scenario.channel.range_m) << "seed=" << seed;
+    largest_count = std::max(largest_count, scenario.get_radio_count());
+    terrain_count += scenario.terrain.grid != nullptr ? 1 : 0;
+  }
+  EXPECT_GT(largest_count, 400);
+  EXPECT_GT(terrain_count, 0);
+}
+
 TEST(RandomScenarioTest, WideDistributionHasLargeRostersTerrainLowBatteriesAndSlowStorage) {
   std::map<std::string, int> counts;
   for (std::uint64_t seed = 1; seed <= 40; ++seed) {
