@@ -28,8 +28,18 @@ The live map moves an entry by prediction, and widens its radius by that displac
 | Store the track, and run the predictor again | Exact, but an old file would change its meaning with each change of the predictor. Not built. |
 | Store the confirmed position, and age it | True, but its circle is smaller than the one on the screen at that time, so the replay looks more certain. |
 
-The last one was kept, with a margin that covers the displacement. The recorder ages its own last sample as a replay would, and adds a sample whenever the live radius is larger. The margin is 1.5 times the displacement, so that takes a few samples per report.
+The last one was kept, with a margin that covers the displacement. The recorder adds a sample whenever the live radius exceeds that of its last one. The margin is 1.5 times the displacement, so that takes a few samples per report.
 It is most of the difference between 6 and 36 MB. Trails and exports use the radius without the margin.
+
+That held in the unit tests, but not against a real post. The check compared five live views a second among 80 real radios with the replay of the next whole second, and counted the smaller radii:
+
+| recorder | smaller than a live view | by at most |
+|---|---|---|
+| A view every 1 s, at any phase | 1,144 of 16,000 | 36 m |
+| A view at 0.7 s of each second, after the live map has advanced its predictions | 393 of 15,994 | 10 m |
+| And both radii compared at the same age | 0 of 16,000 | |
+
+Each of those circles was still a true bound. The same real post wrote 42 KB in 567 s of a mass departure, which scales to 19 MB for a shift of 400.
 
 ## Time
 

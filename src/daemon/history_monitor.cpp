@@ -7,7 +7,19 @@
 namespace ridgeline {
 namespace {
 
-constexpr std::chrono::seconds view_interval(1);
+using std::chrono::milliseconds;
+
+constexpr std::int64_t view_interval_ms = 1000;
+/// A view counts for the next whole second, and the live map advances its predictions to that
+/// second at the half. So a view at this phase has the largest radii of its second, even if it is
+/// 0.3 s late.
+constexpr std::int64_t view_phase_ms = 700;
+
+/// Returns the time until the next view, from 0.3 to 1.3 s.
+milliseconds compute_view_delay(std::int64_t time_unix_ms) {
+  const std::int64_t delay_ms = view_interval_ms + view_phase_ms - time_unix_ms % view_interval_ms;
+  return milliseconds(delay_ms > 1300 ? delay_ms - view_interval_ms : delay_ms);
+}
 
 void log_changes(const history::RecorderStatus& previous, const history::RecorderStatus& status) {
   if (status.notice != previous.notice) {
@@ -43,17 +55,18 @@ void HistoryMonitor::stop_recording() {
 
 void HistoryMonitor::run_recording(const std::future<void>& stop_request) {
   history::RecorderStatus logged_status;
+  milliseconds delay{};
   do {
-    record_view(false);
+    delay = compute_view_delay(record_view(false));
     const history::RecorderStatus status = get_status();
     log_changes(std::exchange(logged_status, status), status);
-  } while (!wait_for_result(stop_request, view_interval));
+  } while (!wait_for_result(stop_request, delay));
   record_view(true);
 }
 
-void HistoryMonitor::record_view(bool is_last) {
+std::int64_t HistoryMonitor::record_view(bool is_last) {
   if (!recorder_.can_record()) {
-    return;
+    return view_phase_ms;
   }
   if (recorder_.poll_restart()) {
     observer_.forget_events();
@@ -64,6 +77,7 @@ void HistoryMonitor::record_view(bool is_last) {
     observation.events.push_back({history::event_kinds::recording_stopped});
   }
   recorder_.record_view(observation);
+  return observation.time_unix_ms;
 }
 
 }  // namespace ridgeline

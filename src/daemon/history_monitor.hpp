@@ -25,7 +25,8 @@ class HistoryMonitor {
 
  private:
   void run_recording(const std::future<void>& stop_request);
-  void record_view(bool is_last);
+  /// Returns the time of the view in Unix milliseconds.
+  std::int64_t record_view(bool is_last);
 
   const std::filesystem::path path_;
   ZoneMonitor& zones_;

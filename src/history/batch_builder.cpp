@@ -41,6 +41,14 @@ Sample make_sample(const MapEntry& entry, Position confirmed_position, std::int6
           .status = entry.status};
 }
 
+/// Compares at the age of `entry`, since its radius keeps growing until the second of its sample.
+bool covers_radius(const Sample& sample, const MapEntry& entry, const ReachModel& reach) {
+  return entry.status == EntryStatus::unknown ||
+         sample.radius_cm + sample.margin_m * 100 +
+                 reach.get_reach_cm(entry.motion, entry.age_ms) >=
+             entry.radius_cm;
+}
+
 /// A notice whose sender has never known the time has the least one, which is 1.
 IncidentTimeS get_flag_time_s(std::uint64_t version) {
   const IncidentTimeS time_s = core::Notice::get_version_time_s(version);
@@ -141,7 +149,7 @@ void BatchBuilder::add_samples(const Observation& observation, Batch& batch) {
       sample.confirmed_offset_s = previous.confirmed_offset_s;
     }
     if (!is_same_point || sample.confirmed_offset_s != previous.confirmed_offset_s ||
-        age_sample(previous, batch.offset_s, reach_).radius_cm < entry.radius_cm) {
+        !covers_radius(previous, entry, reach_)) {
       append_sample(static_cast<RadioId>(subject), previous, sample, batch.fragment);
       previous = sample;
     }

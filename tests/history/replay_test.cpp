@@ -34,6 +34,18 @@ TEST_F(ReplayTest, EntriesAreNeverNewerOrMoreCertainThanTheLiveOnes) {
   }
 }
 
+TEST_F(ReplayTest, RadiusCoversTheLiveOnesGrowthUntilTheWholeSecond) {
+  clock_error_ms = 500;
+  record_until(9);
+  for (int view_s = 10; view_s < 20; ++view_s) {
+    record_until(view_s);
+    const MapEntry replayed = replay_time(view_s + 1).at(1).entry;
+    const std::uint32_t growth_cm = reach.get_reach_cm(replayed.motion, replayed.age_ms) -
+                                    reach.get_reach_cm(replayed.motion, entries[1].age_ms);
+    EXPECT_GE(replayed.radius_cm, entries[1].radius_cm + growth_cm) << view_s;
+  }
+}
+
 TEST_F(ReplayTest, ViewCountsOnlyFromTheNextWholeSecond) {
   clock_error_ms = 1;
   record_until(20);
