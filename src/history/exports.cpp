@@ -90,7 +90,10 @@ std::string format_row(const StoredPeriod& period, const StoredEvent& event, con
           : fmt::format("{},{},{},{}", holder->radio, quote_csv_text(holder->name),
                         quote_csv_text(holder->crew), quote_csv_text(holder->division));
   std::string position = ",,,";
-  if (event.position) {
+  // A position from before the number was reissued is another person's.
+  if (event.position && holder != nullptr &&
+      event.time_unix_s - (std::int64_t{event.position->age_ms} + 999) / 1000 >=
+          holder->reissue_unix_s) {
     const GeodeticPosition geodetic = to_geodetic(projection, event.position->position);
     position = fmt::format("{:.7f},{:.7f},{},{}", geodetic.latitude_deg, geodetic.longitude_deg,
                            event.position->radius_cm / 100.0, event.position->age_ms / 1000.0);

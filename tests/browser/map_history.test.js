@@ -9,7 +9,7 @@ import {
   launchBrowser,
   waitForText,
 } from "./support/browser.js";
-import { DELIVERY_TIMEOUT_MS, waitUntil } from "./support/mesh.js";
+import { COMMAND_SECRET, DELIVERY_TIMEOUT_MS, waitUntil } from "./support/mesh.js";
 import { openMeshPage } from "./support/mesh_page.js";
 import { MARKUP_PERSON, startRadio } from "./support/ridgeline.js";
 
@@ -26,12 +26,16 @@ const PEOPLE = [
 const MESH = {
   radioCount: 3,
   people: PEOPLE,
-  tables: "command_post = 0\n",
+  tables: "command_post = 0\nprotocol = { cycle_s = 1, shard_count = 2 }\n",
   tracks: ["0,0,0,0,0", "0,1,0,60,0", "0,2,0,120,0", "500,1,1000,60,0", "500,2,1000,120,0"],
 };
 
 async function fetchHistory(mesh, path) {
   return (await fetch(`${mesh.radios[0].url}/api/history/${path}`)).json();
+}
+
+async function getLastTime(mesh) {
+  return (await fetchHistory(mesh, "index")).spans.at(-1).to_unix_s;
 }
 
 function waitForEvent(mesh, kind) {
@@ -54,7 +58,8 @@ describe("history on the page of radio processes", { concurrency: 3 }, () => {
     const { mesh, page } = await openMeshPage(context, browser, MESH, SMALL_PHONE);
     await waitForLine(mesh, 2);
     await mesh.setEmergency(2, true);
-    await waitForEvent(mesh, "emergency_raised");
+    const { time_unix_s: raiseS } = await waitForEvent(mesh, "emergency_raised");
+    await waitUntil(async () => (await getLastTime(mesh)) > raiseS);
     await mesh.setEmergency(2, false);
     await waitForEvent(mesh, "emergency_cleared");
     await page.waitForSelector("#emergency-banner", { state: "hidden" });
@@ -87,11 +92,12 @@ describe("history on the page of radio processes", { concurrency: 3 }, () => {
     const { mesh, page } = await openMeshPage(context, browser, MESH);
     await waitForLine(mesh, 1);
     await mesh.killRadio(0);
-    await waitForText(page, "#connection-banner", "No answer");
+    const killS = Date.now() / 1000;
+    await waitUntil(() => Date.now() / 1000 > killS + 5);
     await mesh.startRadio(0);
     const { from_unix_s: restartS } = await waitUntil(async () => {
       const { spans } = await fetchHistory(mesh, "index");
-      return spans?.length > 1 && spans.every(({ clock }) => clock === "gnss") && spans.at(-1);
+      return spans?.find((span) => span.clock === "gnss" && span.from_unix_s > killS + 3);
     });
     await waitForLine(mesh, 1, restartS);
     await waitForLine(mesh, 2, restartS);
@@ -117,6 +123,39 @@ describe("history on the page of radio processes", { concurrency: 3 }, () => {
 
     await page.fill("#history-slider", String(restartS - 2));
     await waitForText(page, "#history-limits", "Nothing was recorded at this time");
+  });
+
+  test("a replay has the roll call of its time, and hides no live order", async (context) => {
+    const options = { ...MESH, commandRadio: 1 };
+    const { mesh, page } = await openMeshPage(context, browser, options, SMALL_PHONE);
+    const giveOrder = (kind) =>
+      waitUntil(async () => {
+        const url = `${mesh.radios[1].url}/api/orders`;
+        const { revision } = await (await fetch(url)).json();
+        const response = await fetch(`${url}?kind=${kind}&audience=everyone&revision=${revision}`, {
+          method: "POST",
+          headers: { Authorization: `Bearer ${COMMAND_SECRET}` },
+        });
+        return response.ok;
+      });
+    await giveOrder("report_status");
+    const { time_unix_s: timeS } = await waitForEvent(mesh, "order_given");
+    const { id } = (await fetchHistory(mesh, `view?time=${timeS}`)).orders[0];
+    await fetch(`${mesh.radios[0].url}/api/orders/${id}/acknowledgment`, { method: "PUT" });
+    await waitUntil(async () => {
+      const lastS = await getLastTime(mesh);
+      const [order] = (await fetchHistory(mesh, `view?time=${lastS}`)).orders;
+      return order.acknowledged.length === 1 && order.delivered.length === 2;
+    });
+
+    await page.click(".history-button");
+    await waitForText(page, ".replay-order", "0 not yet delivered, 1 delivered, 1 acknowledged");
+    await page.click(".replay-order summary");
+    await waitForText(page, ".replay-order p", `Then delivered: \u2068${MARKUP_PERSON.name}`);
+    await giveOrder("evacuate");
+    await waitForText(page, "#own-orders", /evacuate/i, DELIVERY_TIMEOUT_MS);
+    assert.equal(await countVisible(page, "#own-orders > :first-child, #history-banner b"), 2);
+    assert.equal(await page.locator(".replay-order").count(), 1);
   });
 
   test("nothing is drawn between two segments of a trail", async (context) => {

@@ -65,6 +65,14 @@ TEST_F(ExportTest, CsvHasNoFormula) {
   EXPECT_EQ(std::ranges::count(csv, '\n'), 4);
 }
 
+TEST_F(ExportTest, CsvOmitsAPositionOfTheNumbersEarlierHolder) {
+  restart_post(56);
+  set_roster({{"Post", "", ""}, {"Cy", "", ""}});
+  record_until(58);
+  EXPECT_THAT(create_export(write_events_csv, {start_unix_s + 57, start_unix_s + 58}),
+              HasSubstr("\"emergency_active\",1,\"Cy\",\"\",\"\",,\"\",,,,\r\n"));
+}
+
 TEST_F(ExportTest, EmptyRangeGivesValidFiles) {
   EXPECT_TRUE(pugi::xml_document().load_string(create_export(write_gpx, {0, 1}).c_str()));
   EXPECT_TRUE(nlohmann::json::parse(create_export(write_geojson, {0, 1}))["features"].empty());

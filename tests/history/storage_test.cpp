@@ -51,6 +51,13 @@ TEST_F(StorageTest, OnlyTheOwnerCanReadTheFiles) {
   EXPECT_EQ(fs::status(storage.directory).permissions(), fs::perms::owner_all);
 }
 
+TEST_F(StorageTest, ClosedFileNeedsNoLog) {
+  record_until(20);
+  writer.reset();
+  EXPECT_THAT(read_segments(1), ElementsAre(Pair(10, 20)));
+  EXPECT_FALSE(fs::exists(get_path().string() + "-wal"));
+}
+
 TEST_F(StorageTest, EveryTruncationOfTheLogLeavesAPrefixThatTheNextBootContinues) {
   std::map<std::uintmax_t, int> last_times_by_log_size;
   const std::string log_path = get_path().string() + "-wal";
