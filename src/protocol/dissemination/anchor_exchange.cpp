@@ -8,9 +8,6 @@ namespace {
 constexpr float anchor_demand_weight = 30;
 /// What an anchor in demand adds to the backlog.
 constexpr float anchor_backlog_bits = 30;
-/// The responder is a strong and recent holder. A higher margin adds no reliability.
-constexpr float max_responder_margin_db = 20;
-constexpr float responder_decay_db_per_s = 5;
 /// Digests repeat silent tracks until this long after a backlog. A subject is silent if its report
 /// is older than a backlog explains.
 constexpr float silent_anchor_period_s = 60;
@@ -33,8 +30,7 @@ void AnchorExchange::clear() {
   std::ranges::fill(demands_, Demand{});
   std::ranges::fill(arrivals_cs_, long_ago_cs);
   subjects_.clear();
-  responder_.reset();
-  responder_cs_ = backlog_cs_ = long_ago_cs;
+  backlog_cs_ = long_ago_cs;
 }
 
 void AnchorExchange::add_demand(RadioId subject, ColumnMask columns, TimeCs due_cs,
@@ -54,16 +50,6 @@ void AnchorExchange::record_overheard(RadioId subject, ColumnMask unreached, boo
   demand.due_cs = std::max(demand.due_cs, context_.now_cs);
   arrivals_cs_[subject] = is_new ? context_.now_cs : arrivals_cs_[subject];
   latest_arrival_cs_ = std::max(latest_arrival_cs_, arrivals_cs_[subject]);
-}
-
-void AnchorExchange::record_holder(RadioId sender) {
-  const float margin_db = std::min(sites_.get_margin_db(sender), max_responder_margin_db);
-  if (margin_db >
-      responder_margin_db_ - responder_decay_db_per_s * context_.get_elapsed_s(responder_cs_)) {
-    responder_ = sender;
-    responder_margin_db_ = margin_db;
-    responder_cs_ = context_.now_cs;
-  }
 }
 
 void AnchorExchange::add_backlog(TimeCs time_cs, Backlog& backlog) {

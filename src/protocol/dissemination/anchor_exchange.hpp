@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "protocol/dissemination/report_window.hpp"
@@ -25,7 +24,7 @@ struct Backlog {
   float due_share = 0;
 };
 
-/// Tracks which neighbors wait for which anchors, and selects the neighbor that this radio asks.
+/// Tracks which neighbors wait for which anchors.
 class AnchorExchange {
  public:
   AnchorExchange(const GossipContext& context, const SubjectTable& table,
@@ -42,11 +41,8 @@ class AnchorExchange {
   }
   /// Another radio has sent the subject's anchor, to all but `unreached`.
   void record_overheard(RadioId subject, ColumnMask unreached, bool is_new);
-  /// The sender holds an anchor that this radio needs.
-  void record_holder(RadioId sender);
 
   [[nodiscard]] bool has_demand() const { return !subjects_.empty(); }
-  [[nodiscard]] std::optional<RadioId> get_responder() const { return responder_; }
   /// True if the subject's anchor has just arrived, so that the next sites probably lack it too.
   [[nodiscard]] bool is_fresh(RadioId subject) const {
     constexpr float fresh_anchor_s = 20;
@@ -84,9 +80,6 @@ class AnchorExchange {
   TimeCs latest_arrival_cs_ = long_ago_cs;
   /// Those with `is_listed`. It never grows beyond its initial capacity.
   std::vector<RadioId> subjects_;
-  std::optional<RadioId> responder_;
-  float responder_margin_db_ = 0;
-  TimeCs responder_cs_ = long_ago_cs;
   TimeCs backlog_cs_ = long_ago_cs;
 };
 

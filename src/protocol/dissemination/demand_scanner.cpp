@@ -14,9 +14,6 @@ constexpr float max_anchor_wait_s = 4;
 constexpr float max_request_wait_s = 12;
 constexpr float max_site_wait_s = 24;
 constexpr float full_backlog_bits = 800;
-/// An old baseless report shows that earlier requests have failed. It is named beside its
-/// successor, and its responder answers at once.
-constexpr float max_overdue_anchor_wait_s = 2;
 
 /// An old report weighs more, by the square of its age in this unit.
 constexpr float age_scale_s = 6;
@@ -64,6 +61,7 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
     }
   });
   anchors_.add_backlog(time_cs, backlog);
+  requester_.add_backlog(time_cs, backlog);
   startup_.add_backlog(time_cs, backlog);
   conflicts_.add_backlog(backlog);
   notices_.add_backlog(time_cs, backlog);
@@ -122,11 +120,14 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
   Report& report = window_[index];
   const ReportIndex successor = index + context_.radio_count;
   const bool has_successor = successor < window_.get_end();
-  const bool is_obsolete =
-      status == ReportStatus::baseless
-          ? has_successor && window_[successor].has_codeword && window_.is_old(successor)
-          : index < window_.get_next_index(report.subject) ||
-                (has_successor && !report.is_offered && window_.needs_anchor(report.subject));
+  const bool has_next_step = has_successor && window_[successor].has_codeword;
+  // An old baseless report shows that earlier requests have failed, so it is named beside its
+  // successor. A step that no base awaits is of no use once a later one is held.
+  const bool is_obsolete = status == ReportStatus::baseless
+                               ? has_next_step && window_.is_old(successor)
+                               : index < window_.get_next_index(report.subject) ||
+                                     (has_successor && (!report.is_offered || has_next_step) &&
+                                      window_.needs_anchor(report.subject));
   // Restarted radios would otherwise keep asking for the old reports that are sent to each other.
   const bool is_before_start =
       window_.needs_anchor(report.subject) &&
@@ -139,10 +140,10 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
   }
   backlog.own_request_count += 1;
   if (status == ReportStatus::baseless) {
-    backlog.weighted_wait += wait_s * anchor_request_weight;
-    backlog.max_anchor_wait_s = std::max(backlog.max_anchor_wait_s, wait_s);
-    backlog.due_share += has_successor ? wait_s / max_overdue_anchor_wait_s : 0;
-    backlog.bit_count += wait_s > min_backlog_anchor_wait_s ? anchor_request_backlog_bits : 0;
+    const float idle_s = requester_.get_idle_wait_s(wait_s, time_cs);
+    backlog.weighted_wait += idle_s * anchor_request_weight;
+    backlog.max_anchor_wait_s = std::max(backlog.max_anchor_wait_s, idle_s);
+    backlog.bit_count += idle_s > min_backlog_anchor_wait_s ? anchor_request_backlog_bits : 0;
   } else {
     backlog.weighted_wait += wait_s * request_weight / context_.active_scale;
     backlog.bit_count += wait_s > min_backlog_request_wait_s ? request_backlog_bits : 0;

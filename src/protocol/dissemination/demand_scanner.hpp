@@ -18,6 +18,7 @@ class DemandScanner {
         sites_(state.sites),
         load_(state.load),
         anchors_(state.anchors),
+        requester_(state.requester),
         startup_(state.startup),
         notices_(state.notices),
         orders_(state.orders),
@@ -43,6 +44,7 @@ class DemandScanner {
   const SiteTable& sites_;
   const LoadControl& load_;
   AnchorExchange& anchors_;
+  const AnchorRequester& requester_;
   const StartupExchange& startup_;
   const NoticeForwarder& notices_;
   const OrderForwarder& orders_;

@@ -72,8 +72,8 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits, bool is_owne
   digest_.is_hub = state_.sites.is_hub();
   digest_.is_battery_low = state_.context.is_battery_low;
   digest_.has_baseless = !state_.startup.is_far_behind() && has_baseless_report();
-  digest_.responder = digest_.has_baseless ? state_.anchors.get_responder() : std::nullopt;
   state_.startup.fill_digest(digest_);
+  state_.requester.fill_digest(digest_);
   state_.conflicts.list_conflicts(digest_);
   // The checksum depends on the payload, so this only reserves its bits.
   if (state_.comparator.is_due() && capacity_bits >= min_checksum_capacity_bits) {
@@ -159,6 +159,7 @@ void DigestBuilder::record_sent(const Digest& digest) {
   for (const AnchorEntry& anchor : digest.anchors) {
     state_.anchors.restrict_demand(anchor.subject, 0);
   }
+  state_.requester.record_sent(digest);
   state_.startup.record_sent(digest);
   state_.conflicts.record_sent(digest);
   // A digest that had no room for a checksum counts too, or each own slot would get one.

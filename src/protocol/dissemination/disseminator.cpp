@@ -55,6 +55,7 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.window.clear();
   state_.sites.clear();
   state_.anchors.clear();
+  state_.requester.clear();
   state_.startup.clear();
   state_.notices.clear();
   state_.conflicts.clear();

@@ -34,8 +34,11 @@ void FrameReceiver::store_codeword(ReportIndex index, Codeword codeword, ReportE
   }
   record_event(index, event);
   const RadioId subject = state_.window[index].subject;
+  const bool is_new = !state_.window[index].has_codeword;
   if (state_.window.store_report(index, codeword)) {
     state_.load.record_report(index, state_.sites.find_distance_m(subject).value_or(0));
+  } else if (is_new && state_.window.needs_anchor(subject)) {
+    state_.requester.record_baseless_step();
   }
   state_.startup.record_track(subject);
 }
@@ -108,10 +111,17 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
 void FrameReceiver::read_anchors(const Digest& digest, const Sender& sender) {
   for (const auto& [subject, track] : digest.anchors) {
     const bool was_missing = state_.window.needs_anchor(subject);
+    const ReportIndex old_next_index = state_.window.get_next_index(subject);
     const bool is_new = state_.window.merge_anchor(subject, track);
     state_.startup.record_track(subject);
-    // After a merge or a common boot, the sites that this frame did not reach probably lack it too.
     if (was_missing && is_new) {
+      state_.requester.record_arrival(sender.id);
+    }
+    // After a merge or a common boot, the sites that this frame did not reach probably lack it too.
+    // So do they behind a bottleneck, where no step that the anchor has skipped will arrive.
+    const bool has_skipped_steps =
+        state_.window.get_next_index(subject) - old_next_index >= 2 * state_.context.radio_count;
+    if (is_new && (was_missing || has_skipped_steps)) {
       const bool is_common_boot = digest.seen_count && state_.startup.is_starting();
       state_.anchors.add_demand(
           subject, is_common_boot ? state_.sites.get_sites() : state_.sites.get_established_sites(),
@@ -207,7 +217,7 @@ void FrameReceiver::read_entries(const Digest& digest, const Sender& sender) {
     state_.lagging_columns |= sender.column;
   }
   if (offers_missing_base) {
-    state_.anchors.record_holder(sender.id);
+    state_.requester.record_holder(sender.id);
   }
 }
 
@@ -232,9 +242,12 @@ inline void FrameReceiver::read_request(const Digest& digest, const DigestEntry&
     return;
   }
   report.demand &= ~sender.column;
-  const bool is_responder = digest.responder.value_or(context.own_id) == context.own_id;
-  if ((is_responder || report.subject == context.own_id) && !window.needs_anchor(report.subject)) {
-    state_.anchors.add_demand(report.subject, sender.column, context.now_cs, window.is_old(index));
+  // An old request shows that the responder has failed, so the subject answers too.
+  const bool is_old = window.is_old(index);
+  const bool is_named =
+      digest.responder == context.own_id || (is_old && report.subject == context.own_id);
+  if ((is_named || !digest.responder) && !window.needs_anchor(report.subject)) {
+    state_.anchors.add_demand(report.subject, sender.column, context.now_cs, is_named && is_old);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/dissemination/anchor_requester.hpp"
 #include "protocol/dissemination/conflict_forwarder.hpp"
 #include "protocol/dissemination/load_control.hpp"
 #include "protocol/dissemination/notice_forwarder.hpp"
@@ -31,6 +32,7 @@ struct GossipState {
   LoadControl load;
   ContentionEstimator contention{context, sites};
   AnchorExchange anchors;
+  AnchorRequester requester{context, window, sites, contention};
   StartupExchange startup;
   NoticeForwarder notices;
   OrderForwarder orders{context, table.get_orders(), sites};

@@ -46,8 +46,18 @@ PayloadPlanner::PayloadPlanner(const GossipContext& context, const ReportWindow&
 
 DigestEntry PayloadPlanner::make_entry(ReportIndex index, bool is_plain) const {
   const ReportStatus status = window_.get_status(index);
-  return {static_cast<std::uint16_t>(window_.get_end() - 1 - index), status,
-          is_plain && status == ReportStatus::held && window_[index].demand != 0};
+  const auto depth = static_cast<std::uint16_t>(window_.get_end() - 1 - index);
+  // A radio needs a step that it cannot apply only to decode parity, which covers recent reports.
+  if (const Report& report = window_[index];
+      !report.has_codeword && (is_plain || window_.is_old(index))) {
+    if (is_plain && index < window_.get_next_index(report.subject)) {
+      return {depth, ReportStatus::held};
+    }
+    if (report.is_offered && window_.needs_anchor(report.subject)) {
+      return {depth, ReportStatus::baseless};
+    }
+  }
+  return {depth, status, is_plain && status == ReportStatus::held && window_[index].demand != 0};
 }
 
 /// The parity is as long as the largest lack of one column. A shorter one would serve nobody there.

@@ -129,14 +129,15 @@ void StartupExchange::answer_missing_set(const Digest& digest, ColumnMask reques
                                     std::log(static_cast<float>(sites_.get_neighbor_count() + 2));
   const TimeCs due_cs =
       context_.now_cs + to_centiseconds(max_answer_delay_s * std::max(0.0F, delay_share));
+  const bool is_responder = digest.responder.value_or(context_.own_id) == context_.own_id;
   int own_count = 0;
   int shared_count = 0;
   digest.visit_missing_span([&](RadioId subject) {
     own_count += is_seen_[subject] ? 0 : 1;
     if (digest.is_missing[subject]) {
       shared_count += is_seen_[subject] ? 0 : 1;
-      if (!window_.needs_anchor(subject) && is_live(subject)) {
-        anchors_.add_demand(subject, requester, due_cs, true);
+      if (is_responder && !window_.needs_anchor(subject) && is_live(subject)) {
+        anchors_.add_demand(subject, requester, digest.responder ? context_.now_cs : due_cs, true);
       }
     }
   });

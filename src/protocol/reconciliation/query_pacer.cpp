@@ -28,6 +28,8 @@ constexpr float prior_running_count = 4;
 /// The queries of all contenders are this many airtimes apart on average.
 constexpr float fair_spacing = 8;
 constexpr LocalTimeUs max_fair_interval_us = 12 * microseconds_per_second;
+/// With recent storage, most queried subjects are only late, and queries delay their digests.
+constexpr int recent_storage_spacing_factor = 3;
 constexpr std::size_t short_query_bytes = 32;
 
 /// Each query and answer postpones the next query by `spacing` airtimes, up to `max_interval_us`
@@ -100,9 +102,13 @@ bool QueryPacer::update_start(LocalTimeUs now_us) {
 }
 
 LocalTimeUs QueryPacer::get_fair_interval_us(std::int64_t airtime_us) const {
-  return std::min(
-      static_cast<LocalTimeUs>(fair_spacing * contender_count_ * static_cast<float>(airtime_us)),
-      max_fair_interval_us);
+  // With grouped slots, the queries also fetch the live tracks.
+  const bool is_routine =
+      !radio_.view.may_have_lost_positions() && radio_.context.layout.get_group_size() == 1;
+  return (is_routine ? recent_storage_spacing_factor : 1) *
+         std::min(static_cast<LocalTimeUs>(fair_spacing * contender_count_ *
+                                           static_cast<float>(airtime_us)),
+                  max_fair_interval_us);
 }
 
 void QueryPacer::record_frame(LocalTimeUs now_us, std::int64_t airtime_us, bool is_urgent) {

@@ -108,7 +108,7 @@ TEST(FrameReceiverTest, ShortcutForEqualEntriesHasTheResultOfTheGeneralRules) {
           << "index=" << index;
     }
     EXPECT_EQ(actual.state.echoed_index, expected.state.echoed_index);
-    EXPECT_EQ(actual.state.anchors.get_responder(), expected.state.anchors.get_responder());
+    EXPECT_EQ(actual.state.requester.get_responder(), expected.state.requester.get_responder());
     EXPECT_EQ(list_anchor_subjects(actual), list_anchor_subjects(expected));
   }
 }
