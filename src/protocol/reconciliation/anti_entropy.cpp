@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/platform/hash.hpp"
+#include "protocol/reconciliation/bucket_hashes.hpp"
 #include "protocol/reconciliation/delays.hpp"
 #include "protocol/reconciliation/link_power.hpp"
 
@@ -41,8 +42,6 @@ constexpr LocalTimeUs attempt_interval_us = 1'500'000;
 /// The pause after a failed comparison doubles up to this many times.
 constexpr LocalTimeUs failure_pause_us = 2 * microseconds_per_second;
 constexpr int max_failure_count = 4;
-/// Each frame postpones its sender's next one by this many airtimes.
-constexpr int reply_spacing = 4;
 constexpr unsigned max_busy_level = 6;
 
 /// The decay of `resumption_level_` in a second, and the level that suspends the exchanges of
@@ -71,9 +70,8 @@ AntiEntropy::AntiEntropy(const Context& context, ReplicatedTable& table, const T
       kind_(kind),
       size_(table.get_size(kind)),
       is_background_(kind == EntryKind::track),
-      is_version_due_(size_),
-      is_entry_due_(size_),
-      is_lacked_(size_) {}
+      is_lacked_(size_),
+      replies_(context, table, kind) {}
 
 bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_recovering) {
   is_recovering_ = is_recovering;
@@ -164,19 +162,6 @@ void AntiEntropy::record_exchange_frame(LocalTimeUs now_us, std::int64_t airtime
   postpone_comparisons(now_us, is_productive ? 0 : airtime_us);
 }
 
-void AntiEntropy::fill_buckets(std::size_t bucket_count, ExchangeMessage& message) const {
-  message.bucket_hashes.resize(bucket_count);
-  RadioId index = 0;
-  for (std::size_t bucket = 0; bucket < bucket_count; ++bucket) {
-    std::uint64_t hash = 0;
-    for (; index * bucket_count / size_ == bucket; ++index) {
-      hash ^= table_.hash_entry(kind_, index);
-    }
-    message.bucket_hashes[bucket] = static_cast<std::uint8_t>(
-        hash == 0 ? empty_bucket_hash : 1 + mix_bits(hash ^ message.nonce) % UINT8_MAX);
-  }
-}
-
 NoticeRangeMask AntiEntropy::find_lacked_ranges(LocalTimeUs now_us,
                                                 const ExchangeMessage& message) const {
   const std::size_t bucket_count = message.bucket_hashes.size();
@@ -184,34 +169,13 @@ NoticeRangeMask AntiEntropy::find_lacked_ranges(LocalTimeUs now_us,
       !is_settled(now_us)) {
     return 0;
   }
-  ExchangeMessage own{.nonce = message.nonce};
-  fill_buckets(bucket_count, own);
+  const auto is_different = find_different_buckets(table_, message);
   unsigned ranges = 0;
   for (unsigned range = 0; range < notice_range_count; ++range) {
     const std::size_t bucket = range * bucket_count / notice_range_count;
-    ranges |= own.bucket_hashes[bucket] != message.bucket_hashes[bucket] ? 1U << range : 0;
+    ranges |= is_different[bucket] ? 1U << range : 0;
   }
   return static_cast<NoticeRangeMask>(ranges);
-}
-
-void AntiEntropy::answer_buckets(const ExchangeMessage& message) {
-  const std::size_t bucket_count = message.bucket_hashes.size();
-  ExchangeMessage own{.nonce = message.nonce};
-  fill_buckets(bucket_count, own);
-  for (RadioId index = 0; index < size_; ++index) {
-    const std::size_t bucket = index * bucket_count / size_;
-    if (own.bucket_hashes[bucket] != message.bucket_hashes[bucket]) {
-      // A bucket of live tracks is empty too.
-      const bool is_lacked =
-          message.bucket_hashes[bucket] == empty_bucket_hash && kind_ != EntryKind::track;
-      (is_lacked || table_.is_short(kind_, index) ? is_entry_due_ : is_version_due_)[index] = true;
-    }
-  }
-  // An offer without versions only tells the peer that nothing differs.
-  if (std::ranges::count(is_version_due_, true) > 0 ||
-      std::ranges::count(is_entry_due_, true) == 0) {
-    offer_index_ = 0;
-  }
 }
 
 void AntiEntropy::answer_versions(LocalTimeUs now_us, const ExchangeMessage& message,
@@ -228,9 +192,10 @@ void AntiEntropy::answer_versions(LocalTimeUs now_us, const ExchangeMessage& mes
     }
     // Without an order, the peer answers an entry with its own one if that is newer.
     if (is_ordered ? own_version > version : own_version != absent_version) {
-      is_entry_due_[index] = true;
+      replies_.add_entry(index);
     } else if (message.step == ExchangeStep::offer) {
-      is_version_due_[index] = is_lacked_[index] = has_lack = true;
+      replies_.add_version(index);
+      is_lacked_[index] = has_lack = true;
     }
   }
   if (has_lack) {
@@ -238,8 +203,7 @@ void AntiEntropy::answer_versions(LocalTimeUs now_us, const ExchangeMessage& mes
     comparison_ = Comparison{statement, 1, true, now_us};
     comparison_us_ = now_us + context_.draw_delay_us(attempt_interval_us);
   } else if (comparison_ && comparison_->statement.sender == message.sender &&
-             message.end_index == size_ && !has_lacks() &&
-             std::ranges::count(is_entry_due_, true) == 0) {
+             message.end_index == size_ && !has_lacks() && !replies_.has_entries()) {
     // The hashes differ in live tracks, which dissemination delivers, or in a lost part of the
     // offer.
     fail_comparison(now_us);
@@ -298,9 +262,7 @@ void AntiEntropy::update_comparison(const ExchangeMessage& message, const Statem
 bool AntiEntropy::merge_entries(const ExchangeMessage& message, bool is_named) {
   const std::uint64_t previous_hash = table_.get_hash(kind_);
   for (const IndexedEntry& entry : message.entries) {
-    const bool is_own_newer = table_.merge_entry(entry);
-    is_entry_due_[entry.index] = is_own_newer && (is_named || is_entry_due_[entry.index]);
-    is_version_due_[entry.index] = is_version_due_[entry.index] && offer_index_;
+    replies_.record_entry(entry.index, table_.merge_entry(entry), is_named);
     is_lacked_[entry.index] = false;
   }
   if (kind_ == EntryKind::track) {
@@ -337,8 +299,7 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
   if (!is_named && kind_ == EntryKind::track) {
     compare_overheard_versions(now_us, message, statement);
   }
-  // An offer is valid for one peer. Another one repeats its frame.
-  if (is_named && !is_suspended_ && (!offer_index_ || peer_ == message.sender)) {
+  if (is_named && !is_suspended_ && replies_.can_answer(message.sender)) {
     schedule_reply(now_us, message, statement);
   }
 }
@@ -346,7 +307,7 @@ void AntiEntropy::receive_message(LocalTimeUs now_us, const ExchangeMessage& mes
 void AntiEntropy::schedule_reply(LocalTimeUs now_us, const ExchangeMessage& message,
                                  const Statement& statement) {
   if (message.step == ExchangeStep::buckets) {
-    answer_buckets(message);
+    replies_.answer_buckets(message);
     if (kind_ == EntryKind::notice) {
       record_summary(is_equal(statement));
     }
@@ -356,52 +317,7 @@ void AntiEntropy::schedule_reply(LocalTimeUs now_us, const ExchangeMessage& mess
     }
   }
   answer_versions(now_us, message, statement);
-  peer_ = message.sender;
-  const bool is_idle = reply_us_ == no_timeout;
-  // The neighbors of a radio that lacks a silent track usually lack it too.
-  const bool is_shared_need = kind_ == EntryKind::track && message.step == ExchangeStep::request;
-  const std::uint8_t power_index =
-      is_shared_need || message.needs_full_power
-          ? 0
-          : find_power_index(context_.provisioning.radio, statement.rssi_dbm);
-  power_index_ = is_idle ? power_index : std::min(power_index, power_index_);
-  reply_us_ = is_idle ? now_us + context_.draw_delay_us(min_reply_delay_us) : reply_us_;
-}
-
-RadioId AntiEntropy::fill_versions(const std::vector<bool>& is_selected,
-                                   ExchangeMessage& message) const {
-  RadioId index = message.begin_index;
-  while (index < size_ &&
-         (!is_selected[index] ||
-          message.versions.append({index, table_.get_version(kind_, index, message.nonce)}))) {
-    ++index;
-  }
-  return index;
-}
-
-bool AntiEntropy::fill_reply(ExchangeMessage& message) {
-  message.peer = peer_;
-  message.power_index = power_index_;
-  message.step = ExchangeStep::entries;
-  for (const bool is_urgent : {true, false}) {
-    for (RadioId index = 0; index < size_; ++index) {
-      if (is_entry_due_[index] && table_.is_urgent(kind_, index) == is_urgent) {
-        const std::optional<EntryValue> value = table_.find_value(kind_, index);
-        is_entry_due_[index] = value.has_value();
-        if (value && !message.entries.append({index, *value})) {
-          break;
-        }
-      }
-    }
-  }
-  if (message.entries.size() > 0) {
-    return true;
-  }
-  message.step = offer_index_ ? ExchangeStep::offer : ExchangeStep::request;
-  message.begin_index = offer_index_.value_or(0);
-  const RadioId end_index = fill_versions(is_version_due_, message);
-  message.end_index = offer_index_ ? end_index : 0;
-  return offer_index_ || message.versions.size() > 0;
+  replies_.schedule_reply(now_us, message, statement.rssi_dbm);
 }
 
 LocalTimeUs AntiEntropy::find_quiet_end_us(const Comparison& comparison) const {
@@ -431,7 +347,7 @@ bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) 
     return false;
   }
   const LocalTimeUs quiet_until_us = find_quiet_end_us(comparison);
-  if (is_suspended_ || now_us < quiet_until_us || reply_us_ != no_timeout ||
+  if (is_suspended_ || now_us < quiet_until_us || replies_.get_due_us() != no_timeout ||
       (comparison.attempt_count == 0 && !is_settled(now_us))) {
     const LocalTimeUs delay_us = draw_contention_delay_us(context_);
     comparison_us_ = std::max(now_us, quiet_until_us) +
@@ -451,11 +367,10 @@ bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) 
       comparison.is_own_need && !message.needs_full_power
           ? find_power_index(context_.provisioning.radio, comparison.statement.rssi_dbm)
           : 0;
-  fill_versions(is_lacked_, message);
+  replies_.fill_versions(is_lacked_, message);
   message.step = message.versions.size() > 0 ? ExchangeStep::request : ExchangeStep::buckets;
   if (message.step == ExchangeStep::buckets) {
-    fill_buckets(size_ <= max_unbucketed_size ? 1 : decltype(message.bucket_hashes)::capacity,
-                 message);
+    fill_buckets(table_, size_ <= max_unbucketed_size ? 1 : max_bucket_count, message);
   }
   return true;
 }
@@ -463,15 +378,11 @@ bool AntiEntropy::fill_comparison(LocalTimeUs now_us, ExchangeMessage& message) 
 bool AntiEntropy::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
   if (!table_.is_comparable(kind_)) {
     end_comparison();
-    offer_index_.reset();
-    reply_us_ = no_timeout;
+    replies_.cancel_reply();
     return false;
   }
-  if (now_us >= reply_us_ && fill_reply(message)) {
-    return true;
-  }
-  reply_us_ = now_us >= reply_us_ ? no_timeout : reply_us_;
-  return now_us >= comparison_us_ && fill_comparison(now_us, message);
+  return replies_.fill_message(now_us, message) ||
+         (now_us >= comparison_us_ && fill_comparison(now_us, message));
 }
 
 void AntiEntropy::record_busy_channel(LocalTimeUs now_us) {
@@ -490,7 +401,7 @@ void AntiEntropy::record_sent(LocalTimeUs now_us, const ExchangeMessage& message
                               std::int64_t airtime_us) {
   postpone_comparisons(now_us, airtime_us);
   // `fill_comparison` waits until no reply is due.
-  if (reply_us_ == no_timeout || message.step == ExchangeStep::buckets) {
+  if (replies_.get_due_us() == no_timeout || message.step == ExchangeStep::buckets) {
     if (comparison_) {
       ++comparison_->attempt_count;
       attempt_us_ = now_us;
@@ -501,16 +412,7 @@ void AntiEntropy::record_sent(LocalTimeUs now_us, const ExchangeMessage& message
     }
     return;
   }
-  for (const IndexedEntry& entry : message.entries) {
-    is_entry_due_[entry.index] = false;
-  }
-  for (const IndexedVersion& entry : message.versions) {
-    is_version_due_[entry.index] = false;
-  }
-  if (message.step == ExchangeStep::offer) {
-    offer_index_ = message.end_index < size_ ? std::optional(message.end_index) : std::nullopt;
-  }
-  reply_us_ = now_us + context_.draw_delay_us(reply_spacing * airtime_us);
+  replies_.record_sent(now_us, message, airtime_us);
 }
 
 }  // namespace ridgeline::core

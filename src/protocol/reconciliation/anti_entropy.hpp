@@ -7,6 +7,7 @@
 
 #include "protocol/reconciliation/delays.hpp"
 #include "protocol/reconciliation/replicated_table.hpp"
+#include "protocol/reconciliation/reply_queue.hpp"
 #include "protocol/reconciliation/throttle.hpp"
 
 namespace ridgeline::core {
@@ -56,7 +57,9 @@ class AntiEntropy {
   void receive_message(LocalTimeUs now_us, const ExchangeMessage& message,
                        const Statement& statement, std::int64_t airtime_us);
 
-  [[nodiscard]] LocalTimeUs get_due_us() const { return std::min(reply_us_, comparison_us_); }
+  [[nodiscard]] LocalTimeUs get_due_us() const {
+    return std::min(replies_.get_due_us(), comparison_us_);
+  }
   /// Fills `message`, which has its nonce, with as much as its lists hold. Returns false, and
   /// postpones `get_due_us`, if there is nothing to send now.
   bool fill_message(LocalTimeUs now_us, ExchangeMessage& message);
@@ -68,8 +71,6 @@ class AntiEntropy {
   /// lacks an entry of this radio.
   [[nodiscard]] NoticeRangeMask find_lacked_ranges(LocalTimeUs now_us,
                                                    const ExchangeMessage& message) const;
-  /// Replaces the bucket hashes of `message` with `bucket_count` new ones.
-  void fill_buckets(std::size_t bucket_count, ExchangeMessage& message) const;
 
  private:
   struct Comparison {
@@ -99,7 +100,6 @@ class AntiEntropy {
   /// Returns true if the hash has changed. `is_named` means that the sender awaits newer entries.
   bool merge_entries(const ExchangeMessage& message, bool is_named);
   void update_comparison(const ExchangeMessage& message, const Statement& statement);
-  void answer_buckets(const ExchangeMessage& message);
   void answer_versions(LocalTimeUs now_us, const ExchangeMessage& message,
                        const Statement& statement);
   /// Acts on the versions of tracks in a frame that names another radio.
@@ -113,9 +113,6 @@ class AntiEntropy {
   [[nodiscard]] bool has_lacks() const {
     return std::ranges::find(is_lacked_, true) != is_lacked_.end();
   }
-  /// Returns the index after the last one that `message` covers.
-  RadioId fill_versions(const std::vector<bool>& is_selected, ExchangeMessage& message) const;
-  bool fill_reply(ExchangeMessage& message);
   [[nodiscard]] LocalTimeUs find_quiet_end_us(const Comparison& comparison) const;
   bool fill_comparison(LocalTimeUs now_us, ExchangeMessage& message);
 
@@ -156,16 +153,9 @@ class AntiEntropy {
   /// Rises with each busy channel, and falls with each idle one.
   unsigned busy_level_ = 0;
 
-  /// By index: what is to be sent from `reply_us_` on.
-  std::vector<bool> is_version_due_;
-  std::vector<bool> is_entry_due_;
   /// By index: the peer of `comparison_` has offered a newer entry, which has yet to arrive.
   std::vector<bool> is_lacked_;
-  /// The first index of the rest of an offer to `peer_`.
-  std::optional<RadioId> offer_index_;
-  RadioId peer_ = 0;
-  std::uint8_t power_index_ = 0;
-  LocalTimeUs reply_us_ = no_timeout;
+  ReplyQueue replies_;
 };
 
 }  // namespace ridgeline::core

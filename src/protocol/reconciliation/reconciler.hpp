@@ -6,6 +6,7 @@
 
 #include "protocol/reconciliation/announcer.hpp"
 #include "protocol/reconciliation/anti_entropy.hpp"
+#include "protocol/reconciliation/frame_fitter.hpp"
 #include "protocol/reconciliation/order_summary_timer.hpp"
 #include "protocol/reconciliation/release_policy.hpp"
 #include "protocol/reconciliation/summary_timer.hpp"
@@ -80,19 +81,6 @@ class Reconciler {
     return exchanges_.at(static_cast<std::size_t>(EntryKind::track)).is_mass_resumption();
   }
   [[nodiscard]] bool should_send_summary(LocalTimeUs now_us) const;
-  /// Returns the largest payload that the budgets allow for `message`, or 0 to wait for more.
-  std::size_t get_capacity(LocalTimeUs now_us, const ExchangeMessage& message);
-  /// Shortens `message` until it fits `buffer`, and returns the size of its frame.
-  std::size_t seal_message(ExchangeMessage& message, std::span<std::uint8_t> buffer);
-  [[nodiscard]] IncidentTimeUs get_start_time_us(LocalTimeUs now_us) const;
-  /// Returns the largest payload that starts now and ends before the next report.
-  [[nodiscard]] std::size_t find_slot_capacity(LocalTimeUs now_us) const;
-  /// Returns 0 if a frame that is sent now lies between two owners' reports, or with
-  /// `needs_capture` starts together with a long slot.
-  [[nodiscard]] LocalTimeUs draw_slot_wait_us(LocalTimeUs now_us, std::size_t payload_bytes,
-                                              bool needs_capture) const;
-  /// Returns the length of the long slot of `period`, and of the vacant slots that follow it.
-  [[nodiscard]] std::int64_t find_free_length_us(Period period) const;
   void record_busy_channel(LocalTimeUs now_us);
   void send_message(LocalTimeUs now_us);
   void record_sent(LocalTimeUs now_us, std::size_t payload_bytes);
@@ -128,12 +116,11 @@ class Reconciler {
   LocalTimeUs unslotted_summary_us_ = 0;
   /// When a radio in the mesh last stated its notices without a slot.
   LocalTimeUs mesh_summary_us_ = 0;
-  /// When the energy of the frames with notices will have been saved.
-  LocalTimeUs energy_repaid_us_ = 0;
 
   std::variant<FlagMessage, ExchangeMessage> message_;
   /// `message_` is from `volunteer_`.
   bool is_volunteered_ = false;
+  FrameFitter fitter_{radio_, table_, codec_, flag_codec_};
   UnslottedSender sender_{radio_.link};
   LocalTimeUs timeout_us_ = no_timeout;
 };
