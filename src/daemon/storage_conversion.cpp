@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "link/datagram.hpp"
+#include "protocol/orders/order_store.hpp"
 #include "protocol/platform/byte_order.hpp"
 #include "protocol/platform/hash.hpp"
 #include "protocol/platform/position_parameters.hpp"
@@ -97,13 +98,16 @@ Notice derive_unordered_raise(const IncidentKey& key, IncidentTimeS latest_time_
           .latest_time_s = latest_time_s};
 }
 
+/// Returns the latest time that the radio's own clock can have reached.
+IncidentTimeS get_max_time_s(const Provisioning& provisioning, const StoredRecord& own) {
+  return own.clock.reserved_s > 0 ? own.clock.reserved_s : provisioning.incident_duration_s;
+}
+
 /// A holder of the previous key can forge a notice whose time outranks all later requests. So no
 /// time survives that the radio's own clock had not reached. Doubt favors a raise. Without GNSS
 /// that clock stops while genuine notices arrive, so the time of a raise remains as its bound.
 void remove_future_notice_times(const Provisioning& provisioning, std::span<StoredRecord> records) {
-  const StoredRecord& own = records[provisioning.radio_id];
-  const IncidentTimeS max_time_s =
-      own.clock.reserved_s > 0 ? own.clock.reserved_s : provisioning.incident_duration_s;
+  const IncidentTimeS max_time_s = get_max_time_s(provisioning, records[provisioning.radio_id]);
   const IncidentTimeS max_bound_s =
       std::min(std::max(max_time_s, provisioning.incident_duration_s), core::max_verified_time_s);
   for (StoredRecord& record : records) {
@@ -205,6 +209,36 @@ core::Track convert_track(const core::Context& previous_context, const core::Con
   return result;
 }
 
+/// Copies the stored orders. No merge can lower what a holder of the previous key has forged. So a
+/// new key keeps only the orders until `max_time_s` and their addressees, who answer again.
+void convert_orders(const core::Context& previous_context, const core::Context& context,
+                    IncidentTimeS max_time_s) {
+  const bool has_other_key = previous_context.provisioning.key != context.provisioning.key;
+  core::OrderTable previous_table(context.provisioning.radio_count, std::nullopt);
+  core::OrderTable table = previous_table;
+  core::OrderStore previous_store(previous_context, previous_table);
+  previous_store.load_entries();
+  const core::OrderLayout& layout = table.get_layout();
+  for (core::OrderIndex index = 0; index < layout.get_entry_count(); ++index) {
+    core::OrderValue value = previous_table.get_value(index);
+    if (has_other_key &&
+        (layout.is_acknowledgment(index) ||
+         previous_table.get_header(layout.get_slot(index)).key.time_s > max_time_s)) {
+      continue;
+    }
+    if (auto* block = std::get_if<core::ReceiptBlock>(&value); block != nullptr && has_other_key) {
+      for (std::size_t offset = 0; offset < core::ReceiptArray::size; ++offset) {
+        block->receipts.set_receipt(
+            offset, std::min(block->receipts.get_receipt(offset), Receipt::pending));
+      }
+    }
+    table.merge_entry({index, value});
+  }
+  core::OrderStore store(context, table);
+  store.copy_write_targets(previous_store);
+  store.write_changes();
+}
+
 }  // namespace
 
 std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
@@ -240,6 +274,8 @@ std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
       }
     }
   }
+  convert_orders(previous_context, context,
+                 get_max_time_s(provisioning, records[provisioning.radio_id]));
   const bool has_other_key = previous_key != provisioning.key;
   if (has_other_key) {
     remove_future_notice_times(provisioning, records);
@@ -278,6 +314,14 @@ std::vector<std::uint8_t> combine_storages(const Provisioning& provisioning,
       const std::size_t offset = store.get_record_offset(subject);
       combined_image.write_storage(offset,
                                    reencoded_storage.subspan(offset, core::stored_record_bytes));
+    }
+  }
+  for (std::size_t offset = core::get_track_records_end(provisioning.radio_count);
+       offset + core::stored_record_bytes <= reencoded_storage.size();
+       offset += core::stored_record_bytes) {
+    const auto order_record = reencoded_storage.subspan(offset, core::stored_record_bytes);
+    if (std::ranges::any_of(order_record, [](std::uint8_t byte) { return byte != 0; })) {
+      combined_image.write_storage(offset, order_record);
     }
   }
   return combined_image.get_bytes();

@@ -9,7 +9,7 @@
 namespace ridgeline {
 
 /// Returns the core protocol's `storage`, which was written under `previous_key` and
-/// `previous_parameters`, for `provisioning` and `settings`. It keeps flags and last known
+/// `previous_parameters`, for `provisioning` and `settings`. It keeps flags, orders and last known
 /// positions. With another key, it keeps no time that would lock the radio out or outrank a later
 /// request; see journal/bugs/key-change-ends-emergencies.md.
 /// `previous_parameters` replaces the values of `core::list_track_parameters` that it names.

@@ -63,7 +63,9 @@ void OrderDriver::give_order(std::size_t index) {
   const std::vector<RadioId> addressees = list_addressees(event);
   OrderRequest request{{event.kind, event.audience}, addressees};
   if (event.audience != Audience::everyone) {
-    request.content.audience_label = hash_label(event.audience_name);
+    const auto zone = std::ranges::find(scenario_.zones, event.audience_name, &Zone::id);
+    request.content.audience_label =
+        hash_label(event.audience == Audience::zone ? zone->name : event.audience_name);
   }
   if (event.point_m) {
     request.content.point = {static_cast<std::int32_t>(std::lround(100 * event.point_m->east)),

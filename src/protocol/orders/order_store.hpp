@@ -26,6 +26,8 @@ class OrderStore {
   /// succeeded since the boot.
   void write_changes();
   void finish_sync(bool is_durable);
+  /// Makes each record's next write go to the copy that `other` would write.
+  void copy_write_targets(const OrderStore& other) { write_copy_ = other.write_copy_; }
   /// True if the current value of the header or block at `index` is durable.
   [[nodiscard]] bool is_saved(OrderIndex index) const {
     return has_synced_ && !table_.get_changes().unstored.contains(index) &&
