@@ -8,9 +8,11 @@ namespace {
 
 /// The owners of the slots in these times can forward an entry without an extra frame.
 constexpr float max_urgent_wait_s = 0.4;
-constexpr float max_block_wait_s = 3;
+constexpr float max_block_wait_s = 8;
 /// A block collects receipts for this long.
 constexpr float aggregation_s = 3;
+/// Fewer radios have fewer digests to ride on, and an idle channel, so their blocks wait less.
+constexpr float min_block_time_scale = 0.2;
 constexpr std::size_t block_copy_count = 2;
 /// The own receipt causes an extra frame after this time among the reference roster. With equal
 /// slots, the own slot has passed by then.
@@ -20,8 +22,8 @@ constexpr float min_own_receipt_wait_s = 1;
 constexpr float slot_share = 0.05;
 /// An entry that no frame can hold is left to reconciliation after this time.
 constexpr float max_demand_age_s = 60;
-/// The neighbors of a radio that catches up on an older entry hold it already.
-constexpr IncidentTimeS max_entry_age_s = 120;
+/// The neighbors of a radio that catches up on an older acknowledgment hold it already.
+constexpr IncidentTimeS max_acknowledgment_age_s = 120;
 /// The blocks of this many orders can be in demand at once, beside all headers.
 constexpr std::size_t queued_order_count = 2;
 
@@ -54,13 +56,14 @@ std::uint8_t OrderForwarder::get_weight(OrderIndex index, const ReceiptArray& re
 }
 
 bool OrderForwarder::is_catch_up(OrderIndex index) const {
-  const bool is_acknowledgment = layout_.is_acknowledgment(index);
-  const IncidentTimeS time_s =
-      is_acknowledgment ? table_.get_acknowledgment(index - layout_.get_subject_index(0)).time_s
-                        : table_.get_header(layout_.get_slot(index)).key.time_s;
-  // The time of a cancellation is unknown.
-  return context_.get_elapsed_s(context_.start_cs) < max_entry_age_s &&
-         time_s < context_.now_cs / 100 - max_entry_age_s && !OrderLayout::is_header(index);
+  return layout_.is_acknowledgment(index) &&
+         context_.get_elapsed_s(context_.start_cs) < max_acknowledgment_age_s &&
+         table_.get_acknowledgment(index - layout_.get_subject_index(0)).time_s <
+             context_.now_cs / 100 - max_acknowledgment_age_s;
+}
+
+float OrderForwarder::get_block_time_scale() const {
+  return std::clamp(context_.active_scale, min_block_time_scale, 1.0F) * context_.wait_scale;
 }
 
 OrderForwarder::Demand* OrderForwarder::find_demand(OrderIndex index) {
@@ -77,7 +80,7 @@ bool OrderForwarder::add_demand(OrderIndex index, ColumnMask sites, bool is_urge
       return false;
     }
     demand = &demands_.emplace_back(
-        Demand{.due_cs = context_.now_cs + to_centiseconds(aggregation_s * context_.time_scale),
+        Demand{.due_cs = context_.now_cs + to_centiseconds(aggregation_s * get_block_time_scale()),
                .index = index,
                .weight = layout_.is_block(index) ? get_weight(index, table_.get_receipts(index))
                                                  : std::uint8_t{0}});
@@ -220,9 +223,10 @@ void OrderForwarder::add_backlog(TimeCs time_cs, Backlog& backlog) const {
   for (const Demand& demand : demands_) {
     const float wait_s = to_seconds(time_cs - demand.due_cs);
     if (wait_s >= 0) {
-      share = std::max(share, demand.is_urgent
-                                  ? 0.5F + 0.5F * wait_s / max_urgent_wait_s
-                                  : slot_share + wait_s / (max_block_wait_s * context_.time_scale));
+      share =
+          std::max(share, demand.is_urgent
+                              ? 0.5F + 0.5F * wait_s / max_urgent_wait_s
+                              : slot_share + wait_s / (max_block_wait_s * get_block_time_scale()));
     }
   }
   if (has_own_receipt_) {

@@ -46,6 +46,7 @@ class OrderForwarder {
   [[nodiscard]] std::uint8_t get_weight(OrderIndex index, const ReceiptArray& receipts) const;
   [[nodiscard]] bool is_own_block(OrderIndex index) const;
   [[nodiscard]] bool is_catch_up(OrderIndex index) const;
+  [[nodiscard]] float get_block_time_scale() const;
   Demand* find_demand(OrderIndex index);
   /// Returns false if there is no room.
   bool add_demand(OrderIndex index, ColumnMask sites, bool is_urgent);

@@ -141,6 +141,7 @@ void RadioNode::dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
     if (!had_shared_time) {
       request_commit(now_us);
     }
+    reconciler_.record_slotted_sender(now_us, opened->sender);
     slots_.receive_frame(now_us, *opened, frame.rssi_dbm);
   }
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "protocol/orders/order_table.hpp"
 #include "protocol/reconciliation/delays.hpp"
 
@@ -10,51 +12,37 @@ namespace ridgeline::core {
 class OrderSummaryTimer {
  public:
   OrderSummaryTimer(const Context& context, const OrderTable& table)
-      : context_(context), table_(table) {}
+      : context_(context), table_(table), was_silent_(context.provisioning.radio_count) {}
 
   void set_neighbor_count(int neighbor_count) { neighbor_count_ = neighbor_count; }
-  void record_change(LocalTimeUs now_us) { quiet_us_ = now_us + min_quiet_us; }
-  /// False while receipts spread. Neighbors then differ at any time, and digests repair that.
-  [[nodiscard]] bool is_quiet(LocalTimeUs now_us) const { return now_us >= quiet_us_; }
-  /// A table has changed or differs, or a neighbor has restarted.
-  void record_event(LocalTimeUs now_us) {
-    frequent_end_us_ = now_us + frequent_round_count * get_round_us(context_);
-  }
-  /// Call for each slotted frame.
-  void record_frame(LocalTimeUs now_us, RadioId sender) {
-    if (table_.get_hash() != 0 && table_.has_pending_order(sender)) {
-      record_event(now_us);
-    }
-  }
+  /// The table has changed.
+  void record_change(LocalTimeUs now_us);
+  /// Some radio has restarted, resumed or fallen silent, or has compared its orders.
+  void record_event(LocalTimeUs now_us) { event_end_us_ = now_us + get_window_us(); }
+  /// Call before each slotted frame is applied. `is_silent` means that the sender is not live.
+  void record_sender(LocalTimeUs now_us, RadioId sender, bool is_silent);
   /// Call for each own slot. Returns true if it is to have the summary.
-  bool take_is_due(LocalTimeUs now_us) {
-    if (table_.get_hash() == 0) {
-      return false;
-    }
-    if (periodic_us_ == 0 && !is_quiet(now_us)) {
-      periodic_us_ = now_us + context_.draw_delay_us(min_interval_us);
-    }
-    const bool is_due =
-        now_us >= periodic_us_ ||
-        (now_us < frequent_end_us_ && is_quiet(now_us) &&
-         context_.draw_share() * static_cast<float>(neighbor_count_) < frequent_sender_count);
-    periodic_us_ = is_due ? now_us + context_.draw_delay_us(min_interval_us) : periodic_us_;
-    return is_due;
-  }
+  bool take_is_due(LocalTimeUs now_us);
 
  private:
-  static constexpr LocalTimeUs min_interval_us = 200 * microseconds_per_second;
-  static constexpr LocalTimeUs min_quiet_us = 10 * microseconds_per_second;
-  /// After an event, this many radios of a neighborhood state it in each of these rounds.
-  static constexpr int frequent_round_count = 4;
-  static constexpr float frequent_sender_count = 6;
+  [[nodiscard]] LocalTimeUs get_window_us() const;
+  [[nodiscard]] bool is_quiet(LocalTimeUs now_us) const {
+    return now_us >= quiet_us_ && recorded_hash_ == table_.get_hash();
+  }
 
   const Context& context_;
   const OrderTable& table_;
+  /// By radio, at its last frame.
+  std::vector<bool> was_silent_;
   int neighbor_count_ = 0;
-  LocalTimeUs frequent_end_us_ = 0;
-  LocalTimeUs quiet_us_ = 0;
-  LocalTimeUs periodic_us_ = 0;
+  std::uint64_t recorded_hash_ = 0;
+  /// The first change of a series, and the time at which the series counts as over.
+  LocalTimeUs first_change_us_ = 0;
+  LocalTimeUs quiet_us_ = -no_timeout;
+  /// Until these times, a few radios of the neighborhood state it in each round; and this one does.
+  LocalTimeUs event_end_us_ = 0;
+  LocalTimeUs contact_end_us_ = 0;
+  LocalTimeUs periodic_us_ = no_timeout;
 };
 
 }  // namespace ridgeline::core

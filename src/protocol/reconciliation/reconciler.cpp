@@ -187,7 +187,6 @@ std::uint32_t Reconciler::make_slot_summary(LocalTimeUs now_us, const Slot& slot
 void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm,
                                       std::uint32_t summary) {
   release_.record_neighbor(now_us, rssi_dbm);
-  order_timer_.record_frame(now_us, frame.sender);
   const bool has_other_tracks =
       summary != 0 && compare_slot_summary(now_us, frame, rssi_dbm, summary);
   if (radio_.table.has_notices()) {
@@ -219,10 +218,8 @@ bool Reconciler::compare_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
     }
     // In a cold start, a subject is silent only because the first reports are still on their way.
     const bool is_deferred =
-        kind == EntryKind::order
-            ? !order_timer_.is_quiet(now_us)
-            : kind == EntryKind::track && (release_.is_recovering() ||
-                                           (radio_.view.is_first_run() && now_us < cold_start_us));
+        kind == EntryKind::track &&
+        (release_.is_recovering() || (radio_.view.is_first_run() && now_us < cold_start_us));
     if (digit > 0) {
       get_exchange(kind).record_summary(is_equal);
     }

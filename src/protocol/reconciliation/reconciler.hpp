@@ -52,6 +52,11 @@ class Reconciler {
   }
   /// Returns the summary for the frame in the own `slot`, or 0 if none is due.
   std::uint32_t make_slot_summary(LocalTimeUs now_us, const Slot& slot);
+  /// Call for each slotted frame, before its reports are applied.
+  void record_slotted_sender(LocalTimeUs now_us, RadioId sender) {
+    order_timer_.record_sender(now_us, sender,
+                               table_.get_held_version(sender) <= table_.get_cutoff_s());
+  }
   /// Call for each slotted frame, with its summary or 0.
   void receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm,
                             std::uint32_t summary);
