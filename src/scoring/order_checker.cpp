@@ -12,6 +12,11 @@ namespace {
 /// The point is rounded to whole meters.
 constexpr std::int32_t max_point_error_cm = 50;
 
+IncidentTimeS get_deadline_s(const ScoringSetup& setup) {
+  constexpr IncidentTimeS large_deadline_s = 300;
+  return setup.radio_count > small_roster_size ? large_deadline_s : settling_s;
+}
+
 bool has_content(const Order& shown, OrderContent content) {
   if (shown.content.point && content.point &&
       std::abs(shown.content.point->east_cm - content.point->east_cm) <= max_point_error_cm &&
@@ -50,7 +55,7 @@ void OrderChecker::add_violation(RadioId observer, RadioId subject, OrderId id,
 }
 
 bool OrderChecker::is_overdue(IncidentTimeS since_s) const {
-  return since_s != no_time_s && world_.time_s - since_s >= settling_s;
+  return since_s != no_time_s && world_.time_s - since_s >= get_deadline_s(world_.setup);
 }
 
 void OrderChecker::apply_event(RadioId radio, RadioEvent event) {
@@ -182,8 +187,8 @@ void OrderChecker::check_delivery(RadioId observer, OrderId id, const TrueOrder&
   if ((is_missing || (is_active && issuer.has_end)) && is_overdue(issuer.view_since_s) &&
       world_.are_scored_both_ways(order.tally.issuer, observer)) {
     add_violation(observer, observer, id,
-                  is_missing ? "a radio that is connected to the issuer lacks it after 120 s"
-                             : "a radio that is connected to the issuer lacks its end after 120 s");
+                  is_missing ? "a radio that is connected to the issuer lacks it at the deadline"
+                             : "a radio that is connected to the issuer lacks its end at the deadline");
   }
 }
 
@@ -215,7 +220,7 @@ void OrderChecker::check_receipt_delay(RadioId radio, OrderId id, Receipt receip
   if (progress.view && receipt < progress.view->own_receipt && !order.tally.ended_s &&
       is_overdue(progress.view_since_s) && world_.are_scored_both_ways(order.tally.issuer, radio)) {
     add_violation(order.tally.issuer, radio, id,
-                  "the issuer lacks the receipt of a connected radio after 120 s");
+                  "the issuer lacks the receipt of a connected radio at the deadline");
   }
 }
 

@@ -141,7 +141,7 @@ TEST_F(OrderCheckerTest, LostStorageExcusesARevivalOnlyUntilTheRadioIsConnected)
   run_seconds();
   incident.restart_radio(1, /*is_storage_lost=*/true);
   views[1][0].is_active = true;
-  expect_violation("lacks its end after 120 s", 121);
+  expect_violation("lacks its end at the deadline", 121);
 }
 
 TEST_F(OrderCheckerTest, LossOfASavedOrderFails) {
@@ -154,7 +154,7 @@ TEST_F(OrderCheckerTest, LossOfASavedOrderFails) {
 TEST_F(OrderCheckerTest, MissingDeliveryFails) {
   views[1].clear();
   roll_call[1] = Receipt::pending;
-  expect_violation("lacks it after 120 s", 121);
+  expect_violation("lacks it at the deadline", 121);
 }
 
 TEST_F(OrderCheckerTest, MissingDeliveryWithoutALinkPasses) {

@@ -9,6 +9,8 @@ namespace {
 /// The owners of the slots in these times can forward an entry without an extra frame.
 constexpr float max_urgent_wait_s = 0.4;
 constexpr float max_block_wait_s = 8;
+/// An order contends like a request that has waited this many times as long.
+constexpr float priority_gain = 10;
 /// A block collects receipts for this long.
 constexpr float aggregation_s = 3;
 /// Fewer radios have fewer digests to ride on, and an idle channel, so their blocks wait less.
@@ -227,6 +229,13 @@ void OrderForwarder::add_backlog(TimeCs time_cs, Backlog& backlog) const {
           std::max(share, demand.is_urgent
                               ? 0.5F + 0.5F * wait_s / max_urgent_wait_s
                               : slot_share + wait_s / (max_block_wait_s * get_block_time_scale()));
+    }
+  }
+  // Among many contenders, only a priority wins an extra frame soon.
+  for (const Demand& demand : demands_) {
+    if (demand.is_urgent && !layout_.is_acknowledgment(demand.index)) {
+      backlog.max_request_wait_s =
+          std::max(backlog.max_request_wait_s, priority_gain * to_seconds(time_cs - demand.due_cs));
     }
   }
   if (has_own_receipt_) {

@@ -221,6 +221,26 @@ TEST_F(OrderMeshTest, OrderSpreadsButIsNotSavedWhileSyncsFail) {
   EXPECT_TRUE(find_order(post, id).value().is_saved);
 }
 
+TEST_F(OrderMeshTest, SettledAndEndedOrdersCostUnderOneBytePerRadioAndMinute) {
+  const auto measure_bytes_per_minute = [this] {
+    constexpr int minute_count = 120;
+    run_for(300);
+    const std::size_t first_index = mesh.get_frames().size();
+    run_for(60 * minute_count);
+    double byte_count = 0;
+    for (const AirFrame& frame : std::span(mesh.get_frames()).subspan(first_index)) {
+      byte_count += subject_radio.provisioning.radio.overhead_bytes + frame.payload.size();
+    }
+    return byte_count / mesh.get_radio_count() / minute_count;
+  };
+  const double idle_bytes = measure_bytes_per_minute();
+  give_order();
+  EXPECT_EQ(cancel_order(post, give_order()), OrderError::none);
+  const double bytes = measure_bytes_per_minute();
+  printf("%f %f\n", idle_bytes, bytes);
+  EXPECT_LT(bytes, idle_bytes + 1);
+}
+
 TEST_F(OrderMeshTest, CommandAcknowledgesOneRaiseOnly) {
   mesh.set_emergency(subject, true);
   run_for(15);
