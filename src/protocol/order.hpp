@@ -122,7 +122,8 @@ struct Order {
   bool is_active = true;
   /// The radio shows the order to its user if this is `delivered` or `acknowledged`.
   Receipt own_receipt = Receipt::not_addressed;
-  /// The fields above are synced to this radio's storage.
+  /// The fields above are synced to this radio's storage, and on the issuer all addressees too. It
+  /// stays false on an issuer that has lost some of them for good, which must supersede the order.
   bool is_saved = false;
   friend bool operator==(const Order&, const Order&) = default;
 };

@@ -181,14 +181,15 @@ void OrderChecker::check_delivery(RadioId observer, OrderId id, const TrueOrder&
   const RadioProgress& issuer = order.radios[order.tally.issuer];
   const RadioProgress& progress = order.radios[observer];
   const bool is_active = progress.view && progress.view->is_active;
-  const bool is_missing = issuer.view && issuer.view->is_active && !order.tally.ended_s &&
-                          progress.is_addressed &&
+  const bool is_missing = issuer.view && issuer.view->is_active && issuer.view->is_saved &&
+                          !order.tally.ended_s && progress.is_addressed &&
                           (!progress.view || progress.view->own_receipt < Receipt::delivered);
   if ((is_missing || (is_active && issuer.has_end)) && is_overdue(issuer.view_since_s) &&
       world_.are_scored_both_ways(order.tally.issuer, observer)) {
     add_violation(observer, observer, id,
-                  is_missing ? "a radio that is connected to the issuer lacks it at the deadline"
-                             : "a radio that is connected to the issuer lacks its end at the deadline");
+                  is_missing
+                      ? "a radio that is connected to the issuer lacks it at the deadline"
+                      : "a radio that is connected to the issuer lacks its end at the deadline");
   }
 }
 
@@ -231,11 +232,16 @@ void OrderChecker::check_roll_call(RadioId observer, OrderId id,
     return;
   }
   TrueOrder& order = found->second;
+  const std::optional<Order>& view = order.radios[observer].view;
+  const bool is_complete =
+      observer == order.tally.issuer && view && view->is_saved && view->is_active;
   for (RadioId radio = 0; radio < world_.get_radio_count(); ++radio) {
     const RadioProgress& progress = order.radios[radio];
     const Receipt receipt = receipts[radio];
     if (receipt != Receipt::not_addressed && !progress.is_addressed) {
       add_violation(observer, radio, id, "the roll call has a radio that is not addressed");
+    } else if (receipt == Receipt::not_addressed && progress.is_addressed && is_complete) {
+      add_violation(observer, radio, id, "the issuer's saved roll call lacks an addressee");
     } else if (receipt >= Receipt::delivered && progress.shown_s == no_time_s) {
       add_violation(observer, radio, id, "it counts as delivered to a radio that never showed it");
     } else if (receipt == Receipt::acknowledged && progress.acknowledged_s == no_time_s) {

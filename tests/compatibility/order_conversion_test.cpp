@@ -12,7 +12,8 @@ using harness::Bytes;
 class OrderConversionTest : public testing::Test {
  protected:
   static constexpr OrderKey key{.time_s = 100};
-  static constexpr OrderHeader header{key, true, false, {.audience = Audience::crew}};
+  static constexpr OrderHeader header{
+      key, true, false, {.addressee_count = 1, .audience = Audience::crew}};
 
   /// Stores an acknowledged order, a forged one from the future, and an emergency acknowledgment.
   void SetUp() override {

@@ -45,10 +45,9 @@ TEST(OrderFaultsTest, EvacuationAtSixHopsMeetsItsDeadlines) {
 
 TEST(OrderFaultsTest, OrderToAZoneAddressesOnlyThoseWhoMayBeInside) {
   const Report report = simulate_file(
-      "quick.toml",
-      {"duration_s=260", "command.radios=[0]", "command.acknowledge_delay_s=5",
-       "zone=[{id='east',vertices_m=[[0,-9000],[9000,-9000],[9000,9000],[0,9000]]}]",
-       "order=[{at_s=150,kind='evacuate',zone='east'}]"});
+      "quick.toml", {"duration_s=260", "command.radios=[0]", "command.acknowledge_delay_s=5",
+                     "zone=[{id='east',vertices_m=[[0,-9000],[9000,-9000],[9000,9000],[0,9000]]}]",
+                     "order=[{at_s=150,kind='evacuate',zone='east'}]"});
   const OrderTally& order = report.orders.at(0).tally;
   EXPECT_GT(order.addressee_count, 0);
   EXPECT_LT(order.addressee_count, report.radio_count - 1);
@@ -64,8 +63,8 @@ TEST(OrderFaultsTest, ResultDoesNotDependOnTheThreadCount) {
   options.thread_count = 1;
   const Report expected = run_simulation(scenario, make_protocol(), options);
   options.thread_count = 3;
-  EXPECT_EQ(convert_report_to_json(run_simulation(scenario, make_protocol(), options)),
-            convert_report_to_json(expected));
+  EXPECT_EQ(convert_report_to_json(run_simulation(scenario, make_protocol(), options)).dump(),
+            convert_report_to_json(expected).dump());
 }
 
 }  // namespace

@@ -97,6 +97,11 @@ TEST_F(OrderCheckerTest, RollCallWithAnotherRadioFails) {
   expect_violation("a radio that is not addressed");
 }
 
+TEST_F(OrderCheckerTest, SavedRollCallWithoutAnAddresseeFails) {
+  roll_call[1] = Receipt::not_addressed;
+  expect_violation("lacks an addressee");
+}
+
 TEST_F(OrderCheckerTest, DisplayOnAnotherRadioFails) {
   views[2][0].own_receipt = Receipt::delivered;
   expect_violation("a radio that it does not address");

@@ -35,6 +35,8 @@ struct OrderBody {
   std::int32_t east_m = 0;
   std::int32_t north_m = 0;
   RadioId issuer = 0;
+  /// Of a list, from 1 to the radio count. It tells whether a radio has all blocks.
+  std::uint16_t addressee_count = 0;
   LabelId audience_label = 0;
   LabelId point_label = 0;
   OrderKind kind = OrderKind::evacuate;

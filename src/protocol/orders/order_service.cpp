@@ -152,15 +152,16 @@ OrderResult OrderService::give_order(LocalTimeUs now_us, const OrderRequest& req
   }
   const OrderKey key{get_next_time_s(now_us, table_.get_header(*slot).key.time_s),
                      static_cast<std::uint16_t>(radio_.context.draw_index(1U << order_nonce_bits))};
-  table_.merge_entry(
-      {*slot, OrderHeader{key, true, false, make_body(radio_.context.get_own_id(), request)}});
-  if (request.content.audience != Audience::everyone) {
-    for (const RadioId radio : request.addressees) {
-      ReceiptBlock block{key};
-      block.receipts.set_receipt(radio % ReceiptArray::size, Receipt::pending);
-      table_.merge_entry({table_.get_layout().get_block_index(*slot, radio), block});
-    }
+  OrderBody body = make_body(radio_.context.get_own_id(), request);
+  for (const RadioId radio :
+       body.audience == Audience::everyone ? std::span<const RadioId>() : request.addressees) {
+    ReceiptBlock block{key};
+    block.receipts.set_receipt(radio % ReceiptArray::size, Receipt::pending);
+    // A number that is listed twice counts once.
+    body.addressee_count +=
+        table_.merge_entry({table_.get_layout().get_block_index(*slot, radio), block}) ? 1 : 0;
   }
+  table_.merge_entry({*slot, OrderHeader{key, true, false, body}});
   return {OrderError::none, make_id(*slot, key)};
 }
 
@@ -237,15 +238,6 @@ Order OrderService::make_order(OrderIndex slot) const {
   const OrderHeader& header = table_.get_header(slot);
   const OrderBody& body = header.body;
   const RadioId own_id = radio_.context.get_own_id();
-  const OrderIndex first_index = table_.get_layout().get_block_index(slot, 0);
-  bool is_saved = radio_.order_store.is_saved(slot);
-  // The issuer's blocks are the only record of the addressees.
-  for (OrderIndex index = first_index; index < first_index + table_.get_layout().get_block_count();
-       ++index) {
-    const bool is_needed =
-        body.issuer == own_id || index == table_.get_layout().get_block_index(slot, own_id);
-    is_saved = is_saved && (!is_needed || radio_.order_store.is_saved(index));
-  }
   return {
       .id = make_id(slot, header.key),
       .issuer = body.issuer,
@@ -257,7 +249,7 @@ Order OrderService::make_order(OrderIndex slot) const {
       .is_replacement = body.is_replacement,
       .is_active = !header.is_ended,
       .own_receipt = table_.get_receipt(slot, own_id),
-      .is_saved = is_saved};
+      .is_saved = radio_.order_store.is_saved(slot)};
 }
 
 std::size_t OrderService::get_orders(std::span<Order> orders) const {

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::size_t word_bytes = sizeof(std::uint64_t);
 constexpr std::uint8_t order_storage_key_domain = 0x84;
+constexpr OrderKey unbounded_key{max_order_time_s + 1};
 
 std::uint64_t derive_checksum_seed(const Provisioning& provisioning) {
   const IncidentKey key =
@@ -79,7 +80,7 @@ std::optional<OrderStore::Words> OrderStore::read_copy(OrderIndex record, bool c
                                                                      : std::nullopt;
 }
 
-void OrderStore::load_record(OrderIndex record) {
+void OrderStore::load_record(OrderIndex record, OrderKey end_key) {
   std::array copies = {read_copy(record, false), read_copy(record, true)};
   if (!copies[0] && !copies[1]) {
     return;
@@ -88,10 +89,11 @@ void OrderStore::load_record(OrderIndex record) {
     if (!copy) {
       continue;
     }
-    visit_entries(record, *copy, [this](OrderIndex index, std::span<std::uint64_t> entry_words) {
+    visit_entries(record, *copy, [&](OrderIndex index, std::span<std::uint64_t> entry_words) {
       OrderWords words{};
       std::ranges::copy(entry_words, words.begin());
-      if (const auto value = unpack_order_value(table_.get_layout(), index, words)) {
+      const auto value = unpack_order_value(table_.get_layout(), index, words);
+      if (value && unpack_key(words[0]) < end_key) {
         table_.merge_entry({index, *value});
       }
     });
@@ -105,13 +107,55 @@ void OrderStore::load_record(OrderIndex record) {
   }
 }
 
-void OrderStore::load_entries() {
+void OrderStore::load_slot(OrderIndex slot) {
   const OrderLayout& layout = table_.get_layout();
-  for (OrderIndex record = 0; record < static_cast<OrderIndex>(write_copy_.size()); ++record) {
-    if (!layout.is_block(record) || table_.get_header(layout.get_slot(record)).key.time_s > 0) {
-      load_record(record);
+  const OrderHeader& header = table_.get_header(slot);
+  for (OrderKey end_key = unbounded_key;;) {
+    load_record(slot, end_key);
+    for (OrderIndex block = 0; header.key.time_s > 0 && block < layout.get_block_count(); ++block) {
+      load_record(layout.get_block_index(slot, 0) + block, end_key);
+    }
+    if (header.key.time_s == 0 || header.is_ended || table_.is_complete(slot) ||
+        slot / max_orders_per_post != context_.provisioning.command_post_index) {
+      return;
+    }
+    // A crash has torn the first sync of an own order, whose lost part no other radio may have.
+    end_key = header.key;
+    table_.erase_slot(slot);
+  }
+}
+
+void OrderStore::update_syncing_states() {
+  const OrderLayout& layout = table_.get_layout();
+  for (OrderIndex slot = 0; slot < max_order_count; ++slot) {
+    const OrderHeader& header = table_.get_header(slot);
+    const OrderIndex first_index = layout.get_block_index(slot, 0);
+    const bool needs_addressees = header.body.issuer == context_.get_own_id() && !header.is_ended;
+    if (table_.get_changes().unstored.find_next(first_index) >=
+        first_index + layout.get_block_count()) {
+      syncing_states_[slot] = {table_.get_receipt(slot, context_.get_own_id()),
+                               !needs_addressees || table_.is_complete(slot)};
+    } else if (syncing_records_.contains(slot)) {
+      syncing_states_[slot] = {};
     }
   }
+}
+
+bool OrderStore::is_saved(OrderIndex slot) const {
+  return has_synced_ && !table_.get_changes().unstored.contains(slot) &&
+         !syncing_records_.contains(slot) && saved_states_[slot].is_complete &&
+         saved_states_[slot].own_receipt == table_.get_receipt(slot, context_.get_own_id());
+}
+
+void OrderStore::load_entries() {
+  for (OrderIndex slot = 0; slot < max_order_count; ++slot) {
+    load_slot(slot);
+  }
+  for (OrderIndex record = table_.get_layout().get_subject_index(0);
+       record < static_cast<OrderIndex>(write_copy_.size()); ++record) {
+    load_record(record, unbounded_key);
+  }
+  update_syncing_states();
   // Neighbors hold these, and comparisons find those that they do not.
   table_.get_changes().unforwarded.clear();
   table_.get_changes().unforwarded_addressees.clear();
@@ -137,10 +181,18 @@ void OrderStore::write_changes() {
     syncing_records_.insert(record);
     --free_record_count;
   }
+  if (!syncing_records_.empty()) {
+    update_syncing_states();
+  }
 }
 
 void OrderStore::finish_sync(bool is_durable) {
-  has_synced_ = has_synced_ || is_durable;
+  if (is_durable) {
+    has_synced_ = true;
+    saved_states_ = syncing_states_;
+  } else if (has_synced_) {
+    syncing_states_ = saved_states_;
+  }
   for (OrderIndex record = 0; !syncing_records_.empty(); ++record) {
     if (!syncing_records_.erase(record)) {
       continue;

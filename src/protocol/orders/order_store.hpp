@@ -28,16 +28,22 @@ class OrderStore {
   void finish_sync(bool is_durable);
   /// Makes each record's next write go to the copy that `other` would write.
   void copy_write_targets(const OrderStore& other) { write_copy_ = other.write_copy_; }
-  /// True if the current value of the header or block at `index` is durable.
-  [[nodiscard]] bool is_saved(OrderIndex index) const {
-    return has_synced_ && !table_.get_changes().unstored.contains(index) &&
-           !syncing_records_.contains(index);
-  }
+  /// See `Order::is_saved`.
+  [[nodiscard]] bool is_saved(OrderIndex slot) const;
 
  private:
   /// The checksum follows them.
   using Words = std::array<std::uint64_t, stored_record_bytes / sizeof(std::uint64_t) - 1>;
 
+  /// What `is_saved` needs of a slot's blocks, which change with each other radio's receipt.
+  struct SlotState {
+    Receipt own_receipt = Receipt::not_addressed;
+    bool is_complete = false;
+  };
+  using SlotStates = std::array<SlotState, max_order_count>;
+
+  /// Records the states of the slots whose blocks are all written.
+  void update_syncing_states();
   [[nodiscard]] OrderIndex get_record(OrderIndex index) const;
   /// Calls `visit` with each entry's index, and the record's words that hold it.
   template <typename Visitor>
@@ -45,7 +51,9 @@ class OrderStore {
   [[nodiscard]] Words pack_record(OrderIndex record) const;
   [[nodiscard]] std::size_t get_offset(OrderIndex record, bool copy) const;
   [[nodiscard]] std::optional<Words> read_copy(OrderIndex record, bool copy) const;
-  void load_record(OrderIndex record);
+  /// Skips the headers and blocks with a key from `end_key` on.
+  void load_record(OrderIndex record, OrderKey end_key);
+  void load_slot(OrderIndex slot);
 
   const Context& context_;
   OrderTable& table_;
@@ -53,6 +61,8 @@ class OrderStore {
   /// By record: the copy that the next write replaces.
   std::vector<bool> write_copy_;
   IndexSet syncing_records_;
+  SlotStates syncing_states_{};
+  SlotStates saved_states_{};
   bool has_synced_ = false;
 };
 

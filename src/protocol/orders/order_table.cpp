@@ -36,6 +36,16 @@ Receipt OrderTable::get_receipt(OrderIndex slot, RadioId radio) const {
       is_implied ? Receipt::pending : Receipt::not_addressed);
 }
 
+bool OrderTable::is_complete(OrderIndex slot) const {
+  const OrderHeader& header = headers_[slot];
+  std::size_t count = 0;
+  for (RadioId radio = 0; radio < layout_.get_radio_count() && count < header.body.addressee_count;
+       ++radio) {
+    count += get_receipt(slot, radio) != Receipt::not_addressed ? 1 : 0;
+  }
+  return header.has_body && count == header.body.addressee_count;
+}
+
 bool OrderTable::has_pending_order(RadioId radio) const {
   for (OrderIndex slot = 0; slot < max_order_count; ++slot) {
     if (headers_[slot].has_body && !headers_[slot].is_ended &&

@@ -34,6 +34,8 @@ class OrderTable {
   bool merge_entry(const OrderEntry& entry);
   /// Requires that the order in `slot` is addressed to this radio.
   void raise_own_receipt(OrderIndex slot, Receipt receipt);
+  /// Only for a boot, before any other radio can have heard of the slot's state.
+  void erase_slot(OrderIndex slot) { set_header(slot, {}); }
 
   [[nodiscard]] const OrderLayout& get_layout() const { return layout_; }
   /// Returns the whole state at `index`.
@@ -53,6 +55,8 @@ class OrderTable {
   }
   [[nodiscard]] Receipt get_receipt(OrderIndex slot, RadioId radio) const;
   [[nodiscard]] CommandAcknowledgment get_acknowledgment(RadioId subject) const;
+  /// True if the slot has a body, and all the addressees that it states.
+  [[nodiscard]] bool is_complete(OrderIndex slot) const;
   /// True if `radio` has not confirmed the delivery of an active order.
   [[nodiscard]] bool has_pending_order(RadioId radio) const;
 

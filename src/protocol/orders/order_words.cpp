@@ -1,6 +1,6 @@
 #include "protocol/orders/order_words.hpp"
 
-#include <cstdlib>
+#include <algorithm>
 #include <span>
 
 #include "protocol/platform/byte_order.hpp"
@@ -23,14 +23,10 @@ std::uint64_t pack_key(OrderKey key) {
   return pack_field(key.time_s, 0) | pack_field(key.nonce, 32);
 }
 
-OrderKey unpack_key(std::uint64_t word) {
-  return {unpack_field<IncidentTimeS>(word, 0, order_time_bits),
-          unpack_field<std::uint16_t>(word, 32, order_nonce_bits)};
-}
-
 OrderWords pack_header(const OrderHeader& header) {
   const OrderBody& body = header.body;
-  return {pack_key(header.key) | pack_field(header.has_body, 48) | pack_field(header.is_ended, 49),
+  return {pack_key(header.key) | pack_field(header.has_body, 48) | pack_field(header.is_ended, 49) |
+              pack_field(body.addressee_count, 50),
           pack_field(body.issuer, 0) | pack_field(body.audience_label, 16) |
               pack_field(body.point_label, 32) | pack_field(body.kind, 48) |
               pack_field(body.audience, 52) | pack_field(body.has_point, 56) |
@@ -52,6 +48,8 @@ OrderHeader unpack_header(const OrderLayout& layout, const OrderWords& words) {
   body.has_point = unpack_field<bool>(words[1], 56, 1);
   body.is_replacement = unpack_field<bool>(words[1], 57, 1);
   if (body.audience != Audience::everyone) {
+    body.addressee_count =
+        std::clamp<RadioId>(unpack_field<RadioId>(words[0], 50, 14), 1, layout.get_radio_count());
     body.audience_label = unpack_field<LabelId>(words[1], 16, 16);
   }
   if (body.has_point) {
@@ -73,6 +71,11 @@ ReceiptBlock unpack_block(std::size_t radio_count, const OrderWords& words) {
 }
 
 }  // namespace
+
+OrderKey unpack_key(std::uint64_t word) {
+  return {unpack_field<IncidentTimeS>(word, 0, order_time_bits),
+          unpack_field<std::uint16_t>(word, 32, order_nonce_bits)};
+}
 
 OrderWords pack_order_value(const OrderValue& value) {
   if (const auto* header = std::get_if<OrderHeader>(&value)) {

@@ -13,6 +13,8 @@ namespace ridgeline::core {
 
 using OrderWords = std::array<std::uint64_t, 3>;
 
+/// Returns the key in the first word of a header or a block.
+OrderKey unpack_key(std::uint64_t word);
 OrderWords pack_order_value(const OrderValue& value);
 /// Returns `nullopt` if a field is out of range, or if an unused bit is set.
 std::optional<OrderValue> unpack_order_value(const OrderLayout& layout, OrderIndex index,

@@ -100,7 +100,8 @@ bool AntiEntropy::detect_change(LocalTimeUs now_us, bool has_slots, bool is_reco
   is_suspended_ = now_us < suspension_end_us_ ||
                   (is_mass_resumption() && now_us < resumption_start_us_ + max_suspension_us);
   const bool is_spreading = kind_ == EntryKind::track ? resumption_count > 0 : is_new;
-  if (is_spreading && has_slots) {
+  // For orders, the `OrderSummaryTimer` of a summary's sender has judged that.
+  if (is_spreading && has_slots && kind_ != EntryKind::order) {
     if (comparison_ && comparison_->attempt_count == 0 && !comparison_->is_own_need) {
       end_comparison();
     }
@@ -122,7 +123,8 @@ void AntiEntropy::set_price(float price) {
 
 bool AntiEntropy::is_settled(LocalTimeUs now_us) const {
   return now_us >= std::min(settled_us_, latest_settled_us_) &&
-         (kind_ == EntryKind::track || table_.get_hash(kind_) == last_hash_);
+         (kind_ == EntryKind::track || kind_ == EntryKind::order ||
+          table_.get_hash(kind_) == last_hash_);
 }
 
 Summary AntiEntropy::make_summary(std::uint32_t hash_count, std::uint64_t salt) const {

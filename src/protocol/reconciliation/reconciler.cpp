@@ -139,7 +139,7 @@ std::uint32_t Reconciler::make_order_summary(LocalTimeUs now_us, const Slot& slo
   constexpr std::uint32_t base = slot_hash_count + 1;
   const AntiEntropy& exchange = get_exchange(EntryKind::order);
   const std::uint64_t salt = make_slot_salt(context_.get_own_id(), slot);
-  return exchange.is_settled(now_us) && order_timer_.take_is_due(now_us)
+  return order_timer_.take_is_due(now_us)
              ? base * base * base * (1 + exchange.make_summary(slot_hash_count, salt).hash)
              : 0;
 }

@@ -104,6 +104,8 @@ class OrderModel {
     body.is_replacement = code_field(coder, 2, body.is_replacement);
     body.has_point = code_field(coder, 2, body.has_point);
     if (body.audience != Audience::everyone) {
+      body.addressee_count =
+          1 + code_field(coder, layout_.get_radio_count(), body.addressee_count - 1);
       code_index(coder, UINT16_MAX + 1, body.audience_label);
     }
     if (body.has_point) {

@@ -2,12 +2,61 @@
 
 #include <algorithm>
 
+#include "protocol/dissemination/payload_planner.hpp"
+#include "protocol/harness/gossip_frame_codec.hpp"
 #include "protocol/mesh_test.hpp"
+#include "protocol/reconciliation/exchange_codec.hpp"
 
 namespace ridgeline::harness {
 namespace {
 
-/// The radios at both ends of the line can have the command role.
+/// Finds the bytes that a frame would not have without orders.
+class OrderByteCounter {
+ public:
+  explicit OrderByteCounter(const Provisioning& provisioning)
+      : overhead_bytes_(provisioning.radio.overhead_bytes),
+        gossip_(provisioning),
+        exchange_(provisioning) {}
+
+  std::size_t count_bytes(const AirFrame& air_frame) {
+    const std::size_t frame_bytes = overhead_bytes_ + air_frame.payload.size();
+    if (const auto message = exchange_.open_message(air_frame.payload)) {
+      return message->kind == core::EntryKind::order ? frame_bytes : (message->order_hash ? 3 : 0);
+    }
+    const std::optional<GossipFrame> frame = gossip_.open_frame(air_frame);
+    if (!frame) {
+      return 0;
+    }
+    const core::Context& context = gossip_.get_context();
+    const core::gossip::MessageCodec& codec = gossip_.get_message_codec();
+    const int radio_count = context.schedule.get_radio_count();
+    core::gossip::Digest digest(radio_count, core::gossip::get_max_entry_count(radio_count));
+    digest.reset(context.layout.get_end_index(context.layout.get_period(frame->slot)));
+    auto codeword = frame->is_owned() ? std::optional<core::Codeword>(0) : std::nullopt;
+    const bool is_bare = codeword && frame->body.size() <= core::gossip::max_bare_report_bytes;
+    if (is_bare) {
+      codeword = codec.decode_bare_report(frame->body, &digest.table_summary);
+    } else if (!codec.decode_digest(frame->body, codeword, digest) || digest.orders.size() > 0) {
+      return frame_bytes;
+    }
+    constexpr std::uint32_t base = core::slot_hash_count + 1;
+    digest.table_summary %= base * base * base;
+    core::Body body;
+    if (is_bare) {
+      codec.encode_bare_report(*codeword, body, digest.table_summary);
+    } else {
+      codec.encode_digest(codeword, digest, body);
+    }
+    return frame->body.size() - std::min(body.size, frame->body.size());
+  }
+
+ private:
+  std::size_t overhead_bytes_;
+  GossipFrameCodec gossip_;
+  ExchangeFrameCodec exchange_;
+};
+
+/// Two radios of the line have the command role.
 class OrderMeshTest : public MeshTest {
  protected:
   static constexpr RadioId post = observer;
@@ -222,23 +271,19 @@ TEST_F(OrderMeshTest, OrderSpreadsButIsNotSavedWhileSyncsFail) {
 }
 
 TEST_F(OrderMeshTest, SettledAndEndedOrdersCostUnderOneBytePerRadioAndMinute) {
-  const auto measure_bytes_per_minute = [this] {
-    constexpr int minute_count = 120;
-    run_for(300);
-    const std::size_t first_index = mesh.get_frames().size();
-    run_for(60 * minute_count);
-    double byte_count = 0;
-    for (const AirFrame& frame : std::span(mesh.get_frames()).subspan(first_index)) {
-      byte_count += subject_radio.provisioning.radio.overhead_bytes + frame.payload.size();
-    }
-    return byte_count / mesh.get_radio_count() / minute_count;
-  };
-  const double idle_bytes = measure_bytes_per_minute();
   give_order();
   EXPECT_EQ(cancel_order(post, give_order()), OrderError::none);
-  const double bytes = measure_bytes_per_minute();
-  printf("%f %f\n", idle_bytes, bytes);
-  EXPECT_LT(bytes, idle_bytes + 1);
+  run_for(300);
+  constexpr int minute_count = 60;
+  const std::size_t first_index = mesh.get_frames().size();
+  run_for(60 * minute_count);
+  OrderByteCounter counter(subject_radio.provisioning);
+  std::size_t byte_count = 0;
+  for (const AirFrame& frame : std::span(mesh.get_frames()).subspan(first_index)) {
+    byte_count += counter.count_bytes(frame);
+  }
+  EXPECT_GT(byte_count, 0);
+  EXPECT_LT(byte_count, minute_count * mesh.get_radio_count());
 }
 
 TEST_F(OrderMeshTest, CommandAcknowledgesOneRaiseOnly) {

@@ -96,6 +96,43 @@ TEST(OrderStoreTest, HostLimitsTheRecordsOfACommitAndAllBecomeDurable) {
   EXPECT_EQ(Boot(provisioning, platform).table.get_hash(), first.table.get_hash());
 }
 
+TEST(OrderStoreTest, TornFirstSyncOfAnOwnOrderLeavesThatOrItsPredecessorWhole) {
+  Provisioning provisioning = make_provisioning(130);
+  provisioning.command_post_index = 0;
+  const auto merge_order = [](OrderTable& table, OrderKey key) {
+    table.merge_entry(
+        {0, OrderHeader{key, true, false, {.addressee_count = 2, .audience = Audience::crew}}});
+    for (const RadioId radio : {1, 129}) {
+      ReceiptBlock block{key};
+      block.receipts.set_receipt(radio % ReceiptArray::size, Receipt::pending);
+      table.merge_entry({table.get_layout().get_block_index(0, radio), block});
+    }
+  };
+  // Each bit of the mask keeps one of the three records of the second order.
+  for (unsigned mask = 0; mask < 8; ++mask) {
+    MemoryPlatform platform(1);
+    Boot boot(provisioning, platform);
+    merge_order(boot.table, {10});
+    ASSERT_TRUE(boot.commit_changes());
+    harness::Bytes before = platform.get_durable_storage();
+    merge_order(boot.table, {20});
+    ASSERT_TRUE(boot.commit_changes());
+    harness::Bytes torn = platform.get_durable_storage();
+    unsigned record_count = 0;
+    for (std::size_t offset = get_track_records_end(130); offset < torn.size();
+         offset += stored_record_bytes) {
+      if (offset >= before.size() && torn[offset] != 0 && (mask >> record_count++ & 1U) == 0) {
+        torn[offset] = 0;
+      }
+    }
+    ASSERT_EQ(record_count, 3);
+    platform.replace_storage(torn);
+    const Boot next(provisioning, platform);
+    EXPECT_EQ(next.table.get_header(0).key.time_s, mask == 7 ? 20 : 10) << "mask=" << mask;
+    EXPECT_TRUE(next.table.is_complete(0)) << "mask=" << mask;
+  }
+}
+
 TEST(OrderStoreTest, LargestRosterKeepsAllEntriesAfterTheSubjectsRecords) {
   Provisioning provisioning = make_provisioning(max_radio_count);
   MemoryPlatform platform(1);

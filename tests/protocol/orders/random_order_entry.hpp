@@ -16,6 +16,8 @@ inline OrderBody draw_order_body(const OrderLayout& layout, std::mt19937_64& ran
   body.kind = static_cast<OrderKind>(random() % order_kind_names.size());
   body.audience = static_cast<Audience>(random() % audience_names.size());
   body.audience_label = body.audience == Audience::everyone ? 0 : random();
+  body.addressee_count =
+      body.audience == Audience::everyone ? 0 : 1 + random() % layout.get_radio_count();
   body.is_replacement = random() % 2 == 0;
   body.has_point = random() % 2 == 0;
   if (body.has_point) {
