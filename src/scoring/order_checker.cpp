@@ -12,6 +12,11 @@ namespace {
 /// The point is rounded to whole meters.
 constexpr std::int32_t max_point_error_cm = 50;
 
+IncidentTimeS get_deadline_s(const ScoringSetup& setup) {
+  constexpr IncidentTimeS large_deadline_s = 300;
+  return setup.radio_count > small_roster_size ? large_deadline_s : settling_s;
+}
+
 bool has_content(const Order& shown, OrderContent content) {
   if (shown.content.point && content.point &&
       std::abs(shown.content.point->east_cm - content.point->east_cm) <= max_point_error_cm &&
@@ -50,7 +55,7 @@ void OrderChecker::add_violation(RadioId observer, RadioId subject, OrderId id,
 }
 
 bool OrderChecker::is_overdue(IncidentTimeS since_s) const {
-  return since_s != no_time_s && world_.time_s - since_s >= settling_s;
+  return since_s != no_time_s && world_.time_s - since_s >= get_deadline_s(world_.setup);
 }
 
 void OrderChecker::apply_event(RadioId radio, RadioEvent event) {
@@ -176,14 +181,15 @@ void OrderChecker::check_delivery(RadioId observer, OrderId id, const TrueOrder&
   const RadioProgress& issuer = order.radios[order.tally.issuer];
   const RadioProgress& progress = order.radios[observer];
   const bool is_active = progress.view && progress.view->is_active;
-  const bool is_missing = issuer.view && issuer.view->is_active && !order.tally.ended_s &&
-                          progress.is_addressed &&
+  const bool is_missing = issuer.view && issuer.view->is_active && issuer.view->is_saved &&
+                          !order.tally.ended_s && progress.is_addressed &&
                           (!progress.view || progress.view->own_receipt < Receipt::delivered);
   if ((is_missing || (is_active && issuer.has_end)) && is_overdue(issuer.view_since_s) &&
       world_.are_scored_both_ways(order.tally.issuer, observer)) {
     add_violation(observer, observer, id,
-                  is_missing ? "a radio that is connected to the issuer lacks it after 120 s"
-                             : "a radio that is connected to the issuer lacks its end after 120 s");
+                  is_missing
+                      ? "a radio that is connected to the issuer lacks it at the deadline"
+                      : "a radio that is connected to the issuer lacks its end at the deadline");
   }
 }
 
@@ -215,7 +221,7 @@ void OrderChecker::check_receipt_delay(RadioId radio, OrderId id, Receipt receip
   if (progress.view && receipt < progress.view->own_receipt && !order.tally.ended_s &&
       is_overdue(progress.view_since_s) && world_.are_scored_both_ways(order.tally.issuer, radio)) {
     add_violation(order.tally.issuer, radio, id,
-                  "the issuer lacks the receipt of a connected radio after 120 s");
+                  "the issuer lacks the receipt of a connected radio at the deadline");
   }
 }
 
@@ -226,11 +232,16 @@ void OrderChecker::check_roll_call(RadioId observer, OrderId id,
     return;
   }
   TrueOrder& order = found->second;
+  const std::optional<Order>& view = order.radios[observer].view;
+  const bool is_complete =
+      observer == order.tally.issuer && view && view->is_saved && view->is_active;
   for (RadioId radio = 0; radio < world_.get_radio_count(); ++radio) {
     const RadioProgress& progress = order.radios[radio];
     const Receipt receipt = receipts[radio];
     if (receipt != Receipt::not_addressed && !progress.is_addressed) {
       add_violation(observer, radio, id, "the roll call has a radio that is not addressed");
+    } else if (receipt == Receipt::not_addressed && progress.is_addressed && is_complete) {
+      add_violation(observer, radio, id, "the issuer's saved roll call lacks an addressee");
     } else if (receipt >= Receipt::delivered && progress.shown_s == no_time_s) {
       add_violation(observer, radio, id, "it counts as delivered to a radio that never showed it");
     } else if (receipt == Receipt::acknowledged && progress.acknowledged_s == no_time_s) {

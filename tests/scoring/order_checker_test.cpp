@@ -97,6 +97,11 @@ TEST_F(OrderCheckerTest, RollCallWithAnotherRadioFails) {
   expect_violation("a radio that is not addressed");
 }
 
+TEST_F(OrderCheckerTest, SavedRollCallWithoutAnAddresseeFails) {
+  roll_call[1] = Receipt::not_addressed;
+  expect_violation("lacks an addressee");
+}
+
 TEST_F(OrderCheckerTest, DisplayOnAnotherRadioFails) {
   views[2][0].own_receipt = Receipt::delivered;
   expect_violation("a radio that it does not address");
@@ -141,7 +146,7 @@ TEST_F(OrderCheckerTest, LostStorageExcusesARevivalOnlyUntilTheRadioIsConnected)
   run_seconds();
   incident.restart_radio(1, /*is_storage_lost=*/true);
   views[1][0].is_active = true;
-  expect_violation("lacks its end after 120 s", 121);
+  expect_violation("lacks its end at the deadline", 121);
 }
 
 TEST_F(OrderCheckerTest, LossOfASavedOrderFails) {
@@ -154,7 +159,7 @@ TEST_F(OrderCheckerTest, LossOfASavedOrderFails) {
 TEST_F(OrderCheckerTest, MissingDeliveryFails) {
   views[1].clear();
   roll_call[1] = Receipt::pending;
-  expect_violation("lacks it after 120 s", 121);
+  expect_violation("lacks it at the deadline", 121);
 }
 
 TEST_F(OrderCheckerTest, MissingDeliveryWithoutALinkPasses) {

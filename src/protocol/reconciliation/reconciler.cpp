@@ -112,7 +112,7 @@ std::uint32_t Reconciler::make_order_summary(LocalTimeUs now_us, const Slot& slo
   constexpr std::uint32_t base = slot_hash_count + 1;
   const AntiEntropy& exchange = get_exchange(EntryKind::order);
   const std::uint64_t salt = make_slot_salt(context_.get_own_id(), slot);
-  return exchange.is_settled(now_us) && order_timer_.take_is_due(now_us)
+  return order_timer_.take_is_due(now_us)
              ? base * base * base * (1 + exchange.make_summary(slot_hash_count, salt).hash)
              : 0;
 }
@@ -165,7 +165,6 @@ void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
   if (!frame.is_beacon) {
     release_.record_neighbor(now_us, rssi_dbm);
   }
-  order_timer_.record_frame(now_us, frame.sender);
   const bool has_other_tracks =
       summary != 0 && compare_slot_summary(now_us, frame, rssi_dbm, summary);
   if (!radio_.view.is_first_run()) {
@@ -193,10 +192,8 @@ bool Reconciler::compare_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
     }
     // In a cold start, a subject is silent only because the first reports are still on their way.
     const bool is_deferred =
-        kind == EntryKind::order
-            ? !order_timer_.is_quiet(now_us)
-            : kind == EntryKind::track && (release_.is_recovering() ||
-                                           (radio_.view.is_first_run() && now_us < cold_start_us));
+        kind == EntryKind::track &&
+        (release_.is_recovering() || (radio_.view.is_first_run() && now_us < cold_start_us));
     if (digit > 0) {
       get_exchange(kind).record_summary(is_equal);
     }
