@@ -26,5 +26,16 @@ TEST(FlagRestartTest, RestoredRaiseDoesNotReturnAfterAClearWithAnotherLineage) {
 // After the restart, no report states the raises of its subject.
 TEST(FlagRestartTest, FlagsOfRestartedSubjectsReachAllMaps) { expect_right_flags(42'001'312, 20); }
 
+// 308 of 369 radios raise their flags, and all restart. The repair of the clears competes with the
+// catch-up of the tracks.
+TEST(FlagRestartTest, MapsAreRebuiltWhileHundredsOfClearsSpread) {
+  Scenario scenario = draw_scenario(12);
+  scenario.duration_s = 215;
+  SimulationOptions options;
+  options.thread_count = 1;
+  const Report report = run_simulation(scenario, make_protocol(), options);
+  EXPECT_EQ(report.violations.get_failure_count(), 0) << format_summary(report);
+}
+
 }  // namespace
 }  // namespace ridgeline

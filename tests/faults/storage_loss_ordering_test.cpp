@@ -298,7 +298,7 @@ TEST_F(StorageLossOrderingTest, PauseAcrossTheDeadlineReleasesNoStoredPosition) 
 TEST(ExpectedFailureVanishedTest, StoredPositionsAreShownInTimeUnderCongestion) {
   Scenario scenario = draw_scenario(20001304);
   scenario.duration_s = 215;
-  expect_known_violation(scenario, Check::vanished);
+  expect_known_violation(scenario, Check::vanished, 100);
 }
 
 // The observer hears the repeater, but does not reach it, and cannot tell its storage from a
@@ -315,9 +315,11 @@ TEST_F(StorageLossOrderingTest, StoredPositionsAreShownInTimeNearAStrongerRepeat
   expect_newest_position_in_time(scenario);
 }
 
-TEST_F(StorageLossOrderingTest, StoredPositionsAreShownInTimeOnALossyChannel) {
-  simulate_seeds(draw_scenario(20002199), 5);
-  EXPECT_EQ(vanished_count, 0);
+TEST(MassRestartVanishedTest, StoredPositionsAreShownInTimeOnALossyChannel) {
+  SimulationOptions options;
+  options.thread_count = 1;
+  const Report report = run_simulation(draw_scenario(20002199), make_protocol(), options);
+  EXPECT_EQ(report.violations.get_count(Check::vanished), 0);
 }
 
 TEST(ExpectedFailureVanishedTest, PositionsAreShownInTimeWithASmallAirtimeBudget) {

@@ -22,21 +22,25 @@ class ContactMonitor {
     reception_share_ += (share - reception_share_) / reception_filter_s;
   }
   /// `unanswered_count` is the number of queries since the last answer.
-  [[nodiscard]] bool has_neighbor(LocalTimeUs now_us, int unanswered_count) const {
+  [[nodiscard]] bool has_neighbor(LocalTimeUs now_us, int unanswered_count,
+                                  bool is_storage_recent) const {
     // A neighbor with scarce airtime skips most of its slots.
     if (has_scarce_airtime(context_.provisioning)) {
       return is_recent(frame_times_us_[0], now_us);
     }
     return is_recent(frame_times_us_.back(), now_us) && contact_us_ < now_us - min_contact_us &&
-           (reception_share_ >= min_reception_share || unanswered_count < max_unanswered_count);
+           (reception_share_ >= (is_storage_recent ? min_recent_share : min_reception_share) ||
+            unanswered_count < max_unanswered_count);
   }
 
  private:
   /// A neighbor has sent three frames within these rounds, and has been in range for this time.
   static constexpr int contact_round_count = 4;
   static constexpr LocalTimeUs min_contact_us = 30 * microseconds_per_second;
-  /// Below this share, so many queries without an answer show that no link is usable.
+  /// Below the first share, so many queries without an answer show that no link is usable. Recent
+  /// storage is rarely outdated, so the second share applies to it.
   static constexpr float min_reception_share = 0.35F;
+  static constexpr float min_recent_share = 0.55F;
   static constexpr int max_unanswered_count = 8;
   static constexpr float reception_filter_s = 40;
 

@@ -246,8 +246,7 @@ bool Reconciler::receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame&
     lacked_ranges_ |= exchange.find_lacked_ranges(now_us, *message);
   } else if (message->kind == EntryKind::track) {
     const bool is_equal = exchange.is_equal(statement);
-    release_.record_neighbor(now_us, statement.rssi_dbm);
-    release_.record_message(now_us, *message, is_equal);
+    release_.record_message(now_us, *message, statement.rssi_dbm, is_equal);
     fetcher_.receive_message(now_us, *message, statement.rssi_dbm, is_equal, airtime_us);
     responder_.receive_message(now_us, *message, statement.rssi_dbm);
   }

@@ -92,14 +92,16 @@ ReleasePolicy::Evidence ReleasePolicy::get_evidence(LocalTimeUs now_us, RadioId 
              : evidence_[subject];
 }
 
-void ReleasePolicy::record_offer(LocalTimeUs now_us, RadioId subject, Version version) {
+void ReleasePolicy::record_offer(LocalTimeUs now_us, RadioId subject, Version version,
+                                 bool is_near) {
   // No earlier boot has shown a later report, and a holder that speaks only shortly before the
   // deadline was probably out of contact before the boot. Neither invalidates a confirmation.
   const bool is_dispute = evidence_[subject] != Evidence::confirmed ||
                           (version <= round_up_to_seconds(radio_.clock.get_time_us(0)) &&
                            now_us + late_offer_us < release_us_);
   answer_count_ = has_newer_offer(subject) ? answer_count_ : 0;
-  is_disputed_[subject] = (is_disputed_[subject] && has_newer_offer(subject)) || is_dispute;
+  is_disputed_[subject] =
+      (is_disputed_[subject] && has_newer_offer(subject)) || (is_dispute && is_near);
   offered_times_s_[subject] =
       std::max(offered_times_s_[subject], std::min(version - 1, table_.get_cutoff_s()));
 }
@@ -136,7 +138,10 @@ void ReleasePolicy::record_answer(const ExchangeMessage& answer, Evidence eviden
 }
 
 void ReleasePolicy::record_message(LocalTimeUs now_us, const ExchangeMessage& message,
-                                   bool is_equal) {
+                                   float rssi_dbm, bool is_equal) {
+  record_neighbor(now_us, rssi_dbm);
+  const bool is_near =
+      rssi_dbm >= radio_.context.provisioning.radio.sensitivity_dbm + cautious_margin_db;
   record_summary(now_us, is_equal, frame_hash_count);
   const Evidence evidence = message.may_be_outdated ? Evidence::shared : Evidence::confirmed;
   if (is_equal && !is_complete_) {
@@ -147,7 +152,7 @@ void ReleasePolicy::record_message(LocalTimeUs now_us, const ExchangeMessage& me
   }
   for (const auto [subject, version] : message.versions) {
     if (version > table_.get_version(EntryKind::track, subject, 0)) {
-      record_offer(now_us, subject, version);
+      record_offer(now_us, subject, version, is_near);
     } else if (version != absent_version && version <= table_.get_held_version(subject)) {
       add_evidence(subject, subject + 1, evidence);
     }
@@ -198,7 +203,8 @@ std::optional<ReleasePolicy::Evidence> ReleasePolicy::find_required_evidence(
       fetcher_.get_peers().has_differing_peer(now_us)) {
     return std::nullopt;
   }
-  if (!contact_.has_neighbor(now_us, fetcher_.get_unanswered_count())) {
+  if (!contact_.has_neighbor(now_us, fetcher_.get_unanswered_count(),
+                             !view.may_have_lost_positions())) {
     return Evidence::disputed;
   }
   return std::min(get_expected_evidence(), is_scarce ? Evidence::confirmed : Evidence::shared);

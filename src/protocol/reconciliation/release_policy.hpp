@@ -19,12 +19,14 @@ class ReleasePolicy {
 
   /// The clock has been set or has stepped, or a pause has ended.
   void restart_timers(LocalTimeUs now_us);
-  /// Call for each frame that needs a verified clock, with its signal strength at full power.
+  /// Call for each slotted frame that needs a verified clock, with its signal strength at full
+  /// power.
   void record_neighbor(LocalTimeUs now_us, float rssi_dbm);
   /// A neighbor has stated a summary of its tracks, which is one of `hash_count`.
   void record_summary(LocalTimeUs now_us, bool is_equal, std::uint32_t hash_count);
   /// Call after the merge of a message about tracks. `is_equal` compares its summary.
-  void record_message(LocalTimeUs now_us, const ExchangeMessage& message, bool is_equal);
+  void record_message(LocalTimeUs now_us, const ExchangeMessage& message, float rssi_dbm,
+                      bool is_equal);
   /// The tracks of the silent subjects have changed.
   void record_change() { has_change_ = true; }
   /// See `ContactMonitor::record_reception_share`.
@@ -57,8 +59,9 @@ class ReleasePolicy {
   /// Applies to the silent subjects in the range.
   void add_evidence(RadioId begin_index, RadioId end_index, Evidence evidence);
   [[nodiscard]] Evidence get_evidence(LocalTimeUs now_us, RadioId subject) const;
-  /// A radio has stated `version`, which is newer than the held one.
-  void record_offer(LocalTimeUs now_us, RadioId subject, Version version);
+  /// A radio has stated `version`, which is newer than the held one. Unless it `is_near`, its track
+  /// may never arrive.
+  void record_offer(LocalTimeUs now_us, RadioId subject, Version version, bool is_near);
   [[nodiscard]] LocalTimeUs get_rounds_us(std::int64_t round_count) const {
     return round_count * radio_.context.schedule.get_round_s() * microseconds_per_second;
   }
