@@ -1,6 +1,6 @@
 # Catch-up after a restart, and a bound on the reconciler's traffic
 
-[docs/emergency.md](../docs/emergency.md#after-a-restart) describes the result; [reconciler.md](reconciler.md) has the comparisons that it builds on.
+This is the first design; [docs/emergency.md](../docs/emergency.md#after-a-restart) describes the present one. [reconciler.md](reconciler.md) has the comparisons that it builds on.
 The reconciler costs more over ridges than before.
 
 ## Problem
@@ -134,21 +134,5 @@ I chose 15 s on those variants, and that difference was chance. On ten new varia
 
 So the repetition delays the catch-up of tracks after that mass restart; the cause was not traced. A limit of 30% of a digest left 4 of 10, the old backoff 6, and repeating only below 50% reception 7 of 15.
 
-## Emergencies during a departure
-
-`range-1500.toml` with the departure at 240 s and the requests at 360 s. Every promise holds, and the live share is 1.0.
-
-| case | 99% of the maps | all |
-|---|---|---|
-| Ten raises, seeds 611 and 612 | 5 s | 5 s |
-| All 400 raise, seed 613 | 18 s | 30 s |
-
-## Open
-
-The fault search fails 4 of the new seeds 34,000,001 to 34,000,400, all with `vanished` and one also with `rebuild`. Seed 34000278 is a collapse of 370 radios at 50% loss; the others were not traced.
-
-- In `overlapping.toml`, a radio whose near neighbors are all lossy can fail most queries, the throttle leaves a lone radio one answer frame per query, and a holder on a weak link can go unasked.
-- Mass restarts or requests where interference reaches far beyond carrier sense: seeds 31000110, 31000225, 32000025 and 33000569. Exchange frames take up to half of the channel there.
-- A radio that hears a neighbor but does not reach it withholds its stored tracks (seed 20002199), by choice.
-- 3 of 40 variants of seed 96 show a cleared flag again, by the limit of lineages in [reconciler.md](reconciler.md#the-merge-of-notices).
-- The reconciler has grown from about 2,000 lines to 3,400.
+The later work on margins, with the present figures and open cases, is in [reconciler-margin.md](reconciler-margin.md).
+It replaced the partial passes, and removed the requests for missed clears.
