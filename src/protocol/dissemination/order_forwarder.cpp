@@ -13,7 +13,8 @@ constexpr float max_block_wait_s = 8;
 constexpr float priority_gain = 10;
 /// A block collects receipts for this long.
 constexpr float aggregation_s = 3;
-/// Fewer radios have fewer digests to ride on, and an idle channel, so their blocks wait less.
+/// Those two times scale with the radios that report. More have more blocks, and fewer have an idle
+/// channel and few digests to ride on.
 constexpr float min_block_time_scale = 0.2;
 constexpr std::size_t block_copy_count = 2;
 /// The own receipt causes an extra frame after this time among the reference roster. With equal
@@ -65,7 +66,7 @@ bool OrderForwarder::is_catch_up(OrderIndex index) const {
 }
 
 float OrderForwarder::get_block_time_scale() const {
-  return std::clamp(context_.active_scale, min_block_time_scale, 1.0F) * context_.wait_scale;
+  return std::max(context_.active_scale, min_block_time_scale);
 }
 
 OrderForwarder::Demand* OrderForwarder::find_demand(OrderIndex index) {

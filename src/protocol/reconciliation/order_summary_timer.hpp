@@ -19,13 +19,15 @@ class OrderSummaryTimer {
   void record_change(LocalTimeUs now_us);
   /// Some radio has restarted, resumed or fallen silent, or has compared its orders.
   void record_event(LocalTimeUs now_us) { event_end_us_ = now_us + get_window_us(); }
-  /// Call before each slotted frame is applied. `is_silent` means that the sender is not live.
-  void record_sender(LocalTimeUs now_us, RadioId sender, bool is_silent);
+  /// Call before each slotted frame is applied. The sender's last report is `silence_s` before the
+  /// cutoff of the `ReplicatedTable`.
+  void record_sender(LocalTimeUs now_us, RadioId sender, IncidentTimeS silence_s);
   /// Call for each own slot. Returns true if it is to have the summary.
   bool take_is_due(LocalTimeUs now_us);
 
  private:
   [[nodiscard]] LocalTimeUs get_window_us() const;
+  [[nodiscard]] LocalTimeUs scale_duration_us(LocalTimeUs duration_us) const;
   [[nodiscard]] bool is_quiet(LocalTimeUs now_us) const {
     return now_us >= quiet_us_ && recorded_hash_ == table_.get_hash();
   }

@@ -55,7 +55,7 @@ class Reconciler {
   /// Call for each slotted frame, before its reports are applied.
   void record_slotted_sender(LocalTimeUs now_us, RadioId sender) {
     order_timer_.record_sender(now_us, sender,
-                               table_.get_held_version(sender) <= table_.get_cutoff_s());
+                               table_.get_cutoff_s() - table_.get_held_version(sender));
   }
   /// Call for each slotted frame, with its summary or 0.
   void receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm,
