@@ -219,9 +219,12 @@ void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,
       layout.get_end_index(period) == state_.window.get_end()) {
     // The frame itself serves the demand for its report.
     const ColumnMask demand = std::exchange(state_.window[index].demand, 0);
+    // Absent radios leave fewer own slots for digests, and make each bitmap longer.
+    const float share = state_.context.get_active_share();
     const bool has_digest =
         (get_urgency(state_.context.now_cs) >=
-             min_slot_urgency / std::sqrt(static_cast<float>(layout.get_group_size())) ||
+             min_slot_urgency * share * share /
+                 std::sqrt(static_cast<float>(layout.get_group_size())) ||
          (state_.comparator.is_due() && state_.sites.get_neighbor_count() > 0)) &&
         builder_.build_body(period, codeword, digest_capacity_bytes, body, table_summary);
     state_.window.add_demand(index, demand);

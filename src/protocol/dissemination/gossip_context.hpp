@@ -44,6 +44,8 @@ struct GossipContext {
         wait_scale(time_scale) {}
 
   [[nodiscard]] float get_elapsed_s(TimeCs since_cs) const { return to_seconds(now_cs - since_cs); }
+  /// Returns the share of the roster that reports.
+  [[nodiscard]] float get_active_share() const { return active_scale / roster_scale; }
   [[nodiscard]] int get_width(Codeword codeword) const {
     return code.get_layer_widths().get_total_width(codeword);
   }

@@ -182,7 +182,8 @@ PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, const Digest& dige
   const Limits limits{
       capacity_bits, digest.has_baseless,
       digest.track_checksum ? std::min(context_.radio_count, max_checked_bitmap_size) : 0,
-      is_grouped ? backlog_value_bits * std::min(1.0F, contender_count / full_value_contender_count)
+      is_grouped ? backlog_value_bits * context_.get_active_share() *
+                       std::min(1.0F, contender_count / full_value_contender_count)
                  : 0};
   const PayloadPlan plain = plan_longest_prefix(true, limits);
   const auto lagging_count = std::ranges::count_if(items_, [&](ReportIndex index) {
