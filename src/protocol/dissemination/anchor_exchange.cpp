@@ -44,6 +44,12 @@ void AnchorExchange::add_demand(RadioId subject, ColumnMask columns, TimeCs due_
                                         demand.is_urgent || is_urgent, true};
 }
 
+void AnchorExchange::forward_silent_track(RadioId subject) {
+  if (window_.is_old(window_.get_next_index(subject) + context_.radio_count)) {
+    add_demand(subject, sites_.get_established_sites(), context_.now_cs, false);
+  }
+}
+
 void AnchorExchange::record_overheard(RadioId subject, ColumnMask unreached, bool is_new) {
   Demand& demand = demands_[subject];
   demand.columns &= unreached;
@@ -57,7 +63,7 @@ void AnchorExchange::add_backlog(TimeCs time_cs, Backlog& backlog) {
   std::erase_if(subjects_, [&](RadioId subject) {
     Demand& demand = demands_[subject];
     // A track that another clock has timed is no base for its receiver.
-    if (demand.columns == 0 || window_.needs_anchor(subject) ||
+    if (demand.columns == 0 || window_.get_next_index(subject) < 0 ||
         table_[subject].track.attributes.time_error_level > 0) {
       demand = {};
       return true;

@@ -39,6 +39,9 @@ class AnchorExchange {
       demands_[subject].columns &= remaining;
     }
   }
+  /// The reconciler has merged the subject's track. If that is three rounds old, no step will
+  /// reveal it to the next sites, and an anchor costs a fifth of the comparisons that would.
+  void forward_silent_track(RadioId subject);
   /// Another radio has sent the subject's anchor, to all but `unreached`.
   void record_overheard(RadioId subject, ColumnMask unreached, bool is_new);
 

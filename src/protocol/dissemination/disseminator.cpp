@@ -94,6 +94,10 @@ void Disseminator::refresh_tracks() {
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
     if (state_.window.merge_anchor(subject, state_.table[subject].track)) {
       state_.startup.record_track(subject);
+      // A starting radio has fetched what its neighbors hold already.
+      if (!state_.startup.is_starting() && !has_backlog()) {
+        state_.anchors.forward_silent_track(subject);
+      }
     }
   }
 }
