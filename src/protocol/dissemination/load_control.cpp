@@ -36,8 +36,10 @@ constexpr float zero_width_level = 12;
 constexpr float foot_level_offset = 8;
 /// The limit on the bits in flight, in seconds at the bit rate. It grows with a larger roster,
 /// whose radios wait longer to fill their frames.
-constexpr float window_s = 0.06;
+constexpr float window_s = 0.075;
 constexpr float window_exponent = 0.7;
+/// At this mean latency, the slowest entries are nearly stale, so the window is half as large.
+constexpr float critical_latency_s = 12;
 /// The latency stays low until a mesh is nearly saturated, so the rate has a limit of its own.
 constexpr float max_stream_share = 0.016;
 /// A vehicle counts as parked once it has been slower than this since its last fix.
@@ -108,10 +110,12 @@ float LoadControl::get_slack_level(bool is_aboard) const {
   const float demand_bps = context_.active_scale * reference_radio_count *
                            std::lerp(other_report_bits, driver_report_bits, driver_share_) /
                            static_cast<float>(context_.round_s);
-  const float scaled_window_s = window_s * get_path_factor() *
-                                std::pow(std::max(1.0F, context_.active_scale), window_exponent);
+  const float latency_s = latency_s_ / get_path_factor();
+  const float risk = latency_s / critical_latency_s;
+  const float scaled_window_s =
+      window_s * std::pow(std::max(1.0F, context_.active_scale), window_exponent) / (1 + risk * risk);
   const float allowed_bps = static_cast<float>(provisioning.radio.bitrate_bps) * scaled_window_s /
-                            std::max(latency_s_, scaled_window_s / max_stream_share);
+                            std::max(latency_s, scaled_window_s / max_stream_share);
   const auto base_slack_m =
       static_cast<float>(context_.node.settings.error_bound_m + provisioning.gnss.accuracy_m);
   // Two levels double the slack.
