@@ -11,6 +11,9 @@ constexpr float small_roster_startup_s = 90;
 constexpr float large_roster_startup_s = 250;
 /// Counts differ while the first keyframes are in flight, so the comparison starts after them.
 constexpr float comparison_delay_round_count = 1.3;
+/// On a slow channel that takes longer, since flooding one keyframe occupies it for this many bits.
+constexpr float keyframe_flood_bits = 640;
+constexpr float max_comparison_delay_round_count = 1.65;
 /// An older track is not counted, and not sent as an answer.
 constexpr IncidentTimeS max_live_age_s = 55;
 constexpr float target_timeout_s = 10;
@@ -57,8 +60,12 @@ bool StartupExchange::is_starting() const {
 }
 
 bool StartupExchange::is_in_first_round() const {
+  const auto round_s = static_cast<float>(context_.round_s);
+  const float flood_s = keyframe_flood_bits * static_cast<float>(context_.radio_count) /
+                        static_cast<float>(context_.node.provisioning.radio.bitrate_bps);
   return context_.get_elapsed_s(context_.start_cs) <
-         comparison_delay_round_count * static_cast<float>(context_.round_s);
+         std::clamp(flood_s, comparison_delay_round_count * round_s,
+                    max_comparison_delay_round_count * round_s);
 }
 
 bool StartupExchange::is_comparing() const { return is_starting() && !is_in_first_round(); }
