@@ -112,8 +112,9 @@ float LoadControl::get_slack_level(bool is_aboard) const {
                            static_cast<float>(context_.round_s);
   const float latency_s = latency_s_ / get_path_factor();
   const float risk = latency_s / critical_latency_s;
-  const float scaled_window_s =
-      window_s * std::pow(std::max(1.0F, context_.active_scale), window_exponent) / (1 + risk * risk);
+  const float scaled_window_s = window_s *
+                                std::pow(std::max(1.0F, context_.active_scale), window_exponent) /
+                                (1 + risk * risk);
   const float allowed_bps = static_cast<float>(provisioning.radio.bitrate_bps) * scaled_window_s /
                             std::max(latency_s, scaled_window_s / max_stream_share);
   const auto base_slack_m =
