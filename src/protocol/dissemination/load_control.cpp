@@ -115,14 +115,17 @@ float LoadControl::get_slack_level(bool is_aboard) const {
   const float scaled_window_s = window_s *
                                 std::pow(std::max(1.0F, context_.active_scale), window_exponent) /
                                 (1 + risk * risk);
-  const float allowed_bps = static_cast<float>(provisioning.radio.bitrate_bps) * scaled_window_s /
-                            std::max(latency_s, scaled_window_s / max_stream_share);
+  const float max_bps = max_stream_share * static_cast<float>(provisioning.radio.bitrate_bps);
+  const float allowed_bps =
+      max_bps / std::max(1.0F, max_stream_share * latency_s / scaled_window_s);
   const auto base_slack_m =
       static_cast<float>(context_.node.settings.error_bound_m + provisioning.gnss.accuracy_m);
   // Two levels double the slack.
   const float max_level =
       zero_width_level + 2 * std::log2(static_cast<float>(context_.round_s) / base_slack_m);
-  const float level = max_level * (1 - allowed_bps / std::max(allowed_bps, demand_bps));
+  // A low rate is not the cause of a high latency, as over ridges, so the slack would gain little.
+  const float level = max_level * (1 - allowed_bps / std::max(allowed_bps, demand_bps)) *
+                      std::min(1.0F, demand_bps / max_bps);
   return std::max(0.0F, level - (is_aboard ? 0 : foot_level_offset));
 }
 

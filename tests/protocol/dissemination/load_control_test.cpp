@@ -40,11 +40,12 @@ class LoadControlTest : public testing::Test {
 };
 
 TEST_F(LoadControlTest, PriceAndSlackReturnAfterAnOverload) {
-  store_tracks(200);
+  store_tracks(400);
   run_seconds(120, 15, 25);
   EXPECT_GT(load.get_price(), 5);
   EXPECT_GT(load.get_slack_level(false), 0);
   EXPECT_GT(load.get_slack_level(true), load.get_slack_level(false));
+  store_tracks(40);
   run_seconds(120, 1, 2);
   EXPECT_LT(load.get_price(), 1.05);
   EXPECT_EQ(load.get_slack_level(true), 0);
@@ -84,10 +85,12 @@ TEST_F(LoadControlTest, DriversCountUnderAWideSlackAndParkedVehiclesDoNot) {
   EXPECT_EQ(load.get_slack_level(true), 0);
 }
 
-TEST_F(LoadControlTest, ColdStartLeavesTheSlackUnchanged) {
+TEST_F(LoadControlTest, LatencyAtALowRateLeavesTheSlackOnFootUnchanged) {
   store_tracks(40);
-  run_seconds(30, 15, 10);
-  EXPECT_LT(load.get_slack_level(true), 0.5);
+  run_seconds(120, 15, 7);
+  EXPECT_EQ(load.get_slack_level(true), 0);
+  run_seconds(120, 15, 25);
+  EXPECT_LT(load.get_slack_level(true), 4);
   EXPECT_EQ(load.get_slack_level(false), 0);
 }
 
