@@ -71,9 +71,10 @@ float AnchorRequester::get_idle_wait_s(float wait_s, TimeCs time_cs) const {
 
 int AnchorRequester::count_due_subjects(TimeCs time_cs) const {
   const float evidence_count = get_evidence_count();
-  // With scarce airtime, answers take longer than a round, and repeated sets delay them.
+  // With scarce airtime, answers take longer than a round, and repeated sets delay them. With
+  // grouped slots, sets repeat keyframes that are only late, and `TrackFetcher` serves restarts.
   if (!responder_ || evidence_count < min_evidence_count || time_cs < transfer_end_cs_ ||
-      has_scarce_airtime(context_.node.provisioning)) {
+      has_scarce_airtime(context_.node.provisioning) || context_.layout.get_group_size() > 1) {
     return 0;
   }
   int count = 0;
@@ -103,7 +104,9 @@ bool AnchorRequester::needs_responder(int anchor_count) const {
       get_max_burst_s(provisioning.budget) * provisioning.radio.bitrate_bps) {
     return false;
   }
-  if (contention_.get_contender_count() <= min_busy_contender_count) {
+  // With grouped slots, few own slots have room for an answer.
+  if (contention_.get_contender_count() <= min_busy_contender_count ||
+      context_.layout.get_group_size() > 1) {
     return true;
   }
   // On a busy channel, one responder waits long for a frame, while the next own slot of any holder

@@ -119,7 +119,9 @@ void FrameReceiver::read_anchors(const Digest& digest, const Sender& sender) {
     }
     // After a merge or a common boot, the sites that this frame did not reach probably lack it too.
     // So do they behind a bottleneck, where no step that the anchor has skipped will arrive.
+    // With grouped slots, reports are often that late without one.
     const bool has_skipped_steps =
+        state_.context.layout.get_group_size() == 1 &&
         state_.window.get_next_index(subject) - old_next_index >= 2 * state_.context.radio_count;
     if (is_new && (was_missing || has_skipped_steps)) {
       const bool is_common_boot = digest.seen_count && state_.startup.is_starting();
