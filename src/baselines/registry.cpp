@@ -195,6 +195,9 @@ void Protocol::check_scenario(const Scenario& scenario, std::int64_t transmit_le
 
 void Protocol::check_provisioning(const Provisioning& provisioning, double first_fix_s) const {
   check_energy_budget(provisioning.budget);
+  if (provisioning.key_schedule.change_count > 0 && spec_->create_node != &ridgeline::create_node) {
+    throw InputError(fmt::format("protocol '{}' cannot change its key", spec_->name));
+  }
   const std::string_view error = spec_->find_configuration_error(provisioning, settings_);
   if (!error.empty()) {
     throw InputError(fmt::format("protocol '{}' cannot run with {} radios: {}", spec_->name,

@@ -16,6 +16,7 @@ namespace {
 struct ProvisionOptions {
   ProvisionRequest request;
   std::optional<std::string> incident_start;
+  std::optional<std::string> key_change_time;
   std::filesystem::path output_directory;
   bool may_replace_files = false;
 };
@@ -23,6 +24,7 @@ struct ProvisionOptions {
 void print_changes(const std::optional<IncidentRecord>& previous, const IncidentRecord& record) {
   IncidentRecord unissued = record;
   unissued.assignments.assign(record.assignments.size(), {});
+  unissued.key_change_times_s.clear();
   for (const std::string& line : list_changes(previous.value_or(unissued), record)) {
     fmt::print("{}\n", line);
   }
@@ -34,6 +36,9 @@ void print_changes(const std::optional<IncidentRecord>& previous, const Incident
 void run_provision(ProvisionOptions options) {
   if (options.incident_start) {
     options.request.start_unix_s = parse_unix_time_s(*options.incident_start);
+  }
+  if (options.key_change_time) {
+    options.request.key_change_unix_s = parse_unix_time_s(*options.key_change_time);
   }
   ProvisioningDirectory directory(options.output_directory);
   Revision revision = make_revision(options.request, directory.get_previous_record());
@@ -61,6 +66,9 @@ void run_provision(ProvisionOptions options) {
   fmt::print("Valid from {}.\nFingerprint {}, roster {}\n",
              format_incident_window(directory.get_record()), directory.get_fingerprint(),
              directory.get_roster_id());
+  if (!directory.get_record().key_change_times_s.empty()) {
+    fmt::print("{}\n", describe_key_change(directory.get_record()));
+  }
 }
 
 }  // namespace
@@ -87,9 +95,14 @@ void add_provision_command(CLI::App& app) {
       .add_option("--incident-start", options->incident_start,
                   "ISO 8601 with a zone, or Unix seconds (default: this minute)")
       ->type_name("TIME");
+  command.add_option("--duration-s", request.duration_s,
+                     "Length of the incident (default: 40 days, or the last run's)");
   command
-      .add_option("--duration-s", request.duration_s, "Length of the incident (default: the limit)")
-      ->check(CLI::Range(IncidentTimeS{1}, max_duration_s));
+      .add_option("--key-change-at", options->key_change_time,
+                  "Add a new key to the bundles, to which all radios switch at this time")
+      ->type_name("TIME");
+  command.add_flag("--cancel-key-change", request.cancels_key_change,
+                   "Remove the last key change, which must lie in the future");
   command.add_option("--transmit-lead-ms", request.transmit_lead_ms, "As in `ridgeline radio`")
       ->check(CLI::Range(0.0, 1000.0));
   command

@@ -12,6 +12,7 @@
 #include "cli/commands.hpp"
 #include "cli/option_values.hpp"
 #include "cli/scenario_options.hpp"
+#include "daemon/key_change.hpp"
 #include "daemon/key_file.hpp"
 #include "daemon/radio.hpp"
 #include "daemon/vehicle_signal.hpp"
@@ -30,6 +31,8 @@ struct RadioOptions {
   std::string incident_start;
   std::filesystem::path key_path;
   std::optional<std::filesystem::path> previous_key_path;
+  std::vector<std::filesystem::path> next_key_paths;
+  std::vector<std::string> key_change_times;
   std::optional<std::filesystem::path> command_secret_path;
   std::optional<int> command_index;
   std::filesystem::path state_directory;
@@ -93,6 +96,23 @@ RadioSource read_scenario_source(const RadioOptions& options) {
   check_surveyed_positions(scenario);
   return {std::move(scenario), read_key_file(options.key_path),
           parse_unix_time_s(options.incident_start)};
+}
+
+KeySchedule read_key_schedule(const RadioOptions& options, const IncidentInfo& incident) {
+  if (options.next_key_paths.size() != options.key_change_times.size()) {
+    throw InputError(
+        fmt::format("each --next-key-file needs one --key-change-at, but there are {} and {}",
+                    options.next_key_paths.size(), options.key_change_times.size()));
+  }
+  KeySchedule schedule;
+  std::vector<IncidentTimeS> times_s;
+  for (const std::string& time : options.key_change_times) {
+    append_key_change_time(times_s, parse_unix_time_s(time), incident.start_unix_s,
+                           incident.duration_s);
+    schedule.append_change(
+        {times_s.back(), read_key_file(options.next_key_paths[schedule.change_count])});
+  }
+  return schedule;
 }
 
 RadioConfiguration make_configuration(const RadioOptions& options, const RadioSource& source) {
@@ -169,6 +189,7 @@ RadioConfiguration configure_from_scenario(const CLI::App& command, const RadioO
     }
   }
   RadioConfiguration configuration = make_configuration(options, read_scenario_source(options));
+  configuration.provisioning.key_schedule = read_key_schedule(options, configuration.incident);
   set_command_role(options, configuration.provisioning.command_post_index, std::nullopt,
                    configuration);
   return configuration;
@@ -176,7 +197,8 @@ RadioConfiguration configure_from_scenario(const CLI::App& command, const RadioO
 
 RadioConfiguration configure_from_bundle(const CLI::App& command, RadioOptions options) {
   for (const char* name : {"--id", "--radio-count", "--incident-start", "--key-file", "--protocol",
-                           "--transmit-lead-ms", "--roster", "--set", "--seed", "--duration-s"}) {
+                           "--transmit-lead-ms", "--roster", "--set", "--seed", "--duration-s",
+                           "--next-key-file", "--key-change-at"}) {
     if (command.count(name) != 0) {
       throw InputError(fmt::format("{} cannot be combined with a bundle, which sets it", name));
     }
@@ -202,7 +224,8 @@ RadioConfiguration configure_from_bundle(const CLI::App& command, RadioOptions o
   }
   set_command_role(options, record.assignments.at(bundle.radio_id).command_index,
                    bundle.command_secret, configuration);
-  configuration.incident.fingerprint = format_fingerprint(record, key);
+  configuration.provisioning.key_schedule = bundle.keys.schedule;
+  configuration.incident.fingerprint = files->get_fingerprint();
   configuration.incident.roster_id = files->get_roster_id();
   configuration.incident.roster_feed = std::make_shared<RosterFeed>();
   configuration.poll_roster = [files] { return files->poll_update(); };
@@ -235,6 +258,14 @@ void add_identity_options(CLI::App& command, RadioOptions& options) {
       .add_option("--previous-key-file", options.previous_key_path,
                   "After a change of the key: keep the flags and positions stored under this one")
       ->type_name("FILE");
+  command
+      .add_option("--next-key-file", options.next_key_paths,
+                  "The key on air from --key-change-at on; repeat both for each change")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
+  command.add_option("--key-change-at", options.key_change_times, "Like --incident-start")
+      ->type_name("TIME")
+      ->allow_extra_args(false);
   command.add_option("--state-directory", options.state_directory, "Created if missing")
       ->type_name("DIRECTORY");
   CLI::Option* secret =

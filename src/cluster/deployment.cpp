@@ -80,6 +80,11 @@ Deployment make_deployment(const Scenario& scenario, const std::vector<std::stri
     throw InputError(
         fmt::format("--hosts: {} hosts exceed the limit of {}", host_list.size(), max_host_count));
   }
+  if (!scenario.key_changes.empty() ||
+      std::ranges::any_of(scenario.faults, &Fault::changes_battery)) {
+    throw InputError(fmt::format("{}: only the simulator applies [[key_change]] and battery_change",
+                                 scenario.path.string()));
+  }
   Deployment deployment;
   for (const std::string& entry : host_list) {
     if (std::count(host_list.begin(), host_list.end(), entry) > 1) {

@@ -9,6 +9,7 @@ void IncidentInfo::refresh_roster() {
     roster_error = update->error;
     if (update->roster_id != roster_id) {
       roster_id = update->roster_id;
+      fingerprint = update->fingerprint;
       roster = update->roster;
       command_post = update->command_post;
     }

@@ -46,11 +46,16 @@ void warn_if_key_is_exposed(const std::filesystem::path& path) {
   }
 }
 
-void create_key_file(const std::filesystem::path& path) {
+IncidentKey generate_key() {
   IncidentKey key{};
   if (getentropy(key.data(), key.size()) != 0) {
     throw std::system_error(errno, std::generic_category(), "getentropy");
   }
+  return key;
+}
+
+void create_key_file(const std::filesystem::path& path) {
+  const IncidentKey key = generate_key();
   const FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
   if (!file.is_open()) {
     throw InputError(

@@ -15,6 +15,7 @@ std::optional<IncidentKey> parse_key(const std::string& text);
 /// Logs a warning if all users can read `path`, which holds a key.
 void warn_if_key_is_exposed(const std::filesystem::path& path);
 
+IncidentKey generate_key();
 /// Writes a random key to the new file `path`, readable only by its owner.
 /// Throws `InputError` if the file exists or cannot be written.
 void create_key_file(const std::filesystem::path& path);

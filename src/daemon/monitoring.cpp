@@ -200,6 +200,9 @@ std::vector<std::string> find_health_problems(const RadioStatistics& statistics)
                          describe_mismatch);
   std::ranges::transform(statistics.duplicate_numbers, std::back_inserter(problems),
                          describe_duplicate_number);
+  if (!statistics.key_error.empty()) {
+    problems.push_back(statistics.key_error);
+  }
   if (!statistics.storage_error.empty()) {
     problems.push_back("the last sync failed: " + statistics.storage_error);
   }

@@ -12,6 +12,7 @@
 #include <utility>
 
 #include "daemon/incident_info.hpp"
+#include "daemon/key_change.hpp"
 #include "link/field_codec.hpp"
 
 namespace ridgeline {
@@ -109,6 +110,10 @@ void NodeHost::post_gnss_sample(const GnssDelivery& delivery) {
   asio::post(io_context_, [this, delivery] {
     dispatch_event([&](LocalTimeUs now_us) { handle_gnss_sample(now_us, delivery); });
   });
+}
+
+void NodeHost::set_key_schedule(const KeySchedule& schedule) {
+  dispatch_event([&](LocalTimeUs now_us) { node_->handle_key_schedule(now_us, schedule); });
 }
 
 void NodeHost::set_gnss_error(const std::string& cause, bool has_dropped_sample) {
@@ -209,6 +214,7 @@ RadioStatistics NodeHost::get_statistics() {
   const NodeStatus status = node_->get_status(statistics_.uptime_us);
   statistics_.visibility_fault = status.visibility_fault;
   statistics_.time_source = status.time_source;
+  statistics_.key_error = describe_missing_key(status, options_.provisioning.incident_start_unix_s);
   statistics_.is_surveyed = options_.is_surveyed;
   statistics_.lockout_remaining_s = status.lockout_remaining_s;
   statistics_.mismatch_groups = list_mismatch_groups(*node_, statistics_.uptime_us);
@@ -476,6 +482,11 @@ void NodeHost::schedule_status() {
     mismatch_logger_.log_changes(list_mismatch_groups(*node_, now_us));
     duplicate_logger_.log_changes(
         list_duplicate_numbers(*node_, options_.provisioning.radio_count));
+    if (const std::string error = describe_missing_key(node_->get_status(now_us),
+                                                       options_.provisioning.incident_start_unix_s);
+        std::exchange(logged_key_error_, error) != error && !error.empty()) {
+      spdlog::error("{}", error);
+    }
     if (++unanswered_status_count_ == medium_silence_warning_s + 1) {
       spdlog::warn(
           "no reply from the medium at {} for {} s; it must be running, with the same key and a "

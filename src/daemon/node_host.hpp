@@ -69,6 +69,8 @@ class NodeHost final : public RadioService, private Platform {
   bool wait_for_sync(std::chrono::milliseconds timeout);
   /// Thread-safe.
   void post_gnss_sample(const GnssDelivery& delivery);
+  /// Call on the thread of `io_context`.
+  void set_key_schedule(const KeySchedule& schedule);
   /// Records why the GNSS source gave no sample. Thread-safe.
   void set_gnss_error(const std::string& cause, bool has_dropped_sample);
   /// Returns `VehicleSignal::get_sample_kind`. Thread-safe.
@@ -193,6 +195,7 @@ class NodeHost final : public RadioService, private Platform {
   VehicleSignal signal_{options_.kind};
   MismatchLogger mismatch_logger_;
   DuplicateNumberLogger duplicate_logger_;
+  std::string logged_key_error_;
   std::unique_ptr<Node> node_;
   asio::thread_pool sync_thread_{1};
 };

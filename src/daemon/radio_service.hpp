@@ -55,6 +55,8 @@ struct RadioStatistics {
   std::string storage_error;
   /// Why the GNSS source gave no usable sample, or empty.
   std::string gnss_error;
+  /// A result of `describe_missing_key`.
+  std::string key_error;
 };
 
 /// Limits a request to one boot of the radio, and to a time in it.

@@ -6,6 +6,7 @@
 #include <string>
 #include <utility>
 
+#include "protocol/key_schedule.hpp"
 #include "scenario/roster.hpp"
 
 namespace ridgeline {
@@ -18,6 +19,8 @@ struct RosterUpdate {
   std::optional<RadioId> command_post;
   /// What the user must correct, such as a refused file, or empty.
   std::string error;
+  std::string fingerprint{};
+  KeySchedule key_schedule{};
 };
 
 /// Passes the newest roster to the threads that render views. Thread-safe.

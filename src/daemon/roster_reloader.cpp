@@ -14,7 +14,7 @@ constexpr std::chrono::seconds poll_interval(1);
 }  // namespace
 
 RosterReloader::RosterReloader(asio::io_context& io_context,
-                               const RadioConfiguration& configuration, RadioService& radio)
+                               const RadioConfiguration& configuration, NodeHost& radio)
     : configuration_(configuration),
       radio_(radio),
       timer_(io_context),
@@ -48,8 +48,9 @@ void RosterReloader::apply_update(const std::shared_ptr<const RosterUpdate>& upd
     spdlog::error("{}", update->error);
   }
   if (std::exchange(roster_id_, update->roster_id) != update->roster_id) {
-    spdlog::info("loaded roster {}", roster_id_);
+    spdlog::info("loaded roster {}, fingerprint {}", roster_id_, update->fingerprint);
   }
+  radio_.set_key_schedule(update->key_schedule);
   const RadioKind kind = update->roster.at(configuration_.incident.observer).kind;
   if (std::exchange(roster_kind_, kind) != kind) {
     radio_.set_kind(select_host_kind(kind, configuration_.gpsd.has_value()));

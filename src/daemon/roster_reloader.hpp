@@ -5,14 +5,14 @@
 #include <functional>
 #include <future>
 
-#include "daemon/radio_service.hpp"
+#include "daemon/node_host.hpp"
 #include "daemon/roster_feed.hpp"
 
 namespace ridgeline {
 
 struct RadioConfiguration;
 
-/// Applies new rosters to a running radio, while `io_context` runs.
+/// Applies new rosters and key schedules to a running radio, while `io_context` runs.
 class RosterReloader {
  public:
   /// Returns null if nothing has changed since the last call. It may block on a disk, so it runs as
@@ -21,14 +21,14 @@ class RosterReloader {
 
   /// Does nothing without `configuration.poll_roster`. All arguments must outlive the reloader.
   RosterReloader(asio::io_context& io_context, const RadioConfiguration& configuration,
-                 RadioService& radio);
+                 NodeHost& radio);
 
  private:
   void handle_timeout();
   void apply_update(const std::shared_ptr<const RosterUpdate>& update);
 
   const RadioConfiguration& configuration_;
-  RadioService& radio_;
+  NodeHost& radio_;
   asio::steady_timer timer_;
   std::future<std::shared_ptr<const RosterUpdate>> pending_update_;
   std::string roster_id_;

@@ -7,6 +7,7 @@
 #include <iterator>
 #include <nlohmann/json.hpp>
 
+#include "daemon/key_change.hpp"
 #include "daemon/zone_formats.hpp"
 #include "protocol/state/notice.hpp"
 #include "xml/xml.hpp"
@@ -318,6 +319,10 @@ std::string format_view_json(const IncidentInfo& incident, const ViewSnapshot& v
   if (!incident.roster_error.empty()) {
     json += R"(,"roster_error":)" +
             Json(incident.roster_error).dump(-1, ' ', false, Json::error_handler_t::replace);
+  }
+  if (view.own_status.missing_key_time_s) {
+    json += R"(,"key_error":)" +
+            Json(describe_missing_key(view.own_status, incident.start_unix_s)).dump();
   }
   if (!view.duplicate_numbers.empty()) {
     json += R"(,"duplicate_numbers":)" + Json(view.duplicate_numbers).dump();

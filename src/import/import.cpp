@@ -19,6 +19,8 @@
 namespace ridgeline {
 namespace {
 
+constexpr IncidentTimeS max_import_duration_s = 7 * 24 * 3600;
+
 std::string describe_source(const Recording& recording) {
   return recording.name.empty()
              ? recording.path
@@ -45,8 +47,8 @@ void repair_within_window(Recording& recording, const TimeWindow& window,
                           const MotionLimits& limits) {
   // Finding a clock step needs the points on both sides of it. Those of other weeks could make the
   // selected times count as wrong.
-  std::size_t dropped_count =
-      crop_recording(recording, {window.since_s - max_duration_s, window.until_s + max_duration_s});
+  std::size_t dropped_count = crop_recording(
+      recording, {window.since_s - max_import_duration_s, window.until_s + max_import_duration_s});
   if (!recording.points.empty()) {
     repair_recording(recording, window, limits);
     dropped_count += recording.has_clock ? crop_recording(recording, window) : 0;
@@ -123,11 +125,11 @@ GeodeticPosition find_center(std::span<const Recording> recordings) {
 Track project_recording(const Recording& recording, GeodeticPosition origin,
                         std::string_view remedy) {
   const double duration_s = recording.get_end_s() - recording.get_start_s();
-  if (duration_s > max_duration_s) {
+  if (duration_s > max_import_duration_s) {
     const std::string suggestion = suggest_time_window(recording);
     throw InputError(
         fmt::format("{}: the track lasts {:.0f} s, which exceeds the limit of {} s; {}",
-                    describe_source(recording), duration_s, max_duration_s,
+                    describe_source(recording), duration_s, max_import_duration_s,
                     suggestion.empty() ? "select a part with --since and --until" : suggestion));
   }
   const LocalProjection projection(origin);
@@ -156,12 +158,14 @@ std::vector<double> get_start_offsets_s(const std::vector<Recording>& recordings
   std::vector<double> offsets_s;
   for (const Recording& recording : recordings) {
     offsets_s.push_back(recording.has_clock ? recording.get_start_s() - earliest.get_start_s() : 0);
-    if (offsets_s.back() > 0 && recording.get_end_s() - earliest.get_start_s() > max_duration_s) {
+    if (offsets_s.back() > 0 &&
+        recording.get_end_s() - earliest.get_start_s() > max_import_duration_s) {
       throw InputError(fmt::format(
           "{} starts at {} and {} ends at {}, which exceeds the limit of {} s; pass --align-starts "
           "to start all tracks together, or select a part with --since and --until",
           describe_source(earliest), format_timestamp(earliest.get_start_s()),
-          describe_source(recording), format_timestamp(recording.get_end_s()), max_duration_s));
+          describe_source(recording), format_timestamp(recording.get_end_s()),
+          max_import_duration_s));
     }
   }
   return offsets_s;
@@ -220,10 +224,10 @@ void fit_duration(ImportResult& result) {
   for (const Track& track : *scenario.tracks) {
     duration_s = std::max(duration_s, track.get_row_count() - 1);
   }
-  if (duration_s > max_duration_s) {
+  if (duration_s > max_import_duration_s) {
     result.summary += fmt::format("duration_s cut from {} to the limit\n", duration_s);
   }
-  scenario.duration_s = std::min(static_cast<IncidentTimeS>(duration_s), max_duration_s);
+  scenario.duration_s = std::min(static_cast<IncidentTimeS>(duration_s), max_import_duration_s);
   Budget& budget = scenario.budget;
   if (scenario.duration_s > budget.shift_s) {
     budget.battery_wh =

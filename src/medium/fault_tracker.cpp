@@ -73,6 +73,9 @@ FaultStep FaultTracker::apply_next_step() {
   for (const RadioId radio : selections_[index]) {
     if (pending.phase == FaultPhase::begin) {
       active_faults_[radio].push_back(index);
+      if (scenario_->faults[index].changes_battery) {
+        empty_battery_flags_[radio] = false;
+      }
       if (scenario_->faults[index].kind == FaultKind::helicopter_lift) {
         lifts_[radio].push_back(index);
       }
@@ -153,6 +156,7 @@ RadioCondition FaultTracker::combine_faults(RadioId radio) {
   for (const std::size_t index : active_faults_[radio]) {
     const Fault& fault = scenario_->faults[index];
     condition.is_crashed |= fault.kind == FaultKind::crash;
+    condition.is_changing_battery |= fault.changes_battery;
     condition.is_paused |= fault.kind == FaultKind::pause;
     condition.has_gnss_outage |= fault.kind == FaultKind::gnss_outage;
     condition.is_aboard_stuck |= fault.kind == FaultKind::stuck_aboard;

@@ -20,6 +20,8 @@ inline constexpr std::int64_t old_storage_age_us = 300 * microseconds_per_second
 /// The combined effect on one radio of all faults that are active.
 struct RadioCondition {
   bool is_crashed = false;
+  /// The radio is crashed, and its battery stays full.
+  bool is_changing_battery = false;
   bool is_paused = false;
   bool has_gnss_outage = false;
   bool is_aboard_stuck = false;
@@ -79,7 +81,7 @@ class FaultTracker {
   /// Returns the time of the next step, or `end_of_time_us`.
   [[nodiscard]] TrueTimeUs get_next_time_us() const;
   FaultStep apply_next_step();
-  /// Crashes the radio for the rest of the run when `battery_share` first is 0.
+  /// Crashes the radio when `battery_share` first is 0, until a battery change.
   std::optional<FaultStep> apply_battery_share(TrueTimeUs time_us, RadioId radio,
                                                double battery_share);
   /// Replaces the selection of a `busiest` fault that has yet to begin. `radios` must ascend.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace ridgeline {
 namespace {
@@ -60,9 +61,19 @@ double Transceiver::get_used_energy_j(TrueTimeUs now_us) {
   return (used_energy_nj_ + budget_.base_mw * static_cast<double>(now_us)) * 1e-9;
 }
 
+void Transceiver::set_battery_change(TrueTimeUs now_us, bool is_changing) {
+  if (std::exchange(is_changing_battery_, is_changing) && !is_changing) {
+    budget_.initial_charge = 1;
+    replaced_energy_j_ = get_used_energy_j(now_us);
+  }
+}
+
 double Transceiver::get_battery_share(TrueTimeUs now_us) {
-  return std::max(0.0, budget_.initial_charge -
-                           get_used_energy_j(now_us) / (budget_.battery_wh * joules_per_watt_hour));
+  if (is_changing_battery_) {
+    return 1;
+  }
+  return std::max(0.0, budget_.initial_charge - (get_used_energy_j(now_us) - replaced_energy_j_) /
+                                                    (budget_.battery_wh * joules_per_watt_hour));
 }
 
 void Transceiver::integrate_energy(TrueTimeUs now_us) {

@@ -25,6 +25,8 @@ class Transceiver {
   void cancel_transmission(TrueTimeUs start_us);
   /// Applies a crash or a pause: sleeps, and cancels the frames that start at or after `now_us`.
   void stop(TrueTimeUs now_us);
+  /// From a call with true until one with false, the battery is full.
+  void set_battery_change(TrueTimeUs now_us, bool is_changing);
   /// Charges the energy of one storage sync.
   void charge_sync();
 
@@ -59,7 +61,10 @@ class Transceiver {
   TrueTimeUs charged_until_us_ = 0;
   /// Excludes `base_mw`.
   double used_energy_nj_ = 0;
+  /// `initial_charge` is the share when `replaced_energy_j_` had been used.
   Budget budget_;
+  double replaced_energy_j_ = 0;
+  bool is_changing_battery_ = false;
 };
 
 /// Returns `turnaround_ms`, rounded to the nearest microsecond.

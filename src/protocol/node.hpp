@@ -10,6 +10,7 @@
 #include <span>
 #include <string_view>
 
+#include "protocol/key_schedule.hpp"
 #include "protocol/order.hpp"
 #include "protocol/types.hpp"
 
@@ -222,6 +223,8 @@ struct NodeStatus {
   TimeSource time_source = TimeSource::none;
   /// Bound on the clock's error, which every age includes. Valid unless `time_source` is `none`.
   std::int64_t time_error_us = 0;
+  /// Other radios change, or have changed, at this time to a key that this radio's schedule lacks.
+  std::optional<IncidentTimeS> missing_key_time_s = std::nullopt;
   /// The incident time from which the ages in a view count back, if the node has one.
   std::optional<std::int64_t> time_us;
 };
@@ -264,6 +267,9 @@ class Node {
                                       bool /*is_sent*/) {}
   /// Raises or clears this radio's emergency flag.
   virtual void handle_emergency(LocalTimeUs now_us, bool is_raised) = 0;
+
+  /// Replaces `Provisioning::key_schedule` with one that `find_configuration_error` accepts.
+  virtual void handle_key_schedule(LocalTimeUs /*now_us*/, const KeySchedule& /*schedule*/) {}
 
   /// The next four calls count as `handle_` calls. The first three need the command role.
   virtual OrderResult give_order(LocalTimeUs /*now_us*/, const OrderRequest& /*request*/) {

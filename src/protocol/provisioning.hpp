@@ -6,12 +6,12 @@
 #include <cstdint>
 #include <optional>
 
+#include "protocol/key_schedule.hpp"
 #include "protocol/types.hpp"
 
 namespace ridgeline {
 
 inline constexpr std::size_t max_power_level_count = 8;
-using IncidentKey = std::array<std::uint8_t, 16>;
 
 /// WGS 84 coordinates.
 struct GeodeticPosition {
@@ -91,8 +91,8 @@ struct Budget {
   double hourly_airtime = 1;
 };
 
-/// An age in milliseconds of up to this fits 32 bits.
-inline constexpr IncidentTimeS max_incident_duration_s = 40 * 24 * 3600;
+/// An age in milliseconds fits 32 bits for 49 days, and a notice's time bound its field for 48.
+inline constexpr IncidentTimeS max_incident_duration_s = 47 * 24 * 3600;
 
 /// Everything that a radio knows at boot, apart from its protocol settings and its storage.
 struct Provisioning {
@@ -122,6 +122,7 @@ struct Provisioning {
   /// Gives the radio the command role. It is below `max_command_post_count`, and differs between
   /// the command posts of an incident. Other radios need not know it.
   std::optional<std::uint8_t> command_post_index = std::nullopt;
+  KeySchedule key_schedule{};
 };
 
 constexpr double get_lora_symbol_us(const RadioParameters& radio) {

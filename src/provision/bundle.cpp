@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <zlib.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 
@@ -18,6 +19,7 @@ constexpr int format_version = 1;
 constexpr std::string_view bundle_type = "ridgeline-bundle";
 constexpr std::string_view roster_type = "ridgeline-roster";
 constexpr std::string_view command_prefix = "ridgeline-command-v1:";
+constexpr std::string_view change_prefix = "ridgeline-change-v1:";
 constexpr std::size_t max_file_size_mib = 256;
 /// The geodata reader refuses a file that has a key within this prefix.
 constexpr std::size_t max_header_bytes = max_key_file_bytes;
@@ -54,6 +56,20 @@ std::string append_tag(const std::string& fields, const IncidentKey& key,
 
 std::string compute_record_digest(const IncidentKey& key, const std::string& bytes) {
   return compute_keyed_digest(key, "ridgeline record " + bytes);
+}
+
+std::string format_roster_line(const IncidentKey& key, const SealedRecord& record) {
+  return append_tag(fmt::format("{} {} revision {}", roster_type, format_version, record.revision),
+                    key, record.digest);
+}
+
+/// A damaged line gives values that `format_bundle_header` does not turn into the same line.
+ScheduledKey parse_key_change(const std::string& line) {
+  ScheduledKey change;
+  std::string key_text;
+  std::istringstream(line.substr(change_prefix.size())) >> change.time_s >> key_text;
+  change.key = parse_key(key_text).value_or(IncidentKey{});
+  return change;
 }
 
 /// Returns the header of a file that should have `type`.
@@ -114,6 +130,9 @@ std::string format_bundle_header(RadioId radio_id, const IncidentKeys& keys,
   const std::string fields = fmt::format("{} {} revision {} radio {}", bundle_type, format_version,
                                          record.revision, radio_id);
   std::string optional_lines = keys.previous ? format_key(*keys.previous) : "";
+  for (const ScheduledKey& change : keys.schedule.get_changes()) {
+    optional_lines += fmt::format("{}{} {}", change_prefix, change.time_s, format_key(change.key));
+  }
   if (command_secret) {
     optional_lines += fmt::format("{}{}\n", command_prefix, command_secret->get_text());
   }
@@ -121,9 +140,9 @@ std::string format_bundle_header(RadioId radio_id, const IncidentKeys& keys,
          format_key(keys.current) + optional_lines;
 }
 
-std::string format_roster_header(const IncidentKey& key, const SealedRecord& record) {
-  return append_tag(fmt::format("{} {} revision {}", roster_type, format_version, record.revision),
-                    key, record.digest);
+std::string format_roster_header(const IncidentKeys& keys, const SealedRecord& record) {
+  const auto changes = keys.schedule.get_changes();
+  return format_roster_line(changes.empty() ? keys.current : changes.back().key, record);
 }
 
 bool is_bundle_file(const std::filesystem::path& path) {
@@ -145,7 +164,11 @@ Bundle read_bundle(const std::filesystem::path& path) {
     return line;
   };
   const auto extract_key = [&] { return parse_key(extract_optional_line(key_prefix)); };
-  const IncidentKeys keys{extract_key().value_or(IncidentKey{}), extract_key()};
+  IncidentKeys keys{extract_key().value_or(IncidentKey{}), extract_key()};
+  while (content.starts_with(change_prefix) && keys.schedule.change_count < max_key_change_count) {
+    const std::string line = extract_optional_line(change_prefix);
+    keys.schedule.append_change(line.empty() ? ScheduledKey{} : parse_key_change(line));
+  }
   const std::string secret_text =
       extract_optional_line(command_prefix).erase(0, command_prefix.size());
   Bundle bundle{header.radio_id,
@@ -160,18 +183,24 @@ Bundle read_bundle(const std::filesystem::path& path) {
   return bundle;
 }
 
-SealedRecord read_roster_file(const std::filesystem::path& path, const IncidentKeys& keys) {
+RosterFile read_roster_file(const std::filesystem::path& path, const IncidentKeys& keys) {
   std::string content = read_binary_file(path, max_file_size_mib);
   const Header header = check_header(path, content, roster_type);
   const std::string first_line = extract_line(content);
   for (const IncidentKey& key : {keys.current, keys.previous.value_or(keys.current)}) {
-    SealedRecord record{header.revision, content, compute_record_digest(key, content)};
-    if (first_line == format_roster_header(key, record)) {
-      return record;
+    const SealedRecord record{header.revision, content, compute_record_digest(key, content)};
+    const auto has_key = [&](const ScheduledKey& change) {
+      return first_line == format_roster_line(change.key, record);
+    };
+    if (first_line == format_roster_line(key, record) ||
+        std::ranges::any_of(keys.schedule.get_changes(), has_key)) {
+      return {record,
+              keys.schedule.change_count == 0 || first_line == format_roster_header(keys, record)};
     }
   }
   throw InputError(
-      fmt::format("{}: the roster file is incomplete, has been altered, or is under another key",
+      fmt::format("{}: the roster file is incomplete, has been altered, or is under another key; "
+                  "after a key change, a radio needs its new bundle and the new roster file",
                   path.string()));
 }
 

@@ -22,10 +22,17 @@ struct SealedRecord {
   std::string digest;
 };
 
+struct RosterFile {
+  SealedRecord record;
+  /// If false, whoever has an earlier key may have written the file.
+  bool has_newest_key = false;
+};
+
 struct IncidentKeys {
   IncidentKey current{};
   /// After a change of the key. Radios convert a state that is under it.
   std::optional<IncidentKey> previous;
+  KeySchedule schedule{};
   friend bool operator==(const IncidentKeys&, const IncidentKeys&) = default;
 };
 
@@ -44,15 +51,15 @@ IncidentRecord unseal_record(const SealedRecord& sealed);
 std::string format_bundle_header(RadioId radio_id, const IncidentKeys& keys,
                                  const SealedRecord& record,
                                  const std::optional<CommandSecret>& command_secret);
-std::string format_roster_header(const IncidentKey& key, const SealedRecord& record);
+std::string format_roster_header(const IncidentKeys& keys, const SealedRecord& record);
 
 /// True if the name or the start of `path` is that of a bundle or a roster file.
 bool is_bundle_file(const std::filesystem::path& path);
 /// Returns the revision that a bundle's header states, without a check of the file, or 0.
 std::size_t read_bundle_revision(const std::filesystem::path& path);
 Bundle read_bundle(const std::filesystem::path& path);
-/// The file may be under either key.
-SealedRecord read_roster_file(const std::filesystem::path& path, const IncidentKeys& keys);
+/// The file may be under any of the keys.
+RosterFile read_roster_file(const std::filesystem::path& path, const IncidentKeys& keys);
 bool is_sealed_with(const SealedRecord& record, const IncidentKey& key);
 
 /// Returns a directory beside the bundle `path` that only this incident's number uses.

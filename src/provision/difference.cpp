@@ -6,6 +6,8 @@
 #include <map>
 #include <sstream>
 
+#include "scenario/utc_time.hpp"
+
 namespace ridgeline {
 namespace {
 
@@ -137,6 +139,17 @@ std::vector<std::string> list_changes(const IncidentRecord& previous, const Inci
   if (previous.landmarks_text != next.landmarks_text) {
     restart_changes.emplace_back("another perimeter or other points");
   }
+  const auto add_key_changes = [&](const IncidentRecord& record, const IncidentRecord& other,
+                                   std::string_view result) {
+    for (const IncidentTimeS time_s : record.key_change_times_s) {
+      if (std::ranges::count(other.key_change_times_s, time_s) == 0) {
+        lines.push_back(fmt::format("key change at {}: {}",
+                                    format_utc_second(record.start_unix_s + time_s), result));
+      }
+    }
+  };
+  add_key_changes(previous, next, "cancelled; give each radio that has it its new bundle");
+  add_key_changes(next, previous, "scheduled; give each radio its new bundle before then");
   for (const std::string& change : restart_changes) {
     lines.push_back(change + " (applies at a radio's next start)");
   }

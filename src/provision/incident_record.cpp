@@ -9,6 +9,7 @@
 
 #include "link/datagram.hpp"
 #include "provision/map_features.hpp"
+#include "scenario/utc_time.hpp"
 
 namespace ridgeline {
 namespace {
@@ -82,6 +83,11 @@ std::uint64_t parse_digest_prefix(const std::string& digest) {
   return std::stoul(digest.substr(0, 8), nullptr, 16);
 }
 
+std::string format_digits(const std::string& digest) {
+  const std::uint64_t number = parse_digest_prefix(digest);
+  return fmt::format("{:04} {:04}", number / 10'000 % 10'000, number % 10'000);
+}
+
 }  // namespace
 
 Roster IncidentRecord::make_roster() const {
@@ -117,10 +123,19 @@ Scenario make_scenario(const IncidentRecord& record, const std::filesystem::path
   return scenario;
 }
 
-std::string format_fingerprint(const IncidentRecord& record, const IncidentKey& key) {
-  const std::uint64_t number = parse_digest_prefix(
-      compute_keyed_digest(key, "ridgeline fingerprint " + record.settings_digest));
-  return fmt::format("{:04} {:04}", number / 10'000 % 10'000, number % 10'000);
+std::string format_fingerprint(const IncidentRecord& record, const IncidentKey& key,
+                               const KeySchedule& schedule) {
+  std::string digest = compute_keyed_digest(key, "ridgeline fingerprint " + record.settings_digest);
+  std::string text = format_digits(digest);
+  for (const ScheduledKey& change : schedule.get_changes()) {
+    const std::string previous_digits = format_digits(digest);
+    digest = compute_keyed_digest(
+        change.key, fmt::format("ridgeline fingerprint {} {}", digest, change.time_s));
+    text =
+        fmt::format("{}, from {} on {}", previous_digits,
+                    format_utc_second(record.start_unix_s + change.time_s), format_digits(digest));
+  }
+  return text;
 }
 
 std::string format_roster_id(const IncidentRecord& record, const std::string& digest) {
@@ -142,6 +157,10 @@ std::string encode_record(const IncidentRecord& record) {
                  {"zones", record.zones_text},
                  {"landmarks", record.landmarks_text},
                  {"ancestor_digests", record.ancestor_digests}};
+  if (!record.key_change_times_s.empty()) {
+    object["key_change_times_s"] = record.key_change_times_s;
+    object["fingerprint"] = record.fingerprint;
+  }
   std::ranges::transform(record.assignments, std::back_inserter(object["assignments"]),
                          encode_assignment);
   std::string bytes;
@@ -161,6 +180,8 @@ IncidentRecord decode_record(std::string_view bytes) {
                         .landmarks_text = object.at("landmarks"),
                         .assignments = {},
                         .ancestor_digests = object.at("ancestor_digests")};
+  record.key_change_times_s = object.value("key_change_times_s", std::vector<IncidentTimeS>());
+  record.fingerprint = object.value("fingerprint", "");
   if (const Json& terrain = object.at("terrain"); !terrain.is_null()) {
     record.terrain = std::make_shared<ElevationGrid>(decode_grid(terrain));
   }

@@ -51,6 +51,10 @@ struct IncidentRecord {
   std::vector<Assignment> assignments;
   /// The `SealedRecord::digest` of each earlier revision, oldest first.
   std::vector<std::string> ancestor_digests;
+  /// The times of the scheduled key changes, in ascending order.
+  std::vector<IncidentTimeS> key_change_times_s{};
+  /// A result of `format_fingerprint`, by which `provision` notices a replaced key file.
+  std::string fingerprint{};
 
   [[nodiscard]] std::size_t get_revision() const { return ancestor_digests.size() + 1; }
   [[nodiscard]] Roster make_roster() const;
@@ -60,8 +64,10 @@ struct IncidentRecord {
 
 /// Returns what `load_scenario_without_tracks` would. Error messages name `path`.
 Scenario make_scenario(const IncidentRecord& record, const std::filesystem::path& path);
-/// Returns eight digits that are equal on radios that can exchange positions.
-std::string format_fingerprint(const IncidentRecord& record, const IncidentKey& key);
+/// Returns eight digits that are equal on radios that can exchange positions. With a key change,
+/// they are those before the last one, and its time and the digits from then on follow.
+std::string format_fingerprint(const IncidentRecord& record, const IncidentKey& key,
+                               const KeySchedule& schedule);
 /// Returns the revision, and three digits that tell diverged copies of it apart.
 std::string format_roster_id(const IncidentRecord& record, const std::string& digest);
 /// Returns 128 bits of the HMAC of `text`, in hexadecimal.

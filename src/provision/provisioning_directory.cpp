@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <fstream>
 #include <sstream>
 
@@ -22,6 +23,7 @@ constexpr std::string_view key_file_name = "incident.key";
 constexpr std::string_view bundle_directory_name = "bundles";
 constexpr std::string_view retired_directory_name = "retired";
 constexpr std::string_view command_directory_name = "command";
+constexpr std::string_view change_directory_name = "key-changes";
 
 bool has_content(const fs::path& path, const std::string& expected) {
   std::string content(expected.size() + 1, '\0');
@@ -60,8 +62,8 @@ void check_bundle_revisions(const fs::path& directory, std::size_t revision) {
 
 /// The bundles that a killed run has staged hold the key, and numbers that were never recorded.
 void remove_staged_bundles(const fs::path& directory) {
-  for (const std::string_view name :
-       {bundle_directory_name, retired_directory_name, command_directory_name}) {
+  for (const std::string_view name : {bundle_directory_name, retired_directory_name,
+                                      command_directory_name, change_directory_name}) {
     std::error_code ignored_error;
     for (const fs::path& path : fs::directory_iterator(directory / name, ignored_error)) {
       if (path.extension() == ".partial" && path.filename().native().starts_with("ridgeline-")) {
@@ -99,15 +101,69 @@ void ProvisioningDirectory::read_keys() {
     throw InputError(
         fmt::format("{}: previous.key and {} hold the same key", path_.string(), key_file_name));
   }
+  std::error_code ignored_error;
+  for (const fs::path& path :
+       fs::directory_iterator(path_ / change_directory_name, ignored_error)) {
+    IncidentTimeS time_s = 0;
+    std::istringstream(path.stem().string()) >> time_s;
+    if (path == get_change_key_path(time_s)) {
+      change_keys_[time_s] = read_key_file(path);
+    }
+  }
+}
+
+fs::path ProvisioningDirectory::get_change_key_path(IncidentTimeS time_s) const {
+  return path_ / change_directory_name / fmt::format("{}.key", time_s);
 }
 
 void ProvisioningDirectory::read_previous_record() {
   if (fs::exists(path_ / roster_file_name)) {
     read_keys();
-    sealed_ = read_roster_file(path_ / roster_file_name, keys_);
+    // Only the record tells which of the key files count, and the roster file is under the last.
+    IncidentKeys candidates = keys_;
+    for (auto file = change_keys_.rbegin();
+         file != change_keys_.rend() && candidates.schedule.change_count < max_key_change_count;
+         ++file) {
+      candidates.schedule.append_change({file->first, file->second});
+    }
+    sealed_ = read_roster_file(path_ / roster_file_name, candidates).record;
     previous_record_ = unseal_record(sealed_);
+    check_change_keys(*previous_record_);
   }
   check_bundle_revisions(path_, sealed_.revision);
+}
+
+void ProvisioningDirectory::check_change_keys(IncidentRecord& record) const {
+  // Whoever made that change necessary may have the scheduled keys too.
+  if (has_new_key()) {
+    record.key_change_times_s.clear();
+  }
+  KeySchedule schedule;
+  for (const IncidentTimeS time_s : record.key_change_times_s) {
+    schedule.append_change({time_s, read_key_file(get_change_key_path(time_s))});
+  }
+  if (schedule.change_count > 0 &&
+      format_fingerprint(record, keys_.current, schedule) != record.fingerprint) {
+    throw InputError(fmt::format("{}: a key differs from the one in the bundles; restore it",
+                                 (path_ / change_directory_name).string()));
+  }
+}
+
+void ProvisioningDirectory::update_key_schedule() {
+  const auto is_listed = [](const IncidentRecord& record, IncidentTimeS time_s) {
+    return std::ranges::count(record.key_change_times_s, time_s) > 0;
+  };
+  for (const IncidentTimeS time_s : record_.key_change_times_s) {
+    const bool is_new = !previous_record_ || !is_listed(*previous_record_, time_s);
+    keys_.schedule.append_change({time_s, is_new ? generate_key() : change_keys_.at(time_s)});
+    add_output({get_change_key_path(time_s), format_key(keys_.schedule.get_changes().back().key)});
+  }
+  for (const auto& [time_s, key] : change_keys_) {
+    if (!is_listed(record_, time_s)) {
+      remove_existing_file(get_change_key_path(time_s));
+    }
+  }
+  record_.fingerprint = get_fingerprint();
 }
 
 void ProvisioningDirectory::prepare_revision(Revision revision) {
@@ -126,12 +182,15 @@ void ProvisioningDirectory::prepare_revision(Revision revision) {
     }
     read_keys();
     record_.settings_digest = compute_keyed_digest(keys_.current, record_.settings_digest);
+  }
+  update_key_schedule();
+  if (!previous_record_) {
     sealed_ = seal_record(record_, keys_.current);
   } else if (has_new_key() || encode_record(record_) != encode_record(*previous_record_)) {
     record_.ancestor_digests.push_back(sealed_.digest);
     sealed_ = seal_record(record_, keys_.current);
   }
-  add_output({path_ / roster_file_name, format_roster_header(keys_.current, sealed_), true});
+  add_output({path_ / roster_file_name, format_roster_header(keys_, sealed_), true});
   add_bundles();
   std::ostringstream tracks;
   write_tracks(revision.tracks, tracks);
@@ -198,11 +257,14 @@ void ProvisioningDirectory::sync_files() const {
 }
 
 void ProvisioningDirectory::write_files() {
+  OutputTransaction key_transaction;
   OutputTransaction roster_transaction;
   OutputTransaction transaction;
   for (const Output& output : outputs_) {
     fs::create_directories(output.path.parent_path());
-    (output.path.filename() == roster_file_name ? roster_transaction : transaction)
+    (output.path.extension() == ".key"            ? key_transaction
+     : output.path.filename() == roster_file_name ? roster_transaction
+                                                  : transaction)
         .stage_file(output.path, [&](std::ostream& stream) {
           stream << output.text;
           if (output.has_record) {
@@ -210,7 +272,10 @@ void ProvisioningDirectory::write_files() {
           }
         });
   }
-  // No bundle may exist before its number is durably recorded as issued.
+  // The roster file is under the last key. No bundle may exist before its number is durably
+  // recorded as issued.
+  sync_files();
+  key_transaction.commit_files();
   sync_files();
   roster_transaction.commit_files();
   sync_files();

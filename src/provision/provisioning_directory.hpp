@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -34,7 +35,7 @@ class ProvisioningDirectory {
   /// These need `prepare_revision`.
   [[nodiscard]] const IncidentRecord& get_record() const { return record_; }
   [[nodiscard]] std::string get_fingerprint() const {
-    return format_fingerprint(record_, keys_.current);
+    return format_fingerprint(record_, keys_.current, keys_.schedule);
   }
   [[nodiscard]] std::string get_roster_id() const {
     return format_roster_id(record_, sealed_.digest);
@@ -59,6 +60,12 @@ class ProvisioningDirectory {
   void lock_directory();
   void read_keys();
   void read_previous_record();
+  [[nodiscard]] std::filesystem::path get_change_key_path(IncidentTimeS time_s) const;
+  /// Throws `InputError` unless the key files are those of `record`. After `has_new_key`, it
+  /// removes the record's key changes instead.
+  void check_change_keys(IncidentRecord& record) const;
+  /// Keeps, creates or removes the files of the scheduled keys, as `record_` requires.
+  void update_key_schedule();
   /// Skips a file that has this content already.
   void add_output(Output output);
   void add_bundles();
@@ -70,6 +77,8 @@ class ProvisioningDirectory {
   std::filesystem::path path_;
   FileDescriptor lock_;
   IncidentKeys keys_;
+  /// The files of the scheduled keys, by the time of the change.
+  std::map<IncidentTimeS, IncidentKey> change_keys_;
   std::optional<IncidentRecord> previous_record_;
   IncidentRecord record_;
   SealedRecord sealed_;

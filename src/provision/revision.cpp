@@ -9,6 +9,7 @@
 
 #include "baselines/registry.hpp"
 #include "daemon/incident_info.hpp"
+#include "daemon/key_change.hpp"
 #include "link/messages.hpp"
 #include "medium/time.hpp"
 #include "protocol/platform/settings.hpp"
@@ -151,6 +152,30 @@ Tracks make_stationary_tracks(const std::vector<Assignment>& assignments,
   return tracks;
 }
 
+void update_key_changes(const ProvisionRequest& request, IncidentTimeS duration_s,
+                        IncidentRecord& record) {
+  std::vector<IncidentTimeS>& times_s = record.key_change_times_s;
+  const std::int64_t now_unix_s = std::time(nullptr);
+  if (request.cancels_key_change) {
+    if (times_s.empty() || record.start_unix_s + times_s.back() <= now_unix_s) {
+      throw InputError("--cancel-key-change: no key change lies in the future");
+    }
+    times_s.pop_back();
+  }
+  if (!request.key_change_unix_s ||
+      std::ranges::count(times_s, *request.key_change_unix_s - record.start_unix_s) > 0) {
+    return;
+  }
+  const std::int64_t unix_s = *request.key_change_unix_s;
+  if (unix_s <= now_unix_s) {
+    throw InputError(fmt::format(
+        "--key-change-at {} has passed, so each radio would leave the mesh when it gets its "
+        "bundle; it is now {}",
+        format_utc_second(unix_s), format_utc_second(now_unix_s)));
+  }
+  append_key_change_time(times_s, unix_s, record.start_unix_s, duration_s);
+}
+
 }  // namespace
 
 Revision make_revision(const ProvisionRequest& request,
@@ -170,6 +195,7 @@ Revision make_revision(const ProvisionRequest& request,
 
   IncidentRecord record = previous ? *previous : make_first_record(request, incident, scenario);
   check_fixed_options(request, record);
+  update_key_changes(request, scenario.duration_s, record);
   for (const std::size_t radio_id : request.retired_radio_ids) {
     retire_number(record.assignments, radio_id);
   }

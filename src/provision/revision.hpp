@@ -22,6 +22,10 @@ struct ProvisionRequest {
   std::optional<double> transmit_lead_ms;
   std::vector<std::size_t> retired_radio_ids;
   std::vector<Renaming> renamings;
+  /// Adds a key change, unless the record has one at this time.
+  std::optional<std::int64_t> key_change_unix_s;
+  /// Removes the last key change first.
+  bool cancels_key_change = false;
 };
 
 struct Revision {

@@ -31,13 +31,20 @@ RosterFiles::FileVersion RosterFiles::read_version(const std::filesystem::path& 
   return {status.st_ino, status.st_size, status.st_ctim.tv_sec, status.st_ctim.tv_nsec};
 }
 
-void RosterFiles::adopt_record(const SealedRecord& sealed, WatchedFile& file) {
+void RosterFiles::adopt_record(const RosterFile& roster, WatchedFile& file) {
+  const SealedRecord& sealed = roster.record;
   file.digest = sealed.digest;
   const auto has_ancestor = [](const IncidentRecord& record, const std::string& digest) {
     return std::ranges::find(record.ancestor_digests, digest) != record.ancestor_digests.end();
   };
   if (sealed.digest == digest_ || has_ancestor(record_, sealed.digest)) {
     return;
+  }
+  if (!roster.has_newest_key) {
+    throw InputError(fmt::format(
+        "{}: the roster file is under an earlier key than this radio's newest; if a key change "
+        "was cancelled, this radio needs its new bundle",
+        file.path.string()));
   }
   IncidentRecord record = unseal_record(sealed);
   // Two copies of a provisioning directory can issue one spare number to different people.
@@ -49,6 +56,33 @@ void RosterFiles::adopt_record(const SealedRecord& sealed, WatchedFile& file) {
   }
   record_ = std::move(record);
   digest_ = sealed.digest;
+}
+
+void RosterFiles::adopt_bundle(const Bundle& bundle, WatchedFile& file) {
+  if (bundle.keys.current != bundle_.keys.current ||
+      bundle.keys.previous != bundle_.keys.previous || bundle.radio_id != bundle_.radio_id) {
+    throw InputError(fmt::format(
+        "{}: this is now the bundle of another number, key or incident, which applies at the next "
+        "start",
+        file.path.string()));
+  }
+  adopt_record({bundle.record, true}, file);
+  if (bundle.keys.schedule != bundle_.keys.schedule) {
+    if (bundle.record.digest != digest_) {
+      throw InputError(fmt::format(
+          "{}: this is an older bundle with other key changes, which a restart would apply; copy "
+          "the newest one again",
+          file.path.string()));
+    }
+    bundle_.keys.schedule = bundle.keys.schedule;
+    // The roster file may be under the new key.
+    files_.back().version = {0, -1, 0, 0};
+  }
+  if (bundle.command_secret != bundle_.command_secret) {
+    file.error = fmt::format(
+        "{}: the command role or its secret has changed, which applies at the next start",
+        file.path.string());
+  }
 }
 
 void RosterFiles::read_changed_file(WatchedFile& file) {
@@ -64,20 +98,8 @@ void RosterFiles::read_changed_file(WatchedFile& file) {
   try {
     if (!file.is_bundle) {
       adopt_record(read_roster_file(file.path, bundle_.keys), file);
-    } else if (const Bundle bundle = read_bundle(file.path);
-               bundle.keys == bundle_.keys && bundle.radio_id == bundle_.radio_id) {
-      adopt_record(bundle.record, file);
-      if (bundle.command_secret != bundle_.command_secret) {
-        file.error = fmt::format(
-            "{}: the command role or its secret has changed, which applies at the next start",
-            file.path.string());
-      }
     } else {
-      file.error = fmt::format(
-          "{}: this is now the bundle of another number, key or incident, which applies at the "
-          "next "
-          "start",
-          file.path.string());
+      adopt_bundle(read_bundle(file.path), file);
     }
   } catch (const std::exception& error) {
     file.error = error.what();
@@ -118,8 +140,9 @@ std::shared_ptr<const RosterUpdate> RosterFiles::poll_update() {
   }
   reported_digest_ = digest_;
   reported_error_ = error;
-  return std::make_shared<RosterUpdate>(
-      RosterUpdate{get_roster_id(), record_.make_roster(), record_.find_command_post(), error});
+  return std::make_shared<RosterUpdate>(RosterUpdate{get_roster_id(), record_.make_roster(),
+                                                     record_.find_command_post(), error,
+                                                     get_fingerprint(), bundle_.keys.schedule});
 }
 
 }  // namespace ridgeline

@@ -16,10 +16,14 @@ class RosterFiles {
   /// Throws `InputError` only for the bundle. `poll_update` reports an unusable roster file.
   explicit RosterFiles(const std::filesystem::path& bundle_path);
 
-  /// Returns the bundle as it was at the construction.
+  /// Returns the bundle as it was at the construction, with the newest key schedule.
   [[nodiscard]] const Bundle& get_bundle() const { return bundle_; }
   [[nodiscard]] const IncidentRecord& get_record() const { return record_; }
   [[nodiscard]] std::string get_roster_id() const { return format_roster_id(record_, digest_); }
+
+  [[nodiscard]] std::string get_fingerprint() const {
+    return format_fingerprint(record_, bundle_.keys.current, bundle_.keys.schedule);
+  }
 
   /// Reads the files that have changed. Returns null if the last result still applies.
   std::shared_ptr<const RosterUpdate> poll_update();
@@ -39,7 +43,8 @@ class RosterFiles {
   static FileVersion read_version(const std::filesystem::path& path);
   void read_changed_file(WatchedFile& file);
   /// Adopts a successor of `record_`, ignores a predecessor, and throws `InputError` otherwise.
-  void adopt_record(const SealedRecord& sealed, WatchedFile& file);
+  void adopt_record(const RosterFile& roster, WatchedFile& file);
+  void adopt_bundle(const Bundle& bundle, WatchedFile& file);
   /// Returns what the user must correct, or an empty string.
   [[nodiscard]] std::string find_error() const;
 

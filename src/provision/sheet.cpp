@@ -55,13 +55,15 @@ std::string describe_command_radios(const IncidentRecord& record) {
 }  // namespace
 
 std::string format_incident_window(const IncidentRecord& record) {
-  const auto format_time = [](std::int64_t unix_s) {
-    const std::string text = format_utc_time(unix_s * 1000);
-    return text.substr(0, text.find('.')) + 'Z';
-  };
-  return fmt::format("{} to {}", format_time(record.start_unix_s),
-                     format_time(record.start_unix_s +
-                                 parse_scenario_settings(record.scenario_text, {}).duration_s));
+  return fmt::format(
+      "{} to {}", format_utc_second(record.start_unix_s),
+      format_utc_second(record.start_unix_s +
+                        parse_scenario_settings(record.scenario_text, {}).duration_s));
+}
+
+std::string describe_key_change(const IncidentRecord& record) {
+  return fmt::format("From {} on, a radio that does not show both fingerprints is cut off.",
+                     format_utc_second(record.start_unix_s + record.key_change_times_s.back()));
 }
 
 std::string format_sheet(const IncidentRecord& record, std::string_view fingerprint,
@@ -83,6 +85,9 @@ std::string format_sheet(const IncidentRecord& record, std::string_view fingerpr
           "Valid from {}. {} of {} numbers are spare. Never give a number to another person.",
           format_incident_window(record), record.count_spares(), record.assignments.size()));
   append_element(body, "p", {}, describe_command_radios(record));
+  if (!record.key_change_times_s.empty()) {
+    append_element(body, "p", {}, describe_key_change(record));
+  }
   const pugi::xml_node table = append_element(body, "table");
   append_row(append_element(table, "thead"), "th",
              {"Radio", "Name", "Division", "Kind", "Status", "Device, signature"});

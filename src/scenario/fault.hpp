@@ -76,6 +76,8 @@ struct Fault {
   double delay_s = 7;
   /// For `airborne` and `foreign_carrier` only: the height above a handheld radio's antenna.
   double altitude_m = 0;
+  /// For `crash` only: the radio draws no power during the fault, and ends it with a full battery.
+  bool changes_battery = false;
 
   friend bool operator==(const Fault&, const Fault&) = default;
 };

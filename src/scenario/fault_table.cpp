@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <set>
 
 #include "scenario/tracks.hpp"
@@ -11,6 +12,8 @@ namespace {
 
 /// A fault may lie beyond the scenario's end, so that a shortened run needs no other change.
 constexpr double max_fault_time_s = 1e9;
+/// Bounds the result of repetitions.
+constexpr std::size_t max_fault_count = 100'000;
 
 bool has_offset(FaultKind kind) {
   return kind == FaultKind::gnss_jump || kind == FaultKind::helicopter_lift;
@@ -82,9 +85,7 @@ std::string format_selection(const Fault& fault) {
   return fmt::format("radios = [{}]\n", fmt::join(fault.radios, ", "));
 }
 
-}  // namespace
-
-Fault read_fault(TableReader& table, std::uint32_t radio_count) {
+Fault read_first_occurrence(TableReader& table, std::uint32_t radio_count) {
   Fault fault;
   table.require_key("kind");
   table.read_choice("kind", fault.kind, fault_kind_names);
@@ -102,6 +103,7 @@ Fault read_fault(TableReader& table, std::uint32_t radio_count) {
   }
   if (fault.kind == FaultKind::crash) {
     table.read_choice("storage", fault.storage, crash_storage_names);
+    table.read_boolean("battery_change", fault.changes_battery);
   } else if (fault.kind == FaultKind::loss) {
     table.require_key("loss");
   } else if (fault.kind == FaultKind::airborne) {
@@ -123,6 +125,39 @@ Fault read_fault(TableReader& table, std::uint32_t radio_count) {
   return fault;
 }
 
+}  // namespace
+
+void read_fault(TableReader& table, std::uint32_t radio_count, IncidentTimeS scenario_duration_s,
+                std::vector<Fault>& faults) {
+  double period_s = 0;
+  std::size_t count = 0;
+  table.read_number("period_s", period_s, {1, max_fault_time_s});
+  table.read_number("count", count, {1, max_fault_count});
+  Fault fault = read_first_occurrence(table, radio_count);
+  if (period_s == 0) {
+    if (count > 0) {
+      table.throw_key_error("count", "this key needs period_s");
+    }
+    faults.push_back(std::move(fault));
+    return;
+  }
+  if (!(fault.duration_s < period_s)) {
+    table.throw_key_error("period_s", "a repeated fault needs a duration_s below its period_s");
+  }
+  const double first_s = fault.at_s;
+  if (count == 0) {
+    count = 1 + static_cast<std::size_t>(std::max(0.0, scenario_duration_s - first_s) / period_s);
+  }
+  if (faults.size() + count > max_fault_count) {
+    table.throw_key_error("period_s", fmt::format("{} repetitions exceed the limit of {} faults",
+                                                  count, max_fault_count));
+  }
+  for (std::size_t index = 0; index < count; ++index) {
+    fault.at_s = std::min(first_s + static_cast<double>(index) * period_s, max_fault_time_s);
+    faults.push_back(fault);
+  }
+}
+
 std::string format_fault(const Fault& fault) {
   std::string text =
       fmt::format("[[fault]]\nat_s = {}\nkind = \"{}\"\n{}", fault.at_s,
@@ -134,6 +169,9 @@ std::string format_fault(const Fault& fault) {
   if (fault.kind == FaultKind::crash) {
     text += fmt::format("storage = \"{}\"\n",
                         crash_storage_names.at(static_cast<std::size_t>(fault.storage)));
+  }
+  if (fault.changes_battery) {
+    text += "battery_change = true\n";
   }
   visit_kind_keys(fault, [&](std::string_view key, double value, ValueRange /*range*/) {
     if (std::isfinite(value)) {

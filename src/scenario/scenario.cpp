@@ -26,6 +26,16 @@ Budget Scenario::get_budget(std::size_t radio_id) const {
   return radio_budget;
 }
 
+std::string find_duration_error(double duration_s) {
+  if (!(duration_s > max_duration_s)) {
+    return {};
+  }
+  return fmt::format(
+      "an incident lasts from 1 to {} s, which is {} days, because the times in frames and the "
+      "ages on maps have fixed widths; continue it as a new incident",
+      max_duration_s, max_duration_s / (24 * 3600));
+}
+
 void append_repeaters(Scenario& scenario, std::span<const Repeater> repeaters) {
   if (repeaters.empty()) {
     return;

@@ -15,6 +15,7 @@
 #include "scenario/fault.hpp"
 #include "scenario/feature_protocol.hpp"
 #include "scenario/geodesy.hpp"
+#include "scenario/key_change_event.hpp"
 #include "scenario/order_event.hpp"
 #include "scenario/output_file.hpp"
 #include "scenario/repeater.hpp"
@@ -26,7 +27,9 @@
 
 namespace ridgeline {
 
-inline constexpr IncidentTimeS max_duration_s = 7 * 24 * 3600;
+inline constexpr IncidentTimeS max_duration_s = 40 * 24 * 3600;
+/// After the longest incident, radios still show their stored positions for some days.
+static_assert(max_duration_s < max_incident_duration_s);
 /// Limit on radios times seconds for generated and imported tracks, which then take 4 GB.
 inline constexpr double max_generated_row_count = 500e6;
 
@@ -127,6 +130,8 @@ struct Scenario {
   ContractSettings contract;
   /// In file order.
   std::vector<Fault> faults;
+  /// In ascending order of time.
+  std::vector<KeyChangeEvent> key_changes;
   std::vector<ProtocolSetting> protocol_settings;
   std::shared_ptr<const Tracks> tracks;
   /// One entry per radio after `load_scenario`, also without a `roster` key.
@@ -165,6 +170,9 @@ struct Scenario {
     return (*tracks)[radio_id].get_state(time_s);
   }
 };
+
+/// Returns why `duration_s` is refused, or an empty string if it is at most `max_duration_s`.
+std::string find_duration_error(double duration_s);
 
 /// Adds each repeater as a new last radio, with a stationary track and a roster entry. Throws
 /// `InputError` if that exceeds `max_radio_count`.

@@ -12,6 +12,7 @@
 #include "scenario/hardware_keys.hpp"
 #include "scenario/incident/incident_movement.hpp"
 #include "scenario/input_path.hpp"
+#include "scenario/key_change_table.hpp"
 #include "scenario/landmarks.hpp"
 #include "scenario/link_budget.hpp"
 #include "scenario/number_keys.hpp"
@@ -150,6 +151,11 @@ Scenario read_settings(TableReader& root, const std::filesystem::path& path) {
   scenario.path = path;
   scenario.input_paths = {path};
   root.read_number("seed", scenario.seed, {0, max_seed});
+  if (const toml::node* node = root.find_node("duration_s")) {
+    if (const std::string error = find_duration_error(node->value_or(0.0)); !error.empty()) {
+      root.throw_key_error("duration_s", error);
+    }
+  }
   root.read_number("duration_s", scenario.duration_s, {1, max_duration_s});
   for (const std::string_view name : parameter_table_names) {
     if (auto table = root.find_table(name)) {
@@ -166,7 +172,7 @@ Scenario read_settings(TableReader& root, const std::filesystem::path& path) {
   }
   for (const std::string_view key :
        {"tracks", "generator", "incident", "roster", "fault", "repeater", "command_post", "zone",
-        "landmarks", "command", "order"}) {
+        "landmarks", "command", "order", "key_change"}) {
     root.find_node(key);
   }
   root.reject_unknown_keys();
@@ -198,6 +204,7 @@ Scenario load_scenario_without_tracks(const std::filesystem::path& path,
       parse_toml_file((copy_path.empty() ? path : copy_path).string(), overrides);
   TableReader root(document, "");
   Scenario scenario = read_settings(root, path);
+  refuse_key_changes(root);
   if (auto table = root.find_table("incident"); table && !has_origin(root)) {
     // The default origin depends on the incident's files.
     read_incident(*table, false, scenario);
@@ -233,6 +240,7 @@ Incident load_incident(const std::filesystem::path& path, const std::vector<std:
   const toml::table document = parse_toml_file(path.string(), overrides);
   TableReader root(document, "");
   scenario = read_settings(root, path);
+  refuse_key_changes(root);
   auto table = root.find_table("incident");
   if (!table) {
     root.throw_key_error("incident", "provisioning needs this table, which names the crew table");
@@ -276,8 +284,9 @@ Scenario load_scenario(const std::filesystem::path& path,
   read_command_post(root, scenario);
   read_command_model(root, scenario);
   for (TableReader& table : root.find_tables("fault")) {
-    scenario.faults.push_back(read_fault(table, scenario.get_radio_count()));
+    read_fault(table, scenario.get_radio_count(), scenario.duration_s, scenario.faults);
   }
+  scenario.key_changes = read_key_changes(root, scenario.get_radio_count());
   read_orders(root, scenario);
   read_terrain_grid(root, scenario, read_link_grid);
   return scenario;

@@ -7,6 +7,7 @@
 #include "scenario/contract_table.hpp"
 #include "scenario/fault_table.hpp"
 #include "scenario/input_error.hpp"
+#include "scenario/key_change_table.hpp"
 #include "scenario/landmarks.hpp"
 #include "scenario/link_budget.hpp"
 #include "scenario/number_keys.hpp"
@@ -98,7 +99,8 @@ std::string format_scenario(const Scenario& scenario, bool has_roster) {
   for (const Fault& fault : scenario.faults) {
     text.append("\n").append(format_fault(fault));
   }
-  return text + format_command_model(scenario.command) + format_orders(scenario.orders);
+  return text + format_key_changes(scenario.key_changes) + format_command_model(scenario.command) +
+         format_orders(scenario.orders);
 }
 
 std::filesystem::path stage_scenario(const Scenario& scenario,

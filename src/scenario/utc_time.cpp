@@ -16,6 +16,10 @@ std::string format_utc_time(std::int64_t unix_time_ms) {
   return date::format("%FT%TZ", date::sys_time<milliseconds>(milliseconds(unix_time_ms)));
 }
 
+std::string format_utc_second(std::int64_t unix_time_s) {
+  return date::format("%FT%TZ", date::sys_seconds(std::chrono::seconds(unix_time_s)));
+}
+
 std::int64_t parse_unix_time_s(const std::string& text) {
   std::uint32_t unix_time_s = 0;
   const char* text_end = text.data() + text.size();

@@ -82,11 +82,11 @@ bool is_energy_limited(const RadioParameters& radio, const Budget& budget, Incid
   return battery_share < min_share + tolerance_share;
 }
 
-void check_energy(const Budget& budget, IncidentTimeS time_s, RadioId radio, double battery_share,
-                  ViolationLog& violations) {
+void check_energy(const Budget& budget, IncidentTimeS time_s, IncidentTimeS shift_time_s,
+                  RadioId radio, double battery_share, ViolationLog& violations) {
   // Keeps the limit inclusive under floating-point rounding.
   constexpr double rounding_share = 1e-12;
-  const double allowed_share = get_allowed_use(budget, time_s);
+  const double allowed_share = get_allowed_use(budget, shift_time_s);
   const double used_share = budget.initial_charge - battery_share;
   const bool is_empty = battery_share <= rounding_share;
   if (is_empty || used_share > allowed_share + rounding_share) {

@@ -44,8 +44,8 @@ void check_airtime(const ScoringSetup& setup, const SentFrame& frame, AirtimeWin
 bool is_energy_limited(const RadioParameters& radio, const Budget& budget, IncidentTimeS time_s,
                        double battery_share);
 
-/// Checks the `energy` promise for one radio and second.
-void check_energy(const Budget& budget, IncidentTimeS time_s, RadioId radio, double battery_share,
-                  ViolationLog& violations);
+/// Checks the `energy` promise for one radio and second, `shift_time_s` after it got its battery.
+void check_energy(const Budget& budget, IncidentTimeS time_s, IncidentTimeS shift_time_s,
+                  RadioId radio, double battery_share, ViolationLog& violations);
 
 }  // namespace ridgeline

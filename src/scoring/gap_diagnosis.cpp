@@ -63,8 +63,8 @@ class Diagnoser {
     if (const auto stop = diagnose_stop(radio)) {
       return stop;
     }
-    if (is_energy_limited(world_.setup.radio, world_.setup.get_budget(radio), world_.time_s,
-                          battery_shares_[radio])) {
+    if (is_energy_limited(world_.setup.radio, world_.get_battery_budget(radio),
+                          world_.get_shift_time_s(radio, world_.time_s), battery_shares_[radio])) {
       return Diagnosis{GapCause::battery, radio};
     }
     return world_.statuses[radio].is_in_outage ? std::optional(Diagnosis{GapCause::no_gnss, radio})

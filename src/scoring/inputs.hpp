@@ -149,7 +149,10 @@ enum class RadioEvent : std::uint8_t {
   limit_fault_begin,
   limit_fault_end,
   emergency_raise,
-  emergency_clear
+  emergency_clear,
+  /// The battery is full from the first event to the second, which starts a shift.
+  battery_change_begin,
+  battery_change_end
 };
 
 struct SentFrame {

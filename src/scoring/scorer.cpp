@@ -230,7 +230,8 @@ void Scorer::begin_second(GroundTruth truth) {
   state.process_pending_frames();
   for (RadioId radio = 0; radio < state.world.get_radio_count(); ++radio) {
     const double battery_share = truth.battery_shares[radio];
-    check_energy(state.setup.get_budget(radio), truth.time_s, radio, battery_share,
+    check_energy(state.world.get_battery_budget(radio), truth.time_s,
+                 state.world.get_shift_time_s(radio, truth.time_s), radio, battery_share,
                  state.total.violations);
     minute.lowest_battery_share = std::min(minute.lowest_battery_share, battery_share);
   }

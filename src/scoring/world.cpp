@@ -98,11 +98,21 @@ void World::apply_event(std::int64_t event_time_us, RadioId radio, RadioEvent ev
     case RadioEvent::emergency_raise:
       status.has_raised_emergency = true;
       break;
+    case RadioEvent::battery_change_begin:
+    case RadioEvent::battery_change_end:
+      status.battery_change_s = static_cast<IncidentTimeS>(event_time_us / microseconds_per_second);
+      break;
     case RadioEvent::storage_lost:
     case RadioEvent::partition_heal:
     case RadioEvent::emergency_clear:
       break;
   }
+}
+
+Budget World::get_battery_budget(RadioId radio) const {
+  Budget budget = setup.get_budget(radio);
+  budget.initial_charge = statuses[radio].battery_change_s ? 1 : budget.initial_charge;
+  return budget;
 }
 
 void World::add_sample(RadioId radio, IncidentTimeS sample_time_s, Position position) {

@@ -31,6 +31,8 @@ struct TrueRadioState {
   /// The first sample since the boot.
   std::optional<IncidentTimeS> first_sample_s;
   IncidentTimeS last_sample_s = 0;
+  /// The start of the last battery change while that lasts, and then its end.
+  std::optional<IncidentTimeS> battery_change_s;
 
   [[nodiscard]] bool is_executing() const { return is_running && !is_paused; }
   /// Returns true if the radio was running, unpaused and outside an outage since `time_us`.
@@ -71,6 +73,12 @@ struct World {
 
   [[nodiscard]] RadioId get_radio_count() const { return static_cast<RadioId>(setup.radio_count); }
   [[nodiscard]] std::int64_t get_time_us() const { return time_s * microseconds_per_second; }
+  /// Returns the radio's budget for its present battery.
+  [[nodiscard]] Budget get_battery_budget(RadioId radio) const;
+  /// Returns for how long that battery has been in use at `now_s`.
+  [[nodiscard]] IncidentTimeS get_shift_time_s(RadioId radio, IncidentTimeS now_s) const {
+    return now_s - statuses[radio].battery_change_s.value_or(0);
+  }
   [[nodiscard]] bool is_settled(RadioId radio) const;
   /// Returns true if each radio is a scored subject of the other.
   [[nodiscard]] bool are_scored_both_ways(RadioId first, RadioId second) const {

@@ -127,6 +127,8 @@ std::vector<RadioEvent> list_radio_events(const Scenario& scenario, const FaultS
            RadioEvent::limit_fault_end);
   add_edge(&RadioCondition::has_emergency, RadioEvent::emergency_raise,
            RadioEvent::emergency_clear);
+  add_edge(&RadioCondition::is_changing_battery, RadioEvent::battery_change_begin,
+           RadioEvent::battery_change_end);
   if (fault.kind == FaultKind::partition && step.phase == FaultPhase::end &&
       step.changes.size() < scenario.get_radio_count()) {
     events.push_back(RadioEvent::partition_heal);

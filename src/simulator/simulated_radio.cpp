@@ -11,12 +11,24 @@ namespace {
 /// A node with more timeouts than this at one instant is in an endless loop.
 constexpr std::uint32_t max_same_instant_event_count = 100'000;
 
-IncidentKey derive_incident_key(std::uint64_t seed) {
-  RandomGenerator random(seed, RandomStream::incident_key);
+IncidentKey draw_key(RandomGenerator random) {
   IncidentKey key{};
   std::generate(key.begin(), key.end(),
                 [&] { return static_cast<std::uint8_t>(random.draw_bits()); });
   return key;
+}
+
+/// A radio that misses a change gets no later key either.
+KeySchedule make_key_schedule(const Scenario& scenario, RadioId radio_id) {
+  const RandomGenerator random(scenario.seed, RandomStream::incident_key);
+  KeySchedule schedule;
+  for (const KeyChangeEvent& change : scenario.key_changes) {
+    if (std::ranges::count(change.excluded_radios, radio_id) > 0) {
+      break;
+    }
+    schedule.append_change({change.at_s, draw_key(random.derive(schedule.change_count))});
+  }
+  return schedule;
 }
 
 std::int64_t get_sync_duration_us(const Scenario& scenario) {
@@ -98,7 +110,9 @@ void SimulatedRadio::boot(TrueTimeUs time_us) {
   timeout_us_ = end_of_time_us;
   local_queue_end_us_ = 0;
   Provisioning provisioning = make_provisioning(
-      scenario, radio_id_, derive_incident_key(scenario.seed), simulated_start_unix_s);
+      scenario, radio_id_, draw_key(RandomGenerator(scenario.seed, RandomStream::incident_key)),
+      simulated_start_unix_s);
+  provisioning.key_schedule = make_key_schedule(scenario, radio_id_);
   set_transmit_lead(provisioning, environment_->transmit_lead_us);
   node_ = environment_->create_node(provisioning, *this);
   set_access_time(time_us);
@@ -147,6 +161,7 @@ void SimulatedRadio::apply_fault(const FaultStep& step, const RadioCondition& co
   }
   set_access_time(now_us_);
   const RadioCondition before = std::exchange(condition_, condition);
+  transceiver_.set_battery_change(now_us_, condition.is_changing_battery);
   if (step.phase == FaultPhase::battery_empty ||
       (step.phase == FaultPhase::begin &&
        environment_->scenario.faults[step.fault_index].kind == FaultKind::crash)) {

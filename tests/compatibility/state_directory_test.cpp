@@ -69,7 +69,7 @@ class ReleasedStateTest : public testing::TestWithParam<Release> {
 
   [[nodiscard]] Provisioning make_radio_provisioning(
       RadioId radio, std::vector<std::string> overrides = {}) const {
-    overrides.emplace_back("duration_s=3600");
+    overrides.insert(overrides.begin(), "duration_s=3600");
     Provisioning provisioning = make_provisioning(
         load_scenario(fixture_directory / "scenario.toml", overrides), radio,
         read_key_file(fixture_directory / "test.key"), GetParam().incident_start_unix_s);
@@ -134,6 +134,13 @@ TEST_P(ReleasedStateTest, PositionsAndFlagsSurviveTheUpgradeAndTheNextRestart) {
     EXPECT_FALSE(view[1].has_emergency);
     EXPECT_TRUE(view[2].has_emergency);
   }
+}
+
+TEST_P(ReleasedStateTest, PositionsAndFlagsSurviveAnExtensionToFortyDays) {
+  const std::vector<MapEntry> view = restart_radio(0, {"duration_s=3456000"});
+  expect_last_known(view[1], GetParam().radio_1);
+  expect_last_known(view[2], GetParam().radio_2);
+  EXPECT_TRUE(view[2].has_emergency);
 }
 
 TEST_P(ReleasedStateTest, PositionsAndFlagsSurviveAnotherRoundAndErrorBound) {

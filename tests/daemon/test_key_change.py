@@ -79,3 +79,26 @@ def test_tak_sender_keeps_a_raise_that_its_converted_state_lacks(incident: Incid
         wait_for_record("raised")
         incident.start_radio(1, **keys).send_request("/api/emergency", "DELETE")
         wait_for_record("cancelled")
+
+
+def test_options_select_the_key_on_air(incident: Incident) -> None:
+    path = incident.directory / "next-key"
+    subprocess.run([PROGRAM, "keygen", path], check=True)
+    change = {"next_key_file": path, "key_change_at": incident.start_unix_s + 1}
+    for options, message in [
+        ({"next_key_file": path}, "needs one --key-change-at"),
+        ({**change, "next_key_file": incident.directory / "key"}, "needs a new key"),
+        ({**change, "key_change_at": incident.start_unix_s + 3601}, "not within the incident"),
+        ({**change, "protocol": "flood"}, "cannot change its key"),
+    ]:
+        result = subprocess.run(incident.get_arguments(0, **options), capture_output=True,
+                                text=True, timeout=60)
+        assert result.returncode == 2
+        assert message in result.stderr
+
+    observer = incident.start_radio(0, **change)
+    incident.start_radio(1, **change)
+    stolen = incident.start_radio(2)
+    observer.wait_for_live_entry(1)
+    wait_until(lambda: "that this radio lacks" in stolen.send_request("/health")[1], timeout_s=300)
+    assert stolen.get_entry(1)["status"] == observer.get_entry(2)["status"] == "unknown"

@@ -71,6 +71,17 @@ class NonceTest : public MeshTest {
   }
 };
 
+TEST_F(NonceTest, KeyChangeWithARestartRepeatsNoNonce) {
+  for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+    mesh.get_radio(radio).provisioning.key_schedule.append_change({150, {2}});
+  }
+  mesh.run_until(149);
+  mesh.set_emergency(subject, true);
+  restart_radio(subject, 2);
+  mesh.run_until(300);
+  EXPECT_EQ(mesh.count_entries_not_live(), 0);
+}
+
 TEST_F(NonceTest, CrashLoopWithEveryKindOfStorageRepeatsNoNonce) {
   warm_up_mesh();
   const Bytes old_storage = subject_radio.platform.get_durable_storage();

@@ -82,6 +82,26 @@ TEST_F(EnergyBudgetTest, CrashLoopThatSpendsAllSpareEnergyStaysWithinTheBudget) 
   }
 }
 
+TEST_F(EnergyBudgetTest, NewBatteryOnALaterDayLastsItsOwnShift) {
+  constexpr int start_s = 39 * 86'400;
+  for (const int boot_interval_s : {7000, 100'000}) {
+    double share = 1;
+    for (int time_s = 0; time_s <= 50'400; ++time_s) {
+      if (time_s % boot_interval_s == 0) {
+        boot_radio();
+      }
+      update_charge(start_s + time_s, share);
+      share -=
+          std::clamp(get_budget().get_spare_airtime_s(), 0.0, 0.07) * full_power_mw / battery_mj;
+      share -= listening_rate;
+    }
+    // The charge does not tell whether the lead has been used, so each boot gets it again.
+    const int restart_count = 50'400 / boot_interval_s;
+    EXPECT_GE(share, 0.2 - 1e-3 - 0.01 * restart_count);
+    EXPECT_LE(share, 0.21);
+  }
+}
+
 TEST_F(EnergyBudgetTest, ClockCorrectionDoesNotRemoveTheLead) {
   get_budget().update_charge(0, 0.95, 20'000);
   get_budget().update_charge(microseconds_per_second, 0.95, 1001);

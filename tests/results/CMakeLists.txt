@@ -7,3 +7,6 @@ foreach(name oracle suite time_table)
       ENVIRONMENT
       "BUILD_DIRECTORY=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/benchmarks/results")
 endforeach()
+add_test(NAME results.long_incident
+         COMMAND ${PROJECT_SOURCE_DIR}/benchmarks/long_incident.py --executable
+                 ${PROJECT_BINARY_DIR}/ridgeline --days 6 --day-minutes 48 --radio-count 25)

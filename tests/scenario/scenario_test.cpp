@@ -201,10 +201,40 @@ TEST_F(ScenarioFile, OverridesReplaceAndAddKeys) {
   expect_error(full_scenario, "no such table", {"fault.4.at_s=1"});
 }
 
+TEST_F(ScenarioFile, RepeatsAFaultUntilTheEndOrItsCount) {
+  const std::string fault = prefix + "[[fault]]\nkind = 'crash'\nradios = [0]\nat_s = 10\n";
+  const auto list_times_s = [&](const std::string& keys) {
+    std::vector<double> times_s;
+    for (const Fault& element : load_text(fault + keys).faults) {
+      times_s.push_back(element.at_s);
+    }
+    return times_s;
+  };
+  EXPECT_EQ(list_times_s("duration_s = 5\nperiod_s = 25"), (std::vector<double>{10, 35, 60}));
+  EXPECT_EQ(list_times_s("duration_s = 5\nperiod_s = 25\ncount = 2"),
+            (std::vector<double>{10, 35}));
+  expect_error(fault + "period_s = 25", "needs a duration_s below its period_s");
+  expect_error(fault + "count = 2", "needs period_s");
+  expect_error(fault + "duration_s = 0\nperiod_s = 1", "exceed the limit of 100000 faults",
+               {"duration_s=3456000"});
+}
+
+TEST_F(ScenarioFile, KeepsKeyChangesAndBatteryChangesInItsCopy) {
+  const std::string change = "[[key_change]]\nat_s = 20\n";
+  const Scenario scenario =
+      load_text(prefix + change + "excluded_radios = [0]\n[[key_change]]\nat_s = 30\n" +
+                "[[fault]]\nkind = 'crash'\nradios = [0]\nat_s = 10\nbattery_change = true");
+  const Scenario copy = load_text(format_scenario(scenario, false));
+  EXPECT_EQ(copy.key_changes, (std::vector<KeyChangeEvent>{{20, {0}}, {30, {}}}));
+  EXPECT_TRUE(copy.faults.at(0).changes_battery);
+  expect_error(prefix + change + change, "after the previous change at 20");
+  expect_error(prefix + change + "excluded_radios = [99]", "excluded_radios");
+}
+
 TEST_F(ScenarioFile, NamesFileLineAndKeyOfEachError) {
   expect_error("tracks = \"tracks.csv\"", "s.toml:1: duration_s: this key is required");
   expect_error("duration_s = 1.5", "s.toml:1: duration_s = 1.5: expected an integer");
-  expect_error("duration_s = 604801", "from 1 to 604800");
+  expect_error("duration_s = 3456001", "from 1 to 3456000 s, which is 40 days, because");
   expect_error("duration_s = 1", "exactly one of tracks, [generator] and [incident]");
   expect_error(prefix + "[generator]", "exactly one of tracks, [generator] and [incident]");
   expect_error("duration_s = 1\ntracks = \"x.csv\"", "s.toml:2: tracks = \"x.csv\": cannot read");

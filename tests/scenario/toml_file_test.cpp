@@ -55,7 +55,7 @@ TEST(TomlFile, RefusesDeepNestingWithoutAStackOverflow) {
 
 TEST(TomlFile, SaysThatAQuotedNumberIsAString) {
   EXPECT_THAT([] { load_text("duration_s = '60'"); },
-              throws_input_error("expected an integer from 1 to 604800, not a string"));
+              throws_input_error("expected an integer from 1 to 3456000, not a string"));
 }
 
 TEST(TomlFile, ReadsUtf16WithAByteOrderMark) {

@@ -67,6 +67,7 @@ import { sleep, stopwatch } from "./stopwatch.js";
  * @property {number[]} [duplicate_numbers]
  * @property {string} [roster_id]
  * @property {string} [roster_error]
+ * @property {string} [key_error]
  * @property {(KnownEntry | UnknownEntry)[]} entries
  *
  * @typedef {{bootId: string, raiseCount: number}} RaiseCounter

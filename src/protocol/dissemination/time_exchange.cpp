@@ -44,12 +44,16 @@ bool TimeExchange::can_reply(LocalTimeUs now_us) const {
 
 bool TimeExchange::receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame,
                                  LocalTimeUs min_delay_us) {
-  FrameCipher& cipher = link_.get_cipher();
-  if (const auto request = open_marked_frame(cipher, FrameMarker::time_request, frame.payload)) {
-    receive_request(now_us, {request->nonce, frame.start_us}, min_delay_us);
-    return true;
+  // A radio without a time uses its newest key, which may not be in effect yet.
+  const KeyRing& keys = link_.get_keys();
+  std::optional<MarkedFrame> reply;
+  for (auto index = keys.get_current_index(); index <= keys.get_newest_index() && !reply; ++index) {
+    if (const auto request = link_.open_marked(index, FrameMarker::time_request, frame.payload)) {
+      receive_request(now_us, {request->nonce, frame.start_us, index}, min_delay_us);
+      return true;
+    }
+    reply = link_.open_marked(index, FrameMarker::time_reply, frame.payload);
   }
-  const auto reply = open_marked_frame(cipher, FrameMarker::time_reply, frame.payload);
   if (reply && reply->body_bytes == time_bytes + 2 * duration_bytes) {
     receive_reply(now_us, frame.start_us, *reply, min_delay_us);
   }
@@ -103,14 +107,14 @@ void TimeExchange::receive_reply(LocalTimeUs now_us, LocalTimeUs start_us, const
 }
 
 std::optional<LocalTimeUs> TimeExchange::send_frame(LocalTimeUs now_us, const MarkedFrame& frame,
-                                                    LocalTimeUs& retry_us) {
+                                                    std::size_t key_index, LocalTimeUs& retry_us) {
   if (const LocalTimeUs wait_us = link_.draw_unslotted_wait_us(now_us); wait_us > 0) {
     retry_us = now_us + wait_us;
     return std::nullopt;
   }
   MarkedFrame::Buffer buffer;
-  if (const std::optional<UnslottedFrame> sent = link_.send_unslotted(
-          now_us, seal_marked_frame(link_.get_cipher(), frame, buffer), true)) {
+  if (const std::optional<UnslottedFrame> sent =
+          link_.send_unslotted(now_us, link_.seal_marked(key_index, frame, buffer), true)) {
     return sent->start_us;
   }
   retry_us = now_us + link_.draw_deferral_us();
@@ -119,7 +123,8 @@ std::optional<LocalTimeUs> TimeExchange::send_frame(LocalTimeUs now_us, const Ma
 
 void TimeExchange::send_request(LocalTimeUs now_us) {
   const MarkedFrame request{FrameMarker::time_request, context_.platform.get_random()};
-  if (const std::optional<LocalTimeUs> start_us = send_frame(now_us, request, request_us_)) {
+  if (const std::optional<LocalTimeUs> start_us =
+          send_frame(now_us, request, link_.get_keys().get_current_index(), request_us_)) {
     own_request_ = {request.nonce, *start_us};
     request_us_ = now_us + context_.draw_delay_us(retry_interval_us << (unanswered_count_ / 3));
     unanswered_count_ = std::min(unanswered_count_ + 1, max_unanswered_count);
@@ -130,14 +135,17 @@ void TimeExchange::send_reply(LocalTimeUs now_us) {
   reply_us_ = no_timeout;
   const LocalTimeUs start_us = link_.get_unslotted_start_us(now_us);
   const std::int64_t delay_us = start_us - heard_request_.start_us;
-  if (!can_reply(now_us) || delay_us > max_reply_delay_us) {
+  const KeyRing& keys = link_.get_keys();
+  if (!can_reply(now_us) || delay_us > max_reply_delay_us ||
+      heard_request_.key_index < keys.get_current_index() ||
+      heard_request_.key_index > keys.get_newest_index()) {
     return;
   }
   MarkedFrame reply{FrameMarker::time_reply, heard_request_.nonce};
   reply.append_integer(clock_.get_time_us(start_us), time_bytes);
   reply.append_integer(delay_us, duration_bytes);
   reply.append_integer(clock_.get_age_margin_us(start_us), duration_bytes);
-  if (send_frame(now_us, reply, reply_us_)) {
+  if (send_frame(now_us, reply, heard_request_.key_index, reply_us_)) {
     next_reply_us_ = now_us + min_spacing_us;
   }
 }

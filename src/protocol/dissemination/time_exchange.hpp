@@ -42,6 +42,7 @@ class TimeExchange {
   struct Request {
     std::uint64_t nonce = 0;
     LocalTimeUs start_us = 0;
+    std::size_t key_index = 0;
   };
 
   [[nodiscard]] bool can_reply(LocalTimeUs now_us) const;
@@ -50,7 +51,7 @@ class TimeExchange {
                      LocalTimeUs min_delay_us);
   /// Returns the frame's start, or else sets `retry_us`.
   std::optional<LocalTimeUs> send_frame(LocalTimeUs now_us, const MarkedFrame& frame,
-                                        LocalTimeUs& retry_us);
+                                        std::size_t key_index, LocalTimeUs& retry_us);
   void send_request(LocalTimeUs now_us);
   void send_reply(LocalTimeUs now_us);
 

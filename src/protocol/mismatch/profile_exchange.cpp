@@ -70,6 +70,7 @@ bool ProfileExchange::is_current_clock(LocalTimeUs now_us, std::uint32_t clock_s
 }
 
 bool ProfileExchange::receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
+  codec_.set_key(radio_.link.get_keys().get_current_key());
   std::optional<ProfileMessage> message = codec_.open_message(frame.payload);
   if (!message) {
     return false;
@@ -284,6 +285,7 @@ void ProfileExchange::handle_timeout(LocalTimeUs now_us) {
     return;
   }
   std::array<std::uint8_t, max_profile_frame_bytes> buffer{};
+  codec_.set_key(link.get_keys().get_current_key());
   pending_next_item_ = builder.get_next_item();
   if (sender_.send_frame(now_us, codec_.seal_message(message, buffer)) ==
       UnslottedSender::Outcome::sent) {

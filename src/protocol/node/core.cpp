@@ -1,5 +1,7 @@
 #include "protocol/core.hpp"
 
+#include <algorithm>
+
 #include "protocol/node/radio_node.hpp"
 #include "protocol/platform/energy_budget.hpp"
 
@@ -7,6 +9,26 @@ namespace ridgeline {
 namespace {
 
 constexpr std::uint32_t min_payload_bytes = 32;
+
+std::string_view find_key_schedule_error(const Provisioning& provisioning) {
+  if (provisioning.key_schedule.change_count > max_key_change_count) {
+    return "an incident has at most 12 key changes";
+  }
+  const auto changes = provisioning.key_schedule.get_changes();
+  IncidentTimeS previous_time_s = 0;
+  for (const ScheduledKey& change : changes) {
+    if (change.time_s <= previous_time_s || change.time_s > max_incident_duration_s) {
+      return "each key change must be after the incident's start and after the previous change, "
+             "and within 47 days";
+    }
+    if (change.key == IncidentKey{} || change.key == provisioning.key ||
+        std::ranges::count(changes, change.key, &ScheduledKey::key) > 1) {
+      return "each key change needs a new key from `ridgeline keygen`";
+    }
+    previous_time_s = change.time_s;
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -24,7 +46,7 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
   }
   if (provisioning.incident_duration_s <= 0 ||
       provisioning.incident_duration_s > max_incident_duration_s) {
-    return "the incident window must be longer than 0 s and at most 40 days";
+    return "the incident window must be longer than 0 s and at most 47 days";
   }
   if (radio.max_payload_bytes < min_payload_bytes ||
       radio.max_payload_bytes > max_frame_payload_bytes) {
@@ -42,6 +64,9 @@ std::string_view find_configuration_error(const Provisioning& provisioning,
   }
   if (provisioning.key == IncidentKey{}) {
     return "the key is all zeros; use one from `ridgeline keygen`";
+  }
+  if (const std::string_view error = find_key_schedule_error(provisioning); !error.empty()) {
+    return error;
   }
   if (!(provisioning.budget.airtime > 0)) {
     return "budget.airtime must be positive";

@@ -40,6 +40,7 @@ void RadioNode::handle_boot(LocalTimeUs now_us) {
     radio_.clock.record_stored_time(radio_.table[subject].track.confirmed_time_s);
   }
   mesh_time_.postpone_request(now_us);
+  key_changes_.restart(now_us);
   radio_.emergency.load_notice();
   radio_.emergency.set_durable_notice(radio_.view.load_durable_own_notice());
   radio_.emergency.record_sync_start();
@@ -63,6 +64,7 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample,
   if (update == GnssClock::Update::refused) {
     return false;
   }
+  radio_.link.update_key(now_us);
   // No step may build on a report with a time that an earlier boot has used.
   if (could_repeat_time && !clock.may_repeat_time()) {
     restart_own_chain();
@@ -115,6 +117,7 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
 
 void RadioNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
   const Notice own_notice = radio_.emergency.get_notice();
+  radio_.link.update_key(now_us);
   dispatch_frame(now_us, frame);
   // A restart before the sync would let the notice that caused a reissue replace the request.
   if (radio_.emergency.get_notice() != own_notice) {
@@ -131,7 +134,7 @@ void RadioNode::dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
       mesh_time_.receive_frame(now_us, frame, min_delay_us)) {
     return;
   }
-  if (profiles_.receive_frame(now_us, frame)) {
+  if (profiles_.receive_frame(now_us, frame) || key_changes_.receive_frame(now_us, frame.payload)) {
     return;
   }
   const bool had_shared_time = radio_.clock.has_shared_time();
@@ -147,6 +150,7 @@ void RadioNode::dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
 }
 
 void RadioNode::handle_timeout(LocalTimeUs now_us) {
+  radio_.link.update_key(now_us);
   if (now_us >= tick_us_) {
     run_tick(now_us);
   }
@@ -160,6 +164,9 @@ void RadioNode::handle_timeout(LocalTimeUs now_us) {
   }
   if (now_us >= profiles_.get_next_timeout()) {
     profiles_.handle_timeout(now_us);
+  }
+  if (now_us >= key_changes_.get_next_timeout()) {
+    key_changes_.handle_timeout(now_us);
   }
   if (now_us >= reconciler_.get_next_timeout()) {
     reconciler_.handle_timeout(now_us, get_verified_time_s(now_us));
@@ -197,6 +204,13 @@ void RadioNode::handle_emergency(LocalTimeUs now_us, bool is_raised) {
     reconciler_.announce_request(now_us);
   }
   request_commit(now_us);
+}
+
+void RadioNode::handle_key_schedule(LocalTimeUs now_us, const KeySchedule& schedule) {
+  if (std::exchange(radio_.context.provisioning.key_schedule, schedule) != schedule) {
+    radio_.link.update_key(now_us);
+    key_changes_.restart(now_us);
+  }
 }
 
 OrderError RadioNode::commit_order_change(LocalTimeUs now_us, OrderError error) {
@@ -271,14 +285,14 @@ std::optional<IncidentTimeS> RadioNode::get_verified_time_s(LocalTimeUs now_us) 
 LocalTimeUs RadioNode::get_next_timeout() const {
   return std::min({tick_us_, alerts_.get_next_timeout(), mesh_time_.get_next_timeout(),
                    profiles_.get_next_timeout(), slots_.get_next_timeout(),
-                   reconciler_.get_next_timeout()});
+                   reconciler_.get_next_timeout(), key_changes_.get_next_timeout()});
 }
 
 LocalTimeUs RadioNode::get_earliest_channel_access(LocalTimeUs now_us) const {
   return std::min({slots_.get_earliest_channel_access(now_us), alerts_.get_next_timeout(),
                    mesh_time_.get_next_timeout(), profiles_.get_next_timeout(),
                    now_us + ProfileExchange::min_delay_us, reconciler_.get_next_timeout(),
-                   now_us + Reconciler::get_min_delay_us()});
+                   now_us + Reconciler::get_min_delay_us(), key_changes_.get_next_timeout()});
 }
 
 void RadioNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const {
@@ -306,6 +320,7 @@ NodeStatus RadioNode::get_status(LocalTimeUs now_us) const {
   status.lockout_remaining_s = radio_.clock.get_lockout_remaining_s();
   radio_.emergency.fill_status(status);
   profiles_.update_delivery(now_us, status);
+  key_changes_.update_status(now_us, status);
   status.is_battery_low = radio_.budget.get_energy().is_low();
   status.battery_runtime_s = radio_.budget.get_energy().get_runtime_s();
   return status;

@@ -4,6 +4,7 @@
 
 #include "protocol/dissemination/alert_exchange.hpp"
 #include "protocol/dissemination/time_exchange.hpp"
+#include "protocol/mismatch/key_change_exchange.hpp"
 #include "protocol/mismatch/profile_exchange.hpp"
 #include "protocol/node.hpp"
 #include "protocol/node/radio_state.hpp"
@@ -27,6 +28,7 @@ class RadioNode final : public Node {
   void handle_sync_result(LocalTimeUs now_us, bool is_durable) override;
   void handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent) override;
   void handle_emergency(LocalTimeUs now_us, bool is_raised) override;
+  void handle_key_schedule(LocalTimeUs now_us, const KeySchedule& schedule) override;
   OrderResult give_order(LocalTimeUs now_us, const OrderRequest& request) override;
   OrderError cancel_order(LocalTimeUs now_us, OrderId id) override;
   OrderError acknowledge_emergency(LocalTimeUs now_us, RadioId subject,
@@ -83,6 +85,7 @@ class RadioNode final : public Node {
   TimeExchange mesh_time_{radio_.context, radio_.clock, radio_.link};
   SampleHistory history_{radio_.context.schedule.get_round_s()};
   ProfileExchange profiles_{radio_};
+  KeyChangeExchange key_changes_{radio_};
   OrderService orders_{radio_};
   Reconciler reconciler_{radio_};
   SlotSender slots_{radio_, history_, reconciler_};

@@ -48,6 +48,7 @@ class GnssClock {
   void record_use(IncidentTimeUs time_us);
   /// Records a time from storage that an earlier boot has reached.
   void record_stored_time(IncidentTimeS time_s);
+  [[nodiscard]] IncidentTimeUs get_stored_time_us() const { return stored_time_us_; }
   /// Call before the first sample.
   void restore_record(const ClockRecord& record);
   /// Records the time at the boot by an earlier boot's clock. Call before the first sample.

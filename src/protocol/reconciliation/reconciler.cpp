@@ -63,7 +63,7 @@ void shorten_list(std::size_t kept_count, std::size_t total_count, List& list) {
 Reconciler::Reconciler(RadioState& radio)
     : radio_(radio),
       context_(radio.context),
-      flag_codec_(context_.provisioning),
+      flag_codec_(context_.provisioning, radio.link.get_keys()),
       codec_(context_, radio.link.get_cipher()),
       table_(radio),
       throttle_(context_),

@@ -11,6 +11,7 @@
 #include "protocol/reconciliation/summary_timer.hpp"
 #include "protocol/reconciliation/track_fetcher.hpp"
 #include "protocol/reconciliation/track_responder.hpp"
+#include "protocol/wire/scheduled_flag_codec.hpp"
 #include "protocol/wire/unslotted_sender.hpp"
 
 namespace ridgeline::core {
@@ -103,7 +104,7 @@ class Reconciler {
 
   RadioState& radio_;
   const Context& context_;
-  FlagFrameCodec flag_codec_;
+  ScheduledFlagCodec flag_codec_;
   ExchangeCodec codec_;
   ReplicatedTable table_;
   Throttle throttle_;

@@ -12,7 +12,8 @@
 
 namespace ridgeline::core {
 
-/// What all components of one node share, and none of them changes.
+/// What all components of one node share, and none of them changes. Only the host replaces
+/// `provisioning.key_schedule`.
 struct Context {
   Context(const Provisioning& radio_provisioning, const Settings& resolved_settings, Platform& host)
       : provisioning(radio_provisioning),

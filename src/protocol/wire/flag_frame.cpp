@@ -14,15 +14,26 @@ FrameContext make_frame_context(std::uint64_t nonce) {
   return {static_cast<RadioId>(nonce), static_cast<IncidentTimeUs>(nonce >> 16U)};
 }
 
+IncidentKey derive_flag_key(const IncidentKey& key, std::int64_t start_unix_s) {
+  return derive_key(key, flag_key_domain, static_cast<std::uint64_t>(start_unix_s));
+}
+
 std::uint64_t pack_time(IncidentTimeS time_s) { return static_cast<std::uint32_t>(time_s); }
 
 }  // namespace
 
 FlagFrameCodec::FlagFrameCodec(const Provisioning& provisioning)
-    : cipher_(derive_key(provisioning.key, flag_key_domain,
-                         static_cast<std::uint64_t>(provisioning.incident_start_unix_s)),
-              provisioning.radio_count),
+    : key_(provisioning.key),
+      start_unix_s_(provisioning.incident_start_unix_s),
+      cipher_(derive_flag_key(key_, start_unix_s_), provisioning.radio_count),
       radio_count_(provisioning.radio_count) {}
+
+void FlagFrameCodec::set_key(const IncidentKey& key) {
+  if (key != key_) {
+    key_ = key;
+    cipher_.set_key(derive_flag_key(key, start_unix_s_));
+  }
+}
 
 FlagFrame FlagFrameCodec::seal_message(const FlagMessage& message, std::uint64_t nonce) {
   Plaintext plaintext{};

@@ -42,12 +42,16 @@ class FlagFrameCodec {
  public:
   explicit FlagFrameCodec(const Provisioning& provisioning);
 
+  /// Replaces `Provisioning::key`.
+  void set_key(const IncidentKey& key);
   /// `nonce` must be 64 fresh random bits.
   [[nodiscard]] FlagFrame seal_message(const FlagMessage& message, std::uint64_t nonce);
   /// Returns `nullopt` unless `payload` is an authentic flag frame with all values in range.
   [[nodiscard]] std::optional<FlagMessage> open_message(std::span<const std::uint8_t> payload);
 
  private:
+  IncidentKey key_;
+  std::int64_t start_unix_s_;
   FrameCipher cipher_;
   std::uint32_t radio_count_;
 };

@@ -45,15 +45,23 @@ IncidentKey derive_key(const IncidentKey& key, std::uint8_t domain, std::uint64_
 }
 
 FrameCipher::FrameCipher(const IncidentKey& key, std::uint64_t configuration_hash,
-                         std::uint8_t version) {
-  const IncidentKey frame_key = derive_key(key, version, configuration_hash);
-  fingerprint_ = derive_key(derive_key(key, fingerprint_domain, configuration_hash), version, 0);
+                         std::uint8_t version)
+    : configuration_hash_(configuration_hash), version_(version) {
   mbedtls_ccm_init(&tag_context_);
-  require_success(
-      mbedtls_ccm_setkey(&tag_context_, MBEDTLS_CIPHER_ID_AES, frame_key.data(), key_bits));
-  const IncidentKey keystream_key =
-      derive_key(derive_key(key, keystream_key_domain, configuration_hash), version, 0);
+  // This call allocates the block cipher's context, whose key `derive_keys` replaces.
+  require_success(mbedtls_ccm_setkey(&tag_context_, MBEDTLS_CIPHER_ID_AES, key_.data(), key_bits));
   mbedtls_aes_init(&keystream_context_);
+  derive_keys(key);
+}
+
+void FrameCipher::derive_keys(const IncidentKey& key) {
+  key_ = key;
+  const IncidentKey frame_key = derive_key(key, version_, configuration_hash_);
+  fingerprint_ = derive_key(derive_key(key, fingerprint_domain, configuration_hash_), version_, 0);
+  require_success(mbedtls_cipher_setkey(&tag_context_.cipher_ctx, frame_key.data(),
+                                        static_cast<int>(key_bits), MBEDTLS_ENCRYPT));
+  const IncidentKey keystream_key =
+      derive_key(derive_key(key, keystream_key_domain, configuration_hash_), version_, 0);
   require_success(mbedtls_aes_setkey_enc(&keystream_context_, keystream_key.data(), key_bits));
 }
 

@@ -37,6 +37,13 @@ class FrameCipher {
   FrameCipher& operator=(const FrameCipher&) = delete;
   ~FrameCipher();
 
+  /// Replaces the constructor's `key`. It allocates nothing, and is free if the key is the same.
+  void set_key(const IncidentKey& key) {
+    if (key != key_) {
+      derive_keys(key);
+    }
+  }
+
   /// Writes the ciphertext and the tag to the first `plaintext.size() + tag_bytes` of `sealed`.
   void seal(const FrameContext& context, std::span<const std::uint8_t> plaintext,
             std::span<std::uint8_t> sealed);
@@ -48,10 +55,14 @@ class FrameCipher {
   [[nodiscard]] const IncidentKey& get_fingerprint() const { return fingerprint_; }
 
  private:
+  void derive_keys(const IncidentKey& key);
   /// Writes `input` XOR the keystream of `context` and `tag` to `output`.
   void apply_keystream(FrameContext context, std::span<const std::uint8_t> tag,
                        std::span<const std::uint8_t> input, std::span<std::uint8_t> output);
 
+  std::uint64_t configuration_hash_;
+  std::uint8_t version_;
+  IncidentKey key_{};
   IncidentKey fingerprint_{};
   mbedtls_ccm_context tag_context_{};
   mbedtls_aes_context keystream_context_{};

@@ -12,7 +12,7 @@
 namespace ridgeline::core {
 
 /// The first byte spares most other frames a decryption.
-enum class FrameMarker : std::uint8_t { limit_alert = 0xd1, time_request, time_reply };
+enum class FrameMarker : std::uint8_t { limit_alert = 0xd1, time_request, time_reply, key_change };
 
 struct MarkedFrame {
   static constexpr std::size_t framing_bytes = 1 + 8 + tag_bytes;

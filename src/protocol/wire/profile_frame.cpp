@@ -175,7 +175,14 @@ std::optional<ProfileRecord> ProfileMessage::take_record() {
 }
 
 ProfileFrameCodec::ProfileFrameCodec(const IncidentKey& key)
-    : cipher_(derive_key(key, profile_key_domain, 0), 0, profile_key_version) {}
+    : key_(key), cipher_(derive_key(key, profile_key_domain, 0), 0, profile_key_version) {}
+
+void ProfileFrameCodec::set_key(const IncidentKey& key) {
+  if (key != key_) {
+    key_ = key;
+    cipher_.set_key(derive_key(key, profile_key_domain, 0));
+  }
+}
 
 std::span<const std::uint8_t> ProfileFrameCodec::seal_message(
     const ProfileMessage& message, std::array<std::uint8_t, max_profile_frame_bytes>& buffer) {

@@ -104,6 +104,8 @@ class ProfileFrameCodec {
  public:
   explicit ProfileFrameCodec(const IncidentKey& key);
 
+  void set_key(const IncidentKey& key);
+
   /// Returns the part of `buffer` that holds the frame.
   std::span<const std::uint8_t> seal_message(
       const ProfileMessage& message, std::array<std::uint8_t, max_profile_frame_bytes>& buffer);
@@ -111,6 +113,7 @@ class ProfileFrameCodec {
   std::optional<ProfileMessage> open_message(std::span<const std::uint8_t> payload);
 
  private:
+  IncidentKey key_;
   FrameCipher cipher_;
 };
 

@@ -61,8 +61,9 @@ std::vector<AirFrame> record_traffic(const Provisioning& provisioning,
   return mesh.get_frames();
 }
 
-void check_allocations(std::span<const SettingValue> settings) {
+void check_allocations(std::span<const SettingValue> settings, const KeySchedule& schedule = {}) {
   Provisioning provisioning = make_provisioning(24);
+  provisioning.key_schedule = schedule;
   const std::vector<AirFrame> frames = record_traffic(provisioning, settings);
   int relayed_frame_count = 0;
   // Each radio's traffic is replayed to a node of its own, so relays and leaves are both covered.
@@ -111,6 +112,12 @@ TEST(AllocationTest, LogStoreAllocatesOnlyInItsConstructor) {
   EXPECT_EQ(allocation_count, count_after_construction);
   EXPECT_GE(std::ranges::min(flash.erase_counts), 2U);
   EXPECT_EQ(bytes.back(), 1);
+}
+
+TEST(AllocationTest, KeyChangeAllocatesNothing) {
+  KeySchedule schedule;
+  schedule.append_change({200, {2}});
+  check_allocations({}, schedule);
 }
 
 }  // namespace

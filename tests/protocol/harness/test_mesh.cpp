@@ -77,8 +77,12 @@ Track make_patrol_track(Vector2 start_m, double duration_s) {
   return track;
 }
 
-TestMesh::TestMesh(const Provisioning& provisioning, double spacing_m, std::uint64_t seed)
-    : seed_(seed), random_(seed), scorer_(make_scoring_setup(provisioning, seed)) {
+TestMesh::TestMesh(const Provisioning& provisioning, double spacing_m, std::uint64_t seed,
+                   IncidentTimeS start_s)
+    : seed_(seed),
+      random_(seed),
+      scorer_(make_scoring_setup(provisioning, seed)),
+      now_us_(start_s * microseconds_per_second) {
   for (std::uint32_t index = 0; index < provisioning.radio_count; ++index) {
     const auto id = static_cast<RadioId>(index);
     TestRadio& radio = *radios_.emplace_back(std::make_unique<TestRadio>(random_()));
@@ -97,9 +101,9 @@ TestMesh::TestMesh(const Provisioning& provisioning, double spacing_m, std::uint
                   [&](Node& node, LocalTimeUs now) { node.handle_sync_result(now, is_durable); });
       });
     };
-    events_.emplace(0, [this, id] { boot_radio(id); });
+    events_.emplace(now_us_, [this, id] { boot_radio(id); });
   }
-  events_.emplace(0, [this] { run_second(0); });
+  events_.emplace(now_us_, [this, start_s] { run_second(start_s); });
 }
 
 void TestMesh::run_until(double time_s) {

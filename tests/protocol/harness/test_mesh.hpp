@@ -65,9 +65,9 @@ struct TestRadio {
 class TestMesh {
  public:
   /// Radio r stands at `r * spacing_m` east; the range is 2,500 m. All radios boot at the first
-  /// `run_until`, so a test can first change their tracks and provisioning.
-  explicit TestMesh(const Provisioning& provisioning, double spacing_m = 50,
-                    std::uint64_t seed = 1);
+  /// `run_until`, so a test can first change their tracks and provisioning. That is at `start_s`.
+  explicit TestMesh(const Provisioning& provisioning, double spacing_m = 50, std::uint64_t seed = 1,
+                    IncidentTimeS start_s = 0);
 
   /// Processes all events up to and including `time_s`.
   void run_until(double time_s);
