@@ -101,14 +101,14 @@ TEST_P(RaiseWithoutTimeTest, IsEchoedAndUnreadableUnderTheOldKey) {
   }
 }
 
-TEST_P(RaiseWithoutTimeTest, RadioGetsTheTimeFromTheMesh) {
+TEST_P(RaiseWithoutTimeTest, RadioGetsTheTimeAndThenTheFlagsFromTheMesh) {
   give_schedule_below(mesh.get_radio_count());
-  subject_radio.provisioning.uses_mesh_time = true;
   warm_up_mesh();
   restart_subject_without_gnss(GetParam());
-  run_for(warm_up_s);
+  mesh.set_emergency(observer, true);
+  run_for(90);
   EXPECT_EQ(mesh.get_status(subject).time_source, TimeSource::mesh);
-  EXPECT_EQ(mesh.get_entry(subject, observer).status, EntryStatus::live);
+  EXPECT_TRUE(mesh.get_entry(subject, observer).has_emergency);
 }
 
 // The boot is before the change, and after it.

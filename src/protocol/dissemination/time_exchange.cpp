@@ -27,12 +27,15 @@ constexpr std::size_t duration_bytes = 3;
 }  // namespace
 
 void TimeExchange::postpone_request(LocalTimeUs now_us) {
-  if (context_.provisioning.uses_mesh_time) {
-    request_us_ = now_us + refresh_interval_us + context_.draw_index(microseconds_per_second);
-    own_request_.reset();
-    update_us_ = no_timeout;
-    unanswered_count_ = 0;
-  }
+  // Without a time, a radio would hear no other radio's flag until its newest key takes effect.
+  const bool needs_time =
+      context_.provisioning.uses_mesh_time || link_.get_keys().is_key_uncertain();
+  request_us_ = needs_time
+                    ? now_us + refresh_interval_us + context_.draw_index(microseconds_per_second)
+                    : no_timeout;
+  own_request_.reset();
+  update_us_ = no_timeout;
+  unanswered_count_ = 0;
 }
 
 bool TimeExchange::can_reply(LocalTimeUs now_us) const {

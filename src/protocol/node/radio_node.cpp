@@ -210,6 +210,7 @@ void RadioNode::handle_key_schedule(LocalTimeUs now_us, const KeySchedule& sched
   if (std::exchange(radio_.context.provisioning.key_schedule, schedule) != schedule) {
     radio_.link.update_key(now_us);
     key_changes_.restart(now_us);
+    mesh_time_.postpone_request(now_us);
   }
 }
 

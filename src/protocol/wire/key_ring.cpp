@@ -16,10 +16,12 @@ std::size_t KeyRing::find_index(IncidentTimeUs time_us) const {
       }));
 }
 
+std::size_t KeyRing::find_oldest_index() const {
+  return clock_.has_time() ? current_index_ : find_index(clock_.get_stored_time_us() + now_us_);
+}
+
 std::size_t KeyRing::get_announcement_index(std::size_t repetition_count) const {
-  const std::size_t oldest_index =
-      clock_.has_time() ? current_index_ : find_index(clock_.get_stored_time_us() + now_us_);
-  const std::size_t alternative_count = get_newest_index() - oldest_index;
+  const std::size_t alternative_count = get_newest_index() - find_oldest_index();
   if (clock_.has_shared_time() || alternative_count == 0 || repetition_count % 2 == 0) {
     return current_index_;
   }

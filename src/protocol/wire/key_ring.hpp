@@ -34,11 +34,18 @@ class KeyRing {
   [[nodiscard]] std::size_t get_newest_index() const {
     return provisioning_.key_schedule.change_count;
   }
+  /// True if the radio has no time, and an earlier key than its newest may be in effect.
+  [[nodiscard]] bool is_key_uncertain() const {
+    return !clock_.has_time() && find_oldest_index() < get_newest_index();
+  }
   /// Returns the index for repetition `repetition_count` of an announcement that has no echo. Until
   /// the clock is verified, every second one is under another key that may be in effect.
   [[nodiscard]] std::size_t get_announcement_index(std::size_t repetition_count) const;
 
  private:
+  /// Returns the index of the oldest key that may be in effect.
+  [[nodiscard]] std::size_t find_oldest_index() const;
+
   const Provisioning& provisioning_;
   const GnssClock& clock_;
   LocalTimeUs now_us_ = 0;
