@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -256,6 +257,24 @@ TEST_F(OrderMeshTest, PostWithEmptyStorageFetchesItsOrdersBeforeItGivesAnother) 
     error = request_order(post).error;
   }
   EXPECT_EQ(error, OrderError::too_many_orders);
+}
+
+using ExpectedFailureOrderTest = OrderMeshTest;
+
+TEST_F(ExpectedFailureOrderTest, IsolatedPostWithEmptyStorageReplacesNoActiveOrder) {
+  std::vector<OrderId> ids(max_orders_per_post);
+  std::ranges::generate(ids, [&] { return give_order(); });
+  run_for(30);
+  mesh.get_radio(post).is_isolated = true;
+  restart_radio(post, 1, Bytes{});
+  run_for(90);
+  const OrderId id = give_order();
+  mesh.get_radio(post).is_isolated = false;
+  run_for(120);
+  ASSERT_TRUE(shows_order(subject, id));
+  const bool has_all_orders =
+      std::ranges::all_of(ids, [&](OrderId earlier) { return shows_order(subject, earlier); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_all_orders), "has_all_orders");
 }
 
 TEST_F(OrderMeshTest, OrderSpreadsButIsNotSavedWhileSyncsFail) {
