@@ -48,6 +48,17 @@ Not tried: sending receipts only toward the post. All other replicas would then 
 Among 2,000 radios, the post needed 21 s for its first extra frame during a departure. An order now contends with the priority of an old request.
 With the times of 400 radios, comparisons carried more bytes than the digests there, since the table looked quiet between two blocks. Those times now scale with the roster.
 
+| 2,000 radios without a departure, seed 1 | peak bytes | receipts, p50 / p99 (s) | accuracy limits missed |
+|---|---|---|---|
+| No order | 97 | | 0 |
+| The times of 400 radios, scaled by the round | 170 | 86 / 282 | 4 |
+| **Scaled by the roster** | 136 | 120 / 299 | 0 |
+| The same, with half the waits | 157 | 89 / 282 | 1 |
+| Scaled by the roster, and an overdue own receipt gains priority | 138 | 117 / 293 | 0 |
+
+The first two rows predate a change of the load control. No wait moves the tail. It is probably the own receipts: most own slots are too short for a digest, and few radios win an extra frame.
+During a departure of all 2,000, only the unscaled times were run: 65% of the entries were live, and the run had no control without an order.
+
 ## What the fault search found
 
 | seed | cause | fix |
