@@ -48,7 +48,8 @@ The hard case is a radio without a time, which every radio is for 30 s after a b
 | Alternate between the keys | The same, and a forged echo would end its announcements |
 | **Accept only the newest key** | Chosen. Radios with a time answer flags and time requests under later keys. Only its own flag falls back to the old key, in every second repetition without an echo |
 
-A fault search with a key change added to each scenario found the price in seed 50089: a radio that restarted without GNSS before the change heard no flags, although all its neighbors had the next key.
+Seeds 60000 to 60199 of the fault search, moved to day 39 and given a key change each by a temporary patch, fail only in seed 60139, which also fails without either.
+An earlier search with a key change added to each scenario found the price in seed 50089: a radio that restarted without GNSS before the change heard no flags, although all its neighbors had the next key.
 Such a radio now asks the mesh for the time, even without `uses_mesh_time`. It still needs one visited neighbor with GNSS.
 
 A lone radio without the key fails `/health` because it hears nobody, but a whole crew without it hears itself. Refused frames cannot be the signal, because a second incident nearby must raise no alarm.

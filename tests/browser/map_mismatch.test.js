@@ -43,3 +43,12 @@ test("radios of another roster are shown by number, each emergency included", as
     ],
   );
 });
+
+test("a missing key shows a notice until the radio has it", async (context) => {
+  const map = await MapFixture.open(context, browser, radio.url);
+  await map.respond(ENTRIES);
+  map.keyError = "other radios have a key change";
+  assert.deepEqual(await showMismatches(map, undefined), ["Key: other radios have a key change"]);
+  map.keyError = undefined;
+  assert.deepEqual(await showMismatches(map, undefined), []);
+});

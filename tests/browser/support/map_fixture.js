@@ -77,6 +77,7 @@ export class MapFixture {
         own_status: createOwnStatus(ownStatus),
         setting_mismatches: this.settingMismatches,
         duplicate_numbers: this.duplicateNumbers,
+        key_error: this.keyError,
         entries,
       },
     });
