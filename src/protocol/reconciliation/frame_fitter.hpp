@@ -4,7 +4,7 @@
 #include <span>
 
 #include "protocol/reconciliation/replicated_table.hpp"
-#include "protocol/wire/flag_frame.hpp"
+#include "protocol/wire/scheduled_flag_codec.hpp"
 
 namespace ridgeline::core {
 
@@ -12,7 +12,7 @@ namespace ridgeline::core {
 class FrameFitter {
  public:
   FrameFitter(RadioState& radio, const ReplicatedTable& table, ExchangeCodec& codec,
-              FlagFrameCodec& flag_codec)
+              ScheduledFlagCodec& flag_codec)
       : radio_(radio),
         context_(radio.context),
         table_(table),
@@ -40,7 +40,7 @@ class FrameFitter {
   const Context& context_;
   const ReplicatedTable& table_;
   ExchangeCodec& codec_;
-  FlagFrameCodec& flag_codec_;
+  ScheduledFlagCodec& flag_codec_;
   /// When the energy of the frames with notices will have been saved.
   LocalTimeUs energy_repaid_us_ = 0;
 };

@@ -35,7 +35,7 @@ std::uint64_t make_slot_salt(RadioId sender, const Slot& slot) {
 Reconciler::Reconciler(RadioState& radio)
     : radio_(radio),
       context_(radio.context),
-      flag_codec_(context_.provisioning),
+      flag_codec_(context_.provisioning, radio.link.get_keys()),
       codec_(context_, radio.link.get_cipher()),
       table_(radio),
       throttle_(context_),
