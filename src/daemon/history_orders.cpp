@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "daemon/roll_call.hpp"
 
@@ -79,9 +80,18 @@ bool OrderObserver::log_ends(const ViewSnapshot& view, std::vector<history::Even
 
 void OrderObserver::log_acknowledgments(const ViewSnapshot& view,
                                         std::vector<history::Event>& events) {
+  auto previous_versions = std::exchange(acknowledged_versions_, {});
+  // The version of a later raise need not have a later time, so `BatchBuilder` can miss it.
+  for (const auto& [subject, version] : previous_versions) {
+    if (view.entries[subject].has_emergency && !view.command_acknowledgments.contains(subject)) {
+      events.push_back({event_kinds::emergency_unacknowledged, static_cast<RadioId>(subject),
+                        "the earlier acknowledgment does not cover the current raise"});
+    }
+  }
   for (const std::size_t subject : view.command_acknowledgments) {
-    const MapEntry& entry = view.entries[subject];
-    if (entry.has_emergency && acknowledgments_.emplace(subject, entry.flag_version).second) {
+    const std::uint64_t version = view.entries[subject].flag_version;
+    acknowledged_versions_[subject] = version;
+    if (previous_versions[subject] != version) {
       events.push_back({event_kinds::emergency_acknowledged, static_cast<RadioId>(subject)});
     }
   }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "daemon/order_snapshot.hpp"
 #include "daemon/order_text.hpp"
@@ -39,8 +38,8 @@ class OrderObserver {
   [[nodiscard]] std::string format_active_orders(const IncidentInfo& incident) const;
 
   std::map<OrderId, LoggedOrder> orders_;
-  /// The subject and the flag version of each acknowledged raise.
-  std::set<std::pair<std::size_t, std::uint64_t>> acknowledgments_;
+  /// By subject: the flag version of each raise that the last view showed as acknowledged.
+  std::map<std::size_t, std::uint64_t> acknowledged_versions_;
   std::shared_ptr<const std::string> json_;
 };
 

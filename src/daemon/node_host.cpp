@@ -154,6 +154,7 @@ ViewSnapshot NodeHost::get_view() {
   add_unshown_positions(view);
   add_restored_flags(view);
   view.orders = list_order_snapshots(*node_, view.entries.size());
+  view.order_status = node_->get_order_status(view.uptime_us);
   for (std::size_t subject = 0; subject < view.entries.size(); ++subject) {
     if (view.entries[subject].has_emergency &&
         node_->has_command_acknowledgment(static_cast<RadioId>(subject))) {

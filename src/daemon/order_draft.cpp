@@ -66,9 +66,14 @@ void parse_point(const Query& query, const IncidentInfo& incident, OrderContent&
 }
 
 void address_zone(const std::string& id, ZoneMonitor& zones, OrderDraft& draft) {
-  for (const ZoneStatus& status : zones.create_report().zones) {
+  const auto get_label = [](const ZoneStatus& status) {
+    return hash_label(status.projected->zone.name);
+  };
+  const ZoneReport report = zones.create_report();
+  for (const ZoneStatus& status : report.zones) {
     if (status.projected->zone.id == id) {
-      draft.content.audience_label = hash_label(status.projected->zone.name);
+      draft.content.audience_label = get_label(status);
+      draft.has_ambiguous_label = std::ranges::count(report.zones, get_label(status), get_label) > 1;
       for (const ZoneRelation relation : {ZoneRelation::inside, ZoneRelation::possibly_inside}) {
         for (const RadioId radio_id : status.radios.at(static_cast<std::size_t>(relation))) {
           draft.receipts.at(radio_id) = Receipt::pending;
@@ -83,6 +88,7 @@ void address_zone(const std::string& id, ZoneMonitor& zones, OrderDraft& draft) 
 void address_group(const std::string& name, const IncidentInfo& incident, OrderDraft& draft) {
   const bool is_crew = draft.content.audience == Audience::crew;
   draft.content.audience_label = hash_label(name);
+  draft.has_ambiguous_label = !find_audience_name(incident, {}, draft.content);
   for (std::size_t radio_id = 0; radio_id < incident.roster.size(); ++radio_id) {
     const RosterEntry& person = incident.roster[radio_id];
     if ((is_crew ? person.crew : person.division) == name) {
@@ -116,6 +122,7 @@ void parse_audience(const Query& query, const IncidentInfo& incident, ZoneMonito
 void address_radios(const std::string& list, OrderDraft& draft) {
   draft.content.audience = Audience::crew;
   draft.content.audience_label = unnamed_group_label;
+  draft.has_ambiguous_label = true;
   std::istringstream stream(list);
   for (std::string text; std::getline(stream, text, ',');) {
     draft.receipts.at(parse_radio_id("radios", text, draft.receipts.size())) = Receipt::pending;

@@ -10,6 +10,8 @@ struct OrderDraft : OrderSnapshot {
   OrderId superseded_id = no_order;
   /// False if it takes the audience of the superseded order, and the radio does not hold that.
   bool has_audience = true;
+  /// Another audience has the same label, so only the addressees tell two such orders apart.
+  bool has_ambiguous_label = false;
 
   [[nodiscard]] std::vector<RadioId> list_addressees() const;
 };

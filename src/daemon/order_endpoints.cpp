@@ -49,9 +49,22 @@ OrderId parse_order_id(std::string_view path) {
   return parse_identifier("ID", get_path_segment(path, order_prefix));
 }
 
+bool has_same_addressees(const Node& node, OrderId id, const OrderDraft& draft) {
+  std::vector<Receipt> receipts(draft.receipts.size());
+  const auto is_addressed = [](Receipt receipt) { return receipt != Receipt::not_addressed; };
+  return node.get_roll_call(id, receipts) &&
+         std::ranges::equal(receipts, draft.receipts, {}, is_addressed, is_addressed);
+}
+
 /// Returns the order that an earlier attempt with the same `draft` has given: the newest own one.
-std::optional<OrderId> find_earlier_attempt(std::vector<Order> orders, RadioId issuer,
+/// Another client's order with the same revision and text must not pass for it.
+std::optional<OrderId> find_earlier_attempt(const Node& node, LocalTimeUs now_us, RadioId issuer,
                                             const OrderDraft& draft) {
+  const bool is_replacement = draft.superseded_id != no_order;
+  if (is_replacement && !node.get_order_status(now_us).has_ended(draft.superseded_id)) {
+    return std::nullopt;
+  }
+  std::vector<Order> orders = list_orders(node);
   std::erase_if(orders, [&](const Order& order) { return order.issuer != issuer; });
   for (const Order& order : orders) {
     OrderContent content = draft.content;
@@ -60,8 +73,8 @@ std::optional<OrderId> find_earlier_attempt(std::vector<Order> orders, RadioId i
       content.audience_label = order.content.audience_label;
     }
     if (order.time_s == orders.front().time_s && order.content == content && order.is_active &&
-        order.id != draft.superseded_id &&
-        order.is_replacement == (draft.superseded_id != no_order)) {
+        order.is_replacement == is_replacement &&
+        (!draft.has_ambiguous_label || has_same_addressees(node, order.id, draft))) {
       return order.id;
     }
   }
@@ -169,13 +182,12 @@ JsonResponse OrderEndpoints::give_order(const Query& query, const IncidentInfo& 
   std::optional<OrderResult> result;
   std::optional<OrderId> earlier_id;
   const bool has_run = call_node_([&](Node& node, LocalTimeUs now_us) {
-    const std::vector<Order> orders = list_orders(node);
-    if (revision == compute_order_revision(orders, incident.observer)) {
+    if (revision == compute_order_revision(list_orders(node), incident.observer)) {
       result = draft.has_audience
                    ? node.give_order(now_us, {draft.content, addressees, draft.superseded_id})
                    : OrderResult{OrderError::unknown_order};
     } else {
-      earlier_id = find_earlier_attempt(orders, incident.observer, draft);
+      earlier_id = find_earlier_attempt(node, now_us, incident.observer, draft);
     }
   });
   if (!has_run) {

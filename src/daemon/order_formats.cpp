@@ -51,12 +51,17 @@ std::string OrderFormatter::format_list(bool has_command_role) const {
   for (const OrderSnapshot& order : view.orders) {
     array.push_back(convert_order(*this, order, make_roll_call(incident, view, order)));
   }
+  std::vector<OrderId> last_ended_ids;
+  std::ranges::remove_copy(view.order_status.last_ended_ids, std::back_inserter(last_ended_ids),
+                           no_order);
   return dump_json(
       {{"version", api_version},
        {"boot_id", fmt::format("{:016x}", view.boot_id)},
        {"uptime_ms", view.uptime_us / 1000},
        {"has_command_role", has_command_role},
        {"revision", std::to_string(compute_order_revision(view.orders, view.observer))},
+       {"is_catching_up", view.order_status.is_catching_up},
+       {"last_ended_ids", last_ended_ids},
        {"orders", std::move(array)}});
 }
 

@@ -54,6 +54,8 @@ struct ViewSnapshot {
   std::vector<RadioId> duplicate_numbers{};
   /// Newest first. Not part of the binary encoding.
   std::vector<OrderSnapshot> orders{};
+  /// Not part of the binary encoding.
+  OrderStatus order_status{};
   /// The subjects whose raise a command radio has acknowledged. Not part of the binary encoding.
   std::set<std::size_t> command_acknowledgments{};
 };

@@ -40,6 +40,7 @@ inline constexpr const char* duplicate_number = "duplicate_number";
 inline constexpr const char* emergency_raised = "emergency_raised";
 inline constexpr const char* emergency_active = "emergency_active";
 inline constexpr const char* emergency_acknowledged = "emergency_acknowledged";
+inline constexpr const char* emergency_unacknowledged = "emergency_unacknowledged";
 inline constexpr const char* emergency_cleared = "emergency_cleared";
 inline constexpr const char* zone_set = "zone_set";
 inline constexpr const char* zone_removed = "zone_removed";

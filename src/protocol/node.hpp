@@ -311,6 +311,7 @@ class Node {
   /// Fills the start of `orders`, newest first, and returns the number of entries that it has
   /// written. There are at most `max_order_count`.
   [[nodiscard]] virtual std::size_t get_orders(std::span<Order> /*orders*/) const { return 0; }
+  [[nodiscard]] virtual OrderStatus get_order_status(LocalTimeUs /*now_us*/) const { return {}; }
   /// Fills `receipts[radio]` for all `radio_count` radios. Returns false if `get_orders` lacks the
   /// order. The receipts of an ended order no longer spread.
   [[nodiscard]] virtual bool get_roll_call(OrderId /*id*/, std::span<Receipt> /*receipts*/) const {

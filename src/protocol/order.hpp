@@ -22,6 +22,8 @@ inline constexpr std::size_t max_order_count = max_command_post_count * max_orde
 /// a greater one unless both are from the same second.
 using OrderId = std::uint64_t;
 inline constexpr OrderId no_order = 0;
+/// Orders whose IDs are equal modulo this share a slot.
+inline constexpr OrderId order_id_stride = 32;
 
 enum class OrderKind : std::uint8_t { evacuate, go_to_point, report_status, all_clear };
 inline constexpr std::array<std::string_view, 4> order_kind_names = {"evacuate", "go_to_point",
@@ -126,6 +128,19 @@ struct Order {
   /// stays false on an issuer that has lost some of them for good, which must supersede the order.
   bool is_saved = false;
   friend bool operator==(const Order&, const Order&) = default;
+};
+
+/// What a radio knows about orders that it may not hold.
+struct OrderStatus {
+  [[nodiscard]] bool has_ended(OrderId id) const {
+    return id % order_id_stride < max_order_count && id <= last_ended_ids[id % order_id_stride];
+  }
+
+  /// By slot: each order up to this ID has ended. `no_order` for an unused slot.
+  std::array<OrderId, max_order_count> last_ended_ids{};
+  /// The radio has started with new or restored storage, and its neighbors may have yet to return
+  /// later orders, cancellations and receipts.
+  bool is_catching_up = false;
 };
 
 }  // namespace ridgeline

@@ -68,8 +68,8 @@ async function openPages(context, postDevice) {
   return { mesh, post, ann };
 }
 
-async function listOrders(mesh) {
-  return (await (await fetch(`${mesh.radios[0].url}/api/orders`)).json()).orders;
+async function listOrders(mesh, radio = 0) {
+  return (await (await fetch(`${mesh.radios[radio].url}/api/orders`)).json()).orders;
 }
 
 async function enterSecret(page, secret) {
@@ -111,7 +111,7 @@ function waitForCounts(page, expected) {
 
 const waitForOrder = (page, text) => waitForText(page, "#own-orders li", text, DELIVERY_TIMEOUT_MS);
 
-describe("orders on the pages of radio processes", { concurrency: 3 }, () => {
+describe("orders on the pages of radio processes", { concurrency: 4 }, () => {
   test("an evacuation sounds until it is acknowledged, and the post sees who is missing", async (context) => {
     const { mesh, post, ann } = await openPages(context);
     await mesh.killRadio(2);
@@ -206,6 +206,36 @@ describe("orders on the pages of radio processes", { concurrency: 3 }, () => {
     await waitForText(ann, ".order-row", "Withdrawn");
     assert.equal(await countVisible(ann, "#own-orders li, #order-new"), 0);
     assert.equal(await hasHorizontalOverflow(post), false);
+  });
+
+  test("a restart shows a replaced order as withdrawn, and restored orders as unconfirmed", async (context) => {
+    const { mesh, post, ann } = await openPages(context);
+    await unlockPage(post);
+    await post.click("#order-new");
+    await reviewOrder(post, {});
+    await sendOrder(post);
+    await waitForOrder(ann, "Evacuate");
+    await waitUntil(async () => (await listOrders(mesh))[0].is_saved);
+    const oldState = mesh.readState(0);
+
+    await ann.goto("about:blank");
+    await post.click("#order-replace");
+    await reviewOrder(post, {});
+    await sendOrder(post);
+    await waitUntil(async () => {
+      const [order] = await listOrders(mesh, 1);
+      return order.kind === "all_clear" && order.is_saved;
+    });
+    await mesh.killRadio(1);
+    await mesh.startRadio(1);
+    await ann.goto(mesh.radios[1].url);
+    await waitForOrder(ann, /Withdrawn: .Evacuate/);
+
+    await mesh.killRadio(0);
+    await mesh.startRadio(0, oldState);
+    await waitForText(post, "#orders-unconfirmed", "may be incomplete or outdated");
+    await post.locator("#orders-unconfirmed").waitFor({ state: "hidden", timeout: DELIVERY_TIMEOUT_MS });
+    await waitUntil(async () => (await listOrders(mesh))[0].kind === "all_clear");
   });
 
   test("acknowledging an emergency and changing a zone at the post take the secret", async (context) => {

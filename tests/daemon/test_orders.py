@@ -153,6 +153,36 @@ def test_audiences_and_replacements(incident: Incident) -> None:
     wait_for_order(start_post(incident), last_id, is_active=False)
 
 
+def test_another_order_with_the_same_revision_and_text_is_no_retry(incident: Incident) -> None:
+    post, _ = start_post(incident), incident.start_radio(1)
+    post.wait_for_live_entry(1)
+    for zone_id, corners in [("near", b"[[0,-900],[900,0],[0,900]]"),
+                             ("far", b"[[20000,0],[21000,0],[21000,900]]")]:
+        assert send_request(post, "PUT", f"zones/{zone_id}", body=corners, format="plane",
+                            name="Spot fire")[0] == 200
+
+    def give_first_order(first: dict[str, Any], second: dict[str, Any], **query: Any) -> int:
+        query |= {"kind": "evacuate", "revision": get_revision(post)}
+        order_id = give_order(post, **query, **first)
+        assert send_request(post, "POST", "orders", **query, **first) == (200, {"id": order_id})
+        status, body = send_request(post, "POST", "orders", **query, **second)
+        assert (status, body.get("code")) == (409, "revision_changed")
+        return order_id
+
+    zone_id = give_first_order({"name": "near"}, {"name": "far"}, audience="zone")
+    list_id = give_first_order({"radios": "1"}, {"radios": "2"})
+    give_first_order({"supersedes": zone_id}, {"supersedes": list_id}, audience="everyone")
+
+
+def test_radio_without_its_storage_learns_that_an_order_has_ended(incident: Incident) -> None:
+    post = start_post(incident)
+    order_id = give_order(post, kind="evacuate", audience="everyone")
+    assert order_id not in post.get_json("/api/orders")["last_ended_ids"]
+    assert send_request(post, "DELETE", f"orders/{order_id}")[0] == 202
+    ann = incident.start_radio(1)
+    wait_until(lambda: order_id in ann.get_json("/api/orders")["last_ended_ids"])
+
+
 def test_sender_sees_that_command_has_the_raise_but_not_a_later_one(incident: Incident) -> None:
     post, ann = start_post(incident), incident.start_radio(1)
     post.wait_for_live_entry(1)

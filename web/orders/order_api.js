@@ -22,7 +22,8 @@ import { fetchAsCommand } from "./command_secret.js";
  * @property {Receipt | "not_addressed"} own_receipt
  *
  * @typedef {OrderContent & OrderState & Record<Receipt | "off_duty", number[]>} Order
- * @typedef {{boot_id: string, has_command_role: boolean, orders: Order[]}} OrderList
+ * @typedef {{has_command_role: boolean, is_catching_up: boolean,
+ *     last_ended_ids: number[], orders: Order[]}} OrderList
  * @typedef {OrderContent & {addressees: number[], off_duty: number[], revision: string}} Preview
  */
 

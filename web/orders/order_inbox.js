@@ -3,14 +3,15 @@
  * @typedef {object} InboxItem
  * @property {Order} order Without its roll call.
  * @property {"active" | "ended" | "lost"} state A `lost` order was active before a restart, since
- *     which the radio has not held it.
- * @property {string} bootId The last boot that held the order.
+ *     which the radio has held neither it nor its end.
  * @property {boolean} wasShownActive
  * @property {boolean} [isDismissed]
  */
 
 /** Far more than the 24 orders that a radio holds. */
 const MAX_ITEM_COUNT = 100;
+/** Orders whose IDs are equal modulo this share a slot. */
+const ID_STRIDE = 32;
 const NO_ROLL_CALL = { pending: [], delivered: [], acknowledged: [], off_duty: [] };
 
 /** @param {InboxItem} item */
@@ -19,8 +20,8 @@ export function needsAttention({ order, state, wasShownActive }) {
 }
 
 /**
- * Follows the orders that address this radio. The radio drops a superseded order, so only an
- * earlier list shows that it has ended.
+ * Follows the orders that address this radio. The radio keeps only the ID of a superseded order, so
+ * its text is from an earlier list.
  */
 export class OrderInbox {
   /** @param {InboxItem[]} items Of an earlier inbox. */
@@ -30,11 +31,16 @@ export class OrderInbox {
   }
 
   /** @param {import("./order_api.js").OrderList} list */
-  applyList({ boot_id: bootId, orders }) {
+  applyList({ last_ended_ids: lastEndedIds, orders }) {
     const items = new Map(this.items.map((item) => [item.order.id, item]));
     for (const item of this.items) {
-      if (item.state === "active" && !orders.some(({ id }) => id === item.order.id)) {
-        item.state = item.bootId === bootId ? "ended" : "lost";
+      const { id } = item.order;
+      if (item.state === "ended" || orders.some((order) => order.id === id)) continue;
+      if (lastEndedIds.some((lastId) => id <= lastId && (lastId - id) % ID_STRIDE === 0)) {
+        // Someone who has closed a lost order may still follow it.
+        Object.assign(item, { state: "ended", isDismissed: false });
+      } else {
+        item.state = "lost";
       }
     }
     for (const order of orders) {
@@ -44,7 +50,6 @@ export class OrderInbox {
       items.set(order.id, {
         order: { ...order, ...NO_ROLL_CALL },
         state: order.is_active ? "active" : "ended",
-        bootId,
         wasShownActive: order.is_active || held !== undefined,
       });
     }

@@ -17,6 +17,7 @@ import { describeProgress, formatPeople, isolateText } from "./order_text.js";
 
 /** The page marks the orders as outdated once its newest list is older than this. */
 const LIST_TIMEOUT_MS = 5000;
+const CATCH_UP_TEXT = "This may be incomplete or outdated: the radio is still catching up after its start.";
 /** The `radio` of a marker that is no person. */
 export const NO_RADIO = -1;
 
@@ -37,7 +38,7 @@ export class OrderPage {
   #button = createElement("button", "panel-button orders-button", "Orders");
   #poller = new Poller(() => this.#updateList());
   /** @type {import("./order_api.js").OrderList} */
-  #list = { boot_id: "", has_command_role: false, orders: [] };
+  #list = { has_command_role: false, is_catching_up: false, last_ended_ids: [], orders: [] };
   #listTimeMs = 0;
   /** @type {number | undefined} */
   #selectedId;
@@ -109,13 +110,16 @@ export class OrderPage {
     const ageMs = stopwatch.getElapsedMs() - this.#listTimeMs;
     const isAfterGap = this.#listTimeMs < stopwatch.gapEndMs;
     const isOutdated = ageMs >= LIST_TIMEOUT_MS || isAfterGap;
-    const { orders, has_command_role: hasRole } = this.#list;
+    const { orders, has_command_role: hasRole, is_catching_up: isCatchingUp } = this.#list;
     const isOpen = !getElement("orders").hidden;
     this.#banner.showOrders(entries[this.#incident.observer], isOutdated);
+    for (const id of ["own-orders-unconfirmed", "orders-unconfirmed"]) {
+      showText(id, isCatchingUp ? CATCH_UP_TEXT : "");
+    }
     this.#button.hidden = !hasRole && orders.length === 0 && !isOpen;
     const age = `${isAfterGap ? "≥ " : ""}${formatDuration(ageMs / 1000)}`;
     showText("orders-outdated", isOutdated ? `No answer from the radio. This is ${age} old.` : "");
-    showText("order-progress", hasRole && !isOpen ? this.#describeProgress(isOutdated) : "");
+    showText("order-progress", hasRole && !isOpen ? this.#describeProgress(isOutdated || isCatchingUp) : "");
     if (isOpen) this.#showPanel(entries);
     showEmergencyAcknowledgment(entries[selectedRadio ?? NO_RADIO], hasRole);
   }
@@ -136,20 +140,35 @@ export class OrderPage {
 
   /** @param {Order} order */
   #listWarnings(order) {
+    const saveWarning = !order.is_saved && "Not saved on this radio yet.";
     if (!order.is_active) {
-      return ["Withdrawn. The roll call has stopped, and does not show who knows of that."];
+      const warning = "Withdrawn. The roll call has stopped, and does not show who knows of that.";
+      return [warning, saveWarning].filter(Boolean);
     }
-    const addressed = new Set([order.issuer, ...listMissing(order), ...order.acknowledged]);
-    const zones = order.audience === "zone" ? this.#zones.getZones() : [];
-    const zone = zones.find(({ name }) => name === order.audience_name);
-    const newcomers = [...(zone?.inside ?? []), ...(zone?.possibly_inside ?? [])].filter(
+    const { issuer, acknowledged, off_duty: offDuty } = order;
+    const addressed = new Set([issuer, ...listMissing(order), ...acknowledged, ...offDuty]);
+    const newcomers = this.#listMembers(order).filter(
       (radio) => !addressed.has(radio) && !this.#incident.roster[radio].is_repeater,
     );
+    const relation = order.audience === "zone" ? "who may be in the zone" : `in the ${order.audience}`;
     return [
-      !order.is_saved && "Not saved on this radio yet.",
+      saveWarning,
       newcomers.length > 0 &&
-        `This order does not address ${formatPeople(newcomers.length)} who may be in the zone now.`,
+        `This order does not address ${formatPeople(newcomers.length)} ${relation} now.`,
     ].filter(Boolean);
+  }
+
+  /**
+   * Returns the radios that are now in the zone, the division or the crew of `order`.
+   * @param {Order} order
+   */
+  #listMembers({ audience, audience_name: name }) {
+    if (audience === "everyone" || name === undefined) return [];
+    if (audience !== "zone") {
+      return this.#incident.roster.flatMap((person) => (person[audience] === name ? person.radio : []));
+    }
+    const zones = this.#zones.getZones().filter((zone) => zone.name === name);
+    return [...new Set(zones.flatMap((zone) => [...zone.inside, ...zone.possibly_inside]))];
   }
 
   /** Returns the orders that someone has yet to acknowledge. */

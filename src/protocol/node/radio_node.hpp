@@ -47,6 +47,9 @@ class RadioNode final : public Node {
   [[nodiscard]] std::size_t get_orders(std::span<Order> orders) const override {
     return orders_.get_orders(orders);
   }
+  [[nodiscard]] OrderStatus get_order_status(LocalTimeUs now_us) const override {
+    return orders_.get_status(now_us);
+  }
   [[nodiscard]] bool get_roll_call(OrderId id, std::span<Receipt> receipts) const override {
     return orders_.get_roll_call(id, receipts);
   }

@@ -10,15 +10,14 @@
 namespace ridgeline::core {
 namespace {
 
-constexpr OrderId id_slot_count = 32;
-static_assert(max_order_count <= id_slot_count && max_incident_duration_s <= max_order_time_s);
+static_assert(max_order_count <= order_id_stride && max_incident_duration_s <= max_order_time_s);
 /// A radio sends no report for this long after a boot. Its neighbors then state their summaries
 /// within a round, and the comparison takes another.
 constexpr LocalTimeUs boot_wait_us = 20 * microseconds_per_second;
 constexpr int catch_up_round_count = 2;
 
 OrderId make_id(OrderIndex slot, OrderKey key) {
-  return (static_cast<OrderId>(key.time_s) << order_nonce_bits | key.nonce) * id_slot_count + slot;
+  return (static_cast<OrderId>(key.time_s) << order_nonce_bits | key.nonce) * order_id_stride + slot;
 }
 
 std::int32_t round_to_meters(std::int32_t coordinate_cm) {
@@ -55,11 +54,16 @@ void OrderService::update_timers(LocalTimeUs now_us) {
 }
 
 std::optional<OrderIndex> OrderService::find_slot(OrderId id) const {
-  const auto slot = static_cast<OrderIndex>(id % id_slot_count);
+  const auto slot = static_cast<OrderIndex>(id % order_id_stride);
   return slot < max_order_count && table_.get_header(slot).has_body &&
                  make_id(slot, table_.get_header(slot).key) == id
              ? std::optional(slot)
              : std::nullopt;
+}
+
+bool OrderService::is_catching_up(LocalTimeUs now_us) const {
+  return now_us < catch_up_end_us_ && !radio_.view.has_original_storage() &&
+         !radio_.view.is_first_run();
 }
 
 bool OrderService::is_own_slot(OrderIndex slot) const {
@@ -94,8 +98,7 @@ OrderError OrderService::check_request(LocalTimeUs now_us, const OrderRequest& r
     return OrderError::no_time;
   }
   // A slot that looks free may hold an active order.
-  if (now_us < catch_up_end_us_ && !radio_.view.has_original_storage() &&
-      !radio_.view.is_first_run()) {
+  if (is_catching_up(now_us)) {
     return OrderError::catching_up;
   }
   if (request.superseded_id == no_order) {
@@ -264,9 +267,20 @@ std::size_t OrderService::get_orders(std::span<Order> orders) const {
   std::ranges::sort(ids, std::greater{});
   std::size_t count = 0;
   for (; count < std::min(orders.size(), ids.size()) && ids[count] != no_order; ++count) {
-    orders[count] = make_order(ids[count] % id_slot_count);
+    orders[count] = make_order(ids[count] % order_id_stride);
   }
   return count;
+}
+
+OrderStatus OrderService::get_status(LocalTimeUs now_us) const {
+  OrderStatus status{.is_catching_up = is_catching_up(now_us)};
+  for (OrderIndex slot = 0; slot < max_order_count; ++slot) {
+    if (const OrderHeader& header = table_.get_header(slot); header.key.time_s > 0) {
+      status.last_ended_ids[slot] =
+          make_id(slot, header.key) - (header.is_ended ? 0 : order_id_stride);
+    }
+  }
+  return status;
 }
 
 bool OrderService::get_roll_call(OrderId id, std::span<Receipt> receipts) const {

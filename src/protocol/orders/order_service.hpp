@@ -22,6 +22,7 @@ class OrderService {
   OrderError acknowledge_emergency(LocalTimeUs now_us, RadioId subject, std::uint64_t flag_version);
 
   [[nodiscard]] std::size_t get_orders(std::span<Order> orders) const;
+  [[nodiscard]] OrderStatus get_status(LocalTimeUs now_us) const;
   [[nodiscard]] bool get_roll_call(OrderId id, std::span<Receipt> receipts) const;
   [[nodiscard]] bool has_command_acknowledgment(RadioId subject) const;
 
@@ -30,6 +31,7 @@ class OrderService {
   [[nodiscard]] std::optional<OrderIndex> find_slot(OrderId id) const;
   [[nodiscard]] OrderError check_command_role() const;
   [[nodiscard]] OrderError check_request(LocalTimeUs now_us, const OrderRequest& request) const;
+  [[nodiscard]] bool is_catching_up(LocalTimeUs now_us) const;
   [[nodiscard]] bool is_own_slot(OrderIndex slot) const;
   [[nodiscard]] std::optional<OrderIndex> draw_free_slot() const;
   /// Returns the current time, or the one after `held_time_s` if that is later.
