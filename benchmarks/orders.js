@@ -48,7 +48,9 @@ const directory = createDirectory({
   "command.secret": COMMAND_SECRET,
 });
 runRidgeline(directory, "keygen incident.key");
-const options = `scenario.toml --key-file incident.key --incident-start ${Math.floor(Date.now() / 1000)}`;
+// A post that starts after the incident gives no order until it hears another radio.
+const startUnixS = Math.floor(Date.now() / 1000) + 10;
+const options = `scenario.toml --key-file incident.key --incident-start ${startUnixS}`;
 const medium = await startMedium(directory, options);
 const post = await startServer(
   directory,

@@ -73,7 +73,8 @@ void address_zone(const std::string& id, ZoneMonitor& zones, OrderDraft& draft) 
   for (const ZoneStatus& status : report.zones) {
     if (status.projected->zone.id == id) {
       draft.content.audience_label = get_label(status);
-      draft.has_ambiguous_label = std::ranges::count(report.zones, get_label(status), get_label) > 1;
+      draft.has_ambiguous_label =
+          std::ranges::count(report.zones, get_label(status), get_label) > 1;
       for (const ZoneRelation relation : {ZoneRelation::inside, ZoneRelation::possibly_inside}) {
         for (const RadioId radio_id : status.radios.at(static_cast<std::size_t>(relation))) {
           draft.receipts.at(radio_id) = Receipt::pending;

@@ -92,7 +92,8 @@ inline constexpr std::array<std::string_view, order_error_names.size()> order_er
     "this protocol, or this radio's payload limit, does not support orders",
     "this radio does not have the command role",
     "this radio has no time from GNSS or from the mesh yet",
-    "this radio has just started, and is still fetching its earlier orders; retry within a minute",
+    "this radio has started with new or restored storage, and must first fetch its earlier orders; "
+    "retry about a minute after it hears another radio",
     "this command post already has 6 active orders; cancel or supersede one",
     "the list of addressees is empty, or has a radio number outside the roster",
     "the order needs a point within 100 km of the origin along each axis",
@@ -138,8 +139,8 @@ struct OrderStatus {
 
   /// By slot: each order up to this ID has ended. `no_order` for an unused slot.
   std::array<OrderId, max_order_count> last_ended_ids{};
-  /// The radio has started with new or restored storage, and its neighbors may have yet to return
-  /// later orders, cancellations and receipts.
+  /// Neighbors may have yet to supply the orders, cancellations and receipts that the radio has
+  /// missed or lost before its boot.
   bool is_catching_up = false;
 };
 

@@ -234,7 +234,9 @@ describe("orders on the pages of radio processes", { concurrency: 4 }, () => {
     await mesh.killRadio(0);
     await mesh.startRadio(0, oldState);
     await waitForText(post, "#orders-unconfirmed", "may be incomplete or outdated");
-    await post.locator("#orders-unconfirmed").waitFor({ state: "hidden", timeout: DELIVERY_TIMEOUT_MS });
+    await post
+      .locator("#orders-unconfirmed")
+      .waitFor({ state: "hidden", timeout: DELIVERY_TIMEOUT_MS });
     await waitUntil(async () => (await listOrders(mesh))[0].kind === "all_clear");
   });
 

@@ -58,7 +58,8 @@ test("only orders to this radio show, those to acknowledge first, and none can b
 
 test("the inbox is bounded, and keeps an old order that is still active", () => {
   const inbox = new OrderInbox([]);
-  for (let id = 34; id < 300 * 32; id += 32) applyList(inbox, [id - 32], createOrder(id), createOrder(1));
+  for (let id = 34; id < 300 * 32; id += 32)
+    applyList(inbox, [id - 32], createOrder(id), createOrder(1));
   assert.equal(inbox.items.length, 101);
   assert.equal(inbox.items.at(-1).order.id, 1);
 });

@@ -175,7 +175,7 @@ def test_another_order_with_the_same_revision_and_text_is_no_retry(incident: Inc
 
 
 def test_radio_without_its_storage_learns_that_an_order_has_ended(incident: Incident) -> None:
-    post = start_post(incident)
+    post, _ = start_post(incident), incident.start_radio(2)
     order_id = give_order(post, kind="evacuate", audience="everyone")
     assert order_id not in post.get_json("/api/orders")["last_ended_ids"]
     assert send_request(post, "DELETE", f"orders/{order_id}")[0] == 202

@@ -17,7 +17,8 @@ import { describeProgress, formatPeople, isolateText } from "./order_text.js";
 
 /** The page marks the orders as outdated once its newest list is older than this. */
 const LIST_TIMEOUT_MS = 5000;
-const CATCH_UP_TEXT = "This may be incomplete or outdated: the radio is still catching up after its start.";
+const CATCH_UP_TEXT =
+  "This may be incomplete or outdated: the radio is still catching up after its start.";
 /** The `radio` of a marker that is no person. */
 export const NO_RADIO = -1;
 
@@ -119,7 +120,10 @@ export class OrderPage {
     this.#button.hidden = !hasRole && orders.length === 0 && !isOpen;
     const age = `${isAfterGap ? "≥ " : ""}${formatDuration(ageMs / 1000)}`;
     showText("orders-outdated", isOutdated ? `No answer from the radio. This is ${age} old.` : "");
-    showText("order-progress", hasRole && !isOpen ? this.#describeProgress(isOutdated || isCatchingUp) : "");
+    showText(
+      "order-progress",
+      hasRole && !isOpen ? this.#describeProgress(isOutdated || isCatchingUp) : "",
+    );
     if (isOpen) this.#showPanel(entries);
     showEmergencyAcknowledgment(entries[selectedRadio ?? NO_RADIO], hasRole);
   }
@@ -150,7 +154,8 @@ export class OrderPage {
     const newcomers = this.#listMembers(order).filter(
       (radio) => !addressed.has(radio) && !this.#incident.roster[radio].is_repeater,
     );
-    const relation = order.audience === "zone" ? "who may be in the zone" : `in the ${order.audience}`;
+    const relation =
+      order.audience === "zone" ? "who may be in the zone" : `in the ${order.audience}`;
     return [
       saveWarning,
       newcomers.length > 0 &&
@@ -165,7 +170,9 @@ export class OrderPage {
   #listMembers({ audience, audience_name: name }) {
     if (audience === "everyone" || name === undefined) return [];
     if (audience !== "zone") {
-      return this.#incident.roster.flatMap((person) => (person[audience] === name ? person.radio : []));
+      return this.#incident.roster.flatMap((person) =>
+        person[audience] === name ? person.radio : [],
+      );
     }
     const zones = this.#zones.getZones().filter((zone) => zone.name === name);
     return [...new Set(zones.flatMap((zone) => [...zone.inside, ...zone.possibly_inside]))];

@@ -144,6 +144,7 @@ void RadioNode::dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
     if (!had_shared_time) {
       request_commit(now_us);
     }
+    orders_.record_contact(now_us);
     reconciler_.record_slotted_sender(now_us, opened->sender);
     slots_.receive_frame(now_us, *opened, frame.rssi_dbm);
   }

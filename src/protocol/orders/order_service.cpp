@@ -15,9 +15,12 @@ static_assert(max_order_count <= order_id_stride && max_incident_duration_s <= m
 /// within a round, and the comparison takes another.
 constexpr LocalTimeUs boot_wait_us = 20 * microseconds_per_second;
 constexpr int catch_up_round_count = 2;
+/// After a merge, neighbors must first hear this radio's own slot.
+constexpr int contact_round_count = catch_up_round_count + 1;
 
 OrderId make_id(OrderIndex slot, OrderKey key) {
-  return (static_cast<OrderId>(key.time_s) << order_nonce_bits | key.nonce) * order_id_stride + slot;
+  return (static_cast<OrderId>(key.time_s) << order_nonce_bits | key.nonce) * order_id_stride +
+         slot;
 }
 
 std::int32_t round_to_meters(std::int32_t coordinate_cm) {
@@ -53,6 +56,12 @@ void OrderService::update_timers(LocalTimeUs now_us) {
   }
 }
 
+void OrderService::record_contact(LocalTimeUs now_us) {
+  if (contact_wait_end_us_ == no_timeout) {
+    contact_wait_end_us_ = now_us + contact_round_count * get_round_us(radio_.context);
+  }
+}
+
 std::optional<OrderIndex> OrderService::find_slot(OrderId id) const {
   const auto slot = static_cast<OrderIndex>(id % order_id_stride);
   return slot < max_order_count && table_.get_header(slot).has_body &&
@@ -62,8 +71,7 @@ std::optional<OrderIndex> OrderService::find_slot(OrderId id) const {
 }
 
 bool OrderService::is_catching_up(LocalTimeUs now_us) const {
-  return now_us < catch_up_end_us_ && !radio_.view.has_original_storage() &&
-         !radio_.view.is_first_run();
+  return now_us < std::max(catch_up_end_us_, contact_wait_end_us_) && !radio_.view.is_first_run();
 }
 
 bool OrderService::is_own_slot(OrderIndex slot) const {
@@ -98,7 +106,7 @@ OrderError OrderService::check_request(LocalTimeUs now_us, const OrderRequest& r
     return OrderError::no_time;
   }
   // A slot that looks free may hold an active order.
-  if (is_catching_up(now_us)) {
+  if (is_catching_up(now_us) && !radio_.view.has_original_storage()) {
     return OrderError::catching_up;
   }
   if (request.superseded_id == no_order) {
@@ -112,7 +120,7 @@ OrderError OrderService::check_request(LocalTimeUs now_us, const OrderRequest& r
 }
 
 /// Ended orders remain visible for as long as possible. The draw among unused slots limits the harm
-/// that a post does which has lost its storage and hears no radio.
+/// that a post does which has lost its storage and hears only radios that lack its orders.
 std::optional<OrderIndex> OrderService::draw_free_slot() const {
   const std::size_t first_slot =
       radio_.context.provisioning.command_post_index.value_or(0) * max_orders_per_post;

@@ -15,6 +15,8 @@ class OrderService {
 
   /// Call once a second.
   void update_timers(LocalTimeUs now_us);
+  /// Call for each authentic frame in another radio's slot.
+  void record_contact(LocalTimeUs now_us);
 
   OrderResult give_order(LocalTimeUs now_us, const OrderRequest& request);
   OrderError cancel_order(OrderId id);
@@ -41,8 +43,9 @@ class OrderService {
 
   RadioState& radio_;
   OrderTable& table_;
-  /// By then, neighbors have returned the orders that this radio's storage may have lost.
+  /// After both, neighbors have returned the orders that this radio's storage may have lost.
   LocalTimeUs catch_up_end_us_ = no_timeout;
+  LocalTimeUs contact_wait_end_us_ = no_timeout;
 };
 
 }  // namespace ridgeline::core

@@ -259,22 +259,54 @@ TEST_F(OrderMeshTest, PostWithEmptyStorageFetchesItsOrdersBeforeItGivesAnother) 
   EXPECT_EQ(error, OrderError::too_many_orders);
 }
 
-using ExpectedFailureOrderTest = OrderMeshTest;
-
-TEST_F(ExpectedFailureOrderTest, IsolatedPostWithEmptyStorageReplacesNoActiveOrder) {
+TEST_F(OrderMeshTest, IsolatedPostWithEmptyStorageReplacesNoActiveOrder) {
   std::vector<OrderId> ids(max_orders_per_post);
   std::ranges::generate(ids, [&] { return give_order(); });
   run_for(30);
   mesh.get_radio(post).is_isolated = true;
   restart_radio(post, 1, Bytes{});
   run_for(90);
-  const OrderId id = give_order();
+  EXPECT_EQ(request_order(post).error, OrderError::catching_up);
   mesh.get_radio(post).is_isolated = false;
   run_for(120);
-  ASSERT_TRUE(shows_order(subject, id));
-  const bool has_all_orders =
-      std::ranges::all_of(ids, [&](OrderId earlier) { return shows_order(subject, earlier); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_all_orders), "has_all_orders");
+  EXPECT_TRUE(std::ranges::all_of(ids, [&](OrderId id) { return shows_order(subject, id); }));
+}
+
+class IsolatedPostTest : public OrderMeshTest {
+ protected:
+  /// Fills all slots, and restarts the post and the radios up to `last_radio` without storage, out
+  /// of contact with the rest. Then expects that no attempt at another order ends an earlier one.
+  void expect_orders_survive(RadioId last_radio) {
+    std::vector<OrderId> ids(max_orders_per_post);
+    std::ranges::generate(ids, [&] { return give_order(); });
+    run_for(400);
+    for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+      mesh.crash_radio(radio);
+    }
+    for (RadioId radio = post; radio <= last_radio; ++radio) {
+      mesh.boot_radio(radio, Bytes{});
+    }
+    for (int time_s = 0; time_s < 400; ++time_s) {
+      for (RadioId radio = last_radio + 1; time_s == 200 && radio < mesh.get_radio_count();
+           ++radio) {
+        mesh.boot_radio(radio);
+      }
+      run_for(1);
+      request_order(post);
+    }
+    EXPECT_TRUE(std::ranges::all_of(ids, [&](OrderId id) { return shows_order(subject, id); }));
+  }
+};
+
+TEST_F(IsolatedPostTest, EndsNoEarlierOrderAfterALossOfItsStorage) {
+  expect_orders_survive(post);
+  EXPECT_EQ(request_order(post).error, OrderError::too_many_orders);
+}
+
+using ExpectedFailureIsolatedPostTest = IsolatedPostTest;
+
+TEST_F(ExpectedFailureIsolatedPostTest, EndsNoEarlierOrderAmongRadiosThatLostTheirStorageToo) {
+  EXPECT_NONFATAL_FAILURE(expect_orders_survive(post + 1), "shows_order");
 }
 
 TEST_F(OrderMeshTest, OrderSpreadsButIsNotSavedWhileSyncsFail) {
