@@ -22,6 +22,8 @@ inline constexpr std::size_t max_order_count = max_command_post_count * max_orde
 /// a greater one unless both are from the same second.
 using OrderId = std::uint64_t;
 inline constexpr OrderId no_order = 0;
+/// Orders whose IDs are equal modulo this share a slot.
+inline constexpr OrderId order_id_stride = 32;
 
 enum class OrderKind : std::uint8_t { evacuate, go_to_point, report_status, all_clear };
 inline constexpr std::array<std::string_view, 4> order_kind_names = {"evacuate", "go_to_point",
@@ -90,7 +92,8 @@ inline constexpr std::array<std::string_view, order_error_names.size()> order_er
     "this protocol, or this radio's payload limit, does not support orders",
     "this radio does not have the command role",
     "this radio has no time from GNSS or from the mesh yet",
-    "this radio has just started, and is still fetching its earlier orders; retry within a minute",
+    "this radio has started with new or restored storage, and must first fetch its earlier orders; "
+    "retry about a minute after it hears another radio",
     "this command post already has 6 active orders; cancel or supersede one",
     "the list of addressees is empty, or has a radio number outside the roster",
     "the order needs a point within 100 km of the origin along each axis",
@@ -126,6 +129,19 @@ struct Order {
   /// stays false on an issuer that has lost some of them for good, which must supersede the order.
   bool is_saved = false;
   friend bool operator==(const Order&, const Order&) = default;
+};
+
+/// What a radio knows about orders that it may not hold.
+struct OrderStatus {
+  [[nodiscard]] bool has_ended(OrderId id) const {
+    return id % order_id_stride < max_order_count && id <= last_ended_ids[id % order_id_stride];
+  }
+
+  /// By slot: each order up to this ID has ended. `no_order` for an unused slot.
+  std::array<OrderId, max_order_count> last_ended_ids{};
+  /// Neighbors may have yet to supply the orders, cancellations and receipts that the radio has
+  /// missed or lost before its boot.
+  bool is_catching_up = false;
 };
 
 }  // namespace ridgeline
