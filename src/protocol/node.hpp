@@ -10,6 +10,7 @@
 #include <span>
 #include <string_view>
 
+#include "protocol/key_schedule.hpp"
 #include "protocol/order.hpp"
 #include "protocol/types.hpp"
 
@@ -222,6 +223,8 @@ struct NodeStatus {
   TimeSource time_source = TimeSource::none;
   /// Bound on the clock's error, which every age includes. Valid unless `time_source` is `none`.
   std::int64_t time_error_us = 0;
+  /// Other radios change, or have changed, at this time to a key that this radio's schedule lacks.
+  std::optional<IncidentTimeS> missing_key_time_s = std::nullopt;
   /// The incident time from which the ages in a view count back, if the node has one.
   std::optional<std::int64_t> time_us;
 };
@@ -265,6 +268,9 @@ class Node {
   /// Raises or clears this radio's emergency flag.
   virtual void handle_emergency(LocalTimeUs now_us, bool is_raised) = 0;
 
+  /// Replaces `Provisioning::key_schedule` with one that `find_configuration_error` accepts.
+  virtual void handle_key_schedule(LocalTimeUs /*now_us*/, const KeySchedule& /*schedule*/) {}
+
   /// The next four calls count as `handle_` calls. The first three need the command role.
   virtual OrderResult give_order(LocalTimeUs /*now_us*/, const OrderRequest& /*request*/) {
     return {OrderError::unsupported};
@@ -305,6 +311,7 @@ class Node {
   /// Fills the start of `orders`, newest first, and returns the number of entries that it has
   /// written. There are at most `max_order_count`.
   [[nodiscard]] virtual std::size_t get_orders(std::span<Order> /*orders*/) const { return 0; }
+  [[nodiscard]] virtual OrderStatus get_order_status(LocalTimeUs /*now_us*/) const { return {}; }
   /// Fills `receipts[radio]` for all `radio_count` radios. Returns false if `get_orders` lacks the
   /// order. The receipts of an ended order no longer spread.
   [[nodiscard]] virtual bool get_roll_call(OrderId /*id*/, std::span<Receipt> /*receipts*/) const {

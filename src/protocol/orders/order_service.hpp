@@ -15,6 +15,8 @@ class OrderService {
 
   /// Call once a second.
   void update_timers(LocalTimeUs now_us);
+  /// Call for each authentic frame in another radio's slot.
+  void record_contact(LocalTimeUs now_us);
 
   OrderResult give_order(LocalTimeUs now_us, const OrderRequest& request);
   OrderError cancel_order(OrderId id);
@@ -22,6 +24,7 @@ class OrderService {
   OrderError acknowledge_emergency(LocalTimeUs now_us, RadioId subject, std::uint64_t flag_version);
 
   [[nodiscard]] std::size_t get_orders(std::span<Order> orders) const;
+  [[nodiscard]] OrderStatus get_status(LocalTimeUs now_us) const;
   [[nodiscard]] bool get_roll_call(OrderId id, std::span<Receipt> receipts) const;
   [[nodiscard]] bool has_command_acknowledgment(RadioId subject) const;
 
@@ -30,6 +33,7 @@ class OrderService {
   [[nodiscard]] std::optional<OrderIndex> find_slot(OrderId id) const;
   [[nodiscard]] OrderError check_command_role() const;
   [[nodiscard]] OrderError check_request(LocalTimeUs now_us, const OrderRequest& request) const;
+  [[nodiscard]] bool is_catching_up(LocalTimeUs now_us) const;
   [[nodiscard]] bool is_own_slot(OrderIndex slot) const;
   [[nodiscard]] std::optional<OrderIndex> draw_free_slot() const;
   /// Returns the current time, or the one after `held_time_s` if that is later.
@@ -39,8 +43,9 @@ class OrderService {
 
   RadioState& radio_;
   OrderTable& table_;
-  /// By then, neighbors have returned the orders that this radio's storage may have lost.
+  /// After both, neighbors have returned the orders that this radio's storage may have lost.
   LocalTimeUs catch_up_end_us_ = no_timeout;
+  LocalTimeUs contact_wait_end_us_ = no_timeout;
 };
 
 }  // namespace ridgeline::core

@@ -13,6 +13,7 @@
 #include "protocol/reconciliation/track_fetcher.hpp"
 #include "protocol/reconciliation/track_responder.hpp"
 #include "protocol/reconciliation/track_volunteer.hpp"
+#include "protocol/wire/scheduled_flag_codec.hpp"
 #include "protocol/wire/unslotted_sender.hpp"
 
 namespace ridgeline::core {
@@ -93,7 +94,7 @@ class Reconciler {
 
   RadioState& radio_;
   const Context& context_;
-  FlagFrameCodec flag_codec_;
+  ScheduledFlagCodec flag_codec_;
   ExchangeCodec codec_;
   ReplicatedTable table_;
   Throttle throttle_;
