@@ -39,6 +39,9 @@ Rows are seeds 7701 to 7724 until 675 s, each with the changes above it. The cou
 One radio dominates a count, so single rows are within the noise; the traces decided. The scenario costs 8% more bytes, and a run without restarts none.
 One version between the last two rows failed seed 9006, so the rate is a few percent, and not 0. It cannot be: a neighbor can get a newer track a second before the release.
 
+**Substitutes broke `rebuild` after 100 restarts among 2,000 radios.** With grouped slots, answers start without carrier sense, so no substitute heard another.
+Frames at low power tripled to 54 kB/s, and the backlog of gossip left 110 subjects stale on the restarted radios' peers too. There are no substitutes with grouped slots now.
+
 ## The release
 
 | cause of `vanished` | fix |

@@ -43,9 +43,10 @@ void TrackResponder::receive_query(LocalTimeUs now_us, const ExchangeMessage& qu
   if (is_busy && query.sender != peer_ && (is_substitute || !is_substitute_)) {
     return;
   }
-  // At full power, substitutes would not hear each other.
-  if (is_substitute &&
-      (query.power_index == 0 || !throttle_.draw_participation(query.power_index))) {
+  // Substitutes would not hear each other at full power, or with grouped slots, where answers are
+  // sent without carrier sense.
+  if (is_substitute && (query.power_index == 0 || context_.layout.get_group_size() > 1 ||
+                        !throttle_.draw_participation(query.power_index))) {
     return;
   }
   // Where long slots are scarce, the named radio's answer is late rather than lost, and all of its
