@@ -108,3 +108,7 @@ These seeds were run once before, which prompted the last changes. On seed 17, a
 The price is accuracy: with all driving, the error aboard is 750 to 900 m at 10 kbit/s and 1,100 to 1,500 m at 5 kbit/s.
 
 `narrowband-9600` is 100.00% live over an hour on seeds 301 and 302, at 102 B instead of 205, and meets its accuracy limits.
+Over 30 minutes on those seeds, `driving` costs 245 B instead of 383 (limit 275), and `sx1262-lora` 143 B (limit 160). Both meet their accuracy limits.
+
+Of 16 failing seeds of the fault search that showed congestion, six now pass: 41000366, 41000444, 41001689, 44002419, 44002805 and 44004843.
+The others still break `rebuild` or `recovery`: 41000404, 41000794, 41001911, 44005558, 44005761, 45000785, 45001071, 45001147, 45001408 and 45001604. The last five were not traced.
