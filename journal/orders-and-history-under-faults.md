@@ -35,3 +35,6 @@ Any radio that was off can have missed a cancellation, so every start now shows 
 | Scheduled key change | A replacement in the last second before it, with a paused radio, a killed one, one with only the roster file, and a retired one. Orders, receipts and acknowledgments stayed. The late radio was warned, and was back within 45 s of getting its bundle. |
 
 One statement errs on the safe side, and stays. A radio that has missed a key change says that its emergency "has reached nobody so far", although another such radio shows it: an echo counts only once each group with other settings has it.
+
+Of ten variants of a secret's file, as editors save it, nine gave the same secret, and the empty one was refused with its cause.
+Before these fixes, 110 tests of orders, history, zones and the state file passed under the sanitizers.
