@@ -15,7 +15,6 @@ constexpr int frame_spacing = 1;
 constexpr LocalTimeUs max_overdue_us = 2 * microseconds_per_second;
 /// A substitute waits for the named radio's answer for once to twice this time.
 constexpr int substitute_delay_us = 2 * min_reply_delay_us;
-constexpr std::size_t max_substitute_version_count = 16;
 constexpr float interference_margin_db = 14;
 
 }  // namespace
@@ -47,12 +46,6 @@ void TrackResponder::receive_query(LocalTimeUs now_us, const ExchangeMessage& qu
   // sent without carrier sense.
   if (is_substitute && (query.power_index == 0 || context_.layout.get_group_size() > 1 ||
                         !throttle_.draw_participation(query.power_index))) {
-    return;
-  }
-  // Where long slots are scarce, the named radio's answer is late rather than lost, and all of its
-  // neighbors would repeat a bulk transfer.
-  if (is_substitute && context_.layout.get_group_size() > 1 &&
-      query.versions.size() > max_substitute_version_count) {
     return;
   }
   is_newer_.assign(is_newer_.size(), false);
