@@ -39,7 +39,7 @@ At commit fd0200a, 99% of the maps were live 57 s after a merge, five boot loops
 | Queries with recent storage are a third as frequent; 200 restarts at six hops | 0.990 live, 593 B | 0.997, 542 |
 | Silent tracks from the reconciler are passed on as anchors; two ridges with dead radios, and one without | 69 of 370 B for comparisons, 7 `outdated` | 46 of 358, 3 |
 | The threshold for a digest in the own slot falls with the square of the share that reports; `absent-1600` | 27.8 B | 25.5 |
-| No substitutes for a long query in grouped slots; the busiest minute of 100 restarts among 2,000 | 1,421 B, 10,651 `rebuild` | 643, none |
+| No substitutes for a long query in grouped slots, where there are now none at all; the busiest minute of 100 restarts among 2,000 | 1,421 B, 10,651 `rebuild` | 643, none |
 
 The subject itself now answers only an old request. That was not measured by itself.
 
@@ -89,6 +89,8 @@ Four of the fault search's seeds 47000001 to 47000250 failed, all with 200 radio
 ## What stands in the way
 
 - **Boot loops.** A boot costs about 500 anchors of 4.2 B in frames of 65 B, and 140 B allows 2.3 kB per boot. Steps from the stored tracks would cost 0.5 kB, but no step may apply to a stored track.
+- **A repeater on a 10 m mast that restarts every 75 s** at six hops raises 216 B to 308, and to 257 at fd0200a. It estimates many contenders, so all its neighbors answer, hidden from each other.
+  Naming a responder in the first 60 s gave 235 B. That is not applied: `overlapping.toml` then broke `rebuild` on seed 9007.
 - **Ridges and absent radios.** Three quarters of a bitmap's entries are subjects that nobody in reach holds: 0.6 bits each, 12 of the 25 B of `absent-1600`. Omitting them needs a set on which sender and receivers agree exactly.
 - **`roster-100`** sends four extra frames of 33 B per radio and minute for its median radius of 60 m. No recovery traffic is involved, nor on `roster-1000`, where anchors and comparisons are 1 B.
 - **The weak section of `overlapping.toml` is still near its capacity** on seeds 9007 and 9010: the worst minute is 95% live. So is a restart of 200 radios at six hops among other faults, where exchange frames are half of the bytes.
