@@ -322,6 +322,10 @@ TEST(MassRestartVanishedTest, StoredPositionsAreShownInTimeOnALossyChannel) {
   EXPECT_EQ(report.violations.get_count(Check::vanished), 0);
 }
 
+TEST(ExpectedFailureVanishedTest, StoredPositionsAreShownInTimeOnALossyChannel) {
+  expect_known_violation(draw_scenario(20002199), Check::vanished, 100);
+}
+
 TEST(ExpectedFailureVanishedTest, PositionsAreShownInTimeWithASmallAirtimeBudget) {
   Scenario scenario = make_scenario(4, 510, {make_crash({observer}, 380, 1, CrashStorage::old)});
   scenario.budget.airtime = 0.0012;
