@@ -101,6 +101,20 @@ The second row only moves the congestion to other seeds. The third meets the goa
 In 516 seeds from 800000001 with up to 60 radios, no entry of another subject broke `radius`, `authenticity` or `staleness`. Two seeds failed in congestion, with a capture threshold of 14 dB.
 The duplicated subject was live at a wrong position until at most 47 s after the last spare stopped in 90% of the runs with a violation, and at most 323 s.
 
+## Result
+
+At commit 4292c1a, which also has other changes to gossip, on seeds that were not tuned on:
+
+| measure | fd0200a | now | aim |
+|---|---|---|---|
+| Failures among 2,000 seeds, from 41000001 and from 51000001 | 17 | 10: `emergency` 4, `rebuild` 4, `recovery` 2, `vanished` 2, `ordering` 1 | 10, and then 0 |
+| Of those, with up to 60 radios | 10 | 3 | |
+| `overlapping.toml`, 20 seeds | 4 | 2: `ordering` and `rebuild` | 0 |
+| `--wide`, the 34 seeds from 52000001 with up to 400 radios | 5 | The same 5 | 0 |
+| 24 large rosters from 700000001, at an earlier commit | | 5; four have over 600 radios | 0 |
+
+These failures were not traced. The reconciler did not shrink: `reconciler.cpp` and `anti_entropy.cpp` lost a quarter of their lines to files with one job each, and the rules that were removed are about as long as the new ones.
+
 ## Open
 
 - **Collapses of gossip** cause half of the remaining finds: seeds 44005558, 45001604 and 45001147 have a path loss exponent of 2.5 and a capture threshold of 14 dB.
