@@ -40,6 +40,7 @@ At commit fd0200a, 99% of the maps were live 57 s after a merge, five boot loops
 | Silent tracks from the reconciler are passed on as anchors; two ridges with dead radios, and one without | 69 of 370 B for comparisons, 7 `outdated` | 46 of 358, 3 |
 | The threshold for a digest in the own slot falls with the square of the share that reports; `absent-1600` | 27.8 B | 25.5 |
 | No substitutes for a long query in grouped slots, where there are now none at all; the busiest minute of 100 restarts among 2,000 | 1,421 B, 10,651 `rebuild` | 643, none |
+| Digests repeat silent tracks for 120 s after a backlog, not 60; `overlapping.toml`, seed 9010 | 2 `outdated` | None on its 11 seeds in CI. That was chosen on this seed, and may be chance |
 
 The subject itself now answers only an old request. That was not measured by itself.
 

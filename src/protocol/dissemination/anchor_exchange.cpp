@@ -8,9 +8,9 @@ namespace {
 constexpr float anchor_demand_weight = 30;
 /// What an anchor in demand adds to the backlog.
 constexpr float anchor_backlog_bits = 30;
-/// Digests repeat silent tracks until this long after a backlog. A subject is silent if its report
-/// is older than a backlog explains.
-constexpr float silent_anchor_period_s = 60;
+/// Digests repeat silent tracks until this long after a backlog, which is the time that neighbors
+/// have to agree. A subject is silent if its report is older than a backlog explains.
+constexpr float silent_anchor_period_s = 120;
 constexpr IncidentTimeS min_silence_s = 105;
 
 }  // namespace
