@@ -87,10 +87,20 @@ TEST(LargeRosterTest, TwoThousandRadiosStayLiveThroughAnEvacuation) {
   EXPECT_GE(report.minutes.back().live_share, 0.99);
 }
 
+Report simulate_area(int duration_s) {
+  const std::string end_s = std::to_string(duration_s);
+  return simulate_two_thousand_radios({"duration_s=" + end_s, "generator.departure_s=" + end_s,
+                                       "generator.layout=area", "generator.length_m=11000",
+                                       "generator.width_m=9000", "generator.camp_share=0.15"});
+}
+
+// Without batches, the backlog of the cold start never ends, and a fifth of the entries are live.
+TEST(LargeRosterTest, TwoThousandRadiosSpreadOverAnAreaDrainTheirColdStart) {
+  EXPECT_GE(simulate_area(360).minutes.back().live_share, 0.9);
+}
+
 TEST(ExpectedFailureLargeRosterTest, TwoThousandRadiosSpreadOverAnAreaAreLive) {
-  const Report report = simulate_two_thousand_radios(
-      {"duration_s=180", "generator.departure_s=180", "generator.layout=area",
-       "generator.length_m=11000", "generator.width_m=9000", "generator.camp_share=0.15"});
+  const Report report = simulate_area(180);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(report.minutes.back().live_share, 0.95), "live_share");
 }
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "protocol/dissemination/payload_planner.hpp"
+#include "protocol/dissemination/batch_planner.hpp"
 
 namespace ridgeline::core::gossip {
 
@@ -14,7 +14,8 @@ class DigestBuilder {
       : state_(state),
         items_(items),
         digest_(digest),
-        planner_(state.context, state.window, items) {}
+        planner_(state.context, state.window, items),
+        batch_planner_(state.context, state.window, state.sites) {}
 
   /// Builds a frame for `period`, which must be the last one of the window. An extra frame has no
   /// `own_codeword`. Returns false if nothing fits `capacity_bytes`.
@@ -24,6 +25,9 @@ class DigestBuilder {
 
  private:
   void fill_digest(Period period, float capacity_bits, bool is_owned);
+  [[nodiscard]] PayloadPlan plan_payload(float capacity_bits);
+  /// True if `items` are mostly requests of this radio or of a neighbor that decodes no batch.
+  [[nodiscard]] bool is_for_lagging_radio(std::span<const ReportIndex> items) const;
   void fill_payload(Period period, const PayloadPlan& plan);
   [[nodiscard]] bool has_baseless_report() const;
 
@@ -31,6 +35,7 @@ class DigestBuilder {
   const BoundedList<ReportIndex>& items_;
   Digest& digest_;
   PayloadPlanner planner_;
+  BatchPlanner batch_planner_;
 };
 
 }  // namespace ridgeline::core::gossip

@@ -179,7 +179,8 @@ const Digest* Disseminator::decode_digest(Period period, std::span<const std::ui
 }
 
 bool Disseminator::has_backlog() const {
-  return state_.contention.get_contender_count() > backlog_contender_count;
+  return state_.contention.get_contender_count() > backlog_contender_count ||
+         state_.load.is_draining();
 }
 
 ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "protocol/platform/prefetch.hpp"
 
@@ -18,8 +19,13 @@ constexpr float min_omitted_wait_s = 5;
 constexpr float request_suppression_s = 3;
 /// A requested report counts as having waited this long.
 constexpr float request_wait_s = 3;
+/// A parity frame does not serve a request for this many times its rows.
+constexpr int unserved_row_factor = 2;
 /// A sender is lagging if it lacks this many held reports that are older than half a round.
 constexpr int min_lagging_report_count = 32;
+/// Batches can also leave a whole crew behind. Its strong neighbors serve it from this count.
+constexpr int min_remote_lagging_count = 400;
+constexpr float min_remote_margin_db = 12;
 
 }  // namespace
 
@@ -91,8 +97,12 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   state_.notices.record_received(*digest, sender.unreached);
   state_.orders.record_received(*digest, sender.site, sender.unreached);
   read_anchors(*digest, sender);
-  if (sender.is_near) {
+  if (sender.is_near && digest->batch_round_count == 0) {
     clear_omitted_demand(*digest);
+  }
+  if (allows_batches(state_.context.radio_count) && !digest->is_plain &&
+      digest->bitmap_depth + digest->batch_round_count > 0) {
+    sender.unreached |= find_unserved(*digest) & ~(sender.column | sender.site);
   }
   read_entries(*digest, sender);
   read_payload(period, *digest, sender_id);
@@ -106,6 +116,26 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
     state_.conflicts.record_conflict(*index);
   }
   state_.startup.record_received(*digest, sender.column, sender.is_near);
+}
+
+ColumnMask FrameReceiver::find_unserved(const Digest& digest) const {
+  const ReportWindow& window = state_.window;
+  std::array<int, column_count> deficits{};
+  for (const DigestEntry& entry : digest.entries) {
+    if (const ReportIndex index = digest.get_index(entry);
+        entry.status == ReportStatus::held && window.contains(index)) {
+      const Report& report = window[index];
+      visit_columns(report.demand & ~site_columns,
+                    [&](std::size_t column) { deficits[column] += report.width; });
+    }
+  }
+  const int row_count =
+      std::reduce(digest.parity.row_counts.begin(), digest.parity.row_counts.end(), 0);
+  ColumnMask columns = 0;
+  for (std::size_t column = 0; column < column_count; ++column) {
+    columns |= ColumnMask{deficits[column] > unserved_row_factor * row_count} << column;
+  }
+  return columns;
 }
 
 void FrameReceiver::read_anchors(const Digest& digest, const Sender& sender) {
@@ -215,7 +245,10 @@ void FrameReceiver::read_entries(const Digest& digest, const Sender& sender) {
     entries = entries.subspan(batch.size());
   }
   state_.lagging_columns &= ~sender.column;
-  if (sender.is_near && lagging_count >= min_lagging_report_count) {
+  const bool is_remote_lagging = allows_batches(state_.context.radio_count) &&
+                                 lagging_count >= min_remote_lagging_count &&
+                                 state_.sites.get_margin_db(sender.id) >= min_remote_margin_db;
+  if ((sender.is_near && lagging_count >= min_lagging_report_count) || is_remote_lagging) {
     state_.lagging_columns |= sender.column;
   }
   if (offers_missing_base) {

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 
 #include "protocol/tracking/context.hpp"
+#include "protocol/wire/gossip_message.hpp"
 #include "protocol/wire/report_code.hpp"
 
 /// Coded gossip. docs/architecture.md explains it, and journal/coded-gossip.md has the measurements
@@ -40,6 +42,8 @@ struct GossipContext {
         own_id(node.get_own_id()),
         time_scale(static_cast<float>(round_s) / reference_round_s),
         roster_scale(static_cast<float>(radio_count) / reference_radio_count),
+        batch_share(std::clamp(static_cast<float>(radio_count) / max_unbatched_radio_count - 1,
+                               0.0F, 1.0F)),
         active_scale(roster_scale),
         wait_scale(time_scale) {}
 
@@ -58,8 +62,12 @@ struct GossipContext {
   RadioId own_id;
   float time_scale;
   float roster_scale;
-  /// The same for the radios that report, whose traffic sets the price of a frame. With few of
-  /// them, a long round leaves less time until an entry is stale, and is no reason to wait longer.
+  /// Rises from 0 to 1 between `max_unbatched_radio_count` and twice that, and blends in the
+  /// constants that suit batches.
+  float batch_share;
+  /// `roster_scale` for the radios that report, whose traffic sets the price of a frame. With few
+  /// of them, a long round leaves less time until an entry is stale, and is no reason to wait
+  /// longer.
   float active_scale;
   float wait_scale;
   bool is_battery_low = false;

@@ -17,6 +17,7 @@ constexpr std::int64_t min_sense_us = 1400;
 /// With grouped slots, most owners fill their long slot with a digest. Hidden senders then limit
 /// the attempts, and a radio prefers a slot whose owner is this many reaches away.
 constexpr float grouped_attempt_count = 2;
+constexpr float batch_attempt_count = 1.1;
 constexpr float reuse_factor = 2.1;
 constexpr int max_draw_count = 12;
 /// With equal slots, the attempts go to the radios that have recently sent. Many holders would each
@@ -63,9 +64,10 @@ float MediumAccess::get_max_attempt_count() const {
 }
 
 bool MediumAccess::draw_attempt(Priority priority, std::int64_t interval_us) const {
-  const float attempt_count = context_.layout.get_group_size() > 1
-                                  ? grouped_attempt_count
-                                  : base_attempt_count * std::pow(get_access_gain(), gain_exponent);
+  const float attempt_count =
+      context_.layout.get_group_size() > 1
+          ? std::lerp(grouped_attempt_count, batch_attempt_count, context_.batch_share)
+          : base_attempt_count * std::pow(get_access_gain(), gain_exponent);
   const float extra_wait_count =
       contention_.get_contender_count() / get_access_weight(priority) / attempt_count -
       get_min_wait_count();

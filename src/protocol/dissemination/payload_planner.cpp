@@ -4,8 +4,8 @@
 #include <cmath>
 #include <limits>
 
+#include "protocol/dissemination/payload_counter.hpp"
 #include "protocol/wire/frame_cipher.hpp"
-#include "protocol/wire/plain_model.hpp"
 
 namespace ridgeline::core::gossip {
 namespace {
@@ -60,13 +60,8 @@ DigestEntry PayloadPlanner::make_entry(ReportIndex index, bool is_plain) const {
   return {depth, status, is_plain && status == ReportStatus::held && window_[index].demand != 0};
 }
 
-/// The parity is as long as the largest lack of one column. A shorter one would serve nobody there.
 void PayloadPlanner::update_prefix_costs() {
-  const LayerWidths& widths = context_.code.get_layer_widths();
-  std::array<std::array<std::uint16_t, column_count>, layer_count> deficits{};
-  std::array<int, layer_count> max_deficits{};
-  PlainModel model(context_.code);
-  RangeEncoder encoder({});
+  PayloadCounter payload(context_.code);
   for (std::size_t item = 0; item < items_.size(); ++item) {
     const Report& report = window_[items_[item]];
     PrefixCost& cost = costs_[item + 1] = costs_[item];
@@ -76,18 +71,13 @@ void PayloadPlanner::update_prefix_costs() {
     if (window_.get_status(items_[item]) != ReportStatus::held) {
       continue;
     }
-    for (std::size_t layer = 0; layer < layer_count; ++layer) {
-      const int width = widths.get_width(report.codeword, static_cast<int>(layer));
-      visit_columns(width > 0 ? report.demand : 0, [&](std::size_t column) {
-        max_deficits[layer] = std::max<int>(max_deficits[layer], deficits[layer][column] += width);
-      });
-    }
+    payload.add_parity_report(report);
     cost.codeword_bits += report.width;
-    if (Codeword codeword = report.codeword; cost.plain_bits <= 8 * max_frame_payload_bytes) {
-      model.code_report(encoder, codeword);
-      cost.plain_bits = static_cast<std::uint16_t>(encoder.get_bit_count() + 1);
+    if (cost.plain_bits <= 8 * max_frame_payload_bytes) {
+      payload.add_plain_report(report);
+      cost.plain_bits = static_cast<std::uint16_t>(payload.get_plain_bits());
     }
-    cost.row_counts = get_row_counts(max_deficits);
+    cost.row_counts = payload.get_row_counts();
   }
 }
 
@@ -175,6 +165,14 @@ PayloadPlan PayloadPlanner::plan_longest_prefix(bool is_plain, Limits limits) co
   return best;
 }
 
+bool PayloadPlanner::has_lagging_demand(std::span<const ReportIndex> items,
+                                        ColumnMask lagging_columns) const {
+  return std::ranges::count_if(items, [&](ReportIndex index) {
+           return (window_[index].demand & lagging_columns) != 0 &&
+                  window_.get_status(index) == ReportStatus::held;
+         }) >= min_lagging_item_count;
+}
+
 PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, const Digest& digest,
                                          ColumnMask lagging_columns, float contender_count) {
   update_prefix_costs();
@@ -186,11 +184,7 @@ PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, const Digest& dige
                        std::min(1.0F, contender_count / full_value_contender_count)
                  : 0};
   const PayloadPlan plain = plan_longest_prefix(true, limits);
-  const auto lagging_count = std::ranges::count_if(items_, [&](ReportIndex index) {
-    return (window_[index].demand & lagging_columns) != 0 &&
-           window_.get_status(index) == ReportStatus::held;
-  });
-  if (lagging_count >= min_lagging_item_count) {
+  if (has_lagging_demand(items_, lagging_columns)) {
     return plain;
   }
   const PayloadPlan coded = plan_longest_prefix(false, limits);

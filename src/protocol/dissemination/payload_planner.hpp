@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "protocol/dissemination/demand_scanner.hpp"
@@ -13,6 +14,8 @@ struct PayloadPlan {
   bool is_plain = false;
   ReportIndex begin = 0;
   ReportIndex end = 0;
+  /// See `Digest::batch_round_count`.
+  int batch_round_count = 0;
   std::size_t item_count = 0;
   RowCounts row_counts{};
   /// An estimate.
@@ -30,6 +33,9 @@ class PayloadPlanner {
   /// its header.
   PayloadPlan plan_payload(float capacity_bits, const Digest& digest, ColumnMask lagging_columns,
                            float contender_count);
+  /// True if many of `items` are held, and in demand by `lagging_columns`.
+  [[nodiscard]] bool has_lagging_demand(std::span<const ReportIndex> items,
+                                        ColumnMask lagging_columns) const;
   /// Returns the entry of a bitmap. A plain payload carries the held reports that are in demand.
   [[nodiscard]] DigestEntry make_entry(ReportIndex index, bool is_plain) const;
 
@@ -67,7 +73,8 @@ class PayloadPlanner {
 
 /// Returns the capacity of `Digest::entries`.
 constexpr std::size_t get_max_entry_count(int radio_count) {
-  return get_max_item_count(radio_count) + static_cast<std::size_t>(radio_count) / 2;
+  const int bitmap_size = allows_batches(radio_count) ? 3 * radio_count / 2 : radio_count / 2;
+  return get_max_item_count(radio_count) + static_cast<std::size_t>(bitmap_size);
 }
 
 }  // namespace ridgeline::core::gossip

@@ -16,6 +16,11 @@ constexpr float update_interval_s = 2.5;
 constexpr float site_radius_m = 220;
 /// A weaker neighbor forms a site only if it is the nearest one in its quadrant.
 constexpr float min_site_margin_db = 4.5;
+/// In a large roster, weak neighbors lose most frames to interference, and have nearer suppliers if
+/// the neighbors are many. The margin rises to this one between the next two counts.
+constexpr float dense_site_margin_db = 12;
+constexpr float sparse_site_neighbor_count = 50;
+constexpr float dense_site_neighbor_count = 200;
 /// A hub hears this share of the roster.
 constexpr float min_hub_share = 0.25;
 constexpr float hub_timeout_round_count = 2;
@@ -81,11 +86,18 @@ float SiteTable::measure_distance_m(RadioId radio) const {
   return point && own_point_ ? get_distance_m(*own_point_, *point) : -1;
 }
 
+float SiteTable::get_site_margin_db() const {
+  const float density = (static_cast<float>(get_neighbor_count()) - sparse_site_neighbor_count) /
+                        (dense_site_neighbor_count - sparse_site_neighbor_count);
+  return std::lerp(min_site_margin_db, dense_site_margin_db,
+                   context_.batch_share * std::clamp(density, 0.0F, 1.0F));
+}
+
 void SiteTable::record_frame(RadioId sender, float margin_db) {
   Neighbor& neighbor = neighbors_[sender];
   if (!neighbor.is_listed) {
     neighbor = {.first_heard_cs = context_.now_cs, .margin_db = margin_db, .is_listed = true};
-    has_new_neighbor_ |= margin_db >= min_site_margin_db;
+    has_new_neighbor_ |= margin_db >= get_site_margin_db();
     neighbor_ids_.push_back(sender);
   }
   neighbor.margin_db = (neighbor.margin_db + margin_db) / 2;
@@ -196,7 +208,7 @@ ColumnMask SiteTable::update_sites() {
     if (neighbors_[radio].margin_db >= min_reach_margin_db) {
       reach_m_[quadrant] = std::max(reach_m_[quadrant], candidate.first);
     }
-    if (neighbors_[radio].margin_db >= min_site_margin_db) {
+    if (neighbors_[radio].margin_db >= get_site_margin_db()) {
       add_member(radio, *point, sums);
     }
   }
@@ -208,7 +220,7 @@ ColumnMask SiteTable::update_sites() {
       continue;
     }
     const auto [distance_m, radio] = *nearest[quadrant];
-    if (neighbors_[radio].margin_db < min_site_margin_db) {
+    if (neighbors_[radio].margin_db < get_site_margin_db()) {
       add_member(radio, *find_point(radio), sums);
     }
     reach_m_[quadrant] = std::max(reach_m_[quadrant], distance_m);

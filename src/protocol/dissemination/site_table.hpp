@@ -99,6 +99,8 @@ class SiteTable {
   [[nodiscard]] std::optional<Point> find_point(RadioId radio) const;
   /// Returns -1 for no distance. A `std::optional<float>` is returned through memory, which stalls.
   [[nodiscard]] float measure_distance_m(RadioId radio) const;
+  /// Returns the margin from which a neighbor forms a site.
+  [[nodiscard]] float get_site_margin_db() const;
   void set_column(std::size_t column, Point point, float population);
   void add_member(RadioId radio, Point point, SiteSums& sums);
   /// Returns the nearest site, or a free one if the nearest is too far.

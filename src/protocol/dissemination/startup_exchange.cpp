@@ -81,7 +81,8 @@ bool StartupExchange::is_behind() const {
 }
 
 float StartupExchange::get_wait_share(TimeCs time_cs) const {
-  if (!is_behind()) {
+  // In a backlog, most unseen subjects have a keyframe in flight.
+  if (!is_behind() || load_.is_draining()) {
     return 0;
   }
   // The size of the set grows with the smaller of its two parts.

@@ -8,12 +8,13 @@
 
 namespace ridgeline::core::gossip {
 
-/// The gossip components of one of 400 radios, without a node. It starts at the end of round 20.
-struct GossipRadio {
-  static constexpr int radio_count = 400;
+/// The gossip components of one radio, without a node. It starts at the end of round 20.
+template <int RadioCount>
+struct BasicGossipRadio {
+  static constexpr int radio_count = RadioCount;
   static constexpr int first_round = 20;
 
-  explicit GossipRadio(RadioId radio_id)
+  explicit BasicGossipRadio(RadioId radio_id)
       : node(make_own_provisioning(radio_id), resolve_settings(make_own_provisioning(radio_id), {}),
              platform) {
     advance_to(get_index(radio_count - 1));
@@ -91,5 +92,7 @@ struct GossipRadio {
   FrameReceiver receiver{state, get_max_entry_count(radio_count)};
   Period period = 0;
 };
+
+using GossipRadio = BasicGossipRadio<400>;
 
 }  // namespace ridgeline::core::gossip

@@ -1,0 +1,98 @@
+#include "protocol/dissemination/batch_planner.hpp"
+
+#include <algorithm>
+
+#include "protocol/dissemination/payload_counter.hpp"
+
+namespace ridgeline::core::gossip {
+namespace {
+
+/// The depth, the size and the round count.
+constexpr float range_bits = 34;
+/// Consecutive batches name other subjects, so a receiver can rarely combine their parity. The
+/// surplus serves one that has missed the last batch with these subjects.
+constexpr float parity_factor = 1.2;
+
+}  // namespace
+
+DigestEntry BatchPlanner::make_entry(ReportIndex index, bool is_plain) const {
+  const ReportStatus status = window_.get_status(index);
+  return {static_cast<std::uint16_t>(window_.get_end() - 1 - index), status,
+          is_plain && status == ReportStatus::held && window_[index].demand != 0};
+}
+
+BatchPlanner::Batch BatchPlanner::fill_batch(BatchSelection selection, bool is_plain,
+                                             float capacity_bits, bool has_baseless) const {
+  const int radio_count = context_.radio_count;
+  const ReportIndex end = window_.get_end();
+  BatchModel model(has_baseless, is_plain);
+  BitCounter naming;
+  PayloadCounter payload(context_.code);
+  std::size_t codeword_count = 0;
+  Batch batch{{.is_plain = is_plain,
+               .begin = end - selection.begin_depth,
+               .end = end - selection.begin_depth,
+               .batch_round_count = selection.round_count}};
+  const auto add_subject = [&](ReportIndex last_index) {
+    model.start_subject();
+    for (int round = selection.round_count; round-- > 0;) {
+      const ReportIndex index = last_index - ReportIndex{round} * radio_count;
+      if (index < window_.get_begin()) {
+        continue;
+      }
+      DigestEntry entry = make_entry(index, is_plain);
+      model.code_entry(naming, round, entry);
+      if (const Report& report = window_[index];
+          entry.status == ReportStatus::held && report.demand != 0) {
+        is_plain ? payload.add_plain_report(report) : payload.add_parity_report(report);
+        batch.useful_bits += selector_.get_useful_bits(report);
+        ++codeword_count;
+      }
+    }
+  };
+  // The selection is an estimate, so a batch that has reached the oldest subject grows newer.
+  const ReportIndex min_begin = std::max(window_.get_begin(), end - radio_count);
+  PayloadPlan& plan = batch.plan;
+  while (plan.begin > min_begin || plan.end < end) {
+    const Batch fitting = batch;
+    for (int count = 0; count < bitmap_unit && (plan.begin > min_begin || plan.end < end);
+         ++count) {
+      add_subject(plan.begin > min_begin ? --plan.begin : plan.end++);
+    }
+    plan.row_counts = payload.get_row_counts(parity_factor);
+    plan.bit_count = range_bits + naming.get_bit_count() +
+                     (is_plain ? payload.get_plain_bits()
+                               : static_cast<float>(count_parity_bits(plan.row_counts)));
+    if (plan.bit_count > capacity_bits || (is_plain && codeword_count > max_codeword_count) ||
+        std::ranges::max(plan.row_counts) > get_row_limit(radio_count) ||
+        static_cast<std::size_t>((plan.end - plan.begin) * selection.round_count) >
+            get_max_entry_count(radio_count)) {
+      return fitting;
+    }
+  }
+  return batch;
+}
+
+std::optional<PayloadPlan> BatchPlanner::plan_batch(float capacity_bits, const Digest& digest,
+                                                    std::span<const ReportIndex> rival) {
+  const BatchSelection selection = selector_.select_batch(capacity_bits);
+  if (selection.round_count == 0) {
+    return std::nullopt;
+  }
+  float best_bits = 0;
+  for (const ReportIndex index : rival) {
+    const bool is_held = window_.get_status(index) == ReportStatus::held;
+    best_bits += is_held ? selector_.get_useful_bits(window_[index]) : 0;
+  }
+  std::optional<PayloadPlan> best;
+  for (const bool is_plain : {false, true}) {
+    if (const Batch batch = fill_batch(selection, is_plain, capacity_bits, digest.has_baseless);
+        batch.useful_bits > best_bits) {
+      best = batch.plan;
+      best_bits = batch.useful_bits;
+    }
+  }
+  return best;
+}
+
+}  // namespace ridgeline::core::gossip
