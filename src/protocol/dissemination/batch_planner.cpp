@@ -16,12 +16,13 @@ PayloadPlan BatchPlanner::plan_batch(const BatchSelection& selection, bool is_pl
   const int radio_count = context_.radio_count;
   BatchModel model(digest.has_baseless, is_plain);
   BitCounter naming;
-  PayloadCounter payload(context_.code);
+  PayloadCounter payload(context_.code, selection.columns);
   std::size_t codeword_count = 0;
   PayloadPlan best{.is_plain = is_plain,
                    .begin = window_.get_end() - selection.begin_depth,
                    .end = window_.get_end() - selection.begin_depth,
-                   .batch_round_count = selection.round_count};
+                   .columns = selection.columns,
+.batch_round_count = selection.round_count};
   const auto add_subject = [&](PayloadPlan& plan, ReportIndex last_index) {
     model.start_subject();
     for (int round = selection.round_count; round-- > 0;) {
@@ -29,10 +30,10 @@ PayloadPlan BatchPlanner::plan_batch(const BatchSelection& selection, bool is_pl
       if (index < window_.get_begin()) {
         continue;
       }
-      DigestEntry entry = make_entry(window_, index, is_plain);
+      DigestEntry entry = make_entry(window_, index, is_plain, selection.columns);
       model.code_entry(naming, round, entry);
       if (const Report& report = window_[index];
-          entry.status == ReportStatus::held && report.demand != 0) {
+          entry.status == ReportStatus::held && (report.demand & selection.columns) != 0) {
         is_plain ? payload.add_plain_report(report) : payload.add_parity_report(report);
         plan.useful_bits += selector_.get_useful_bits(report);
         ++codeword_count;

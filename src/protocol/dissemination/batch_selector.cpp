@@ -20,10 +20,11 @@ constexpr float own_request_bits = 1;
 }  // namespace
 
 BatchSelector::BatchSelector(const GossipContext& context, const ReportWindow& window,
-                             const SiteTable& sites)
+                             const SiteTable& sites, ColumnMask columns)
     : context_(context),
       window_(window),
       sites_(sites),
+ columns_(columns),
       units_(static_cast<std::size_t>((context.radio_count + bitmap_unit - 1) / bitmap_unit)) {}
 
 void BatchSelector::clear() {
@@ -34,6 +35,9 @@ void BatchSelector::clear() {
 }
 
 float BatchSelector::get_useful_bits(const Report& report) const {
+  if (columns_ == local_column) {
+    return (report.demand & local_column) != 0 ? static_cast<float>(report.width) : 0;
+  }
   const float column_count =
       static_cast<float>(std::popcount(report.demand & sites_.get_sites())) +
       request_column_share * static_cast<float>(std::popcount(report.demand & ~site_columns)) * (1 + request_round_weight * static_cast<float>(round_count_ - 1));
@@ -48,7 +52,7 @@ void BatchSelector::add_item(ReportIndex index) {
   Unit& unit = units_[static_cast<std::size_t>((last_index_ - index) / bitmap_unit)];
   unit.round_count = std::max(unit.round_count, round_count_);
   const auto width = static_cast<float>(report.width);
-  const float useful_bits = report.is_requested ? own_request_bits : get_useful_bits(report);
+  const float useful_bits = report.is_requested ? (columns_ == local_column ? 1 : own_request_bits) : get_useful_bits(report);
   unit.useful_bits += useful_bits * (1 + round_weight * static_cast<float>(round_count_ - 1));
   unit.payload_bits +=
       report.is_requested
@@ -82,7 +86,7 @@ BatchSelection BatchSelector::select_batch() const {
   BatchSelection selection{
       .begin_depth = static_cast<int>(best_begin) * bitmap_unit,
       .end_depth = std::min(context_.radio_count, static_cast<int>(best_end) * bitmap_unit),
-      .utility = best_bits / frame_bits};
+      .utility = best_bits / frame_bits, .columns = columns_};
   for (std::size_t unit = best_begin; unit < best_end; ++unit) {
     selection.round_count = std::max(selection.round_count, units_[unit].round_count);
   }

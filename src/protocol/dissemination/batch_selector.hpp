@@ -16,12 +16,15 @@ struct BatchSelection {
   int round_count = 0;
   /// The bits that the frame delivers to the mean site, per bit of a full frame.
   float utility = 0;
+  ColumnMask columns = 0;
 };
 
 /// Finds the consecutive subjects whose items fill one frame and are of most use to the neighbors.
 class BatchSelector {
  public:
-  BatchSelector(const GossipContext& context, const ReportWindow& window, const SiteTable& sites);
+  BatchSelector(const GossipContext& context, const ReportWindow& window, const SiteTable& sites, ColumnMask columns);
+
+  [[nodiscard]] ColumnMask get_columns() const { return columns_; }
 
   void clear();
   /// Items must be added oldest first.
@@ -41,6 +44,7 @@ class BatchSelector {
   const GossipContext& context_;
   const ReportWindow& window_;
   const SiteTable& sites_;
+  ColumnMask columns_;
   /// Indexed by the depth of the subjects' last reports, divided by `bitmap_unit`.
   std::vector<Unit> units_;
   /// The inverse of the number of sites.

@@ -61,6 +61,7 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
   items_.clear();
   selector_.clear();
   weighted_demand_ = 0;
+  request_count_ = 0;
   window_.visit_active_reports(window_.get_end(), [&](ReportIndex index) {
     const ReportStatus status = window_.get_status(index);
     if (status == ReportStatus::held ? add_held_report(index, time_cs, backlog)
@@ -106,7 +107,7 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
       context_.now_cs < context_.substitute_end_cs && report.subject != context_.own_id;
   report.demand &= has_substitute ? ~site_columns : ~ColumnMask{0};
   // A single request may have been served by a frame that was lost here.
-  if (report.demand == 0 || (has_substitute && !report.has_repeated_request)) {
+  if ((report.demand & ~local_column) == 0 || (has_substitute && !report.has_repeated_request)) {
     return false;
   }
   const float wait_s = std::max(0.0F, to_seconds(time_cs - report.since_cs));
@@ -144,6 +145,7 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
       100 * (context_.layout.get_report_time_s(index) + 1) < context_.start_cs;
   report.is_requested = report.is_requested && !is_obsolete && !is_before_start;
   const float wait_s = to_seconds(time_cs - report.since_cs);
+  request_count_ += report.is_requested ? 1 : 0;
   if (!report.is_requested || wait_s < 0 ||
       (status == ReportStatus::baseless && startup_.is_far_behind())) {
     return false;

@@ -32,6 +32,7 @@ class DemandScanner {
   [[nodiscard]] const BatchSelector& get_selector() const { return selector_; }
   /// Returns the best batch of the last scan.
   [[nodiscard]] const BatchSelection& get_batch() const { return batch_; }
+  [[nodiscard]] int get_request_count() const { return request_count_; }
   /// Returns the priority with which the demand of the last scan contends for extra frames.
   [[nodiscard]] Priority get_priority() const { return priority_; }
 
@@ -52,8 +53,9 @@ class DemandScanner {
   const OrderForwarder& orders_;
   const ConflictForwarder& conflicts_;
   BoundedList<ReportIndex> items_{get_max_item_count(context_.radio_count)};
-  BatchSelector selector_{context_, window_, sites_};
+  BatchSelector selector_{context_, window_, sites_, ~local_column};
   BatchSelection batch_;
+  int request_count_ = 0;
   /// The last demand that this scan has weighed, which consecutive reports mostly share.
   ColumnMask weighted_demand_ = 0;
   float demand_weight_ = 0;

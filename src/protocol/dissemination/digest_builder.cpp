@@ -53,6 +53,29 @@ bool DigestBuilder::build_body(Period period, std::optional<Codeword> own_codewo
   return false;
 }
 
+bool DigestBuilder::build_local_body(Period period, std::size_t capacity_bytes, Body& body) {
+  const BatchSelection selection = state_.local.select_batch();
+  if (selection.round_count == 0) {
+    return false;
+  }
+  auto capacity_bits = static_cast<float>(8 * capacity_bytes) - 16;
+  for (int count = 0; count < max_build_count && capacity_bits > min_payload_bits; ++count) {
+    digest_.reset(state_.window.get_end());
+    digest_.power_index = state_.local.get_power_index() + 1;
+    const PayloadPlan plain = batch_planner_.plan_batch(selection, true, capacity_bits, digest_);
+    const PayloadPlan coded = batch_planner_.plan_batch(selection, false, capacity_bits, digest_);
+    fill_payload(period, plain.end - plain.begin >= coded.end - coded.begin ? plain : coded);
+    state_.codec.encode_digest(std::nullopt, digest_, body);
+    if (body.size <= capacity_bytes) {
+      body.is_relayed = true;
+      body.power_index = digest_.power_index - 1;
+      return true;
+    }
+    capacity_bits -= static_cast<float>(8 * (body.size - capacity_bytes) + (4U << (2 * count)));
+  }
+  return false;
+}
+
 bool DigestBuilder::has_baseless_report() const {
   const ReportWindow& window = state_.window;
   const auto is_baseless = [&](ReportIndex index) {
@@ -139,7 +162,7 @@ void DigestBuilder::fill_payload(Period period, const PayloadPlan& plan) {
   digest_.parity = {.row_counts = plan.row_counts};
   const ParitySeed seed = make_parity_seed(period, state_.context.own_id);
   const auto add_entry = [&](ReportIndex index) {
-    DigestEntry entry = make_entry(state_.window, index, plan.is_plain);
+    DigestEntry entry = make_entry(state_.window, index, plan.is_plain, plan.columns);
     entry.status = make_status(entry.status == ReportStatus::held,
                                entry.status == ReportStatus::baseless && digest_.has_baseless);
     [[maybe_unused]] bool has_room = digest_.entries.append(entry);
@@ -172,6 +195,10 @@ void DigestBuilder::record_sent(const Digest& digest) {
     if (!window.contains(index)) {
       continue;
     }
+    if (digest.power_index > 0) {
+      window[index].demand &= ~local_column;
+      continue;
+    }
     if (entry.status == ReportStatus::held) {
       window[index].demand = 0;
     } else if (window[index].is_requested && window.get_status(index) != ReportStatus::held) {
@@ -183,6 +210,10 @@ void DigestBuilder::record_sent(const Digest& digest) {
               : retry_age_share * age_s * std::min(1.0F, context.active_scale / full_retry_scale);
       window[index].since_cs = context.now_cs + to_centiseconds(std::max(min_retry_s, retry_s));
     }
+  }
+  if (digest.power_index > 0) {
+    state_.local.record_batch(digest, true);
+    return;
   }
   for (const AnchorEntry& anchor : digest.anchors) {
     state_.anchors.restrict_demand(anchor.subject, 0);

@@ -22,6 +22,8 @@ class DigestBuilder {
   /// `own_codeword`. Returns false if nothing fits `capacity_bytes`.
   bool build_body(Period period, std::optional<Codeword> own_codeword, std::size_t capacity_bytes,
                   Body& body, std::uint32_t table_summary = 0);
+  /// The same for a local batch. Also returns false if none is needed.
+  bool build_local_body(Period period, std::size_t capacity_bytes, Body& body);
   void record_sent(const Digest& digest);
 
  private:

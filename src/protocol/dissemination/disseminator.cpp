@@ -25,6 +25,7 @@ constexpr IncidentTimeS active_count_interval_s = 4;
 constexpr float backlog_contender_count = 1000;
 /// A report is lost if this many bitmaps have covered it, and none has named it as held.
 constexpr int min_feedback_count = 6;
+constexpr int local_equal = 0;
 /// Few radios send few bitmaps, so a lost report is requested once it is this late.
 constexpr float min_overdue_s = 6;
 constexpr float overdue_s_per_radio = 0.15;
@@ -59,6 +60,7 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.notices.clear();
   state_.conflicts.clear();
   state_.orders.clear();
+  state_.local.clear();
   state_.lagging_columns = 0;
   state_.context.substitute_end_cs = long_ago_cs;
   state_.echoed_index = sent_index_ = audible_index_ = unsent_index_ = -1;
@@ -119,6 +121,7 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
   }
   state_.load.update_means();
   state_.contention.decay_counts();
+  if (state_.context.layout.get_group_size() > 1 || local_equal) state_.local.update_state(scanner_.get_request_count());
   // Among the many silent subjects of a large roster, a random one is rarely of use.
   if (has_backlog() && state_.context.layout.get_group_size() == 1) {
     state_.anchors.record_backlog();
@@ -131,17 +134,18 @@ bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame
   const GossipContext& context = state_.context;
   const Period period = context.layout.get_period(frame.slot);
   advance_time(time_us, period);
-  state_.sites.record_frame(frame.sender, margin_db);
   const float silence_s = std::max(min_silence_s, silence_slot_count * context.round_s /
                                                       static_cast<float>(context.radio_count));
   audible_index_ = context.get_elapsed_s(sent_cs_) < silence_s ? sent_index_ : audible_index_;
   if (frame.is_beacon) {
+    state_.sites.record_frame(frame.sender, margin_db);
     return true;
   }
   const ReportIndex index = get_report_index(frame.slot, frame.sender);
   const bool is_owned = frame.slot.kind == SlotKind::owned;
   if (is_owned && frame.body.size() <= max_bare_report_bytes) {
     const Codeword codeword = state_.codec.decode_bare_report(frame.body, &table_summary);
+    state_.sites.record_frame(frame.sender, margin_db);
     state_.contention.record_owner_frame(index, 0);
     receiver_.receive_frame(period, frame.sender, std::pair(index, codeword), nullptr);
     return true;
@@ -151,6 +155,11 @@ bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame
   if (digest == nullptr) {
     return false;
   }
+  if (digest->power_index > 0) {
+    receiver_.read_local_batch(period, *digest, frame.sender, margin_db);
+    return true;
+  }
+  state_.sites.record_frame(frame.sender, margin_db);
   table_summary = digest->table_summary;
   state_.load.record_digest(frame.body.size());
   const ReportIndex bitmap_offset = sent_index_ - digest->get_bitmap_begin();
@@ -233,8 +242,10 @@ void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,
 
 bool Disseminator::may_need_extra_frame(IncidentTimeUs time_us, std::int64_t horizon_us) {
   advance_time(time_us);
-  return get_urgency(to_time_cs(time_us + horizon_us)) >= min_projected_urgency &&
+  const bool is_attempt = get_urgency(to_time_cs(time_us + horizon_us)) >= min_projected_urgency &&
          access_.draw_attempt(scanner_.get_priority(), horizon_us);
+  is_local_attempt_ = !is_attempt && state_.local.draw_attempt();
+  return is_attempt || is_local_attempt_;
 }
 
 std::optional<Slot> Disseminator::build_extra_frame(IncidentTimeUs time_us, const Slot& slot,
@@ -242,6 +253,9 @@ std::optional<Slot> Disseminator::build_extra_frame(IncidentTimeUs time_us, cons
   const SlotLayout& layout = state_.context.layout;
   const Period period = layout.get_period(slot);
   advance_time(time_us, period);
+  if (is_local_attempt_) {
+    return layout.get_end_index(period) == state_.window.get_end() && builder_.build_local_body(period, capacity_bytes, body) ? std::optional(slot) : std::nullopt;
+  }
   if (layout.get_end_index(period) != state_.window.get_end() ||
       get_urgency(state_.context.now_cs) < 1 ||
       !builder_.build_body(period, std::nullopt, capacity_bytes, body)) {
@@ -262,7 +276,7 @@ void Disseminator::handle_sent_frame(const Slot& slot, const Body& body) {
     if (context.layout.get_lane_count() == 1 || context.layout.has_long_slot(sent_index_)) {
       state_.window[sent_index_].demand = 0;
     }
-  } else {
+  } else if (!is_local_attempt_) {
     access_.record_extra_frame();
   }
   if (is_owned && body.size <= max_bare_report_bytes) {
@@ -272,7 +286,9 @@ void Disseminator::handle_sent_frame(const Slot& slot, const Body& body) {
   std::optional<Codeword> codeword = is_owned ? std::optional<Codeword>(0) : std::nullopt;
   const Digest* digest = decode_digest(context.layout.get_period(slot), body.get_bytes(), codeword);
   assert(digest != nullptr && "an own digest decodes");
-  state_.load.record_digest(body.size);
+  if (digest->power_index == 0) {
+    state_.load.record_digest(body.size);
+  }
   builder_.record_sent(*digest);
 }
 

@@ -48,7 +48,7 @@ class Disseminator {
   bool may_need_extra_frame(IncidentTimeUs time_us, std::int64_t horizon_us);
   /// Returns the next slot in which to call `build_extra_frame`, with its backoff.
   [[nodiscard]] Slot draw_extra_slot(IncidentTimeUs time_us) const {
-    return access_.extend_slot(access_.draw_backoff(access_.draw_slot(time_us)));
+    return is_local_attempt_ ? access_.draw_local_slot(time_us) : access_.extend_slot(access_.draw_backoff(access_.draw_slot(time_us)));
   }
   /// If an extra frame is due, builds it and returns `slot` with the frame's delay.
   std::optional<Slot> build_extra_frame(IncidentTimeUs time_us, const Slot& slot,
@@ -102,6 +102,8 @@ class Disseminator {
   TimeCs sent_cs_ = long_ago_cs;
   /// The received bitmaps that have covered `sent_index_`.
   int feedback_count_ = 0;
+  /// The pending attempt is for a local batch.
+  bool is_local_attempt_ = false;
 };
 
 }  // namespace ridgeline::core::gossip

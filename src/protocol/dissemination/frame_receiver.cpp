@@ -63,7 +63,7 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   Sender sender{.id = sender_id, .site = sites.get_site(sender_id)};
   if (digest != nullptr) {
     sender.column = sites.record_requester(sender_id);
-    sender.unreached = sites.find_unreached(sender_id, ~ColumnMask{0}, digest->reach_levels);
+    sender.unreached = sites.find_unreached(sender_id, ~ColumnMask{0}, digest->reach_levels) | local_column;
   } else {
     sender.unreached = sites.find_unreached(sender_id, site_columns, std::nullopt);
   }
@@ -128,6 +128,35 @@ ColumnMask FrameReceiver::find_unserved(const Digest& digest) const {
     columns |= ColumnMask{deficits[column] > served_share * row_count} << column;
   }
   return columns;
+}
+
+void FrameReceiver::read_local_batch(Period period, const Digest& digest, RadioId sender, float margin_db) {
+  ReportWindow& window = state_.window;
+  int count = 0;
+  for (const DigestEntry& entry : digest.entries) {
+    const ReportIndex index = digest.get_index(entry);
+    if (!window.contains(index)) {
+      continue;
+    }
+    const bool is_held = window.get_status(index) == ReportStatus::held;
+    if (entry.status != ReportStatus::held) {
+      if (is_held && !digest.has_payload()) {
+        ++count;
+        window.add_demand(index, local_column);
+      }
+    } else if (!window[index].has_codeword) {
+      count += digest.has_payload() ? 1 : 0;
+      window[index].is_offered = true;
+      window.request_report(index);
+    } else if (digest.is_plain ? entry.is_carried : digest.has_payload()) {
+      window[index].demand &= ~local_column;
+    }
+  }
+  read_payload(period, digest, sender);
+  if (has_pending_work()) {
+    run_slice();
+  }
+  state_.local.record_batch(digest, false, margin_db, count, state_.sites.find_distance_m(sender).value_or(near_distance_m) < near_distance_m);
 }
 
 void FrameReceiver::read_anchors(const Digest& digest, const Sender& sender) {

@@ -26,6 +26,7 @@ class FrameReceiver final : private CodewordStore {
   /// Continues to decode for a bounded time.
   void run_slice();
 
+  void read_local_batch(Period period, const Digest& digest, RadioId sender, float margin_db);
  private:
   /// What follows from a digest's sender.
   struct Sender {

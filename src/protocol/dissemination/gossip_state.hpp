@@ -2,6 +2,7 @@
 
 #include "protocol/dissemination/conflict_forwarder.hpp"
 #include "protocol/dissemination/load_control.hpp"
+#include "protocol/dissemination/local_repair.hpp"
 #include "protocol/dissemination/notice_forwarder.hpp"
 #include "protocol/dissemination/order_forwarder.hpp"
 #include "protocol/dissemination/startup_exchange.hpp"
@@ -36,6 +37,7 @@ struct GossipState {
   OrderForwarder orders{context, table.get_orders(), sites};
   ConflictForwarder conflicts{window};
   TrackComparator comparator{context, table, window};
+  LocalRepair local{context, window, sites};
   /// The request columns of nearby radios that lack more old reports than parity could serve.
   ColumnMask lagging_columns = 0;
   /// With which the last scan of the demand has asked for an extra frame.

@@ -39,6 +39,8 @@ constexpr float grouped_activity_decay_s = 15;
 constexpr float backoff_share = 0.15;
 constexpr float max_backoff_share = 0.33;
 constexpr float backoff_sense_count = 4;
+constexpr float local_delay = 1;
+constexpr float local_spread = 0.5;
 
 }  // namespace
 
@@ -94,6 +96,12 @@ Slot MediumAccess::draw_slot(IncidentTimeUs time_us) const {
       return layout.get_extra_slot(period);
     }
   }
+}
+
+Slot MediumAccess::draw_local_slot(IncidentTimeUs time_us) const {
+  Slot slot = context_.layout.get_extra_slot(context_.layout.find_period(time_us) + 1 + context_.node.draw_index(2));
+  slot.delay_us += get_sense_us() + std::llround((local_delay + local_spread * context_.node.draw_share()) * static_cast<float>(get_max_backoff_us()));
+  return slot;
 }
 
 std::int64_t MediumAccess::get_max_backoff_us() const {

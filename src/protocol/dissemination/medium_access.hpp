@@ -26,6 +26,8 @@ class MediumAccess {
   [[nodiscard]] bool draw_attempt(Priority priority, std::int64_t interval_us) const;
   /// Returns the next slot to contend in, after `time_us`.
   [[nodiscard]] Slot draw_slot(IncidentTimeUs time_us) const;
+  /// Returns a slot for a local frame, whose backoff yields to all other frames.
+  [[nodiscard]] Slot draw_local_slot(IncidentTimeUs time_us) const;
   /// Returns `slot` with a random backoff. That comes before the frame is built and limits its
   /// size, so that full frames start at different times too.
   [[nodiscard]] Slot draw_backoff(Slot slot) const;

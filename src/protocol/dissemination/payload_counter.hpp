@@ -12,12 +12,12 @@ namespace ridgeline::core::gossip {
 /// Adds up the size of a payload that serves the demand for held reports.
 class PayloadCounter {
  public:
-  explicit PayloadCounter(const ReportCode& code) : widths_(code.get_layer_widths()), model_(code) {}
+  explicit PayloadCounter(const ReportCode& code, ColumnMask columns) : columns_(columns), widths_(code.get_layer_widths()), model_(code) {}
 
   void add_parity_report(const Report& report) {
     for (std::size_t layer = 0; layer < layer_count; ++layer) {
       const int width = widths_.get_width(report.codeword, static_cast<int>(layer));
-      visit_columns(width > 0 ? report.demand : 0, [&](std::size_t column) {
+      visit_columns(width > 0 ? report.demand & columns_ : 0, [&](std::size_t column) {
         max_deficits_[layer] = std::max<int>(max_deficits_[layer], deficits_[layer][column] += width);
       });
     }
@@ -33,6 +33,7 @@ class PayloadCounter {
   [[nodiscard]] float get_plain_bits() const { return encoder_.get_bit_count() + 1; }
 
  private:
+  ColumnMask columns_;
   const LayerWidths& widths_;
   std::array<std::array<std::uint16_t, column_count>, layer_count> deficits_{};
   std::array<int, layer_count> max_deficits_{};

@@ -44,7 +44,7 @@ PayloadPlanner::PayloadPlanner(const GossipContext& context, const ReportWindow&
       costs_(get_max_item_count(context.radio_count) + 1) {}
 
 void PayloadPlanner::update_prefix_costs() {
-  PayloadCounter payload(context_.code);
+  PayloadCounter payload(context_.code, ~local_column);
   for (std::size_t item = 0; item < items_.size(); ++item) {
     const Report& report = window_[items_[item]];
     PrefixCost& cost = costs_[item + 1] = costs_[item];

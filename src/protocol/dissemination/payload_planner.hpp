@@ -14,6 +14,8 @@ struct PayloadPlan {
   bool is_plain = false;
   ReportIndex begin = 0;
   ReportIndex end = 0;
+  /// The demand that it serves.
+  ColumnMask columns = ~local_column;
   /// See `Digest::batch_round_count`.
   int batch_round_count = 0;
   std::size_t item_count = 0;
@@ -25,10 +27,10 @@ struct PayloadPlan {
 };
 
 /// Returns the entry of a bitmap. A plain payload carries the held reports that are in demand.
-[[nodiscard]] inline DigestEntry make_entry(const ReportWindow& window, ReportIndex index, bool is_plain) {
+[[nodiscard]] inline DigestEntry make_entry(const ReportWindow& window, ReportIndex index, bool is_plain, ColumnMask columns = ~local_column) {
   const ReportStatus status = window.get_status(index);
   return {static_cast<std::uint16_t>(window.get_end() - 1 - index), status,
-          is_plain && status == ReportStatus::held && window[index].demand != 0};
+          is_plain && status == ReportStatus::held && (window[index].demand & columns) != 0};
 }
 
 /// Selects the reports that a digest names, where its list ends, and the kind of its payload.

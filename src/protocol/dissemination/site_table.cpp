@@ -93,6 +93,11 @@ void SiteTable::record_frame(RadioId sender, float margin_db) {
   neighbor.heard_cs = context_.now_cs;
 }
 
+int SiteTable::count_neighbors(float min_margin_db) const {
+  return static_cast<int>(std::ranges::count_if(
+      neighbor_ids_, [&](RadioId radio) { return neighbors_[radio].margin_db >= min_margin_db; }));
+}
+
 bool SiteTable::is_hub() const {
   return static_cast<float>(get_neighbor_count()) >=
          min_hub_share * static_cast<float>(context_.radio_count);
@@ -109,7 +114,7 @@ void SiteTable::set_column(std::size_t column, Point point, float population) {
 }
 
 ColumnMask SiteTable::record_requester(RadioId sender) {
-  const std::size_t column = site_count + sender % (column_count - site_count);
+  const std::size_t column = site_count + sender % (column_count - site_count - 1);
   const std::optional<Point> point = find_point(sender);
   set_column(column, point.value_or(Point{}), 1 + supply_weight * neighbors_[sender].supply);
   const ColumnMask bit = ColumnMask{1} << column;

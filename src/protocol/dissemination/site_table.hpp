@@ -19,6 +19,8 @@ struct Point {
 inline constexpr std::size_t site_count = 32;
 inline constexpr std::size_t column_count = 64;
 inline constexpr ColumnMask site_columns = (ColumnMask{1} << site_count) - 1;
+/// The requests of the radios next to this one; see `LocalRepair`.
+inline constexpr ColumnMask local_column = ColumnMask{1} << (column_count - 1);
 
 /// The neighbors, and the *columns* by which demand is tracked. The first `site_count` are *sites*:
 /// clusters of neighbors, whose demand is inferred from geometry. The others hold the explicit
@@ -45,6 +47,8 @@ class SiteTable {
     return ColumnMask{1} << neighbors_[neighbor].site & sites_;
   }
   [[nodiscard]] int get_neighbor_count() const { return static_cast<int>(neighbor_ids_.size()); }
+  /// Returns the number of neighbors with at least `min_margin_db`.
+  [[nodiscard]] int count_neighbors(float min_margin_db) const;
   /// See `Digest::is_hub`.
   [[nodiscard]] bool is_hub() const;
   void record_hub() { hub_cs_ = context_.now_cs; }

@@ -214,7 +214,7 @@ void SlotSender::build_extra_frame(LocalTimeUs now_us) {
 void SlotSender::send_extra_frame(LocalTimeUs now_us) {
   const Body& body = *extra_body_;
   if (radio_.link.get_capacity(now_us, *extra_slot_) >= body.size &&
-      !radio_.link.is_channel_busy() && radio_.link.send_if_idle(now_us, *extra_slot_, body, 0)) {
+      !radio_.link.is_channel_busy() && radio_.link.send_if_idle(now_us, *extra_slot_, body, body.power_index)) {
     disseminator_.handle_sent_frame(*extra_slot_, body);
   }
   plan_extra_frame(now_us);

@@ -16,6 +16,7 @@ struct Body {
   std::array<std::uint8_t, max_frame_payload_bytes> buffer;
   std::size_t size = 0;
   PurposeBytes purpose_bytes{};
+  std::uint8_t power_index = 0;
   /// See `Transmission::is_relayed`.
   bool is_relayed = false;
 };

@@ -257,6 +257,11 @@ class DigestCoder {
   }
 
   bool code_batch(int depth_limit) {
+    bool is_local = digest_.power_index > 0;
+    coder_.code_flag(2, is_local);
+    if (is_local) {
+      code_index(coder_, context_.provisioning.radio.power_level_count + 1, digest_.power_index);
+    }
     int last_round = digest_.batch_round_count - 1;
     code_index(coder_, max_batch_round_count, last_round);
     digest_.batch_round_count = last_round + 1;

@@ -83,6 +83,7 @@ struct Digest {
     end_index = index;
     table_summary = 0;
     priority = 0;
+    power_index = 0;
     reach_levels.reset();
     seen_count.reset();
     responder.reset();
@@ -98,6 +99,9 @@ struct Digest {
   }
   [[nodiscard]] ReportIndex get_index(const DigestEntry& entry) const {
     return end_index - 1 - entry.depth;
+  }
+  [[nodiscard]] bool has_payload() const {
+    return is_plain ? !codewords.empty() : parity.row_counts[0] > 0;
   }
   /// Returns the oldest report of the bitmap.
   [[nodiscard]] ReportIndex get_bitmap_begin() const {
@@ -120,6 +124,8 @@ struct Digest {
   /// The sender hears so many radios that it would lose a frame that runs over their slots.
   bool is_hub = false;
   bool is_battery_low = false;
+  /// If positive, the digest is a local batch at this power; see `LocalRepair`.
+  std::uint8_t power_index = 0;
   /// In an owner's frame, the priority with which its sender was waiting to send an extra frame.
   Priority priority = 0;
 
