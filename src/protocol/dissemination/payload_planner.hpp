@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/dissemination/demand_scanner.hpp"
+#include "protocol/dissemination/payload_counter.hpp"
 
 namespace ridgeline::core::gossip {
 
@@ -13,11 +14,22 @@ struct PayloadPlan {
   bool is_plain = false;
   ReportIndex begin = 0;
   ReportIndex end = 0;
+  /// See `Digest::batch_round_count`.
+  int batch_round_count = 0;
   std::size_t item_count = 0;
   RowCounts row_counts{};
   /// An estimate.
   float bit_count = 0;
+  /// See `BatchSelector::get_useful_bits`.
+  float useful_bits = 0;
 };
+
+/// Returns the entry of a bitmap. A plain payload carries the held reports that are in demand.
+[[nodiscard]] inline DigestEntry make_entry(const ReportWindow& window, ReportIndex index, bool is_plain) {
+  const ReportStatus status = window.get_status(index);
+  return {static_cast<std::uint16_t>(window.get_end() - 1 - index), status,
+          is_plain && status == ReportStatus::held && window[index].demand != 0};
+}
 
 /// Selects the reports that a digest names, where its list ends, and the kind of its payload.
 class PayloadPlanner {
@@ -30,8 +42,6 @@ class PayloadPlanner {
   /// its header.
   PayloadPlan plan_payload(float capacity_bits, const Digest& digest, ColumnMask lagging_columns,
                            float contender_count);
-  /// Returns the entry of a bitmap. A plain payload carries the held reports that are in demand.
-  [[nodiscard]] DigestEntry make_entry(ReportIndex index, bool is_plain) const;
 
  private:
   /// The cost of the items up to one.
@@ -67,7 +77,7 @@ class PayloadPlanner {
 
 /// Returns the capacity of `Digest::entries`.
 constexpr std::size_t get_max_entry_count(int radio_count) {
-  return get_max_item_count(radio_count) + static_cast<std::size_t>(radio_count) / 2;
+  return get_max_item_count(radio_count) + static_cast<std::size_t>(radio_count) * (radio_count > 600 ? 3 : 1) / 2;
 }
 
 }  // namespace ridgeline::core::gossip
