@@ -7,6 +7,8 @@ namespace {
 
 /// The depth, the size and the round count.
 constexpr float range_bits = 24;
+constexpr float max_factor = 1.6;
+constexpr float min_factor = 0.95;
 constexpr float deficit_factor = 1;
 
 }  // namespace
@@ -39,6 +41,25 @@ PayloadPlan BatchPlanner::plan_batch(const BatchSelection& selection, bool is_pl
       }
     }
   };
+  if (selection.block_size > 0 && !is_plain) {
+    for (PayloadPlan plan = best; plan.end - plan.begin + selection.block_size <= radio_count; best = plan) {
+      for (int count = 0; count < selection.block_size && plan.begin > window_.get_begin(); ++count) {
+        add_subject(plan, --plan.begin);
+      }
+      if (static_cast<std::size_t>((plan.end - plan.begin) * selection.round_count) > get_max_entry_count(radio_count)) break;
+      const bool is_first = best.end == best.begin;
+      if (plan.begin == best.begin) break;
+      float factor = max_factor;
+      for (; factor > 0.05F; factor *= 0.95F) {
+        plan.row_counts = payload.get_row_counts(factor);
+        plan.bit_count = range_bits + naming.get_bit_count() + static_cast<float>(count_parity_bits(plan.row_counts));
+        if (plan.bit_count <= capacity_bits && std::ranges::max(plan.row_counts) <= get_row_limit(radio_count)) break;
+      }
+      if (factor <= 0.05F || (!is_first && factor < min_factor)) break;
+      if (factor < 1) { plan.useful_bits *= factor; return plan; }
+    }
+    return best;
+  }
   // The selection is an estimate, so the batch can also grow toward the newer subjects.
   const ReportIndex min_begin = std::max(window_.get_begin(), window_.get_end() - radio_count);
   for (PayloadPlan plan = best; plan.begin > min_begin || plan.end < window_.get_end(); best = plan) {

@@ -14,6 +14,8 @@ constexpr float subject_round_bits = 0.25;
 constexpr float min_payload_share = 0.3;
 constexpr float payload_share_gain = 2;
 constexpr float request_round_weight = 0;
+constexpr int block_count = 0;
+constexpr float min_block_cost = 0.8;
 constexpr float round_weight = 0.5;
 constexpr float own_request_bits = 1;
 
@@ -61,6 +63,24 @@ BatchSelection BatchSelector::select_batch() const {
     return unit.payload_bits +
            bitmap_unit * (subject_bits + subject_round_bits * static_cast<float>(unit.round_count));
   };
+  if (block_count > 0) {
+    const int n = context_.radio_count;
+    const int size = n / block_count;
+    BatchSelection best;
+    for (int block = 0; block < block_count; ++block) {
+      const int last_subject = block + 1 == block_count ? n - 1 : (block + 1) * size - 1;
+      const int count = last_subject - block * size + 1;
+      int depth = static_cast<int>((window_.get_end() - 1 - last_subject + n) % n);
+      float useful = 0, cost = 0; int rounds = 0;
+      for (int d = depth; d < depth + count; d += bitmap_unit) {
+        const Unit& unit = units_[d % n / bitmap_unit];
+        useful += unit.useful_bits; cost += get_cost_bits(unit); rounds = std::max(rounds, unit.round_count);
+      }
+      const float utility = useful / std::max(cost, min_block_cost * frame_bits);
+      if (utility > best.utility) best = {depth, depth + count, rounds, utility, count};
+    }
+    return best;
+  }
   std::size_t best_begin = 0;
   std::size_t best_end = 0;
   float best_bits = 0;

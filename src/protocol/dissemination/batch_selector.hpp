@@ -16,6 +16,7 @@ struct BatchSelection {
   int round_count = 0;
   /// The bits that the frame delivers to the mean site, per bit of a full frame.
   float utility = 0;
+  int block_size = 0;
 };
 
 /// Finds the consecutive subjects whose items fill one frame and are of most use to the neighbors.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <numeric>
 
 #include "protocol/platform/prefetch.hpp"
@@ -14,6 +15,9 @@ constexpr float min_substitute_margin_db = 15;
 constexpr int substitute_round_count = 4;
 constexpr int unserved_sites = 0;
 constexpr float served_share = 0.9;
+constexpr float strong_margin_db = 0;
+constexpr float lag_round_count = 1;
+constexpr float weak_lag_count = 150;
 constexpr float near_distance_m = 300;
 /// See `clear_omitted_demand`.
 constexpr float min_omitted_wait_s = 5;
@@ -96,6 +100,15 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   }
   if (!digest->is_plain && digest->bitmap_depth + digest->batch_round_count > 0) {
     sender.unreached |= find_unserved(*digest) & ~(sender.column | sender.site);
+  }
+  if (strong_margin_db > 0 && !sender.is_near) {
+    const auto count = std::ranges::count_if(digest->entries, [&](const DigestEntry& entry) {
+      const ReportIndex index = digest->get_index(entry);
+      return entry.status == ReportStatus::lacking && entry.depth > lag_round_count * state_.context.radio_count && state_.window.contains(index) && state_.window.get_status(index) == ReportStatus::held;
+    });
+    if (count > weak_lag_count && state_.context.node.draw_share() > std::pow(10.0F, (sites.get_margin_db(sender_id) - strong_margin_db) / 4)) {
+      sender.column = 0;
+    }
   }
   read_entries(*digest, sender);
   read_payload(period, *digest, sender_id);

@@ -264,7 +264,7 @@ class DigestCoder {
     if (!require(coder_, digest_.bitmap_depth <= subject_count)) {
       return false;
     }
-    code_index(coder_, subject_count - digest_.bitmap_depth + 1, digest_.bitmap_size);
+    code_index(coder_, subject_count + 1, digest_.bitmap_size);
     std::size_t count = 0;
     for (int round = 0; round <= last_round; ++round) {
       const int begin_depth = round * radio_count_ + digest_.bitmap_depth;
