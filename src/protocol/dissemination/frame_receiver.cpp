@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 
 #include "protocol/platform/prefetch.hpp"
 
@@ -11,6 +12,10 @@ namespace {
 /// A neighbor with this margin reaches most of the same sites.
 constexpr float min_substitute_margin_db = 15;
 constexpr int substitute_round_count = 4;
+constexpr float strong_margin_db = 14;
+constexpr float margin_scale_db = 4;
+constexpr float lag_round_count = 1;
+constexpr int lag_count = 200;
 constexpr float near_distance_m = 300;
 /// See `clear_omitted_demand`.
 constexpr float min_omitted_wait_s = 5;
@@ -91,9 +96,14 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   state_.notices.record_received(*digest, sender.unreached);
   state_.orders.record_received(*digest, sender.site, sender.unreached);
   read_anchors(*digest, sender);
-  if (sender.is_near) {
+  if (sender.is_near && digest->batch_round_count == 0) {
     clear_omitted_demand(*digest);
   }
+  if (state_.context.layout.get_group_size() > 1 && is_lagging(*digest)) {
+    const bool is_supplier = state_.context.node.draw_share() < std::pow(10.0F, (sites.get_margin_db(sender_id) - strong_margin_db) / margin_scale_db);
+    sender.column = is_supplier ? sites.record_lagging_requester(sender_id) : 0;
+  }
+  sender.unreached |= digest->is_plain ? 0 : lagging_column & ~sender.column;
   read_entries(*digest, sender);
   read_payload(period, *digest, sender_id);
   if (has_pending_work()) {
@@ -106,6 +116,15 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
     state_.conflicts.record_conflict(*index);
   }
   state_.startup.record_received(*digest, sender.column, sender.is_near);
+}
+
+bool FrameReceiver::is_lagging(const Digest& digest) const {
+  const ReportWindow& window = state_.window;
+  return std::ranges::count_if(digest.entries, [&](const DigestEntry& entry) {
+           const ReportIndex index = digest.get_index(entry);
+           return entry.status == ReportStatus::lacking && entry.depth > lag_round_count * state_.context.radio_count &&
+                  window.contains(index) && window.get_status(index) == ReportStatus::held;
+         }) >= lag_count;
 }
 
 void FrameReceiver::read_anchors(const Digest& digest, const Sender& sender) {
@@ -148,7 +167,7 @@ void FrameReceiver::clear_omitted_demand(const Digest& digest) {
       --entry_count;
     }
     if (entry_count == 0 || digest.get_index(digest.entries[entry_count - 1]) != index) {
-      report.demand = 0;
+      report.demand &= lagging_column;
     }
   });
 }
@@ -213,7 +232,7 @@ void FrameReceiver::read_entries(const Digest& digest, const Sender& sender) {
     entries = entries.subspan(batch.size());
   }
   state_.lagging_columns &= ~sender.column;
-  if (sender.is_near && lagging_count >= min_lagging_report_count) {
+  if (sender.is_near && sender.column != lagging_column && lagging_count >= min_lagging_report_count) {
     state_.lagging_columns |= sender.column;
   }
   if (offers_missing_base) {
@@ -257,7 +276,7 @@ inline void FrameReceiver::read_offer(const Digest& digest, const DigestEntry& e
   Report& report = state_.window[index];
   // A plain payload serves only the reports that it carries; see also `clear_omitted_demand`.
   report.demand &=
-      !digest.is_plain || entry.is_carried || sender.is_near ? sender.unreached : ~sender.column;
+      !digest.is_plain || entry.is_carried || (sender.is_near && digest.batch_round_count == 0) ? sender.unreached : ~sender.column;
   if (report.subject == state_.context.own_id) {
     state_.echoed_index = std::max(state_.echoed_index, index);
   }

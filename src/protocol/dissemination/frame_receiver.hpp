@@ -50,6 +50,8 @@ class FrameReceiver final : private CodewordStore {
   void store_codeword(ReportIndex index, Codeword codeword, ReportEvent event);
   void record_event(ReportIndex index, ReportEvent event) const;
 
+  /// True if the sender lacks more old reports than any parity covers.
+  [[nodiscard]] bool is_lagging(const Digest& digest) const;
   void read_anchors(const Digest& digest, const Sender& sender);
   void clear_omitted_demand(const Digest& digest);
   /// Takes at most 32 entries, and returns a bit for each one that it has not read.

@@ -19,6 +19,8 @@ struct Point {
 inline constexpr std::size_t site_count = 32;
 inline constexpr std::size_t column_count = 64;
 inline constexpr ColumnMask site_columns = (ColumnMask{1} << site_count) - 1;
+/// The requests of all radios that lack too much to decode parity. Only plain payloads serve them.
+inline constexpr ColumnMask lagging_column = ColumnMask{1} << (column_count - 1);
 
 /// The neighbors, and the *columns* by which demand is tracked. The first `site_count` are *sites*:
 /// clusters of neighbors, whose demand is inferred from geometry. The others hold the explicit
@@ -36,6 +38,8 @@ class SiteTable {
   void record_supply(RadioId sender) { neighbors_[sender].supply += 1; }
   /// Gives the sender's request column its position and population, and returns that column.
   ColumnMask record_requester(RadioId sender);
+  /// The same for the `lagging_column`.
+  ColumnMask record_lagging_requester(RadioId sender) { return assign_column(column_count - 1, sender); }
 
   [[nodiscard]] ColumnMask get_sites() const { return sites_; }
   /// Returns the sites that have been neighbors for so long that they lack what this radio lacks.
@@ -99,6 +103,7 @@ class SiteTable {
   [[nodiscard]] std::optional<Point> find_point(RadioId radio) const;
   /// Returns -1 for no distance. A `std::optional<float>` is returned through memory, which stalls.
   [[nodiscard]] float measure_distance_m(RadioId radio) const;
+  ColumnMask assign_column(std::size_t column, RadioId sender);
   void set_column(std::size_t column, Point point, float population);
   void add_member(RadioId radio, Point point, SiteSums& sums);
   /// Returns the nearest site, or a free one if the nearest is too far.
