@@ -45,6 +45,10 @@ constexpr float priority_report_count = 15;
 /// A radio with more requests probably shares them with its neighbors.
 constexpr float max_urgent_request_count = 4;
 
+constexpr float max_request_level = 3;
+constexpr float utility_exponent = 0;
+constexpr float base_utility = 0.07;
+
 float square(float value) { return value * value; }
 
 }  // namespace
@@ -52,14 +56,17 @@ float square(float value) { return value * value; }
 float DemandScanner::scan_demand(TimeCs time_cs) {
   Backlog backlog;
   items_.clear();
+  selector_.clear();
   weighted_demand_ = 0;
   window_.visit_active_reports(window_.get_end(), [&](ReportIndex index) {
     const ReportStatus status = window_.get_status(index);
     if (status == ReportStatus::held ? add_held_report(index, time_cs, backlog)
                                      : add_request(index, status, time_cs, backlog)) {
       items_.append(index);
+      selector_.add_item(index);
     }
   });
+  batch_ = selector_.select_batch();
   anchors_.add_backlog(time_cs, backlog);
   requester_.add_backlog(time_cs, backlog);
   startup_.add_backlog(time_cs, backlog);
@@ -83,6 +90,10 @@ Priority DemandScanner::select_priority(const Backlog& backlog) const {
   // that someone asks for, and its own request is harder to get out.
   const float report_count = priority_report_count * square(std::max(1.0F, context_.active_scale));
   level = std::max(level, std::log2(1 + backlog.requested_count / report_count));
+  level = std::min(level, max_request_level);
+  if (context_.layout.get_group_size() > 1) {
+    level = std::max(level, utility_exponent * std::log2(batch_.utility / base_utility + 1e-6F) / 2);
+  }
   return static_cast<Priority>(std::min<float>(1 + level, max_priority));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/dissemination/batch_selector.hpp"
 #include "protocol/dissemination/gossip_state.hpp"
 
 namespace ridgeline::core::gossip {
@@ -29,6 +30,9 @@ class DemandScanner {
   float scan_demand(TimeCs time_cs);
   /// Returns the items of the last scan, oldest first.
   [[nodiscard]] const BoundedList<ReportIndex>& get_items() const { return items_; }
+  [[nodiscard]] const BatchSelector& get_selector() const { return selector_; }
+  /// Returns the best batch of the last scan.
+  [[nodiscard]] const BatchSelection& get_batch() const { return batch_; }
   /// Returns the priority with which the demand of the last scan contends for extra frames.
   [[nodiscard]] Priority get_priority() const { return priority_; }
 
@@ -50,6 +54,8 @@ class DemandScanner {
   const OrderForwarder& orders_;
   const ConflictForwarder& conflicts_;
   BoundedList<ReportIndex> items_{get_max_item_count(context_.radio_count)};
+  BatchSelector selector_{context_, window_, sites_};
+  BatchSelection batch_;
   /// The last demand that this scan has weighed, which consecutive reports mostly share.
   ColumnMask weighted_demand_ = 0;
   float demand_weight_ = 0;

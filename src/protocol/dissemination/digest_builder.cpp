@@ -18,6 +18,10 @@ constexpr float min_payload_bits = 24;
 constexpr float min_checksum_capacity_bits = 200;
 /// The plan is an estimate, so a body that exceeds its capacity is built again.
 constexpr int max_build_count = 4;
+constexpr int batch_equal = 0;
+constexpr float prefix_share = 0;
+constexpr float prefix_factor = 0.8;
+constexpr float plain_batch_factor = 1;
 /// A request is repeated after this time, or for a step after this share of the report's age.
 constexpr float min_retry_s = 1.5;
 constexpr float retry_age_share = 0.2;
@@ -98,9 +102,7 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits, bool is_owne
   }
   const float anchor_bits = std::min(codec.fit_anchors(digest_, free_bits - min_payload_bits),
                                      get_limit(max_anchor_share));
-  const PayloadPlan plan =
-      planner_.plan_payload(free_bits - anchor_bits, digest_, state_.lagging_columns,
-                            state_.contention.get_contender_count());
+  const PayloadPlan plan = plan_payload(free_bits - anchor_bits);
   fill_payload(period, plan);
   if (digest_.track_checksum) {
     digest_.track_checksum = state_.comparator.make_checksum(digest_);
@@ -108,14 +110,37 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits, bool is_owne
   codec.fit_anchors(digest_, std::max(anchor_bits, free_bits - plan.bit_count));
 }
 
+PayloadPlan DigestBuilder::plan_payload(float capacity_bits) {
+  PayloadPlan best = planner_.plan_payload(capacity_bits, digest_, state_.lagging_columns,
+                                           state_.contention.get_contender_count());
+  if ((prefix_share > 0 && state_.context.node.draw_share() < prefix_share) || best.item_count == items_.size() || scanner_.get_batch().round_count == 0 || (state_.context.layout.get_group_size() == 1 && !batch_equal)) {
+    return best;
+  }
+  float best_bits = 0;
+  for (std::size_t item = 0; item < best.item_count; ++item) {
+    const Report& report = state_.window[items_[item]];
+    best_bits += report.is_requested ? 0 : prefix_factor * scanner_.get_selector().get_useful_bits(report);
+  }
+  for (const bool is_plain : {false, true}) {
+    const PayloadPlan plan =
+        batch_planner_.plan_batch(scanner_.get_batch(), is_plain, capacity_bits, digest_);
+    if (const float bits = plan.useful_bits * (is_plain ? plain_batch_factor : 1); bits > best_bits) {
+      best = plan;
+      best_bits = bits;
+    }
+  }
+  return best;
+}
+
 void DigestBuilder::fill_payload(Period period, const PayloadPlan& plan) {
   digest_.is_plain = plan.is_plain;
   digest_.bitmap_depth = static_cast<int>(digest_.end_index - plan.end);
   digest_.bitmap_size = static_cast<int>(plan.end - plan.begin);
+  digest_.batch_round_count = plan.batch_round_count;
   digest_.parity = {.row_counts = plan.row_counts};
   const ParitySeed seed = make_parity_seed(period, state_.context.own_id);
   const auto add_entry = [&](ReportIndex index) {
-    DigestEntry entry = planner_.make_entry(index, plan.is_plain);
+    DigestEntry entry = plan.batch_round_count > 0 ? batch_planner_.make_entry(index, plan.is_plain) : planner_.make_entry(index, plan.is_plain);
     entry.status = make_status(entry.status == ReportStatus::held,
                                entry.status == ReportStatus::baseless && digest_.has_baseless);
     [[maybe_unused]] bool has_room = digest_.entries.append(entry);
@@ -126,8 +151,12 @@ void DigestBuilder::fill_payload(Period period, const PayloadPlan& plan) {
     }
     assert(has_room && "a plan fits the lists of a digest");
   };
-  for (ReportIndex index = plan.end - 1; index >= plan.begin; --index) {
-    add_entry(index);
+  for (int round = 0; round < std::max(1, plan.batch_round_count); ++round) {
+    const ReportIndex shift = ReportIndex{round} * state_.context.radio_count;
+    for (ReportIndex index = plan.end - shift - 1;
+         index >= std::max(plan.begin - shift, state_.window.get_begin()); --index) {
+      add_entry(index);
+    }
   }
   for (std::size_t item = plan.item_count; item-- > 0;) {
     if (items_[item] < plan.begin) {

@@ -39,7 +39,7 @@ Disseminator::Disseminator(const Context& context, SubjectTable& table, OwnEmerg
     : state_(context, table, own),
       digest_(context.provisioning.radio_count, get_max_entry_count(state_.context.radio_count)),
       scanner_(state_),
-      builder_(state_, scanner_.get_items(), digest_),
+      builder_(state_, scanner_, digest_),
       receiver_(state_, get_max_entry_count(state_.context.radio_count)),
       access_(state_.context, state_.sites, state_.load, state_.contention) {}
 
@@ -179,7 +179,7 @@ const Digest* Disseminator::decode_digest(Period period, std::span<const std::ui
 }
 
 bool Disseminator::has_backlog() const {
-  return state_.contention.get_contender_count() > backlog_contender_count;
+  return state_.load.has_backlog() || state_.contention.get_contender_count() > backlog_contender_count;
 }
 
 ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {

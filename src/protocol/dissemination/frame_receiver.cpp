@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <numeric>
 
 #include "protocol/platform/prefetch.hpp"
 
@@ -11,6 +12,8 @@ namespace {
 /// A neighbor with this margin reaches most of the same sites.
 constexpr float min_substitute_margin_db = 15;
 constexpr int substitute_round_count = 4;
+constexpr int unserved_sites = 0;
+constexpr float served_share = 1.2;
 constexpr float near_distance_m = 300;
 /// See `clear_omitted_demand`.
 constexpr float min_omitted_wait_s = 5;
@@ -91,8 +94,11 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   state_.notices.record_received(*digest, sender.unreached);
   state_.orders.record_received(*digest, sender.site, sender.unreached);
   read_anchors(*digest, sender);
-  if (sender.is_near) {
+  if (sender.is_near && digest->batch_round_count == 0) {
     clear_omitted_demand(*digest);
+  }
+  if (!digest->is_plain && digest->bitmap_depth + digest->batch_round_count > 0) {
+    sender.unreached |= find_unserved(*digest) & ~(sender.column | sender.site);
   }
   read_entries(*digest, sender);
   read_payload(period, *digest, sender_id);
@@ -106,6 +112,25 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
     state_.conflicts.record_conflict(*index);
   }
   state_.startup.record_received(*digest, sender.column, sender.is_near);
+}
+
+ColumnMask FrameReceiver::find_unserved(const Digest& digest) const {
+  const ReportWindow& window = state_.window;
+  std::array<int, column_count> deficits{};
+  for (const DigestEntry& entry : digest.entries) {
+    if (const ReportIndex index = digest.get_index(entry);
+        entry.status == ReportStatus::held && window.contains(index)) {
+      const Report& report = window[index];
+      visit_columns(report.demand & (unserved_sites ? ~ColumnMask{0} : ~site_columns),
+                    [&](std::size_t column) { deficits[column] += report.width; });
+    }
+  }
+  const int row_count = std::reduce(digest.parity.row_counts.begin(), digest.parity.row_counts.end(), 0);
+  ColumnMask columns = 0;
+  for (std::size_t column = 0; column < column_count; ++column) {
+    columns |= ColumnMask{deficits[column] > served_share * row_count} << column;
+  }
+  return columns;
 }
 
 void FrameReceiver::read_anchors(const Digest& digest, const Sender& sender) {

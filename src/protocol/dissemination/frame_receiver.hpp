@@ -50,6 +50,8 @@ class FrameReceiver final : private CodewordStore {
   void store_codeword(ReportIndex index, Codeword codeword, ReportEvent event);
   void record_event(ReportIndex index, ReportEvent event) const;
 
+  /// Returns the request columns that lack more of the named reports than the parity covers.
+  [[nodiscard]] ColumnMask find_unserved(const Digest& digest) const;
   void read_anchors(const Digest& digest, const Sender& sender);
   void clear_omitted_demand(const Digest& digest);
   /// Takes at most 32 entries, and returns a bit for each one that it has not read.

@@ -16,6 +16,7 @@ constexpr float max_busy_share = 0.9;
 constexpr float price_exponent = 8;
 
 constexpr float latency_filter_round_count = 1;
+constexpr float backlog_round_count = 0.6;
 constexpr float max_latency_sample_s = 45;
 /// The keyframes of a cold start queue for about this share of their time at the bit rate.
 constexpr float initial_latency_factor = 12;
@@ -96,6 +97,11 @@ void LoadControl::record_report(ReportIndex index, float distance_m) {
                 (1 + latency_filter_round_count * context_.active_scale * reference_radio_count);
   distance_sum_m_ += distance_m;
   sample_count_ += 1;
+}
+
+bool LoadControl::has_backlog() const {
+  return context_.layout.get_group_size() > 1 &&
+         latency_s_ > backlog_round_count * static_cast<float>(context_.round_s);
 }
 
 float LoadControl::get_path_factor() const {

@@ -27,6 +27,8 @@ class LoadControl {
   /// below about 0.4, because a saturated channel loses most frames to collisions.
   [[nodiscard]] float get_busy_share() const { return busy_share_; }
   /// Returns 1.1 at a busy share of 0.1, 2 at 0.3 and 10 at 0.5.
+  /// True if reports arrive so late that most subjects have two in flight.
+  [[nodiscard]] bool has_backlog() const;
   [[nodiscard]] float get_price() const { return price_; }
   /// Returns the mean distance of the subjects as a multiple of the reference, and at least 1.
   [[nodiscard]] float get_path_factor() const;

@@ -16,7 +16,7 @@ constexpr float min_attempt_count = 6;
 constexpr std::int64_t min_sense_us = 1400;
 /// With grouped slots, most owners fill their long slot with a digest. Hidden senders then limit
 /// the attempts, and a radio prefers a slot whose owner is this many reaches away.
-constexpr float grouped_attempt_count = 2;
+constexpr float grouped_attempt_count = 1;
 constexpr float reuse_factor = 2.1;
 constexpr int max_draw_count = 12;
 /// With equal slots, the attempts go to the radios that have recently sent. Many holders would each

@@ -5,7 +5,6 @@
 #include <limits>
 
 #include "protocol/wire/frame_cipher.hpp"
-#include "protocol/wire/plain_model.hpp"
 
 namespace ridgeline::core::gossip {
 namespace {
@@ -60,13 +59,8 @@ DigestEntry PayloadPlanner::make_entry(ReportIndex index, bool is_plain) const {
   return {depth, status, is_plain && status == ReportStatus::held && window_[index].demand != 0};
 }
 
-/// The parity is as long as the largest lack of one column. A shorter one would serve nobody there.
 void PayloadPlanner::update_prefix_costs() {
-  const LayerWidths& widths = context_.code.get_layer_widths();
-  std::array<std::array<std::uint16_t, column_count>, layer_count> deficits{};
-  std::array<int, layer_count> max_deficits{};
-  PlainModel model(context_.code);
-  RangeEncoder encoder({});
+  PayloadCounter payload(context_.code);
   for (std::size_t item = 0; item < items_.size(); ++item) {
     const Report& report = window_[items_[item]];
     PrefixCost& cost = costs_[item + 1] = costs_[item];
@@ -76,18 +70,13 @@ void PayloadPlanner::update_prefix_costs() {
     if (window_.get_status(items_[item]) != ReportStatus::held) {
       continue;
     }
-    for (std::size_t layer = 0; layer < layer_count; ++layer) {
-      const int width = widths.get_width(report.codeword, static_cast<int>(layer));
-      visit_columns(width > 0 ? report.demand : 0, [&](std::size_t column) {
-        max_deficits[layer] = std::max<int>(max_deficits[layer], deficits[layer][column] += width);
-      });
-    }
+    payload.add_parity_report(report);
     cost.codeword_bits += report.width;
-    if (Codeword codeword = report.codeword; cost.plain_bits <= 8 * max_frame_payload_bytes) {
-      model.code_report(encoder, codeword);
-      cost.plain_bits = static_cast<std::uint16_t>(encoder.get_bit_count() + 1);
+    if (cost.plain_bits <= 8 * max_frame_payload_bytes) {
+      payload.add_plain_report(report);
+      cost.plain_bits = static_cast<std::uint16_t>(payload.get_plain_bits());
     }
-    cost.row_counts = get_row_counts(max_deficits);
+    cost.row_counts = payload.get_row_counts();
   }
 }
 

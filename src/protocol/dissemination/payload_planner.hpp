@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/dissemination/demand_scanner.hpp"
+#include "protocol/dissemination/payload_counter.hpp"
 
 namespace ridgeline::core::gossip {
 
@@ -13,10 +14,14 @@ struct PayloadPlan {
   bool is_plain = false;
   ReportIndex begin = 0;
   ReportIndex end = 0;
+  /// See `Digest::batch_round_count`.
+  int batch_round_count = 0;
   std::size_t item_count = 0;
   RowCounts row_counts{};
   /// An estimate.
   float bit_count = 0;
+  /// See `BatchSelector::get_useful_bits`.
+  float useful_bits = 0;
 };
 
 /// Selects the reports that a digest names, where its list ends, and the kind of its payload.
@@ -67,7 +72,7 @@ class PayloadPlanner {
 
 /// Returns the capacity of `Digest::entries`.
 constexpr std::size_t get_max_entry_count(int radio_count) {
-  return get_max_item_count(radio_count) + static_cast<std::size_t>(radio_count) / 2;
+  return get_max_item_count(radio_count) + static_cast<std::size_t>(radio_count) * (radio_count > 600 ? 3 : 1) / 2;
 }
 
 }  // namespace ridgeline::core::gossip

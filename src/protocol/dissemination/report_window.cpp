@@ -11,11 +11,12 @@ namespace {
 /// Old steps are cheaper than the anchors that would replace them. In a longer window, a
 /// congested mesh spends its frames on reports that are stale when they arrive.
 constexpr float window_round_count = 3.5;
+constexpr float grouped_window_round_count = 6;
 /// Delays an anchor request while a keyframe may arrive.
 constexpr float keyframe_wait_s = 5;
 
 int count_window_reports(const GossipContext& context) {
-  const auto count = static_cast<int>(window_round_count * static_cast<float>(context.radio_count));
+  const auto count = static_cast<int>((context.layout.get_group_size() > 1 ? grouped_window_round_count : window_round_count) * static_cast<float>(context.radio_count));
   return std::clamp<int>(count, bitmap_unit, UINT16_MAX);
 }
 

@@ -25,6 +25,7 @@ constexpr float min_reach_margin_db = 4;
 constexpr float reach_tolerance_m = 400;
 /// The range is this quantile, relative to the neighbor count, of the distances of unheard radios.
 constexpr float range_quantile = 0.3;
+constexpr float range_use = 1;
 constexpr float range_factor = 0.9;
 constexpr float range_interval_s = 4;
 /// The ground is open if the range exceeds this share of the reach, and the next constant.
@@ -275,7 +276,7 @@ ColumnMask SiteTable::find_unreached(RadioId sender, ColumnMask columns,
     return 0;
   }
   const float sender_m = get_distance_m(*own_point_, *point);
-  const float min_limit_m = std::max(range_m_, sender_m + reach_tolerance_m);
+  const float min_limit_m = std::max(range_use * range_m_, sender_m + reach_tolerance_m);
   ColumnMask unreached = 0;
   visit_columns(columns & located_, [&](std::size_t column) {
     const Column& target = columns_[column];

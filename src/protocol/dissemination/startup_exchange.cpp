@@ -74,7 +74,7 @@ bool StartupExchange::is_behind() const {
 }
 
 float StartupExchange::get_wait_share(TimeCs time_cs) const {
-  if (!is_behind()) {
+  if (!is_behind() || load_.has_backlog()) {
     return 0;
   }
   // The size of the set grows with the smaller of its two parts.

@@ -42,7 +42,9 @@ class DigestCoder {
     const auto depth_limit =
         static_cast<int>(std::min<ReportIndex>(window_size, digest_.end_index));
     code_orders_and_depth(fits);
-    if (!code_bitmap(depth_limit) || !code_list(depth_limit)) {
+    bool is_batch = digest_.batch_round_count > 0;
+    coder_.code_flag(8, is_batch);
+    if (!(is_batch ? code_batch(depth_limit) : code_bitmap(depth_limit) && code_list(depth_limit))) {
       return;
     }
     coder_.account(Purpose::control);
@@ -250,6 +252,40 @@ class DigestCoder {
       }
       entry->depth = static_cast<std::uint16_t>(digest_.bitmap_depth + index);
       model.code_entry(coder_, *entry);
+    }
+    return true;
+  }
+
+  bool code_batch(int depth_limit) {
+    int last_round = digest_.batch_round_count - 1;
+    code_index(coder_, max_batch_round_count, last_round);
+    digest_.batch_round_count = last_round + 1;
+    const int subject_count = std::min(radio_count_, depth_limit);
+    if (!require(coder_, digest_.bitmap_depth <= subject_count)) {
+      return false;
+    }
+    code_index(coder_, subject_count - digest_.bitmap_depth + 1, digest_.bitmap_size);
+    std::size_t count = 0;
+    for (int round = 0; round <= last_round; ++round) {
+      const int begin_depth = round * radio_count_ + digest_.bitmap_depth;
+      for (int depth = begin_depth; depth < std::min(depth_limit, begin_depth + digest_.bitmap_size);
+           ++depth) {
+        DigestEntry* entry = find_entry(count++);
+        if (entry == nullptr) {
+          return false;
+        }
+        entry->depth = static_cast<std::uint16_t>(depth);
+      }
+    }
+    BatchModel model(digest_.has_baseless, digest_.is_plain);
+    for (int offset = 0; offset < digest_.bitmap_size; ++offset) {
+      model.start_subject();
+      for (int round = last_round; round >= 0; --round) {
+        if (const auto position = static_cast<std::size_t>(round * digest_.bitmap_size + offset);
+            position < count) {
+          model.code_entry(coder_, round, digest_.entries[position]);
+        }
+      }
     }
     return true;
   }

@@ -61,10 +61,11 @@ using ReachLevels = std::array<std::uint8_t, quadrant_count>;
 
 /// A radio contends for extra frames with a priority from 1 to `max_priority`. 0 does not contend.
 using Priority = std::uint8_t;
-inline constexpr Priority max_priority = 4;
+inline constexpr Priority max_priority = 7;
 
 /// A bitmap has a multiple of this many entries.
 inline constexpr int bitmap_unit = 8;
+inline constexpr int max_batch_round_count = 8;
 inline constexpr std::size_t max_codeword_count = 512;
 inline constexpr std::size_t max_anchor_count = 80;
 inline constexpr std::size_t max_conflict_count = 6;
@@ -86,7 +87,7 @@ struct Digest {
     seen_count.reset();
     responder.reset();
     track_checksum.reset();
-    missing_begin = missing_span = bitmap_depth = bitmap_size = 0;
+    missing_begin = missing_span = bitmap_depth = bitmap_size = batch_round_count = 0;
     is_hub = is_battery_low = has_baseless = is_plain = false;
     entries.clear();
     codewords.clear();
@@ -138,6 +139,9 @@ struct Digest {
   /// The bitmap omits this many of the newest reports if the frame is full.
   int bitmap_depth = 0;
   int bitmap_size = 0;
+  /// If positive, the digest is a *batch*. It has no list, and its bitmap covers the same subjects
+  /// in this many rounds, as far as they are in the window.
+  int batch_round_count = 0;
   /// Newest first: the bitmap, then the list.
   BoundedList<DigestEntry> entries;
 
@@ -180,6 +184,46 @@ class BitmapModel {
   AdaptiveBit is_held_{30, 4, 14};
   AdaptiveBit is_baseless_{20, 2, 32};
   AdaptiveBit is_carried_{70, 2, 14};
+};
+
+/// The entropy code of the entries of a batch: by subject, and then oldest first. A subject's
+/// reports are held up to some round, so several rounds cost little more than one.
+class BatchModel {
+ public:
+  BatchModel(bool has_baseless, bool is_plain) : has_baseless_(has_baseless), is_plain_(is_plain) {}
+
+  void start_subject() { previous_ = {.status = ReportStatus::held}; }
+  /// `round` counts back from the newest one.
+  template <typename Coder>
+  void code_entry(Coder& coder, int round, DigestEntry& entry) {
+    bool is_held = entry.status == ReportStatus::held;
+    bool is_baseless = has_baseless_ && entry.status == ReportStatus::baseless;
+    RoundModels& models = rounds_[static_cast<std::size_t>(round)];
+    (previous_.status == ReportStatus::held ? models.is_held : is_held_after_gap_)
+        .code_bit(coder, is_held);
+    if (is_held && is_plain_) {
+      (previous_.is_carried ? is_carried_again_ : models.is_carried)
+          .code_bit(coder, entry.is_carried);
+    } else if (!is_held && has_baseless_) {
+      is_baseless_.code_bit(coder, is_baseless);
+    }
+    entry.status = make_status(is_held, is_baseless);
+    previous_ = entry;
+  }
+
+ private:
+  struct RoundModels {
+    AdaptiveBit is_held{70, 2, 64};
+    AdaptiveBit is_carried{30, 2, 64};
+  };
+
+  bool has_baseless_;
+  bool is_plain_;
+  DigestEntry previous_;
+  std::array<RoundModels, max_batch_round_count> rounds_{};
+  AdaptiveBit is_held_after_gap_{3, 8, 256};
+  AdaptiveBit is_carried_again_{85, 4, 64};
+  AdaptiveBit is_baseless_{10, 2, 128};
 };
 
 }  // namespace ridgeline::core::gossip
