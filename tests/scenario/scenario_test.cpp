@@ -150,10 +150,10 @@ TEST_F(ScenarioFile, ReadsEveryKey) {
   expect_full_parameters(scenario);
   const double forever_s = Fault{}.duration_s;
   const std::vector<Fault> expected = {
-      {1.5, 45, FaultKind::crash, RadioSelection::listed, {0, 1}, 0, CrashStorage::old, 0, {}},
-      {2, forever_s, FaultKind::loss, RadioSelection::all, {}, 0, {}, 0.9, {}},
-      {3, 10, FaultKind::helicopter_lift, RadioSelection::busiest, {}, 1, {}, 0, {400, 0}},
-      {4, forever_s, FaultKind::emergency, RadioSelection::random, {}, 2, {}, 0, {}}};
+      {1.5, 45, FaultKind::crash, RadioSelection::listed, {0, 1}, 0, CrashStorage::old, {}, 0, {}},
+      {2, forever_s, FaultKind::loss, RadioSelection::all, {}, 0, {}, {}, 0.9, {}},
+      {3, 10, FaultKind::helicopter_lift, RadioSelection::busiest, {}, 1, {}, {}, 0, {400, 0}},
+      {4, forever_s, FaultKind::emergency, RadioSelection::random, {}, 2, {}, {}, 0, {}}};
   EXPECT_EQ(scenario.faults, expected);
   EXPECT_THAT(scenario.protocol_settings[0].location, testing::EndsWith("s.toml:7"));
 }
