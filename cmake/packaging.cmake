@@ -7,7 +7,7 @@ install(DIRECTORY docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(DIRECTORY examples/embed DESTINATION ${CMAKE_INSTALL_DOCDIR}/examples)
 install(FILES README.md CHANGELOG.md LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR})
 
-set(public_headers core.hpp log_store.hpp node.hpp order.hpp provisioning.hpp reach.hpp types.hpp)
+set(public_headers core.hpp key_schedule.hpp log_store.hpp node.hpp order.hpp provisioning.hpp reach.hpp types.hpp)
 list(TRANSFORM public_headers PREPEND src/protocol/)
 install(FILES ${public_headers} DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/ridgeline/protocol)
 
