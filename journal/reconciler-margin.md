@@ -119,6 +119,7 @@ These failures were not traced. The reconciler did not shrink: `reconciler.cpp` 
 
 - **A backlog of gossip suspends all requests for tracks, and can last over 120 s.** At commit 4292c1a, seed 9010 of `overlapping.toml` breaks `outdated` so: a radio overhears the newer version five times.
   Allowing a request for up to two tracks, at once or after 60 s, fixed that seed, but seed 9007, which is at the channel's capacity, then broke `rebuild`.
+  Both pass since commit 8439ccd, with which digests repeat silent tracks for longer. The suspension remains.
 - **Collapses of gossip** cause half of the remaining finds: seeds 44005558, 45001604 and 45001147 have a path loss exponent of 2.5 and a capture threshold of 14 dB.
 - **Mass restarts there** (31000225, 45000785): queries and comparisons fill half of the channel, and the backoff above did not end that.
 - **A track that reaches a neighbor in the last seconds,** or after its last contact (42002866, 45000099).
