@@ -121,7 +121,7 @@ PayloadPlan DigestBuilder::plan_payload(float capacity_bits) {
   const PayloadPlan plan = planner_.plan_payload(capacity_bits, digest_, state_.lagging_columns,
                                                  state_.contention.get_contender_count());
   const std::span items = std::span(items_).first(plan.item_count);
-  if (items.size() == items_.size() || !allows_batches(state_.context.radio_count) ||
+  if (items.size() == items_.size() || state_.context.backlog_share == 0 ||
       is_for_lagging_radio(items)) {
     return plan;
   }

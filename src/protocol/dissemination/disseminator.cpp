@@ -123,6 +123,7 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
     update_active_count();
   }
   state_.load.update_means();
+  state_.context.backlog_share = state_.load.get_backlog_share();
   state_.contention.decay_counts();
   // Among the many silent subjects of a large roster, a random one is rarely of use.
   if (has_backlog() && state_.context.layout.get_group_size() == 1) {

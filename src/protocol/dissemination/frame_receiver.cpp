@@ -100,7 +100,7 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   if (sender.is_near && digest->batch_round_count == 0) {
     clear_omitted_demand(*digest);
   }
-  if (allows_batches(state_.context.radio_count) && !digest->is_plain &&
+  if (state_.context.backlog_share > 0 && !digest->is_plain &&
       digest->bitmap_depth + digest->batch_round_count > 0) {
     sender.unreached |= find_unserved(*digest) & ~(sender.column | sender.site);
   }
@@ -245,7 +245,7 @@ void FrameReceiver::read_entries(const Digest& digest, const Sender& sender) {
     entries = entries.subspan(batch.size());
   }
   state_.lagging_columns &= ~sender.column;
-  const bool is_remote_lagging = allows_batches(state_.context.radio_count) &&
+  const bool is_remote_lagging = state_.context.backlog_share > 0 &&
                                  lagging_count >= min_remote_lagging_count &&
                                  state_.sites.get_margin_db(sender.id) >= min_remote_margin_db;
   if ((sender.is_near && lagging_count >= min_lagging_report_count) || is_remote_lagging) {

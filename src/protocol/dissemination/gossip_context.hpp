@@ -42,8 +42,8 @@ struct GossipContext {
         own_id(node.get_own_id()),
         time_scale(static_cast<float>(round_s) / reference_round_s),
         roster_scale(static_cast<float>(radio_count) / reference_radio_count),
-        batch_share(std::clamp(static_cast<float>(radio_count) / max_unbatched_radio_count - 1,
-                               0.0F, 1.0F)),
+        large_roster_share(std::clamp(
+            static_cast<float>(radio_count) / max_unbatched_radio_count - 1, 0.0F, 1.0F)),
         active_scale(roster_scale),
         wait_scale(time_scale) {}
 
@@ -62,14 +62,16 @@ struct GossipContext {
   RadioId own_id;
   float time_scale;
   float roster_scale;
-  /// Rises from 0 to 1 between `max_unbatched_radio_count` and twice that, and blends in the
-  /// constants that suit batches.
-  float batch_share;
+  /// Rises from 0 to 1 between `max_unbatched_radio_count` and twice that.
+  float large_roster_share;
   /// `roster_scale` for the radios that report, whose traffic sets the price of a frame. With few
   /// of them, a long round leaves less time until an entry is stale, and is no reason to wait
   /// longer.
   float active_scale;
   float wait_scale;
+  /// See `LoadControl::get_backlog_share`. If it is positive, digests can be batches, and it blends
+  /// in the constants that suit those.
+  float backlog_share = 0;
   bool is_battery_low = false;
   /// Until then, a strong neighbor with more charge forwards in place of this radio.
   TimeCs substitute_end_cs = long_ago_cs;

@@ -16,6 +16,8 @@ constexpr float max_busy_share = 0.9;
 constexpr float price_exponent = 8;
 
 constexpr float latency_filter_round_count = 1;
+/// The latencies, in rounds, from which digests can be batches and from which a backlog drains.
+constexpr float batch_round_count = 0.5;
 constexpr float draining_round_count = 0.7;
 constexpr float max_latency_sample_s = 45;
 /// The keyframes of a cold start queue for about this share of their time at the bit rate.
@@ -99,6 +101,13 @@ void LoadControl::record_report(ReportIndex index, float distance_m) {
                 (1 + latency_filter_round_count * context_.active_scale * reference_radio_count);
   distance_sum_m_ += distance_m;
   sample_count_ += 1;
+}
+
+float LoadControl::get_backlog_share() const {
+  const float round_count = latency_s_ / static_cast<float>(context_.round_s);
+  return context_.large_roster_share *
+         std::clamp((round_count - batch_round_count) / (draining_round_count - batch_round_count),
+                    0.0F, 1.0F);
 }
 
 bool LoadControl::is_draining() const {

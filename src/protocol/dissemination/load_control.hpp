@@ -27,6 +27,8 @@ class LoadControl {
   /// below about 0.4, because a saturated channel loses most frames to collisions.
   [[nodiscard]] float get_busy_share() const { return busy_share_; }
   /// Returns 1.1 at a busy share of 0.1, 2 at 0.3 and 10 at 0.5.
+  /// Rises from 0 to 1 with the latency of reports, in a roster that allows batches.
+  [[nodiscard]] float get_backlog_share() const;
   /// True while reports arrive so late that batches are draining a backlog.
   [[nodiscard]] bool is_draining() const;
   [[nodiscard]] float get_price() const { return price_; }

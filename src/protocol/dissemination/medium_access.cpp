@@ -66,7 +66,7 @@ float MediumAccess::get_max_attempt_count() const {
 bool MediumAccess::draw_attempt(Priority priority, std::int64_t interval_us) const {
   const float attempt_count =
       context_.layout.get_group_size() > 1
-          ? std::lerp(grouped_attempt_count, batch_attempt_count, context_.batch_share)
+          ? std::lerp(grouped_attempt_count, batch_attempt_count, context_.backlog_share)
           : base_attempt_count * std::pow(get_access_gain(), gain_exponent);
   const float extra_wait_count =
       contention_.get_contender_count() / get_access_weight(priority) / attempt_count -

@@ -19,7 +19,7 @@ constexpr float keyframe_wait_s = 5;
 
 int count_window_reports(const GossipContext& context) {
   const auto count = static_cast<int>(
-      std::lerp(window_round_count, batch_window_round_count, context.batch_share) *
+      std::lerp(window_round_count, batch_window_round_count, context.large_roster_share) *
       static_cast<float>(context.radio_count));
   return std::clamp<int>(count, bitmap_unit, UINT16_MAX);
 }

@@ -27,6 +27,7 @@ class BatchTest : public testing::Test {
         radio->store_track(subject, round_count);
       }
     }
+    relay->state.context.backlog_share = 1;
     relay->add_neighbor(west_id, -2000);
     relay->add_neighbor(east_id, 2000);
     relay->state.sites.update_sites();
