@@ -57,6 +57,8 @@ Wrong guess: that crews have consecutive numbers, so that bitmaps would have run
 
 ## What stands in the way
 
+[backlog-batches.md](backlog-batches.md) corrects the first three items.
+
 - **area collapses.** A radio receives about 2 digests a second at any rate of sending, since frames reach 0.9 km under interference. A report must be named
   to a radio 15 to 20 times to cross the mesh. At 900 names per frame, that carries about 100 reports a second if every frame is well aimed, and 80 are made.
   Lists of old reports, at 11 bits each, then take the rest. The remedies are longer hops, by senders that are chosen by position and stay the same, or cheaper names.
