@@ -89,7 +89,10 @@ BodyWriter find_document(const std::string& resource, const Query& query) {
       write(format_history_events(reader, before_id));
     };
   }
-  return resource == "trails" ? bind_selection(&write_history_trails, query) : nullptr;
+  if (resource == "trails") {
+    return bind_selection(&write_history_trails, query);
+  }
+  return nullptr;
 }
 
 void set_json(httplib::Response& response, int status, const nlohmann::ordered_json& body) {
@@ -148,8 +151,12 @@ HistoryEndpoints::OutputPoller HistoryEndpoints::serve_request(const httplib::Re
   const auto* format =
       std::ranges::find(history::export_formats, resource, &history::ExportFormat::resource_name);
   const bool is_export = format != history::export_formats.end();
-  const BodyWriter write_body = is_export ? bind_selection(format->write_export, request.params)
-                                          : find_document(resource, request.params);
+  BodyWriter write_body;
+  if (is_export) {
+    write_body = bind_selection(format->write_export, request.params);
+  } else {
+    write_body = find_document(resource, request.params);
+  }
   if (!write_body) {
     set_json(response, 404, {{"error", "no resource at " + request.path}});
     return nullptr;

@@ -13,6 +13,13 @@ constexpr float range_bits = 34;
 /// surplus serves one that has missed the last batch with these subjects.
 constexpr float parity_factor = 1.2;
 
+bool fits_lists(const PayloadPlan& plan, std::size_t codeword_count, int radio_count) {
+  return (!plan.is_plain || codeword_count <= max_codeword_count) &&
+         std::ranges::max(plan.row_counts) <= get_row_limit(radio_count) &&
+         static_cast<std::size_t>((plan.end - plan.begin) * plan.batch_round_count) <=
+             get_max_entry_count(radio_count);
+}
+
 }  // namespace
 
 DigestEntry BatchPlanner::make_entry(ReportIndex index, bool is_plain) const {
@@ -53,20 +60,17 @@ BatchPlanner::Batch BatchPlanner::fill_batch(BatchSelection selection, bool is_p
   // The selection is an estimate, so a batch that has reached the oldest subject grows newer.
   const ReportIndex min_begin = std::max(window_.get_begin(), end - radio_count);
   PayloadPlan& plan = batch.plan;
-  while (plan.begin > min_begin || plan.end < end) {
+  const auto can_grow = [&] { return plan.begin > min_begin || plan.end < end; };
+  while (can_grow()) {
     const Batch fitting = batch;
-    for (int count = 0; count < bitmap_unit && (plan.begin > min_begin || plan.end < end);
-         ++count) {
+    for (int count = 0; count < bitmap_unit && can_grow(); ++count) {
       add_subject(plan.begin > min_begin ? --plan.begin : plan.end++);
     }
     plan.row_counts = payload.get_row_counts(parity_factor);
     plan.bit_count = range_bits + naming.get_bit_count() +
                      (is_plain ? payload.get_plain_bits()
                                : static_cast<float>(count_parity_bits(plan.row_counts)));
-    if (plan.bit_count > capacity_bits || (is_plain && codeword_count > max_codeword_count) ||
-        std::ranges::max(plan.row_counts) > get_row_limit(radio_count) ||
-        static_cast<std::size_t>((plan.end - plan.begin) * selection.round_count) >
-            get_max_entry_count(radio_count)) {
+    if (plan.bit_count > capacity_bits || !fits_lists(plan, codeword_count, radio_count)) {
       return fitting;
     }
   }
