@@ -42,11 +42,9 @@ BatchPlanner::Batch BatchPlanner::fill_batch(BatchSelection selection, bool is_p
                .batch_round_count = selection.round_count}};
   const auto add_subject = [&](ReportIndex last_index) {
     model.start_subject();
-    for (int round = selection.round_count; round-- > 0;) {
+    const auto window_round = static_cast<int>((last_index - window_.get_begin()) / radio_count);
+    for (int round = std::min(selection.round_count - 1, window_round); round >= 0; --round) {
       const ReportIndex index = last_index - ReportIndex{round} * radio_count;
-      if (index < window_.get_begin()) {
-        continue;
-      }
       DigestEntry entry = make_entry(index, is_plain);
       model.code_entry(naming, round, entry);
       if (const Report& report = window_[index];

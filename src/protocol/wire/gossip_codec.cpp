@@ -284,7 +284,7 @@ class DigestCoder {
     for (int offset = 0; offset < digest_.bitmap_size; ++offset) {
       model.start_subject();
       for (int round = last_round; round >= 0; --round) {
-        if (const auto position = static_cast<std::size_t>(round * digest_.bitmap_size + offset);
+        if (const auto position = static_cast<std::size_t>(round) * digest_.bitmap_size + offset;
             position < count) {
           model.code_entry(coder_, round, digest_.entries[position]);
         }
