@@ -59,4 +59,5 @@ It then loses every later round of them too, and consecutive batches name other 
 - Some groups at the edge receive 1.0 digests a second. They fall behind the window, and miss `rebuild`.
 - Positions as the context of names would cut them by half or more, but a lagging radio lacks exactly that context.
 
-[docs/results.md](../docs/results.md#large-fires) has the figures on other seeds.
+[docs/results.md](../docs/results.md#large-fires) has the figures on seed 301: area is 96% live over 20 minutes, but 13 radios never complete their map, and the worst is 11% live.
+2,000 radios on 40 km are 73% live, from 40%, and do not drain. fires on channel seed 101 is 99.8% live over 900 s with a median radius of 166 m, from 98.3% and 281 m.
