@@ -473,3 +473,120 @@ A report's mean delay in seconds by cause, and how its last hop carried it:
 | all | 70.72 | 0.59 | 39.48 | 0.96 | 5.80 | 23.38 | 0.51 | 11.4 | 7% | 24% | 21% | 48% |
 | the last | 134.30 | 0.47 | 46.64 | 1.92 | 5.65 | 79.07 | 0.55 | 21.9 | 0% | 0% | 0% | 100% |
 | the last, slowest 1% of reports | 150.00 | 0.55 | 66.19 | 1.22 | 4.33 | 77.42 | 0.29 | 14.5 | 0% | 0% | 0% | 100% |
+
+## After the work on recovery and overload: commit d82becf
+
+These runs have 1,200 s, a departure at 600 s and seed 301, so the start and the departure weigh more than in the hours above, and the bytes do not compare.
+Radios still wait for 85% of the time or more, and the wait for a forwarding slot is the largest part of a report's delay.
+At six hops the last map has merged after 49 s, against 37 s on the other seed above. Its last hop takes 36 s of that; the cause is not traced.
+There is no new table for 2,000 radios: that run was stopped after 330 s.
+
+### Twenty minutes on flat ground
+
+400 radios, a range of 2500 m, 1200 s, seed 301.
+
+Bytes on air per radio per minute:
+
+| sender | total | by purpose |
+|---|---|---|
+| `ridgeline` | 136.4 (1.59 times the oracle) | overhead 29.1, tag 16.6, header 4.0, confirmation 0.1, delta 61.2, anchor 0.4, repair 0.1, control 24.8 |
+| oracle | 85.7 | uplink 45.5, gather 9.7, spread 30.5, anchor 0.0 |
+
+Live share 1.0000, median foot radius 60 m, channel use 0.36, 0 violations.
+The 3 runs with faults had 0 violations.
+
+Seconds until a share of the radios had finished, as median / 99th percentile:
+
+| phase | samples | half | 90% | all | limit for all |
+|---|---|---|---|---|---|
+| cold start | 3 | 31 / 32 | 31 / 32 | 34 / 34 | 2.31 |
+| one report | 2996 | 3 / 4 | 4 / 7 | 7 / 15 | 0.03 |
+| one emergency | 30 | 1.05 / 1.65 | 1.45 / 2.05 | 1.75 / 2.65 | 0.03 |
+| restart: own map | 3 | 18 / 19 | 22 / 23 | 23 / 25 | 0.58 |
+| restart: other maps | 3 | 18 / 19 | 19 / 20 | 26 / 30 | 0.06 |
+| merge | 3 | 15 / 17 | 17 / 18 | 28 / 30 | 0.31 |
+
+Percent of all radios' time, until 90% had finished:
+
+| phase | sending | receiving | syncing | waiting |
+|---|---|---|---|---|
+| cold start | 0.56 | 17.3 | 0.51 | 81.6 |
+| one report | 0.08 | 7.0 | 0.50 | 92.4 |
+| one emergency | 0.18 | 11.0 | 0.50 | 88.3 |
+| restart: own map | 0.24 | 15.5 | 0.50 | 83.8 |
+| restart: other maps | 0.25 | 16.1 | 0.50 | 83.1 |
+| merge | 0.50 | 22.5 | 0.50 | 76.5 |
+
+The entry that was shown last, as means:
+
+| phase | s to the first map | s from there to a neighbor | s for the last hop | hops | links: last / all radios | cut off | timeouts |
+|---|---|---|---|---|---|---|---|
+| cold start | 27.7 | 2.3 | 3.3 | 4.0 | 94 / 83 | 0% | 0 |
+| one report | 1.0 | 1.2 | 4.9 | 3.2 | 84 / 85 | 0% | 0 |
+| one emergency | 0.5 | 0.3 | 1.0 | 3.2 | 83 / 84 | 0% | 0 |
+| restart: own map | 0.0 | 0.0 | 23.7 | 2.7 | 77 / 89 | 0% | 0 |
+| restart: other maps | 13.0 | 3.0 | 10.3 | 3.3 | 89 / 85 | 0% | 0 |
+| merge | 0.0 | 7.3 | 21.0 | 3.3 | 82 / 85 | 0% | 0 |
+
+A report's mean delay in seconds by cause, and how its last hop carried it:
+
+| maps | total | own slot | forwarding slot | airtime | enough to decode | repair | sync | frames in path | direct | plain | parity | repair |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| all | 2.69 | 0.51 | 1.44 | 0.05 | 0.17 | 0.00 | 0.52 | 2.9 | 23% | 3% | 74% | 0% |
+| the last | 7.07 | 0.51 | 3.66 | 0.09 | 2.18 | 0.01 | 0.62 | 4.7 | 0% | 5% | 95% | 0% |
+| the last, slowest 1% of reports | 17.63 | 0.54 | 10.03 | 0.10 | 6.33 | 0.00 | 0.62 | 5.0 | 0% | 17% | 83% | 0% |
+
+### Twenty minutes at six hops
+
+400 radios, a range of 1500 m, 1200 s, seed 301.
+
+Bytes on air per radio per minute:
+
+| sender | total | by purpose |
+|---|---|---|
+| `ridgeline` | 245.0 (2.07 times the oracle) | overhead 37.2, tag 21.2, header 8.2, confirmation 0.2, delta 106.3, anchor 1.2, repair 0.1, control 70.6 |
+| oracle | 118.3 | uplink 45.5, gather 21.3, spread 51.5, anchor 0.0 |
+
+Live share 1.0000, median foot radius 76 m, channel use 0.65, 0 violations.
+The 3 runs with faults had 0 violations.
+
+Seconds until a share of the radios had finished, as median / 99th percentile:
+
+| phase | samples | half | 90% | all | limit for all |
+|---|---|---|---|---|---|
+| cold start | 3 | 32 / 33 | 35 / 36 | 36 / 38 | 2.33 |
+| one report | 2996 | 6 / 12 | 9 / 16 | 11 / 30 | 0.05 |
+| one emergency | 30 | 1.45 / 2.15 | 2.25 / 3.35 | 2.85 / 4.25 | 0.05 |
+| restart: own map | 3 | 23 / 25 | 25 / 25 | 26 / 26 | 0.60 |
+| restart: other maps | 3 | 22 / 25 | 24 / 26 | 31 / 33 | 0.08 |
+| merge | 3 | 25 / 32 | 34 / 42 | 49 / 51 | 0.33 |
+
+Percent of all radios' time, until 90% had finished:
+
+| phase | sending | receiving | syncing | waiting |
+|---|---|---|---|---|
+| cold start | 0.59 | 13.9 | 0.50 | 85.0 |
+| one report | 0.16 | 6.9 | 0.49 | 92.5 |
+| one emergency | 0.25 | 9.0 | 0.49 | 90.3 |
+| restart: own map | 0.31 | 12.0 | 0.49 | 87.2 |
+| restart: other maps | 0.31 | 12.0 | 0.49 | 87.2 |
+| merge | 0.45 | 14.0 | 0.49 | 85.0 |
+
+The entry that was shown last, as means:
+
+| phase | s to the first map | s from there to a neighbor | s for the last hop | hops | links: last / all radios | cut off | timeouts |
+|---|---|---|---|---|---|---|---|
+| cold start | 22.7 | 10.7 | 2.7 | 5.7 | 62 / 47 | 0% | 0 |
+| one report | 1.0 | 6.4 | 4.7 | 5.8 | 43 / 50 | 0% | 0 |
+| one emergency | 0.5 | 1.4 | 1.0 | 5.8 | 45 / 46 | 0% | 0 |
+| restart: own map | 10.3 | 5.7 | 9.7 | 4.7 | 40 / 55 | 0% | 0 |
+| restart: other maps | 13.0 | 5.3 | 13.0 | 3.7 | 51 / 50 | 0% | 0 |
+| merge | 0.0 | 11.0 | 36.0 | 6.3 | 47 / 49 | 0% | 0 |
+
+A report's mean delay in seconds by cause, and how its last hop carried it:
+
+| maps | total | own slot | forwarding slot | airtime | enough to decode | repair | sync | frames in path | direct | plain | parity | repair |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| all | 5.42 | 0.51 | 3.77 | 0.12 | 0.50 | 0.01 | 0.51 | 5.0 | 13% | 7% | 81% | 0% |
+| the last | 12.21 | 0.51 | 8.20 | 0.22 | 2.58 | 0.07 | 0.62 | 8.6 | 0% | 9% | 91% | 0% |
+| the last, slowest 1% of reports | 32.80 | 0.59 | 28.62 | 0.22 | 2.91 | 0.00 | 0.47 | 8.9 | 0% | 3% | 97% | 0% |
