@@ -32,7 +32,7 @@ constexpr int min_lagging_item_count = 32;
 
 /// Estimates the code length of a count or a gap.
 float estimate_number_bits(ReportIndex value) {
-  return 1.5F + 1.4F * std::log2(static_cast<float>(value + 1));
+  return 1.5F + 1.4F * std::log2(static_cast<float>(static_cast<int>(value) + 1));
 }
 
 }  // namespace
@@ -81,7 +81,7 @@ void PayloadPlanner::update_prefix_costs() {
   }
 }
 
-bool PayloadPlanner::plan_naming(PayloadPlan& plan, Limits limits) const {
+bool PayloadPlanner::plan_naming(PayloadPlan& plan, Limits limits, Search search) const {
   const float free_bits = limits.capacity_bits - plan.bit_count;
   const float value_bits =
       (plan.is_plain ? plain_bitmap_value_bits : bitmap_value_bits) + limits.extra_value_bits;
@@ -102,20 +102,28 @@ bool PayloadPlanner::plan_naming(PayloadPlan& plan, Limits limits) const {
       break;
     }
     constexpr float size_bits = 6;
-    const float bits =
-        size_bits + bitmap.get_bit_count() + estimate_number_bits(list_count) +
-        costs_[list_count].list_bits +
-        (list_count > 0 ? estimate_number_bits(begin - items_[list_count - 1] - 1) : 0);
-    const float score = bits - value_bits * static_cast<float>(size);
-    if (bits <= free_bits &&
-        (!best_score || score < *best_score || plan.end - plan.begin < limits.min_bitmap_size)) {
-      best_score = score;
-      best_bits = bits;
-      plan.begin = begin;
+    const float bitmap_bits = size_bits + bitmap.get_bit_count();
+    const auto is_best = [&](float bits) {
+      return bits <= free_bits &&
+             (!best_score || bits - value_bits * static_cast<float>(size) < *best_score ||
+              plan.end - plan.begin < limits.min_bitmap_size);
+    };
+    // This lower bound needs no logarithm.
+    if (is_best(bitmap_bits + costs_[list_count].list_bits)) {
+      const float bits =
+          bitmap_bits + estimate_number_bits(list_count) + costs_[list_count].list_bits +
+          (list_count > 0 ? estimate_number_bits(begin - items_[list_count - 1] - 1) : 0);
+      if (is_best(bits)) {
+        if (search == Search::first_fit) {
+          return true;
+        }
+        best_score = bits - value_bits * static_cast<float>(size);
+        best_bits = bits;
+        plan.begin = begin;
+      }
     }
     if (begin - bitmap_unit < window_.get_begin() ||
-        (begin < oldest && plan.end - begin >= limits.min_bitmap_size) ||
-        bitmap.get_bit_count() > free_bits) {
+        (begin < oldest && plan.end - begin >= limits.min_bitmap_size) || bitmap_bits > free_bits) {
       break;
     }
     for (ReportIndex index = begin - 1; index >= begin - bitmap_unit; --index) {
@@ -127,7 +135,8 @@ bool PayloadPlanner::plan_naming(PayloadPlan& plan, Limits limits) const {
   return best_score.has_value();
 }
 
-bool PayloadPlanner::plan_prefix(std::size_t item_count, Limits limits, PayloadPlan& plan) const {
+bool PayloadPlanner::plan_prefix(std::size_t item_count, Limits limits, Search search,
+                                 PayloadPlan& plan) const {
   const ReportIndex end = item_count < items_.size() ? items_[item_count] : window_.get_end();
   constexpr float truncation_bits = 12;
   plan = {.is_plain = plan.is_plain,
@@ -141,28 +150,25 @@ bool PayloadPlanner::plan_prefix(std::size_t item_count, Limits limits, PayloadP
   }
   plan.bit_count += static_cast<float>(plan.is_plain ? costs_[item_count].plain_bits
                                                      : count_parity_bits(plan.row_counts));
-  return plan.bit_count < limits.capacity_bits && plan_naming(plan, limits);
+  return plan.bit_count < limits.capacity_bits && plan_naming(plan, limits, search);
 }
 
 PayloadPlan PayloadPlanner::plan_longest_prefix(bool is_plain, Limits limits) const {
   // A full list of items omits newer ones, which a plain payload must not carry unplanned.
   std::size_t max_count = items_.size() - (items_.get_free_count() == 0 ? 1 : 0);
   max_count = is_plain ? std::min(max_count, max_codeword_count) : max_count;
-  PayloadPlan best{.is_plain = is_plain};
-  if (plan_prefix(max_count, limits, best)) {
-    return best;
+  PayloadPlan plan{.is_plain = is_plain};
+  if (plan_prefix(max_count, limits, Search::best_fit, plan)) {
+    return plan;
   }
-  plan_prefix(0, limits, best);
   // Bisects between a count that fits and one that does not.
-  for (PayloadPlan plan = best; best.item_count + 1 < max_count;) {
-    if (const std::size_t count = (best.item_count + max_count) / 2;
-        plan_prefix(count, limits, plan)) {
-      best = plan;
-    } else {
-      max_count = count;
-    }
+  std::size_t fitting_count = 0;
+  while (fitting_count + 1 < max_count) {
+    const std::size_t count = (fitting_count + max_count) / 2;
+    (plan_prefix(count, limits, Search::first_fit, plan) ? fitting_count : max_count) = count;
   }
-  return best;
+  plan_prefix(fitting_count, limits, Search::best_fit, plan);
+  return plan;
 }
 
 bool PayloadPlanner::has_lagging_demand(std::span<const ReportIndex> items,

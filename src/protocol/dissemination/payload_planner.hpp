@@ -57,13 +57,16 @@ class PayloadPlanner {
     float extra_value_bits = 0;
   };
 
+  /// `first_fit` only decides whether any naming fits, and leaves the plan incomplete.
+  enum class Search : std::uint8_t { first_fit, best_fit };
+
   void update_prefix_costs();
   [[nodiscard]] PayloadPlan plan_longest_prefix(bool is_plain, Limits limits) const;
   /// Plans the first `item_count` items in the kind of payload that `plan` has. Returns false if
   /// they do not fit.
-  bool plan_prefix(std::size_t item_count, Limits limits, PayloadPlan& plan) const;
+  bool plan_prefix(std::size_t item_count, Limits limits, Search search, PayloadPlan& plan) const;
   /// Sets `begin` and adds the bits that name the reports. Returns false if they cannot fit.
-  [[nodiscard]] bool plan_naming(PayloadPlan& plan, Limits limits) const;
+  [[nodiscard]] bool plan_naming(PayloadPlan& plan, Limits limits, Search search) const;
 
   const GossipContext& context_;
   const ReportWindow& window_;
