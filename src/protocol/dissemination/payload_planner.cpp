@@ -81,6 +81,11 @@ void PayloadPlanner::update_prefix_costs() {
   }
 }
 
+float PayloadPlanner::add_list_bits(float bits, std::size_t item_count, ReportIndex end) const {
+  return bits + estimate_number_bits(item_count) + costs_[item_count].list_bits +
+         (item_count > 0 ? estimate_number_bits(end - items_[item_count - 1] - 1) : 0);
+}
+
 bool PayloadPlanner::plan_naming(PayloadPlan& plan, Limits limits, Search search) const {
   const float free_bits = limits.capacity_bits - plan.bit_count;
   const float value_bits =
@@ -108,19 +113,17 @@ bool PayloadPlanner::plan_naming(PayloadPlan& plan, Limits limits, Search search
              (!best_score || bits - value_bits * static_cast<float>(size) < *best_score ||
               plan.end - plan.begin < limits.min_bitmap_size);
     };
-    // This lower bound needs no logarithm.
-    if (is_best(bitmap_bits + costs_[list_count].list_bits)) {
-      const float bits =
-          bitmap_bits + estimate_number_bits(list_count) + costs_[list_count].list_bits +
-          (list_count > 0 ? estimate_number_bits(begin - items_[list_count - 1] - 1) : 0);
-      if (is_best(bits)) {
-        if (search == Search::first_fit) {
-          return true;
-        }
-        best_score = bits - value_bits * static_cast<float>(size);
-        best_bits = bits;
-        plan.begin = begin;
+    // The lower bound needs no logarithm.
+    const float bits = is_best(bitmap_bits + costs_[list_count].list_bits)
+                           ? add_list_bits(bitmap_bits, list_count, begin)
+                           : std::numeric_limits<float>::infinity();
+    if (is_best(bits)) {
+      if (search == Search::first_fit) {
+        return true;
       }
+      best_score = bits - value_bits * static_cast<float>(size);
+      best_bits = bits;
+      plan.begin = begin;
     }
     if (begin - bitmap_unit < window_.get_begin() ||
         (begin < oldest && plan.end - begin >= limits.min_bitmap_size) || bitmap_bits > free_bits) {

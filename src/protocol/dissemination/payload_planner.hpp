@@ -65,6 +65,8 @@ class PayloadPlanner {
   /// Plans the first `item_count` items in the kind of payload that `plan` has. Returns false if
   /// they do not fit.
   bool plan_prefix(std::size_t item_count, Limits limits, Search search, PayloadPlan& plan) const;
+  /// Returns `bits` plus those of a list of the first `item_count` items, which ends at `end`.
+  [[nodiscard]] float add_list_bits(float bits, std::size_t item_count, ReportIndex end) const;
   /// Sets `begin` and adds the bits that name the reports. Returns false if they cannot fit.
   [[nodiscard]] bool plan_naming(PayloadPlan& plan, Limits limits, Search search) const;
 
