@@ -76,7 +76,7 @@ workloads with `--transmit-lead-ms 5` and seeds 141 to 148.
 | Largest clock difference | 2.7 ms | 1.0 ms | 1.6 ms | |
 
 Bold figures miss the accuracy contract, and so do both aboard limits. **The maps stay live and inside
-their radii, but are coarse:** the channel is 90 to 97% busy, and under [overload](../docs/architecture.md#load-control)
+their radii, but are coarse:** the channel is 90 to 97% busy, and under [overload](../docs/protocol.md#load-control)
 radios report with more slack. In each run the three surviving hosts wrote identical reports.
 
 ## Broken clock agreement

@@ -356,7 +356,7 @@ Real ATAK clients, TAK servers and PPS hardware were not checked.
 - **A restarted CoT sender shows a stored flag that was cleared while it was down,** as a placeholder alert for 40 s.
 - **A shared GNSS time that was ahead locks its radios out** after the correction. Maps were live 72 s later for an error of
   60 s, and 312 s later for 300 s; the target is 60 s. `/health` fails meanwhile, and
-  [the manual](../docs/radio.md#time-corrections) states it.
+  [the manual](../docs/gnss.md#time-corrections) states it.
 
 ## Seventh round, at commit 636b57e
 

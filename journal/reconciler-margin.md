@@ -1,6 +1,6 @@
 # Margin for the reconciler
 
-Models made the measurements. [docs/emergency.md](../docs/emergency.md#the-reconciler) describes the result, and [track-fetcher.md](track-fetcher.md) the design before it.
+Models made the measurements. [docs/emergency.md](../docs/protocol.md#the-reconciler) describes the result, and [track-fetcher.md](track-fetcher.md) the design before it.
 A *variant* is a scenario of the fault search under another channel seed.
 
 ## Problem

@@ -1,6 +1,6 @@
 # One reconciler for flags and last known positions
 
-[docs/emergency.md](../docs/emergency.md#the-reconciler) describes the result. This file has the merge and the comparisons.
+[docs/emergency.md](../docs/protocol.md#the-reconciler) describes the result. This file has the merge and the comparisons.
 [Catch-up after a restart](track-fetcher.md) has the later queries and the throttle, and [Margin for the reconciler](reconciler-margin.md) the present figures and failures.
 
 ## Problem

@@ -1,6 +1,6 @@
 # Catch-up after a restart, and a bound on the reconciler's traffic
 
-This is the first design; [docs/emergency.md](../docs/emergency.md#after-a-restart) describes the present one. [reconciler.md](reconciler.md) has the comparisons that it builds on.
+This is the first design; [docs/emergency.md](../docs/protocol.md#after-a-restart) describes the present one. [reconciler.md](reconciler.md) has the comparisons that it builds on.
 The reconciler costs more over ridges than before.
 
 ## Problem

@@ -12,7 +12,7 @@
 
 namespace ridgeline {
 
-/// How the host clock's reading at a sample's GNSS time is found. See docs/radio.md.
+/// How the host clock's reading at a sample's GNSS time is found. See docs/gnss.md.
 enum class GnssTimeSource : std::uint8_t {
   /// gpsd's timestamps of the receiver's pulse per second.
   pps,

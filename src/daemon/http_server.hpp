@@ -29,7 +29,7 @@ struct HttpOptions {
   std::vector<std::string> host_names;
 };
 
-/// Serves the HTTP API of docs/radio.md on its own thread, from construction to destruction.
+/// Serves the HTTP API of docs/http-api.md on its own thread, from construction to destruction.
 class HttpServer {
  public:
   static constexpr int max_event_stream_count = 4;

@@ -8,7 +8,7 @@
 #include "daemon/view_snapshot.hpp"
 #include "daemon/zone_monitor.hpp"
 
-/// The text formats of the HTTP API, as specified in docs/radio.md.
+/// The text formats of the HTTP API, as specified in docs/http-api.md.
 namespace ridgeline {
 
 /// Indexed by `EntryStatus`.

@@ -1,7 +1,7 @@
 import { sleep, stopwatch } from "./stopwatch.js";
 
 /**
- * The documents of the radio's HTTP API, as far as the page reads them. See docs/radio.md.
+ * The documents of the radio's HTTP API, as far as the page reads them. See docs/http-api.md.
  * @typedef {object} Incident
  * @property {number} observer
  * @property {number | null} command_post

@@ -8,7 +8,7 @@
 #include "protocol/wire/gossip_message.hpp"
 #include "protocol/wire/report_code.hpp"
 
-/// Coded gossip. docs/architecture.md explains it, and journal/coded-gossip.md has the measurements
+/// Coded gossip. docs/protocol.md explains it, and journal/coded-gossip.md has the measurements
 /// behind its rules and constants.
 namespace ridgeline::core::gossip {
 
