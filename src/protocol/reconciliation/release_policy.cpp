@@ -217,7 +217,14 @@ void ReleasePolicy::update_demand(LocalTimeUs now_us) {
   demand_.deadline_us = release_us_;
   demand_.has_dispute = false;
   demand_.lacking_count = 0;
-  for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
+  demand_.is_lacking.assign(demand_.is_lacking.size(), false);
+  // This spares a cold start the access to each subject's track in each second.
+  const bool requires_offer = radio_.view.is_each_recovered() && !may_be_outdated;
+  const RadioId subject_count = radio_.table.get_size();
+  for (RadioId subject = 0; subject < subject_count; ++subject) {
+    if (requires_offer && offered_times_s_[subject] == no_time) {
+      continue;
+    }
     const bool is_absent = table_.get_held_version(subject) == absent_version &&
                            subject != radio_.context.get_own_id() && now_us < release_us_;
     const bool is_awaited = is_absent || is_withheld(subject);
@@ -252,7 +259,8 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
   const bool postpones_late_arrivals =
       !is_storage_trusted && now_us >= release_us_ && now_us < last_release_us;
   bool has_withheld_track = false;
-  for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
+  for (RadioId subject = 0; subject < radio_.table.get_size() && !view.is_each_recovered();
+       ++subject) {
     is_late_arrival_[subject] =
         is_late_arrival_[subject] || (is_arrival_late && radio_.table[subject].is_changed);
     const bool is_postponed = postpones_late_arrivals && is_late_arrival_[subject];

@@ -12,6 +12,12 @@ namespace {
 constexpr IncidentTimeS cutoff_step_s = 10;
 constexpr IncidentTimeS min_silence_s = 45;
 
+std::uint64_t hash_version(Version version, RadioId index) {
+  return version == absent_version || version == live_version
+             ? 0
+             : mix_bits(static_cast<std::uint64_t>(version) * max_radio_count + index);
+}
+
 }  // namespace
 
 ReplicatedTable::ReplicatedTable(RadioState& radio) : radio_(radio) {
@@ -35,20 +41,25 @@ void ReplicatedTable::update_cutoff(LocalTimeUs now_us) {
 }
 
 void ReplicatedTable::update_track_hash() {
-  resumption_count_ += std::erase_if(silent_subjects_, [this](RadioId subject) {
-    return hash_entry(EntryKind::track, subject) == 0;
-  });
+  const auto add_hash = [this](RadioId subject) {
+    const std::uint64_t hash = hash_version(get_track_version(subject), subject);
+    track_hash_ ^= hash;
+    return hash != 0;
+  };
+  for (const RadioId subject : silent_subjects_) {
+    radio_.table.prefetch(subject);
+  }
+  track_hash_ = 0;
+  resumption_count_ +=
+      std::erase_if(silent_subjects_, [&](RadioId subject) { return !add_hash(subject); });
   if (std::exchange(is_list_outdated_, false)) {
     silent_subjects_.clear();
+    track_hash_ = 0;
     for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
-      if (hash_entry(EntryKind::track, subject) != 0) {
+      if (add_hash(subject)) {
         silent_subjects_.push_back(subject);
       }
     }
-  }
-  track_hash_ = 0;
-  for (const RadioId subject : silent_subjects_) {
-    track_hash_ ^= hash_entry(EntryKind::track, subject);
   }
 }
 
@@ -73,10 +84,7 @@ std::uint64_t ReplicatedTable::hash_entry(EntryKind kind, RadioId index) const {
   if (kind == EntryKind::order) {
     return radio_.table.get_orders().hash_entry(index);
   }
-  const Version version = get_version(kind, index, 0);
-  return version == absent_version || version == live_version
-             ? 0
-             : mix_bits(static_cast<std::uint64_t>(version) * max_radio_count + index);
+  return hash_version(get_version(kind, index, 0), index);
 }
 
 Version ReplicatedTable::get_track_version(RadioId subject) const {
