@@ -14,6 +14,8 @@ constexpr float max_anchor_wait_s = 4;
 constexpr float max_request_wait_s = 12;
 constexpr float max_site_wait_s = 24;
 constexpr float full_backlog_bits = 800;
+/// This backlog alone makes the urgency exceed 2, so the waits of further reports are not weighed.
+constexpr float saturated_backlog_bits = 1.2F * full_backlog_bits;
 
 /// An old report weighs more, by the square of its age in this unit.
 constexpr float age_scale_s = 6;
@@ -88,13 +90,20 @@ Priority DemandScanner::select_priority(const Backlog& backlog) const {
 
 inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog) {
   Report& report = window_[index];
-  report.is_requested = false;
   const bool has_substitute =
       context_.now_cs < context_.substitute_end_cs && report.subject != context_.own_id;
-  report.demand &= has_substitute ? ~site_columns : ~ColumnMask{0};
+  // An unconditional store would make each cache line of a backlog dirty.
+  if (report.is_requested || has_substitute) [[unlikely]] {
+    report.is_requested = false;
+    report.demand &= has_substitute ? ~site_columns : ~ColumnMask{0};
+  }
   // A single request may have been served by a frame that was lost here.
   if (report.demand == 0 || (has_substitute && !report.has_repeated_request)) {
     return false;
+  }
+  backlog.requested_count += (report.demand & ~site_columns) != 0 ? 1 : 0;
+  if (backlog.bit_count >= saturated_backlog_bits) {
+    return true;
   }
   const float wait_s = std::max(0.0F, to_seconds(time_cs - report.since_cs));
   const float age = std::min(max_scaled_age, static_cast<float>(window_.get_end() - index) *
@@ -110,7 +119,6 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
   if ((report.demand & site_columns) != 0) {
     backlog.max_site_wait_s = std::max(backlog.max_site_wait_s, wait_s);
   }
-  backlog.requested_count += (report.demand & ~site_columns) != 0 ? 1 : 0;
   backlog.bit_count += width * (report.is_keyframe ? 1 : step_backlog_share);
   return true;
 }
@@ -118,24 +126,29 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
 inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, TimeCs time_cs,
                                        Backlog& backlog) {
   Report& report = window_[index];
+  if (!report.is_requested) {
+    return false;
+  }
   const ReportIndex successor = index + context_.radio_count;
   const bool has_successor = successor < window_.get_end();
-  const bool has_next_step = has_successor && window_[successor].has_codeword;
+  const auto has_next_step = [&] { return has_successor && window_[successor].has_codeword; };
   // An old baseless report shows that earlier requests have failed, so it is named beside its
   // successor. A step that no base awaits is of no use once a later one is held.
   const bool is_obsolete = status == ReportStatus::baseless
-                               ? has_next_step && window_.is_old(successor)
+                               ? window_.is_old(successor) && has_next_step()
                                : index < window_.get_next_index(report.subject) ||
-                                     (has_successor && (!report.is_offered || has_next_step) &&
-                                      window_.needs_anchor(report.subject));
+                                     (has_successor && window_.needs_anchor(report.subject) &&
+                                      (!report.is_offered || has_next_step()));
   // Restarted radios would otherwise keep asking for the old reports that are sent to each other.
   const bool is_before_start =
       window_.needs_anchor(report.subject) &&
       100 * (context_.layout.get_report_time_s(index) + 1) < context_.start_cs;
-  report.is_requested = report.is_requested && !is_obsolete && !is_before_start;
+  if (is_obsolete || is_before_start) {
+    report.is_requested = false;
+    return false;
+  }
   const float wait_s = to_seconds(time_cs - report.since_cs);
-  if (!report.is_requested || wait_s < 0 ||
-      (status == ReportStatus::baseless && startup_.is_far_behind())) {
+  if (wait_s < 0 || (status == ReportStatus::baseless && startup_.is_far_behind())) {
     return false;
   }
   backlog.own_request_count += 1;

@@ -25,7 +25,8 @@ class DemandScanner {
         conflicts_(state.conflicts) {}
 
   /// Returns the urgency that the present demand will have at `time_cs`: the sum of waiting time
-  /// times population, in units of what justifies an extra frame.
+  /// times population, in units of what justifies an extra frame. A result above 2 is only a lower
+  /// bound.
   float scan_demand(TimeCs time_cs);
   /// Returns the items of the last scan, oldest first.
   [[nodiscard]] const BoundedList<ReportIndex>& get_items() const { return items_; }

@@ -77,6 +77,24 @@ void ReportWindow::prefetch_recent_reports() const {
                   static_cast<std::size_t>(end_index_ % context_.radio_count));
 }
 
+void ReportWindow::prefetch_active_reports(ReportIndex end_index) {
+  // A microcontroller has no data cache.
+  if constexpr (sizeof(void*) == 8) {
+    const ReportIndex radio_count = context_.radio_count;
+    ReportIndex round_begin = begin_index_ - begin_index_ % radio_count;
+    active_.visit_indexes(begin_index_, end_index, [&](ReportIndex index) {
+      while (index - round_begin >= radio_count) {
+        round_begin += radio_count;
+      }
+      const Report& report = (*this)[index];
+      prefetch_line(&report.demand);
+      prefetch_line(&report.width);
+      prefetch_line(&next_indexes_[static_cast<std::size_t>(index - round_begin)]);
+      return true;
+    });
+  }
+}
+
 ReportIndex ReportWindow::find_next_index(RadioId subject) const {
   const std::optional<ReportIndex> index =
       table_.has_base(subject)

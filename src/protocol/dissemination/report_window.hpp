@@ -129,10 +129,7 @@ class ReportWindow {
   template <typename Visit>
   void visit_active_reports(ReportIndex end_index, Visit visit) {
     end_index = std::min(end_index, end_index_);
-    active_.visit_indexes(begin_index_, end_index, [this](ReportIndex index) {
-      __builtin_prefetch(&(*this)[index].subject);
-      return true;
-    });
+    prefetch_active_reports(end_index);
     active_.visit_indexes(begin_index_, end_index, [&](ReportIndex index) {
       const Report& report = (*this)[index];
       const bool is_active = report.is_requested || (report.has_codeword && report.demand != 0);
@@ -148,6 +145,7 @@ class ReportWindow {
     const ReportIndex position = index - lap_begin_;
     return static_cast<std::size_t>(position >= 0 ? position : position + size_);
   }
+  void prefetch_active_reports(ReportIndex end_index);
   [[nodiscard]] ReportIndex find_next_index(RadioId subject) const;
   void set_codeword(ReportIndex index, Codeword codeword);
   bool merge_track(RadioId subject, const Track& track, bool is_keyframe);

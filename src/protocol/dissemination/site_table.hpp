@@ -49,7 +49,7 @@ class SiteTable {
   [[nodiscard]] bool is_hub() const;
   void record_hub() { hub_cs_ = context_.now_cs; }
   [[nodiscard]] bool has_hub_neighbor() const;
-  void prefetch_neighbor(RadioId radio) const { __builtin_prefetch(&neighbors_[radio]); }
+  void prefetch_neighbor(RadioId radio) const { prefetch_line(&neighbors_[radio]); }
   [[nodiscard]] bool is_neighbor(RadioId radio) const { return neighbors_[radio].is_listed; }
   [[nodiscard]] float get_margin_db(RadioId neighbor) const {
     return neighbors_[neighbor].margin_db;

@@ -5,6 +5,13 @@
 
 namespace ridgeline::core {
 
+/// Starts loading the cache line of `address`.
+[[gnu::always_inline]] inline void prefetch_line(const void* address) {
+  __builtin_prefetch(address);
+  // GCC otherwise deletes a loop or a function that only prefetches.
+  asm volatile("");
+}
+
 /// Starts loading `values` into the CPU cache. A simulator's nodes exceed any processor's cache,
 /// and concurrent cache misses take little longer than one.
 template <typename Value>
@@ -12,9 +19,7 @@ template <typename Value>
   constexpr std::size_t cache_line_bytes = 64;
   const std::span<const std::byte> bytes = std::as_bytes(values);
   for (std::size_t offset = 0; offset < bytes.size(); offset += cache_line_bytes) {
-    __builtin_prefetch(&bytes[offset]);
-    // GCC otherwise deletes a loop that only prefetches.
-    asm volatile("");
+    prefetch_line(&bytes[offset]);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/orders/order_table.hpp"
+#include "protocol/platform/prefetch.hpp"
 #include "protocol/state/cleared_lineages.hpp"
 #include "protocol/tracking/context.hpp"
 
@@ -30,7 +31,7 @@ class SubjectTable {
   Subject& operator[](RadioId subject) { return subjects_[subject]; }
   const Subject& operator[](RadioId subject) const { return subjects_[subject]; }
   /// Hides the cache miss of a later access. A simulator's tables exceed any processor's cache.
-  void prefetch(RadioId subject) const { __builtin_prefetch(&subjects_[subject]); }
+  void prefetch(RadioId subject) const { prefetch_line(&subjects_[subject]); }
   [[nodiscard]] RadioId get_size() const { return static_cast<RadioId>(subjects_.size()); }
 
   /// Advances the subject's track by one round. Requires `has_base`.
