@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 namespace ridgeline {
 namespace {
@@ -82,9 +83,16 @@ std::optional<RegionError> find_region_error(const Scenario& scenario) {
                                     region->max_hourly_airtime)) {
     return RegionError{"budget", "hourly_airtime", *cause};
   }
-  if (auto cause = find_range_error(*region, scenario.terrain.frequency_mhz,
-                                    region->min_frequency_mhz, region->max_frequency_mhz)) {
-    return RegionError{"terrain", "frequency_mhz", *cause};
+  // Whole hertz keep a channel that exactly fills the band within it.
+  const double half_width_hz = scenario.radio.bandwidth_hz / 2.0;
+  if (auto cause =
+          find_range_error(*region, scenario.terrain.frequency_mhz,
+                           std::round(region->min_frequency_mhz * 1e6 + half_width_hz) / 1e6,
+                           std::round(region->max_frequency_mhz * 1e6 - half_width_hz) / 1e6)) {
+    return RegionError{
+        "terrain", "frequency_mhz",
+        fmt::format("{}, and the channel of radio.bandwidth_hz = {} must fit the band", *cause,
+                    scenario.radio.bandwidth_hz)};
   }
   return std::nullopt;
 }

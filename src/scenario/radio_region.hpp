@@ -16,7 +16,7 @@ struct RadioRegion {
   std::string_view name;
   /// For error messages.
   std::string_view rule;
-  /// The default of `terrain.frequency_mhz`, and its bounds.
+  /// The default of `terrain.frequency_mhz`, and the edges of the band.
   double frequency_mhz = 0;
   double min_frequency_mhz = 0;
   double max_frequency_mhz = 0;

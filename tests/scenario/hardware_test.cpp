@@ -127,6 +127,16 @@ TEST_F(HardwareKeys, SettingThatBreaksARuleIsRefusedWithThatRule) {
   expect_error({"radio.region=us-915"}, "radio.bandwidth_hz: radio.spreading_factor and");
 }
 
+TEST_F(HardwareKeys, WholeChannelMustBeInsideTheBand) {
+  expect_error({lora, "terrain.frequency_mhz=902.2"}, "902.2 is below 902.25");
+  expect_error({lora, "terrain.frequency_mhz=928"}, "radio.bandwidth_hz = 500000 must fit");
+  const Scenario at_edge = load_with({lora, "terrain={frequency_mhz=927.75, generator={seed=1}}"});
+  EXPECT_EQ(at_edge.terrain.frequency_mhz, 927.75);
+  EXPECT_EQ(load_with({"radio.region=eu-869", "radio.bandwidth_hz=250000", "radio.tx_power_dbm=27"})
+                .terrain.frequency_mhz,
+            869.525);
+}
+
 TEST_F(HardwareKeys, ContradictoryModulationIsRefused) {
   expect_error({"radio.profile=sx1276"}, "expected one of none, sx1262-lora");
   expect_error({gfsk, "radio.bitrate_bps=20000"}, "\"sx1262-gfsk\" gives 38400; remove this key");
