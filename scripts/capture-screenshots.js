@@ -1,7 +1,8 @@
 // Writes docs/images/map.png from a real cluster, or docs/images/report.png from a simulation, both
 // with 400 radios. The map takes 4 minutes. docs/images/zones.png shows the example incident.
 // docs/images/orders.png shows an evacuation in it, at the post and on a phone.
-// Usage: node scripts/capture-screenshots.js map|zones|orders|report
+// docs/images/history.png shows trails in the demo, and takes 7 minutes.
+// Usage: node scripts/capture-screenshots.js map|zones|orders|history|report
 
 import { appendFileSync, cpSync, readFileSync } from "node:fs";
 import { join } from "node:path";
@@ -24,6 +25,9 @@ fault = [
 ]
 `;
 const MAP_CAPTURE_TIME_S = 235;
+
+const HISTORY_CAPTURE_TIME_S = 430;
+const DEMO_COMMAND_RADIO = 19;
 
 const REPORT_SCENARIO = `
 duration_s = 3600
@@ -139,6 +143,28 @@ async function captureOrders(page, path) {
   }
 }
 
+async function captureHistory(page, path) {
+  const directory = createDirectory({
+    "demo.toml": readFileSync(join(REPOSITORY_DIRECTORY, "scenarios/demo.toml")),
+  });
+  const cluster = await startServer(directory, "cluster demo.toml --work-directory work");
+  try {
+    await page.waitForTimeout(1000 * HISTORY_CAPTURE_TIME_S);
+    await page.setViewportSize({ width: 1280, height: 760 });
+    await page.goto(readRadioUrl(directory, DEMO_COMMAND_RADIO));
+    await page.click("#zone-acknowledge");
+    await page.click(".history-button");
+    await page.click("#trail-tab");
+    await page.fill("#trail-search", "Crew 5");
+    await page.click('#trail-matches button:has(.row-name:text-is("Crew 5"))');
+    await page.waitForSelector(".trail-row");
+    await page.waitForResponse("**/api/view");
+    await page.screenshot({ path, animations: "disabled" });
+  } finally {
+    await cluster.stop();
+  }
+}
+
 async function captureReport(page, path) {
   const directory = createDirectory({ "incident.toml": REPORT_SCENARIO });
   const { stdout, stderr } = runRidgeline(
@@ -157,9 +183,11 @@ const capture = {
   map: captureMap,
   zones: captureZones,
   orders: captureOrders,
+  history: captureHistory,
   report: captureReport,
 }[name];
-if (!capture) throw new Error(`argument is ${name}, expected map, zones, orders or report`);
+if (!capture)
+  throw new Error(`argument is ${name}, expected map, zones, orders, history or report`);
 const browser = await launchBrowser();
 await capture(await browser.newPage(), join(REPOSITORY_DIRECTORY, `docs/images/${name}.png`));
 await browser.close();
