@@ -9,10 +9,7 @@ namespace ridgeline {
 namespace {
 
 std::uint64_t count_violations(const Scenario& scenario, Check check) {
-  SimulationOptions options;
-  options.thread_count = 1;
-  return run_simulation(scenario, Protocol(default_protocol_name), options)
-      .violations.get_count(check);
+  return simulate_scenario(scenario).violations.get_count(check);
 }
 
 void expect_known_violation(const Scenario& scenario, Check check) {

@@ -19,9 +19,7 @@ class FaultScenarioTest : public testing::TestWithParam<std::filesystem::path> {
 
 TEST_P(FaultScenarioTest, KeepsEveryPromiseAndRecovers) {
   const Scenario scenario = load_scenario(GetParam());
-  SimulationOptions options;
-  options.thread_count = 1;
-  const Report report = run_simulation(scenario, make_protocol(), options);
+  const Report report = simulate_scenario(scenario);
   for (const SearchFailure& failure : find_failures(report)) {
     ADD_FAILURE() << failure.description;
   }

@@ -40,10 +40,7 @@ std::vector<FaultRun> list_runs() {
 
 std::vector<SearchFailure> simulate_failures(const FaultRun& run) {
   const std::vector<std::string> overrides = {"seed=" + std::to_string(run.seed)};
-  SimulationOptions options;
-  options.thread_count = 1;
-  return find_failures(
-      run_simulation(load_scenario(run.path, overrides), make_protocol(), options));
+  return find_failures(simulate_scenario(load_scenario(run.path, overrides)));
 }
 
 using FaultSeedTest = testing::TestWithParam<FaultRun>;

@@ -22,10 +22,7 @@ TEST_P(DeathOutOfContactTest, FinalPositionsReachEveryConnectedMap) {
                                "fault=[{kind='" + fault_kind +
                                    "', radios=[10, 11, 12, 13, 14, 20], at_s=150, duration_s=250}, "
                                    "{kind='crash', radios=[1, 12, 41], at_s=300}]"});
-  SimulationOptions options;
-  options.thread_count = 1;
-  for (const SearchFailure& failure :
-       find_failures(run_simulation(scenario, make_protocol(), options))) {
+  for (const SearchFailure& failure : find_failures(simulate_scenario(scenario))) {
     ADD_FAILURE() << failure.description;
   }
 }

@@ -10,10 +10,8 @@ namespace {
 
 void expect_right_flags(std::uint64_t seed, int run_count) {
   Scenario scenario = draw_scenario(seed);
-  SimulationOptions options;
-  options.thread_count = 1;
   for (; run_count > 0; --run_count, ++scenario.seed) {
-    const Report report = run_simulation(scenario, make_protocol(), options);
+    const Report report = simulate_scenario(scenario);
     EXPECT_EQ(report.violations.get_count(Check::emergency), 0) << format_summary(report);
   }
 }
@@ -31,9 +29,7 @@ TEST(FlagRestartTest, FlagsOfRestartedSubjectsReachAllMaps) { expect_right_flags
 TEST(FlagRestartTest, MapsAreRebuiltWhileHundredsOfClearsSpread) {
   Scenario scenario = draw_scenario(12);
   scenario.duration_s = 215;
-  SimulationOptions options;
-  options.thread_count = 1;
-  const Report report = run_simulation(scenario, make_protocol(), options);
+  const Report report = simulate_scenario(scenario);
   EXPECT_EQ(report.violations.get_failure_count(), 0) << format_summary(report);
 }
 

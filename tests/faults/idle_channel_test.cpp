@@ -10,12 +10,6 @@
 namespace ridgeline {
 namespace {
 
-Report simulate_scenario(const Scenario& scenario) {
-  SimulationOptions options;
-  options.thread_count = 1;
-  return run_simulation(scenario, make_protocol(), options);
-}
-
 /// Returns a roster of 700 at 15% loss, of which only the radios at `positions_m` ever run.
 Scenario make_mostly_absent_roster(std::vector<Vector2> positions_m, IncidentTimeS duration_s) {
   std::vector<RadioId> absent_radios(700 - positions_m.size());

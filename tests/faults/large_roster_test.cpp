@@ -20,9 +20,7 @@ TEST(LargeRosterTest, ThousandRadiosKeepEveryPromiseThroughStartAndDeparture) {
   const std::vector<std::string> overrides = {"generator.radio_count=1000",
                                               "generator.min_drive_m=0",
                                               "generator.departure_s=300", "duration_s=540"};
-  SimulationOptions options;
-  options.thread_count = 2;
-  const Report report = run_simulation(load_scenario(path, overrides), make_protocol(), options);
+  const Report report = simulate_scenario(load_scenario(path, overrides), /*thread_count=*/2);
   for (const SearchFailure& failure : find_failures(report)) {
     ADD_FAILURE() << failure.description;
   }
@@ -36,9 +34,7 @@ TEST(LargeRosterTest, RestartedRadiosShowTheirStoredPositionsOfDeadRadiosInTime)
   const std::vector<std::string> overrides = {"generator.radio_count=1000", "duration_s=300",
                                               "fault.0.at_s=120",           "fault.1.at_s=170",
                                               "fault.1.random=10",          "fault.1.duration_s=5"};
-  SimulationOptions options;
-  options.thread_count = 2;
-  const Report report = run_simulation(load_scenario(path, overrides), make_protocol(), options);
+  const Report report = simulate_scenario(load_scenario(path, overrides), /*thread_count=*/2);
   EXPECT_EQ(report.violations.get_count(Check::vanished), 0) << format_summary(report);
 }
 
@@ -54,9 +50,7 @@ void expect_no_violation_through_hundred_restarts(int seed) {
                                               "fault.1.random=100",
                                               "fault.1.duration_s=10",
                                               "seed=" + std::to_string(seed)};
-  SimulationOptions options;
-  options.thread_count = 4;
-  const Report report = run_simulation(load_scenario(path, overrides), make_protocol(), options);
+  const Report report = simulate_scenario(load_scenario(path, overrides), /*thread_count=*/4);
   EXPECT_EQ(report.violations.get_total_count(), 0) << format_summary(report);
   EXPECT_EQ(report.radio_count, 2000);
 }
@@ -74,9 +68,7 @@ Report simulate_two_thousand_radios(const std::vector<std::string>& overrides) {
   const std::filesystem::path path =
       std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY).parent_path() / "suite" /
       "evacuation-2000.toml";
-  SimulationOptions options;
-  options.thread_count = 4;
-  return run_simulation(load_scenario(path, overrides), make_protocol(), options);
+  return simulate_scenario(load_scenario(path, overrides), /*thread_count=*/4);
 }
 
 // The codewords are longest in the last minute.

@@ -20,9 +20,7 @@ TEST_P(LastKnownOrderingTest, NoPositionMovesBackInASparsePartition) {
       std::filesystem::path(RIDGELINE_FAULT_SCENARIO_DIRECTORY) / "overlapping.toml";
   const std::vector<std::string> overrides = {"seed=" + std::to_string(GetParam()),
                                               "duration_s=601"};
-  SimulationOptions options;
-  options.thread_count = 1;
-  const Report report = run_simulation(load_scenario(path, overrides), make_protocol(), options);
+  const Report report = simulate_scenario(load_scenario(path, overrides));
   EXPECT_EQ(report.violations.get_count(Check::ordering), 0) << format_summary(report);
 }
 

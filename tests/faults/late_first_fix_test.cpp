@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "faults/suite_case.hpp"
 #include "medium/test_scenario.hpp"
-#include "simulator/simulation.hpp"
 
 namespace ridgeline {
 namespace {
@@ -10,12 +10,9 @@ std::uint64_t count_rebuild_violations(double first_fix_s) {
   Scenario scenario =
       make_static_scenario({{0, 0}, {50, 0}, {100, 0}, {150, 0}, {200, 0}, {250, 0}}, 130);
   scenario.gnss_error.first_fix_s = first_fix_s;
-  SimulationOptions options;
-  options.thread_count = 1;
   std::uint64_t violation_count = 0;
   for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) {
-    violation_count += run_simulation(scenario, Protocol(default_protocol_name), options)
-                           .violations.get_count(Check::rebuild);
+    violation_count += simulate_scenario(scenario).violations.get_count(Check::rebuild);
   }
   return violation_count;
 }

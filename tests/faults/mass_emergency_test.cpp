@@ -14,9 +14,7 @@ namespace {
 
 /// 83 of 84 radios raise their flags, and 83 then restart with empty storage.
 TEST(MassEmergencyTest, SoleHolderReturnsAllFlagsToEveryMap) {
-  SimulationOptions options;
-  options.thread_count = 1;
-  const Report report = run_simulation(draw_scenario(131'679), make_protocol(), options);
+  const Report report = simulate_scenario(draw_scenario(131'679));
   EXPECT_EQ(report.violations.get_count(Check::emergency), 0);
 }
 
@@ -40,11 +38,9 @@ TEST(MassEmergencyTest, FortyRaisesCrossCrewsWithoutGnssWithin120Seconds) {
   scenario.channel.loss = 0.15;
   scenario.faults = {make_fault(FaultKind::gnss_outage, radios_without_gnss, 0, 400),
                      make_fault(FaultKind::emergency, subjects, 45, 400)};
-  SimulationOptions options;
-  options.thread_count = 1;
   double worst_delay_s = 0;
   for (scenario.seed = 1; scenario.seed <= 20; ++scenario.seed) {
-    const Report report = run_simulation(scenario, make_protocol(), options);
+    const Report report = simulate_scenario(scenario);
     ASSERT_TRUE(report.everyone.undelivered_flags.empty());
     worst_delay_s = std::max(worst_delay_s, report.everyone.flag_latency.worst_s);
   }

@@ -24,9 +24,7 @@ Report simulate_early_flags(int duration_s, double flag_duration_s) {
   flags.duration_s = flag_duration_s;
   flags.selection = RadioSelection::all;
   scenario.faults = {flags};
-  SimulationOptions options;
-  options.thread_count = 1;
-  return run_simulation(scenario, make_protocol(), options);
+  return simulate_scenario(scenario);
 }
 
 TEST(MassFlagTest, AllMapsAreBuiltAfter400FlagsBeforeTheFirstFix) {
@@ -43,11 +41,9 @@ TEST(MassClearTest, ClearsOf400ProvisionalRaisesReachAllMapsWithin120Seconds) {
 
 /// In both scenarios, over 350 radios raise their flags and then clear them together.
 TEST(MassClearTest, HundredsOfClearsReachAllMapsWithin120Seconds) {
-  SimulationOptions options;
-  options.thread_count = 1;
   std::uint64_t late_count = 0;
   for (const std::uint64_t seed : {32'000'025, 32'000'362}) {
-    const Report report = run_simulation(draw_scenario(seed), make_protocol(), options);
+    const Report report = simulate_scenario(draw_scenario(seed));
     late_count += report.violations.get_count(Check::emergency);
   }
   EXPECT_EQ(late_count, 0);

@@ -19,9 +19,7 @@ TEST(OrderFaultsTest, NoStatementIsWrongOrMissingUnderRandomFaults) {
     if (scenario.get_radio_count() > max_radio_count) {
       continue;
     }
-    SimulationOptions options;
-    options.thread_count = 1;
-    const Report report = run_simulation(scenario, make_protocol(), options);
+    const Report report = simulate_scenario(scenario);
     EXPECT_EQ(report.violations.get_count(Check::order), 0) << format_summary(report);
     for (const OrderReport& order : report.orders) {
       acknowledged_count += order.tally.acknowledged_count;

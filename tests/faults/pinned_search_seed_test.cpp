@@ -7,12 +7,6 @@
 namespace ridgeline {
 namespace {
 
-Report simulate_scenario(const Scenario& scenario) {
-  SimulationOptions options;
-  options.thread_count = 1;
-  return run_simulation(scenario, make_protocol(), options);
-}
-
 void expect_no_failure(const Scenario& scenario) {
   for (const SearchFailure& failure : find_failures(simulate_scenario(scenario))) {
     ADD_FAILURE() << failure.description;

@@ -21,9 +21,7 @@ Report simulate_repeater(const std::string& battery_wh) {
       "[[fault]]\nkind = 'emergency'\nradios = 'all'\nat_s = 1000\n"
       "[[repeater]]\nlatitude_deg = 39.5\nlongitude_deg = -121\ntx_power_dbm = 44\nbattery_wh = " +
           battery_wh));
-  SimulationOptions options;
-  options.thread_count = 1;
-  return run_simulation(scenario, make_protocol(), options);
+  return simulate_scenario(scenario);
 }
 
 TEST(RepeaterEnergyTest, StrongRepeaterWithALargeBatteryKeepsItsBudget) {

@@ -12,12 +12,10 @@ constexpr int seed_count = 12;
 
 /// Returns one report for each seed, at 15% loss.
 std::vector<Report> simulate_seeds(Scenario scenario) {
-  SimulationOptions options;
-  options.thread_count = 1;
   scenario.channel.loss = 0.15;
   std::vector<Report> reports;
   for (scenario.seed = 1; scenario.seed <= seed_count; ++scenario.seed) {
-    reports.push_back(run_simulation(scenario, make_protocol(), options));
+    reports.push_back(simulate_scenario(scenario));
   }
   return reports;
 }

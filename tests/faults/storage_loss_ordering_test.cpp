@@ -58,10 +58,8 @@ class StorageLossOrderingTest : public testing::Test {
  protected:
   /// Sets the counts to their totals over seeds 1 to `seed_count`.
   void simulate_seeds(Scenario scenario, std::uint64_t seed_count = 20) {
-    SimulationOptions options;
-    options.thread_count = 1;
     for (scenario.seed = 1; scenario.seed <= seed_count; ++scenario.seed) {
-      const Report report = run_simulation(scenario, make_protocol(), options);
+      const Report report = simulate_scenario(scenario);
       ordering_count += report.violations.get_count(Check::ordering);
       vanished_count += report.violations.get_count(Check::vanished);
     }
@@ -118,11 +116,8 @@ TEST_F(StorageLossOrderingTest, HolderWithASmallAirtimeBudgetAnswers) {
 TEST(ScarceAirtimeFinalPositionTest, ArrivesInTimeWithScarceAirtime) {
   Scenario scenario = make_scenario(4, 500, {make_partition(observer, 110, 90)});
   scenario.budget.airtime = 0.005;
-  SimulationOptions options;
-  options.thread_count = 1;
   for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) {
-    for (const SearchFailure& failure :
-         find_failures(run_simulation(scenario, make_protocol(), options))) {
+    for (const SearchFailure& failure : find_failures(simulate_scenario(scenario))) {
       ADD_FAILURE() << failure.description;
     }
   }
@@ -191,12 +186,9 @@ TEST_F(StorageLossOrderingTest, TrackThatIsSupersededDuringItsSyncIsNotShown) {
 
 /// Expects at least one violation of `check` over seeds 1 to `seed_count`.
 void expect_known_violation(Scenario scenario, Check check, std::uint64_t seed_count = 20) {
-  SimulationOptions options;
-  options.thread_count = 1;
   std::uint64_t violation_count = 0;
   for (scenario.seed = 1; scenario.seed <= seed_count && violation_count == 0; ++scenario.seed) {
-    violation_count +=
-        run_simulation(scenario, make_protocol(), options).violations.get_count(check);
+    violation_count += simulate_scenario(scenario).violations.get_count(check);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(violation_count, 0), "violation_count");
 }
@@ -316,9 +308,7 @@ TEST_F(StorageLossOrderingTest, StoredPositionsAreShownInTimeNearAStrongerRepeat
 }
 
 TEST(MassRestartVanishedTest, StoredPositionsAreShownInTimeOnALossyChannel) {
-  SimulationOptions options;
-  options.thread_count = 1;
-  const Report report = run_simulation(draw_scenario(20002199), make_protocol(), options);
+  const Report report = simulate_scenario(draw_scenario(20002199));
   EXPECT_EQ(report.violations.get_count(Check::vanished), 0);
 }
 

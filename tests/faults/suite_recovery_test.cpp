@@ -22,6 +22,19 @@ TEST_P(ColdStartTest, EveryMapIsCompleteWithinTwoMinutes) {
 INSTANTIATE_TEST_SUITE_P(Files, ColdStartTest,
                          testing::Values("ridges-c.toml", "bitrate-10k.toml"));
 
+// The backlog of a cold start is no overload, so load control must not answer it with more slack.
+// The late first fix moves the end of that backlog to the first scored minute.
+TEST(ColdStartRadiusTest, RadiiAfterAColdStartAreThoseOfTheSteadyState) {
+  const Report report =
+      simulate_suite_case("reference.toml", {"duration_s=300", "gnss.first_fix_s=75"});
+  const MinuteReport& first = report.minutes.at(2);
+  const MinuteReport& steady = report.minutes.at(4);
+  EXPECT_LE(first.foot_radius_p50_m, 1.02 * steady.foot_radius_p50_m);
+  EXPECT_LE(first.foot_radius_p95_m, 1.05 * steady.foot_radius_p95_m);
+  EXPECT_LE(first.aboard_radius_p95_m, 1.2 * steady.aboard_radius_p95_m);
+  EXPECT_LE(steady.foot_radius_p95_m, 120);
+}
+
 TEST(ExpectedFailureRebuildTest, EveryMapIsCompleteWithinTwoMinutesOnAnOverloadedChannel) {
   const Report report =
       simulate_suite_case("ridges-c.toml", {"duration_s=130", "radio.bitrate_bps=5000"});
@@ -29,17 +42,13 @@ TEST(ExpectedFailureRebuildTest, EveryMapIsCompleteWithinTwoMinutesOnAnOverloade
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
 }
 
-/// Expects a `rebuild` violation in the first `duration_s` of the fault search scenario `seed`.
 /// Runs the fault search's scenario `seed` on up to `run_count` consecutive channel seeds.
 void expect_late_rebuild(std::uint64_t seed, IncidentTimeS duration_s, int run_count = 1) {
   Scenario scenario = draw_scenario(seed);
   scenario.duration_s = duration_s;
-  SimulationOptions options;
-  options.thread_count = 1;
   std::uint64_t rebuild_count = 0;
   for (; run_count > 0 && rebuild_count == 0; --run_count, ++scenario.seed) {
-    rebuild_count =
-        run_simulation(scenario, make_protocol(), options).violations.get_count(Check::rebuild);
+    rebuild_count = simulate_scenario(scenario).violations.get_count(Check::rebuild);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rebuild_count, 0), "rebuild_count");
 }

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "faults/suite_case.hpp"
 #include "fuzz/random_scenario.hpp"
-#include "simulator/simulation.hpp"
 
 namespace ridgeline {
 namespace {
@@ -30,9 +30,7 @@ TEST(ZoneFaultsTest, NoCertaintyIsWrongUnderRandomFaults) {
       continue;
     }
     add_zones(scenario);
-    SimulationOptions options;
-    options.thread_count = 1;
-    const Report report = run_simulation(scenario, Protocol(default_protocol_name), options);
+    const Report report = simulate_scenario(scenario);
     EXPECT_EQ(report.violations.get_count(Check::zone), 0) << format_summary(report);
     for (const ZoneTally& zone : report.zones) {
       total.inside_count += zone.inside_count;

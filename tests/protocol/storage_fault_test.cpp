@@ -11,6 +11,19 @@ class StorageFaultTest : public MeshTest {
  protected:
   void SetUp() override { subject_radio.track = make_patrol_track(subject_start_m, 4000); }
 
+  /// Restores the storage of the warm-up at 200 s. A raise in isolation then makes it look recent.
+  void restore_backup_and_sync_it() {
+    warm_up_mesh();
+    const Bytes backup = disk.get_durable_storage();
+    mesh.run_until(200);
+    last_fix_s = get_subject_entry().fix_time_s;
+    observer_radio.is_isolated = true;
+    restart_radio(observer, 0, backup);
+    mesh.set_emergency(observer, true);
+    mesh.run_until(203);
+    observer_radio.is_isolated = false;
+  }
+
   /// Restarts the observer's process, whose unsynced writes stay readable.
   void restart_process() {
     disk.has_write_cache = true;
@@ -330,15 +343,7 @@ TEST_F(StorageFaultTest, RestartAfterABootWithAReadErrorShowsNoOlderPosition) {
 }
 
 TEST_F(StorageFaultTest, RecentBackupOnAFullDiskShowsNoOlderPosition) {
-  warm_up_mesh();
-  const Bytes backup = disk.get_durable_storage();
-  mesh.run_until(200);
-  last_fix_s = get_subject_entry().fix_time_s;
-  observer_radio.is_isolated = true;
-  restart_radio(observer, 0, backup);
-  mesh.set_emergency(observer, true);
-  mesh.run_until(203);
-  observer_radio.is_isolated = false;
+  restore_backup_and_sync_it();
   disk.is_sync_failing = true;
   restart_radio(observer, 0);
   expect_no_older_position(340, EntryStatus::live);
@@ -406,15 +411,7 @@ TEST_F(StorageFaultTest, SecondRestartAfterAReadOnlyDiskShowsNoOlderPosition) {
 }
 
 TEST_F(StorageFaultTest, RecentBackupStandsInForNoTrackAfterASecondRestart) {
-  warm_up_mesh();
-  const Bytes backup = disk.get_durable_storage();
-  mesh.run_until(200);
-  last_fix_s = get_subject_entry().fix_time_s;
-  observer_radio.is_isolated = true;
-  restart_radio(observer, 0, backup);
-  mesh.set_emergency(observer, true);
-  mesh.run_until(203);
-  observer_radio.is_isolated = false;
+  restore_backup_and_sync_it();
   disk.is_read_only = true;
   restart_radio(observer, 0);
   // The catch-up has ended by then, and `rebuild` is not yet due.

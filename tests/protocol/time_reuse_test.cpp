@@ -46,6 +46,17 @@ class TimeReuseTest : public testing::Test {
  protected:
   static constexpr int leap_error_s = 18;
 
+  /// Radios 0 to 2 are off during a correction, and from 200 s on hear no radio that saw it.
+  void miss_correction_in_partition() {
+    add_shared_error(leap_error_s, 80);
+    mesh.run_until(75);
+    crash_radios({0, 1, 2});
+    mesh.run_until(200);
+    mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
+      return (frame.sender <= 2) == (receiver <= 2);
+    };
+  }
+
   /// True for an exchange frame with entries that state a time correction.
   bool has_time_errors(const AirFrame& frame) {
     const auto message =
@@ -394,14 +405,8 @@ TEST_F(TimeReuseTest, StopAfterTheCorrectionOfANeighborUnderstatesNoAge) {
 }
 
 TEST_F(TimeReuseTest, SecondBootAfterAMissedCorrectionUnderstatesNoAge) {
-  add_shared_error(leap_error_s, 80);
-  mesh.run_until(75);
-  crash_radios({0, 1, 2});
-  mesh.run_until(200);
-  // Radios 0 and 2 verify each other's clocks, and hear no radio that saw the correction.
-  mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
-    return (frame.sender <= 2) == (receiver <= 2);
-  };
+  miss_correction_in_partition();
+  // Radios 0 and 2 verify each other's clocks.
   mesh.boot_radio(0);
   mesh.boot_radio(2);
   mesh.run_until(260);
@@ -423,13 +428,7 @@ TEST_F(TimeReuseTest, NeighborThatCorrectedAloneStatesTheErrorAfterARestart) {
 }
 
 TEST_F(TimeReuseTest, TrackThatWasForwardedBeforeTheErrorWasKnownUnderstatesNoAge) {
-  add_shared_error(leap_error_s, 80);
-  mesh.run_until(75);
-  crash_radios({0, 1, 2});
-  mesh.run_until(200);
-  mesh.filter_frame = [](const AirFrame& frame, RadioId receiver) {
-    return (frame.sender <= 2) == (receiver <= 2);
-  };
+  miss_correction_in_partition();
   mesh.boot_radio(0);
   mesh.boot_radio(2, Bytes{});
   mesh.run_until(400);

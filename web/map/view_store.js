@@ -184,18 +184,16 @@ export class ViewStore {
    */
   getEntries(timeMs, gapEndMs) {
     return this.#records.map(({ flag, known, isPositionWithheld }, radio) => {
-      const hasEmergency = flag?.isRaised ?? false;
-      const flagVersion = flag?.version ?? 0;
-      const emergencyAge = flag?.isRaised ? this.#getEmergencyAge(flag, timeMs) : undefined;
-      const hasCommandAcknowledgment = flag?.hasCommandAcknowledgment;
-      const person = this.#incident.roster[radio];
+      const entry = {
+        person: this.#incident.roster[radio],
+        hasEmergency: flag?.isRaised ?? false,
+        flagVersion: flag?.version ?? 0,
+        emergencyAge: flag?.isRaised ? this.#getEmergencyAge(flag, timeMs) : undefined,
+        hasCommandAcknowledgment: flag?.hasCommandAcknowledgment,
+      };
       if (!known) {
         return {
-          person,
-          hasEmergency,
-          flagVersion,
-          emergencyAge,
-          hasCommandAcknowledgment,
+          ...entry,
           status: "unknown",
           ageS: 0,
           radiusM: 0,
@@ -205,11 +203,7 @@ export class ViewStore {
       }
       const { reported, requestTimeMs } = known;
       return {
-        person,
-        hasEmergency,
-        flagVersion,
-        emergencyAge,
-        hasCommandAcknowledgment,
+        ...entry,
         isAboard: reported.motion.aboard,
         ...extrapolateEntry(
           this.#incident,

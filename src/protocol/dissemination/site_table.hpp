@@ -63,7 +63,6 @@ class SiteTable {
     const float distance_m = measure_distance_m(radio);
     return distance_m >= 0 ? std::optional(distance_m) : std::nullopt;
   }
-  [[nodiscard]] bool has_own_position() const { return own_point_.has_value(); }
   /// Returns the distance of the farthest neighbor with a usable margin.
   [[nodiscard]] float get_reach_m() const { return std::ranges::max(reach_m_); }
   /// Returns the value for `Digest::reach_levels`.
