@@ -1,7 +1,6 @@
 #include "daemon/storage_conversion.hpp"
 
 #include <algorithm>
-#include <numeric>
 #include <optional>
 
 #include "link/datagram.hpp"
@@ -172,43 +171,6 @@ core::Settings replace_track_parameters(core::Settings settings,
   return settings;
 }
 
-IncidentTimeS get_drift_period_s(const core::Settings& settings) {
-  return static_cast<IncidentTimeS>(settings.drift_cycle_s) *
-         static_cast<IncidentTimeS>(settings.drift_shard_count);
-}
-
-/// Returns `track`, which `previous_context` gives its meaning, with the same fix and with a slack
-/// that covers the same area at its last report. The result depends on no state of this radio.
-core::Track convert_track(const core::Context& previous_context, const core::Context& context,
-                          const core::Track& track) {
-  const IncidentTimeS previous_period_s = get_drift_period_s(previous_context.settings);
-  const IncidentTimeS sample_time_s = track.confirmed_time_s - track.sample_lag_s;
-  Fix previous_fix = previous_context.model.get_fix(track);
-  // The previous round is not stored. It divides the time between the reports, and at a report
-  // the delayed prediction is the same for each such divisor.
-  if (previous_fix.period_s != 0) {
-    previous_fix.period_s = static_cast<std::uint16_t>(
-        std::gcd(track.confirmed_time_s - track.fix_time_s, previous_period_s));
-  }
-  const Position previous_center = core::extrapolate_fix(previous_fix, sample_time_s);
-
-  core::Track result = track;
-  result.drift =
-      core::scale_cell(track.drift, get_drift_period_s(context.settings), previous_period_s);
-  for (std::uint8_t level = 0; level < core::slack_level_count; ++level) {
-    result.attributes.slack_level = level;
-    const Position center = core::extrapolate_fix(context.model.get_fix(result), sample_time_s);
-    if (context.model.get_slack_cm(result) >=
-        previous_context.model.get_slack_cm(track) + get_distance_cm(center, previous_center)) {
-      return result;
-    }
-  }
-  // No level covers the confirmations. The slack of the fix itself depends on no track parameter.
-  result.attributes.slack_level = track.attributes.slack_level;
-  result.confirmed_time_s = track.fix_time_s;
-  return result;
-}
-
 /// Copies the stored orders. No merge can lower what a holder of the previous key has forged. So a
 /// new key keeps only the orders until `max_time_s` and their addressees, who answer again.
 void convert_orders(const core::Context& previous_context, const core::Context& context,
@@ -269,9 +231,7 @@ std::vector<std::uint8_t> reencode_storage(const Provisioning& provisioning,
                           core::list_track_parameters(resolved), {}, &SettingValue::value,
                           &SettingValue::value)) {
     for (StoredRecord& record : records) {
-      if (record.track.confirmed_time_s != core::no_time) {
-        record.track = convert_track(previous_context, context, record.track);
-      }
+      record.track = context.model.convert_track(previous_context.model, record.track);
     }
   }
   convert_orders(previous_context, context,

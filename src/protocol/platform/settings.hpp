@@ -36,6 +36,9 @@ struct Settings {
   /// to these, so their defaults must never change. Overrides of the round set them too.
   double drift_cycle_s = 0;
   double drift_shard_count = 0;
+  /// The `error_bound_m` that commit 6108c66c and earlier ones resolved. `RecordCodec` converts the
+  /// tracks that they stored.
+  double previous_error_bound_m = 0;
 };
 
 /// True if the roster's reports nearly fill the channel: from 616 radios at 20 kbps, and never for

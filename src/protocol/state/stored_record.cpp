@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <initializer_list>
 #include <numeric>
 
 #include "protocol/platform/byte_order.hpp"
@@ -115,13 +116,33 @@ bool has_valid_values(const StoredRecord& record) {
 
 IncidentTimeS decode_seconds(Cell cell) { return cell.column + cell.row * (1 << 15); }
 
+/// Returns the first of `seeds` under which the last of `words` is their checksum.
+std::optional<std::uint64_t> find_checksum_seed(std::initializer_list<std::uint64_t> seeds,
+                                                RadioId subject,
+                                                std::span<const std::uint64_t> words) {
+  const auto* seed = std::ranges::find_if(seeds, [&](std::uint64_t candidate) {
+    return words.back() == compute_checksum(candidate, subject, words);
+  });
+  return seed == seeds.end() ? std::nullopt : std::optional(*seed);
+}
+
+Settings make_previous_settings(Settings settings) {
+  settings.error_bound_m = settings.previous_error_bound_m;
+  return settings;
+}
+
+std::uint64_t derive_track_seed(const Provisioning& provisioning, const Settings& settings) {
+  return derive_checksum_seed(
+      provisioning.key,
+      hash_parameters(hash_provisioning(provisioning), list_track_parameters(settings)));
+}
+
 }  // namespace
 
 RecordCodec::RecordCodec(const Context& context)
     : context_(context),
-      checksum_seed_(derive_checksum_seed(
-          context.provisioning.key, hash_parameters(hash_provisioning(context.provisioning),
-                                                    list_track_parameters(context.settings)))),
+      checksum_seed_(derive_track_seed(context.provisioning, context.settings)),
+      previous_checksum_seed_(derive_track_seed(context.provisioning, make_previous_settings(context.settings))),
       legacy_checksum_seed_(derive_checksum_seed(
           context.provisioning.key,
           static_cast<std::uint64_t>(context.provisioning.incident_start_unix_s))) {}
@@ -168,7 +189,7 @@ std::optional<SampleRecord> RecordCodec::decode_sample_record(const Bytes& bytes
       static_cast<MotionClass>(words[0] >> 8U & 0xfU),
       {}};
   if (bytes[0] != storage_format_version || sample.motion > max_motion ||
-      words.back() != compute_checksum(checksum_seed_, sample_record_subject, words)) {
+      !find_checksum_seed({checksum_seed_, previous_checksum_seed_}, sample_record_subject, words)) {
     return std::nullopt;
   }
   return SampleRecord{sample, unpack_bit(words[0], 12)
@@ -178,8 +199,11 @@ std::optional<SampleRecord> RecordCodec::decode_sample_record(const Bytes& bytes
 
 std::optional<StoredRecord> RecordCodec::decode_record(RadioId subject, const Bytes& bytes) const {
   const auto words = load_words(bytes);
-  if (bytes[0] != storage_format_version ||
-      words.back() != compute_checksum(checksum_seed_, subject, words)) {
+  const std::optional<std::uint64_t> seed =
+      bytes[0] == storage_format_version
+          ? find_checksum_seed({checksum_seed_, previous_checksum_seed_}, subject, words)
+          : std::nullopt;
+  if (!seed) {
     return std::nullopt;
   }
   StoredRecord record;
@@ -213,15 +237,21 @@ std::optional<StoredRecord> RecordCodec::decode_record(RadioId subject, const By
   record.notice.is_provisional_raise = unpack_bit(words[4], 35);
   record.notice.is_first_raise = unpack_bit(words[4], 41);
   record.notice.latest_time_s = static_cast<IncidentTimeS>(words[4] >> 42U);
-  return has_valid_values(record) ? std::optional(record) : std::nullopt;
+  if (!has_valid_values(record)) {
+    return std::nullopt;
+  }
+  if (seed != checksum_seed_) {
+    const TrackModel previous(context_.provisioning, make_previous_settings(context_.settings));
+    record.track = context_.model.convert_track(previous, record.track);
+  }
+  return record;
 }
 
 std::optional<StoredRecord> RecordCodec::decode_version_1_record(RadioId subject,
                                                                  const Version1Bytes& bytes) const {
   const auto words = load_words(bytes);
   if (bytes[0] != 1 || bytes[2] >= slack_level_count ||
-      (words.back() != compute_checksum(checksum_seed_, subject, words) &&
-       words.back() != compute_checksum(legacy_checksum_seed_, subject, words))) {
+      !find_checksum_seed({checksum_seed_, previous_checksum_seed_, legacy_checksum_seed_}, subject, words)) {
     return std::nullopt;
   }
   StoredRecord record;

@@ -64,6 +64,8 @@ class RecordCodec {
  private:
   const Context& context_;
   std::uint64_t checksum_seed_;
+  /// Under `Settings::previous_error_bound_m`.
+  std::uint64_t previous_checksum_seed_;
   /// The first release bound its records only to the key and the incident's start.
   std::uint64_t legacy_checksum_seed_;
 };

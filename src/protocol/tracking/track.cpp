@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "protocol/core.hpp"
 
@@ -113,6 +114,38 @@ std::uint32_t TrackModel::get_slack_cm(const Track& track) const {
       track.fix_time_s == track.confirmed_time_s ? max_rounding_cm : error_bound_cm_;
   return scale_slack_cm(accuracy_cm_ + offset_cm, track.attributes.slack_level) +
          get_gnss_excess_cm(track.attributes.gnss_level);
+}
+
+Track TrackModel::convert_track(const TrackModel& previous, const Track& track) const {
+  if (track.confirmed_time_s == no_time) {
+    return track;
+  }
+  const IncidentTimeS previous_period_s = previous.drift_period_s_;
+  const IncidentTimeS sample_time_s = track.confirmed_time_s - track.sample_lag_s;
+  Fix previous_fix = previous.get_fix(track);
+  // The previous round is not stored. It divides the time between the reports, and at a report
+  // the delayed prediction is the same for each such divisor.
+  if (previous_fix.period_s != 0) {
+    previous_fix.period_s = static_cast<std::uint16_t>(
+        std::gcd(track.confirmed_time_s - track.fix_time_s, previous_period_s));
+  }
+  const Position previous_center = extrapolate_fix(previous_fix, sample_time_s);
+
+  Track result = track;
+  result.drift =
+      scale_cell(track.drift, drift_period_s_, previous_period_s);
+  for (std::uint8_t level = 0; level < slack_level_count; ++level) {
+    result.attributes.slack_level = level;
+    const Position center = extrapolate_fix(get_fix(result), sample_time_s);
+    if (get_slack_cm(result) >=
+        previous.get_slack_cm(track) + get_distance_cm(center, previous_center)) {
+      return result;
+    }
+  }
+  // No level covers the confirmations. The slack of the fix itself depends on no track parameter.
+  result.attributes.slack_level = track.attributes.slack_level;
+  result.confirmed_time_s = track.fix_time_s;
+  return result;
 }
 
 std::uint32_t TrackModel::get_prediction_bound_cm(std::uint8_t slack_level) const {

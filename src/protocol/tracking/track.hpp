@@ -138,6 +138,9 @@ class TrackModel {
   [[nodiscard]] Cell get_expected_cell(const Track& base) const;
   /// Returns the track one round after `base`.
   [[nodiscard]] Track apply_step(const Track& base, const Step& step) const;
+  /// Returns `track`, which `previous` gives its meaning, with the same fix and with a slack that
+  /// covers the same area at its last report. The result depends on no state of this radio.
+  [[nodiscard]] Track convert_track(const TrackModel& previous, const Track& track) const;
 
   /// Returns the bound on the distance between the true and predicted positions at the last report.
   [[nodiscard]] std::uint32_t get_slack_cm(const Track& track) const;
