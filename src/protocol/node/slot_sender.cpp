@@ -13,8 +13,6 @@ constexpr std::int64_t planning_interval_us = 250'000;
 /// A radio at its budget waits for a body of this size, rather than send mostly framing.
 constexpr std::size_t min_digest_budget_bytes = 80;
 
-constexpr int short_slot_power_index = 0;
-
 }  // namespace
 
 SlotSender::SlotSender(RadioState& radio, const SampleHistory& history, Reconciler& reconciler)
@@ -165,7 +163,7 @@ void SlotSender::send_report(LocalTimeUs now_us) {
                                    reconciler_.make_slot_summary(now_us, slot), *capacity,
                                    get_digest_capacity(now_us, slot), body);
   if (body.size <= *capacity) {
-    radio_.link.send(slot, body, layout_.has_long_slot(report_index_) ? 0 : short_slot_power_index);
+    radio_.link.send(slot, body, 0);
     disseminator_.handle_sent_frame(slot, body);
   }
 }
