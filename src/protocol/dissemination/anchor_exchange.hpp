@@ -16,6 +16,8 @@ struct Backlog {
   /// Of the own requests for steps.
   float max_request_wait_s = 0;
   float bit_count = 0;
+  /// The bits of held reports that the mean site lacks, weighted by their age.
+  float utility_bits = 0;
   /// The held reports that a neighbor has asked for.
   float requested_count = 0;
   /// This radio's requests that are due.

@@ -9,6 +9,16 @@ constexpr float get_access_weight(Priority priority) {
   return static_cast<float>(1U << (2U * priority) >> 2U);
 }
 
+/// Returns the priority whose weight is nearest to `access_weight`, which is at least 1.
+constexpr Priority find_priority(float access_weight) {
+  constexpr float rounding_factor = 2.3;
+  Priority priority = 1;
+  while (priority < max_priority && access_weight > rounding_factor * get_access_weight(priority)) {
+    ++priority;
+  }
+  return priority;
+}
+
 /// Estimates how many radios contend with this one for extra frames. Collisions hide those frames,
 /// so it samples the owners' frames, which state whether their sender was waiting to send one.
 class ContentionEstimator {

@@ -1,6 +1,7 @@
 #include "protocol/dissemination/demand_scanner.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -47,6 +48,21 @@ constexpr float priority_report_count = 15;
 /// A radio with more requests probably shares them with its neighbors.
 constexpr float max_urgent_request_count = 4;
 
+/// A frame with this utility contends with `unit_utility_weight`. The exponent makes the radios
+/// that have just received from one direction win over the many that have little to add.
+constexpr float unit_utility_bits = 380;
+constexpr float unit_utility_weight = 16;
+constexpr float utility_exponent = 4;
+constexpr float max_utility_weight = 128;
+/// At a higher latency, all radios have more demand, so the unit grows with it.
+constexpr float unit_utility_latency_s = 6;
+/// A report's utility doubles up to this age. A keyframe counts with this width.
+constexpr float utility_age_s = 16;
+constexpr float max_utility_width = 10;
+/// A requester counts as this share of all sites, and fewer sites count as this many.
+constexpr float requester_share = 0.05;
+constexpr int min_utility_site_count = 4;
+
 float square(float value) { return value * value; }
 
 }  // namespace
@@ -68,8 +84,23 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
   conflicts_.add_backlog(backlog);
   notices_.add_backlog(time_cs, backlog);
   orders_.add_backlog(time_cs, backlog);
-  priority_ = select_priority(backlog);
-  return get_urgency(backlog);
+  const float utility_weight = get_utility_weight(backlog);
+  access_weight_ = std::max(gossip::get_access_weight(select_priority(backlog)), utility_weight);
+  return get_urgency(backlog) + utility_weight;
+}
+
+float DemandScanner::get_utility_weight(const Backlog& backlog) const {
+  const float unit_bits =
+      unit_utility_bits * std::max(1.0F, load_.get_latency_s() / unit_utility_latency_s);
+  return context_.get_utility_share() *
+         std::min(max_utility_weight, unit_utility_weight * std::pow(backlog.utility_bits / unit_bits, utility_exponent));
+}
+
+float DemandScanner::get_demand_share(ColumnMask demand) const {
+  const ColumnMask sites = sites_.get_sites();
+  return static_cast<float>(std::popcount(demand & sites)) /
+             static_cast<float>(std::max(min_utility_site_count, std::popcount(sites))) +
+         requester_share * static_cast<float>(std::popcount(demand & ~site_columns));
 }
 
 Priority DemandScanner::select_priority(const Backlog& backlog) const {
@@ -112,7 +143,12 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
   const auto width = static_cast<float>(report.width);
   if (std::exchange(weighted_demand_, report.demand) != report.demand) {
     demand_weight_ = sites_.get_weight(report.demand);
+    demand_share_ = get_demand_share(report.demand);
   }
+  const float age_s = static_cast<float>((window_.get_end() - index) * context_.round_s) /
+                      static_cast<float>(context_.radio_count);
+  backlog.utility_bits += demand_share_ * std::min(width, max_utility_width) *
+                          (1 + std::min(1.0F, age_s / utility_age_s));
   backlog.weighted_wait += wait_s * (demand_weight_ * (1 + square(age)) +
                                      weight_per_bit * width / context_.active_scale +
                                      (anchors_.is_fresh(report.subject) ? fresh_anchor_weight : 0));

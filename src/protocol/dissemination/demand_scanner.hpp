@@ -30,14 +30,18 @@ class DemandScanner {
   float scan_demand(TimeCs time_cs);
   /// Returns the items of the last scan, oldest first.
   [[nodiscard]] const BoundedList<ReportIndex>& get_items() const { return items_; }
-  /// Returns the priority with which the demand of the last scan contends for extra frames.
-  [[nodiscard]] Priority get_priority() const { return priority_; }
+  /// Returns the weight with which the demand of the last scan contends for extra frames. In a
+  /// large roster, it grows with the frame's *utility*: the bits that the mean site would gain.
+  [[nodiscard]] float get_access_weight() const { return access_weight_; }
 
  private:
   /// These return true if the report is an item.
   bool add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog);
   bool add_request(ReportIndex index, ReportStatus status, TimeCs time_cs, Backlog& backlog);
   [[nodiscard]] Priority select_priority(const Backlog& backlog) const;
+  /// Returns about the share of the neighbors that `demand` stands for.
+  [[nodiscard]] float get_demand_share(ColumnMask demand) const;
+  [[nodiscard]] float get_utility_weight(const Backlog& backlog) const;
   [[nodiscard]] float get_urgency(const Backlog& backlog) const;
 
   const GossipContext& context_;
@@ -54,7 +58,8 @@ class DemandScanner {
   /// The last demand that this scan has weighed, which consecutive reports mostly share.
   ColumnMask weighted_demand_ = 0;
   float demand_weight_ = 0;
-  Priority priority_ = 1;
+  float demand_share_ = 0;
+  float access_weight_ = 1;
 };
 
 }  // namespace ridgeline::core::gossip

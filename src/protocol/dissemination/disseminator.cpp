@@ -212,7 +212,7 @@ float Disseminator::get_urgency(TimeCs time_cs) {
   state_.notices.queue_changes();
   state_.orders.queue_changes();
   const float urgency = scanner_.scan_demand(time_cs);
-  state_.priority = urgency >= 1 ? scanner_.get_priority() : 0;
+  state_.priority = urgency >= 1 ? find_priority(scanner_.get_access_weight()) : 0;
   return urgency;
 }
 
@@ -244,7 +244,7 @@ void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,
 bool Disseminator::may_need_extra_frame(IncidentTimeUs time_us, std::int64_t horizon_us) {
   advance_time(time_us);
   return get_urgency(to_time_cs(time_us + horizon_us)) >= min_projected_urgency &&
-         access_.draw_attempt(scanner_.get_priority(), horizon_us);
+         access_.draw_attempt(scanner_.get_access_weight(), horizon_us);
 }
 
 std::optional<Slot> Disseminator::build_extra_frame(IncidentTimeUs time_us, const Slot& slot,
@@ -253,7 +253,7 @@ std::optional<Slot> Disseminator::build_extra_frame(IncidentTimeUs time_us, cons
   const Period period = layout.get_period(slot);
   advance_time(time_us, period);
   if (layout.get_end_index(period) != state_.window.get_end() ||
-      get_urgency(state_.context.now_cs) < 1 ||
+      get_urgency(state_.context.now_cs) < 1 || !access_.confirm_attempt(scanner_.get_access_weight()) ||
       !builder_.build_body(period, std::nullopt, capacity_bytes, body)) {
     return std::nullopt;
   }

@@ -50,6 +50,12 @@ struct GossipContext {
   [[nodiscard]] float get_elapsed_s(TimeCs since_cs) const { return to_seconds(now_cs - since_cs); }
   /// Returns the share of the roster that reports.
   [[nodiscard]] float get_active_share() const { return active_scale / roster_scale; }
+  /// Returns `large_roster_share` for the radios that report. It blends in access by utility; see
+  /// `DemandScanner::get_access_weight`.
+  [[nodiscard]] float get_utility_share() const {
+    return std::clamp(active_scale * reference_radio_count / max_unbatched_radio_count - 1, 0.0F,
+                      large_roster_share);
+  }
   [[nodiscard]] int get_width(Codeword codeword) const {
     return code.get_layer_widths().get_total_width(codeword);
   }

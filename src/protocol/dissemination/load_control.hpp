@@ -31,6 +31,7 @@ class LoadControl {
   [[nodiscard]] float get_backlog_share() const;
   /// True while reports arrive so late that batches are draining a backlog.
   [[nodiscard]] bool is_draining() const;
+  [[nodiscard]] float get_latency_s() const { return latency_s_; }
   [[nodiscard]] float get_price() const { return price_; }
   /// Returns the mean distance of the subjects as a multiple of the reference, and at least 1.
   [[nodiscard]] float get_path_factor() const;

@@ -20,6 +20,11 @@ constexpr float grouped_attempt_count = 2;
 constexpr float batch_attempt_count = 1.1;
 constexpr float reuse_factor = 2.1;
 constexpr int max_draw_count = 12;
+/// With access by utility, a weight of 1 waits for this many periods per neighbor, so that frames of
+/// little use stay rare on an idle channel too. A utility lasts only until the next frame, so the
+/// slot follows its draw sooner by the next share.
+constexpr float wait_count_per_neighbor = 2.7;
+constexpr float utility_wait_reduction = 0.9;
 /// With equal slots, the attempts go to the radios that have recently sent. Many holders would each
 /// repeat the oldest part of one backlog, while a few advance through it.
 constexpr float base_attempt_count = 1.1;
@@ -52,6 +57,10 @@ float MediumAccess::get_min_wait_count() const {
   return mean_period_count * std::sqrt(std::max(1.0F, context_.roster_scale)) / get_access_gain();
 }
 
+float MediumAccess::get_slot_wait_count() const {
+  return get_min_wait_count() * (1 - utility_wait_reduction * context_.get_utility_share());
+}
+
 std::int64_t MediumAccess::get_sense_us() const {
   const RadioParameters& radio = context_.node.provisioning.radio;
   return std::llround(1000 * radio.turnaround_ms + radio.carrier_sense_us);
@@ -63,18 +72,25 @@ float MediumAccess::get_max_attempt_count() const {
                       static_cast<float>(std::max<std::int64_t>(min_sense_us, get_sense_us())));
 }
 
-bool MediumAccess::draw_attempt(Priority priority, std::int64_t interval_us) const {
+bool MediumAccess::draw_attempt(float weight, std::int64_t interval_us) {
+  drawn_weight_ = weight;
   const float attempt_count =
       context_.layout.get_group_size() > 1
           ? std::lerp(grouped_attempt_count, batch_attempt_count, context_.backlog_share)
           : base_attempt_count * std::pow(get_access_gain(), gain_exponent);
+  const float min_wait_count = context_.get_utility_share() * wait_count_per_neighbor *
+                               static_cast<float>(sites_.get_neighbor_count()) / weight;
   const float extra_wait_count =
-      contention_.get_contender_count() / get_access_weight(priority) / attempt_count -
-      get_min_wait_count();
+      std::max(contention_.get_contender_count() / weight / attempt_count, min_wait_count) -
+      get_slot_wait_count();
   const float interval_count =
       static_cast<float>(interval_us) / static_cast<float>(context_.layout.get_period_us());
   return extra_wait_count <= 0 ||
          context_.node.draw_share() * (extra_wait_count + interval_count) < interval_count;
+}
+
+bool MediumAccess::confirm_attempt(float weight) const {
+  return context_.get_utility_share() == 0 || context_.node.draw_share() * drawn_weight_ < weight;
 }
 
 bool MediumAccess::may_jam_owner(Period period) const {
@@ -89,7 +105,7 @@ Slot MediumAccess::draw_slot(IncidentTimeUs time_us) const {
   const bool is_saturated =
       !is_grouped && contention_.get_contender_count() > max_idle_contender_count;
   const int period_count = std::max(is_saturated ? min_choice_period_count : 2,
-                                    static_cast<int>(2 * get_min_wait_count()));
+                                    static_cast<int>(2 * get_slot_wait_count()));
   for (int draw_count = 1;; ++draw_count) {
     const Period period = layout.find_period(time_us) + 1 + context_.node.draw_index(period_count);
     if (!(is_grouped || is_saturated) || draw_count == max_draw_count || !may_jam_owner(period)) {

@@ -22,8 +22,11 @@ class MediumAccess {
   [[nodiscard]] bool is_active() const { return activity_ > 0.5F; }
 
   /// Returns whether a radio with urgent demand contends now. If not, it draws again after
-  /// `interval_us`. This bounds the total rate of many contenders, and divides it by priority.
-  [[nodiscard]] bool draw_attempt(Priority priority, std::int64_t interval_us) const;
+  /// `interval_us`. This bounds the total rate of many contenders, and divides it by `weight`.
+  [[nodiscard]] bool draw_attempt(float weight, std::int64_t interval_us);
+  /// Returns whether the attempt goes ahead in its slot. Frames since the draw can have lowered the
+  /// `weight`.
+  [[nodiscard]] bool confirm_attempt(float weight) const;
   /// Returns the next slot to contend in, after `time_us`.
   [[nodiscard]] Slot draw_slot(IncidentTimeUs time_us) const;
   /// Returns `slot` with a random backoff. That comes before the frame is built and limits its
@@ -46,6 +49,8 @@ class MediumAccess {
   [[nodiscard]] bool may_jam_owner(Period period) const;
   /// Returns the mean number of periods between the attempts of a sole contender.
   [[nodiscard]] float get_min_wait_count() const;
+  /// Returns the part of that wait that follows the draw of an attempt.
+  [[nodiscard]] float get_slot_wait_count() const;
   /// Returns the attempts per slot that carrier sense can resolve.
   [[nodiscard]] float get_max_attempt_count() const;
   /// Returns the time for which a frame that has begun goes unnoticed.
@@ -58,6 +63,8 @@ class MediumAccess {
   const ContentionEstimator& contention_;
   /// A decaying count of the own extra frames.
   float activity_ = 0;
+  /// Of the last call of `draw_attempt`.
+  float drawn_weight_ = 1;
 };
 
 }  // namespace ridgeline::core::gossip
