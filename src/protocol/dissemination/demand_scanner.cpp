@@ -54,13 +54,14 @@ constexpr float unit_utility_bits = 380;
 constexpr float unit_utility_weight = 16;
 constexpr float utility_exponent = 4;
 constexpr float max_utility_weight = 128;
-/// At a higher latency, all radios have more demand, so the unit grows with it.
-constexpr float unit_utility_latency_s = 6;
-/// A report's utility doubles up to this age. A keyframe counts with this width.
+/// The utility counts the oldest demand, up to about one frame of it.
+constexpr float utility_backlog_bits = 2000;
+/// Beyond this latency on the reference path, all radios have much demand, and the unit grows.
+constexpr float unit_utility_latency_s = 15;
+/// A report's utility doubles up to this age.
 constexpr float utility_age_s = 16;
-constexpr float max_utility_width = 10;
 /// A requester counts as this share of all sites, and fewer sites count as this many.
-constexpr float requester_share = 0.05;
+constexpr float requester_share = 0.08;
 constexpr int min_utility_site_count = 4;
 
 float square(float value) { return value * value; }
@@ -91,7 +92,7 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
 
 float DemandScanner::get_utility_weight(const Backlog& backlog) const {
   const float unit_bits =
-      unit_utility_bits * std::max(1.0F, load_.get_latency_s() / unit_utility_latency_s);
+      unit_utility_bits * std::max(1.0F, load_.get_latency_s() / load_.get_path_factor() / unit_utility_latency_s);
   return context_.get_utility_share() *
          std::min(max_utility_weight, unit_utility_weight * std::pow(backlog.utility_bits / unit_bits, utility_exponent));
 }
@@ -133,7 +134,7 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
     return false;
   }
   backlog.requested_count += (report.demand & ~site_columns) != 0 ? 1 : 0;
-  if (backlog.bit_count >= saturated_backlog_bits) {
+  if (backlog.bit_count >= std::max(saturated_backlog_bits, context_.get_utility_share() * utility_backlog_bits)) {
     return true;
   }
   const float wait_s = std::max(0.0F, to_seconds(time_cs - report.since_cs));
@@ -147,7 +148,7 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
   }
   const float age_s = static_cast<float>((window_.get_end() - index) * context_.round_s) /
                       static_cast<float>(context_.radio_count);
-  backlog.utility_bits += demand_share_ * std::min(width, max_utility_width) *
+  backlog.utility_bits += demand_share_ * width *
                           (1 + std::min(1.0F, age_s / utility_age_s));
   backlog.weighted_wait += wait_s * (demand_weight_ * (1 + square(age)) +
                                      weight_per_bit * width / context_.active_scale +

@@ -23,6 +23,8 @@ constexpr IncidentTimeS max_active_age_s = 600;
 constexpr IncidentTimeS active_count_interval_s = 4;
 /// Most neighbors then contend, and some have waited long for their own requests.
 constexpr float backlog_contender_count = 1000;
+/// Utility gives the contenders about this many times the weight.
+constexpr float utility_backlog_weight = 10;
 /// A report is lost if this many bitmaps have covered it, and none has named it as held.
 constexpr int min_feedback_count = 6;
 /// Few radios send few bitmaps, so a lost report is requested once it is this late.
@@ -180,7 +182,8 @@ const Digest* Disseminator::decode_digest(Period period, std::span<const std::ui
 }
 
 bool Disseminator::has_backlog() const {
-  return state_.contention.get_contender_count() > backlog_contender_count ||
+  const float weight = std::lerp(1.0F, utility_backlog_weight, state_.context.get_utility_share());
+  return state_.contention.get_contender_count() > weight * backlog_contender_count ||
          state_.load.is_draining();
 }
 

@@ -17,7 +17,8 @@ constexpr std::int64_t min_sense_us = 1400;
 /// With grouped slots, most owners fill their long slot with a digest. Hidden senders then limit
 /// the attempts, and a radio prefers a slot whose owner is this many reaches away.
 constexpr float grouped_attempt_count = 2;
-constexpr float batch_attempt_count = 1.1;
+/// A long fire is narrow, and has fewer hidden senders, so the attempts grow with the path.
+constexpr float max_path_attempt_factor = 3;
 constexpr float reuse_factor = 2.1;
 constexpr int max_draw_count = 12;
 /// With access by utility, a weight of 1 waits for this many periods per neighbor, so that frames of
@@ -76,7 +77,7 @@ bool MediumAccess::draw_attempt(float weight, std::int64_t interval_us) {
   drawn_weight_ = weight;
   const float attempt_count =
       context_.layout.get_group_size() > 1
-          ? std::lerp(grouped_attempt_count, batch_attempt_count, context_.backlog_share)
+          ? grouped_attempt_count * std::lerp(1.0F, std::min(load_.get_path_factor(), max_path_attempt_factor), context_.get_utility_share())
           : base_attempt_count * std::pow(get_access_gain(), gain_exponent);
   const float min_wait_count = context_.get_utility_share() * wait_count_per_neighbor *
                                static_cast<float>(sites_.get_neighbor_count()) / weight;

@@ -16,7 +16,7 @@ constexpr float update_interval_s = 2.5;
 constexpr float site_radius_m = 220;
 /// A weaker neighbor forms a site only if it is the nearest one in its quadrant.
 constexpr float min_site_margin_db = 4.5;
-/// In a large roster, weak neighbors lose most frames to interference, and have nearer
+/// In a large roster's backlog, weak neighbors lose most frames to interference, and have nearer
 /// suppliers if the neighbors are many. The margin rises to this one between the next two counts.
 constexpr float dense_site_margin_db = 12;
 constexpr float sparse_site_neighbor_count = 50;
@@ -90,7 +90,7 @@ float SiteTable::get_site_margin_db() const {
   const float density = (static_cast<float>(get_neighbor_count()) - sparse_site_neighbor_count) /
                         (dense_site_neighbor_count - sparse_site_neighbor_count);
   return std::lerp(min_site_margin_db, dense_site_margin_db,
-                   std::max(context_.backlog_share, context_.get_utility_share()) * std::clamp(density, 0.0F, 1.0F));
+                   context_.backlog_share * std::clamp(density, 0.0F, 1.0F));
 }
 
 void SiteTable::record_frame(RadioId sender, float margin_db) {

@@ -6,6 +6,8 @@
 
 #include "protocol/core.hpp"
 
+#include "protocol/tracking/predictor.hpp"
+
 namespace ridgeline::core {
 namespace {
 
