@@ -75,7 +75,9 @@ void decode_frames(benchmark::State& state) {
     store.codewords = workload.store.codewords;
     decoder.clear();
     for (const Frame& frame : workload.frames) {
-      decoder.add_frame(frame.seed, frame.block, {frame.first_index, frame.offsets}, store);
+      Slicer slicer;
+      decoder.add_frame(slicer, frame.seed, frame.block, {frame.first_index, frame.offsets}, store)
+          .finish();
       while (decoder.has_pending_work()) {
         decoder.run_slice(store);
       }

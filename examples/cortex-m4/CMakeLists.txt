@@ -14,6 +14,18 @@ target_compile_definitions(mbedcrypto
 
 add_subdirectory(../../src/protocol protocol)
 target_include_directories(ridgeline_protocol PUBLIC ../../src)
+# These files have the loops over a digest's entries and over the roster. With -O2 they run a
+# quarter fewer instructions, and the rest of the image stays small.
+set(hot_sources
+    dissemination/batch_planner dissemination/batch_selector dissemination/demand_scanner
+    dissemination/digest_builder dissemination/frame_receiver dissemination/payload_planner
+    dissemination/report_window dissemination/site_table dissemination/track_comparator
+    reconciliation/release_policy reconciliation/replicated_table tracking/lattice tracking/track
+    wire/exchange_frame wire/gossip_codec wire/parity_block wire/parity_decoder wire/parity_solver
+    wire/report_batch wire/report_code wire/report_ranking)
+list(TRANSFORM hot_sources REPLACE "(.+)" "../../src/protocol/\\1.cpp")
+set_source_files_properties(${hot_sources} TARGET_DIRECTORY ridgeline_protocol
+                            PROPERTIES COMPILE_OPTIONS -O2)
 
 add_executable(firmware.elf decoder_load.cpp main.cpp measurement.cpp replay.cpp startup.cpp
                             ../embed/two_radios.cpp)

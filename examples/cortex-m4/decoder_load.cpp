@@ -90,7 +90,8 @@ void run_workload(const Workload& workload, DecoderLoad& load) {
       block.toggle_report(seed, index, *sender.find_codeword(index));
     }
     update_max_instructions(load.max_add_frame_instructions, [&] {
-      decoder->add_frame(seed, block, {0, indexes}, receiver);
+      core::Slicer slicer;
+      decoder->add_frame(slicer, seed, block, {0, indexes}, receiver).finish();
     });
     while (decoder->has_pending_work()) {
       core::SliceResult result;

@@ -8,20 +8,36 @@ namespace example {
 
 inline constexpr unsigned ram_limit_bytes = 192 * 1024;
 
-/// Calls `function`, and returns its instructions. That is valid in QEMU with `-icount shift=0`.
+/// Counts the instructions since its construction. That is valid in QEMU with `-icount shift=0`.
+class InstructionCounter {
+ public:
+  InstructionCounter() {
+    constexpr std::uint32_t enable_with_processor_clock = 0x5;
+    if (system_tick.reload_value != max_tick_count) {
+      system_tick.reload_value = max_tick_count;
+      system_tick.control = enable_with_processor_clock;
+    }
+    start_ = system_tick.current_value;
+  }
+
+  [[nodiscard]] unsigned get_count() const {
+    // QEMU executes one instruction per nanosecond, and the board's clock has 25 MHz.
+    constexpr unsigned instructions_per_tick = 40;
+    return ((start_ - system_tick.current_value) & max_tick_count) * instructions_per_tick;
+  }
+
+ private:
+  static constexpr std::uint32_t max_tick_count = 0xff'ffff;
+
+  std::uint32_t start_;
+};
+
+/// Calls `function`, and returns its instructions.
 template <typename Function>
 unsigned count_instructions(Function function) {
-  // QEMU executes one instruction per nanosecond, and the board's clock has 25 MHz.
-  constexpr unsigned instructions_per_tick = 40;
-  constexpr std::uint32_t max_tick_count = 0xff'ffff;
-  constexpr std::uint32_t enable_with_processor_clock = 0x5;
-  if (system_tick.reload_value != max_tick_count) {
-    system_tick.reload_value = max_tick_count;
-    system_tick.control = enable_with_processor_clock;
-  }
-  const std::uint32_t start = system_tick.current_value;
+  const InstructionCounter counter;
   function();
-  return ((start - system_tick.current_value) & max_tick_count) * instructions_per_tick;
+  return counter.get_count();
 }
 
 /// Measures the RAM that the code after its construction uses, with the allocator's overhead.

@@ -22,15 +22,30 @@ using ridgeline::microseconds_per_second;
 /// 64 MHz at an assumed 1.5 cycles for each instruction.
 constexpr std::uint64_t instructions_per_second = 64'000'000 * 2 / 3;
 constexpr unsigned call_limit_instructions = instructions_per_second * 5 / 1000;
+/// The node's next check comes at most about 4 ms later.
+constexpr unsigned slice_instructions = instructions_per_second / 2000;
 constexpr unsigned load_limit_permille = 100;
 constexpr unsigned max_limited_radio_count = 400;
 constexpr LocalTimeUs min_replay_us = 60 * microseconds_per_second;
 constexpr LocalTimeUs view_interval_us = 30 * microseconds_per_second;
 
+LocalTimeUs to_duration_us(unsigned instruction_count) {
+  return static_cast<LocalTimeUs>(instruction_count * microseconds_per_second /
+                                  instructions_per_second);
+}
+
 /// Answers the node's queries with the recorded results.
 struct ReplayPlatform final : ridgeline::Platform {
   void transmit(const ridgeline::Transmission& frame) override {
     transmission_hash = hash_transmission(transmission_hash, frame);
+    const LocalTimeUs delay_us = call_delay_us + to_duration_us(slice_counter.get_count());
+    ++frame_count;
+    late_frame_count += delay_us > transmit_lead_us ? 1 : 0;
+    max_frame_delay_us = std::max(max_frame_delay_us, delay_us);
+  }
+  bool is_slice_over() override {
+    is_suspended = slice_counter.get_count() >= slice_instructions;
+    return is_suspended;
   }
   void set_listening(bool /*is_listening*/) override {}
   bool is_channel_busy() override { return take_query_result() != 0; }
@@ -54,6 +69,16 @@ struct ReplayPlatform final : ridgeline::Platform {
   std::vector<std::uint64_t> query_results = std::vector<std::uint64_t>(256);
   std::size_t query_count = 0;
   std::uint64_t transmission_hash = 0;
+  InstructionCounter slice_counter;
+  bool is_suspended = false;
+  /// From the time of the recorded call to the start of this slice, on a processor that runs the
+  /// calls in turn.
+  LocalTimeUs call_delay_us = 0;
+  LocalTimeUs transmit_lead_us = 0;
+  unsigned frame_count = 0;
+  /// The frames that were submitted over one transmit lead after their call was due.
+  unsigned late_frame_count = 0;
+  LocalTimeUs max_frame_delay_us = 0;
 };
 
 struct CallStatistics {
@@ -108,6 +133,23 @@ bool read_values(std::FILE* file, Value* values, std::size_t count = 1) {
   return std::fread(values, sizeof(Value), count, file) == count;
 }
 
+/// Runs `call`, and then the timeouts that finish it. Their instructions count for its type.
+void run_slices(const RecordedCall& call, std::span<const std::uint8_t> payload,
+                ridgeline::Node& node, ReplayPlatform& platform, CallStatistics& statistics) {
+  RecordedCall slice = call;
+  do {
+    platform.is_suspended = false;
+    platform.slice_counter = {};
+    run_call(slice, payload, node, *platform.store);
+    const bool is_due = node.get_next_timeout() <= call.now_us;
+    const unsigned instruction_count = platform.slice_counter.get_count();
+    statistics.add_call(instruction_count);
+    platform.call_delay_us += to_duration_us(instruction_count);
+    platform.is_suspended &= is_due;
+    slice.type = CallType::timeout;
+  } while (platform.is_suspended);
+}
+
 /// Returns false if the trace is invalid, or if the node follows it for less than `min_replay_us`.
 bool replay_calls(std::FILE* file, ridgeline::Node& node, ReplayPlatform& platform,
                   std::span<ridgeline::MapEntry> view, ReplayStatistics& statistics) {
@@ -122,10 +164,10 @@ bool replay_calls(std::FILE* file, ridgeline::Node& node, ReplayPlatform& platfo
       return false;
     }
     platform.query_count = 0;
-    statistics.calls[type].add_call(count_instructions([&] {
-      run_call(call, std::span(payload).first(call.payload_bytes), node, *platform.store);
-      static_cast<void>(node.get_next_timeout());
-    }));
+    platform.call_delay_us =
+        std::max<LocalTimeUs>(0, statistics.duration_us + platform.call_delay_us - call.now_us);
+    run_slices(call, std::span(payload).first(call.payload_bytes), node, platform,
+               statistics.calls[type]);
     if (platform.query_count != call.query_count ||
         platform.transmission_hash != call.transmission_hash) {
       // The planner of frames uses logarithms, which two C libraries may round differently.
@@ -156,6 +198,7 @@ bool replay_trace(const char* trace_path) {
               static_cast<unsigned>(provisioning.radio_count));
   FlashModel flash(header.sector_count);
   ReplayPlatform platform;
+  platform.transmit_lead_us = provisioning.transmit_lead_us;
   ReplayStatistics statistics;
   std::vector<ridgeline::MapEntry> view(provisioning.radio_count);
 
@@ -171,6 +214,10 @@ bool replay_trace(const char* trace_path) {
   statistics.mounts.add_call(
       count_instructions([&] { const LogStore next_store(flash, provisioning.radio_count); }));
   const unsigned load_permille = statistics.print_load_permille(flash.stall_us);
+  std::printf("late_frames=%u of %u at transmit_lead_us=%u, max_frame_delay_us=%u\n",
+              platform.late_frame_count, platform.frame_count,
+              static_cast<unsigned>(platform.transmit_lead_us),
+              static_cast<unsigned>(platform.max_frame_delay_us));
   // A load of 0 means that the timer did not run.
   return is_same && load_permille > 0 &&
          (provisioning.radio_count > max_limited_radio_count ||

@@ -124,6 +124,11 @@ class Platform {
   virtual double get_battery_share() = 0;
   /// Returns random bits from a source that never repeats across boots.
   virtual std::uint64_t get_random() = 0;
+  /// The node asks this throughout a long call. If it is true, the call returns unfinished with
+  /// `Node::get_next_timeout` due, and each `Node::handle_timeout` continues it. Any other
+  /// `handle_` call first finishes it. It changes no result. Such a host has no
+  /// `get_decoding_cache`.
+  virtual bool is_slice_over() { return false; }
 
   /// Reads from storage of `storage_capacity_bytes`. Bytes that were never written read as 0.
   /// The node also reads during a sync, and in `Node::get_view`.

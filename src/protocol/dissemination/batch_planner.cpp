@@ -28,8 +28,9 @@ DigestEntry BatchPlanner::make_entry(ReportIndex index, bool is_plain) const {
           is_plain && status == ReportStatus::held && window_[index].demand != 0};
 }
 
-BatchPlanner::Batch BatchPlanner::fill_batch(BatchSelection selection, bool is_plain,
-                                             float capacity_bits, bool has_baseless) const {
+Task<BatchPlanner::Batch> BatchPlanner::fill_batch(Slicer& slicer, BatchSelection selection,
+                                                   bool is_plain, float capacity_bits,
+                                                   bool has_baseless) const {
   const int radio_count = context_.radio_count;
   const ReportIndex end = window_.get_end();
   BatchModel model(has_baseless, is_plain);
@@ -60,6 +61,7 @@ BatchPlanner::Batch BatchPlanner::fill_batch(BatchSelection selection, bool is_p
   PayloadPlan& plan = batch.plan;
   const auto can_grow = [&] { return plan.begin > min_begin || plan.end < end; };
   while (can_grow()) {
+    co_await slicer.check_slice();
     const Batch fitting = batch;
     for (int count = 0; count < bitmap_unit && can_grow(); ++count) {
       add_subject(plan.begin > min_begin ? --plan.begin : plan.end++);
@@ -69,17 +71,20 @@ BatchPlanner::Batch BatchPlanner::fill_batch(BatchSelection selection, bool is_p
                      (is_plain ? payload.get_plain_bits()
                                : static_cast<float>(count_parity_bits(plan.row_counts)));
     if (plan.bit_count > capacity_bits || !fits_lists(plan, codeword_count, radio_count)) {
-      return fitting;
+      co_return fitting;
     }
   }
-  return batch;
+  co_return batch;
 }
 
-std::optional<PayloadPlan> BatchPlanner::plan_batch(float capacity_bits, const Digest& digest,
-                                                    std::span<const ReportIndex> rival) {
+Task<std::optional<PayloadPlan>> BatchPlanner::plan_batch(Slicer& slicer, float capacity_bits,
+                                                          const Digest& digest,
+                                                          std::span<const ReportIndex> rival) {
+  co_await slicer.check_slice();
   const BatchSelection selection = selector_.select_batch(capacity_bits);
+  co_await slicer.check_slice();
   if (selection.round_count == 0) {
-    return std::nullopt;
+    co_return std::nullopt;
   }
   float best_bits = 0;
   for (const ReportIndex index : rival) {
@@ -88,13 +93,14 @@ std::optional<PayloadPlan> BatchPlanner::plan_batch(float capacity_bits, const D
   }
   std::optional<PayloadPlan> best;
   for (const bool is_plain : {false, true}) {
-    if (const Batch batch = fill_batch(selection, is_plain, capacity_bits, digest.has_baseless);
-        batch.useful_bits > best_bits) {
+    const Batch batch =
+        co_await fill_batch(slicer, selection, is_plain, capacity_bits, digest.has_baseless);
+    if (batch.useful_bits > best_bits) {
       best = batch.plan;
       best_bits = batch.useful_bits;
     }
   }
-  return best;
+  co_return best;
 }
 
 }  // namespace ridgeline::core::gossip

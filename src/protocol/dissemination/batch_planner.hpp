@@ -17,8 +17,9 @@ class BatchPlanner {
 
   /// Returns a batch if it is of more use than a frame with the items `rival`. `digest` has its
   /// header.
-  [[nodiscard]] std::optional<PayloadPlan> plan_batch(float capacity_bits, const Digest& digest,
-                                                      std::span<const ReportIndex> rival);
+  Task<std::optional<PayloadPlan>> plan_batch(Slicer& slicer, float capacity_bits,
+                                              const Digest& digest,
+                                              std::span<const ReportIndex> rival);
   /// Returns the entry of a batch. A plain one carries the held reports that are in demand.
   [[nodiscard]] DigestEntry make_entry(ReportIndex index, bool is_plain) const;
 
@@ -30,8 +31,8 @@ class BatchPlanner {
   };
 
   /// Adds subjects until `capacity_bits` are used.
-  [[nodiscard]] Batch fill_batch(BatchSelection selection, bool is_plain, float capacity_bits,
-                                 bool has_baseless) const;
+  Task<Batch> fill_batch(Slicer& slicer, BatchSelection selection, bool is_plain,
+                         float capacity_bits, bool has_baseless) const;
 
   const GossipContext& context_;
   const ReportWindow& window_;

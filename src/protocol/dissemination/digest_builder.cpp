@@ -28,28 +28,31 @@ constexpr float full_retry_scale = 0.1;
 
 }  // namespace
 
-bool DigestBuilder::build_body(Period period, std::optional<Codeword> own_codeword,
-                               std::size_t capacity_bytes, Body& body,
-                               std::uint32_t table_summary) {
+Task<bool> DigestBuilder::build_body(Slicer& slicer, Period period,
+                                     std::optional<Codeword> own_codeword,
+                                     std::size_t capacity_bytes, Body& body,
+                                     std::uint32_t table_summary) {
   assert(state_.context.layout.get_end_index(period) == state_.window.get_end());
   auto capacity_bits = static_cast<float>(8 * capacity_bytes) -
                        static_cast<float>(own_codeword ? state_.context.get_width(*own_codeword) +
                                                              std::bit_width(table_summary)
                                                        : 0);
   for (int count = 0; count < max_build_count && capacity_bits > min_payload_bits; ++count) {
-    fill_digest(period, capacity_bits, own_codeword.has_value());
+    co_await slicer.check_slice();
+    co_await fill_digest(slicer, period, capacity_bits, own_codeword.has_value());
+    co_await slicer.check_slice();
     digest_.table_summary = table_summary;
     digest_.priority = own_codeword ? state_.priority : 0;
-    state_.codec.encode_digest(own_codeword, digest_, body);
+    co_await state_.codec.encode_digest(slicer, own_codeword, digest_, body);
     if (body.size <= capacity_bytes) {
       body.is_relayed = !digest_.is_plain || !digest_.codewords.empty() ||
                         !digest_.anchors.empty() || !digest_.notices.empty() ||
                         digest_.orders.size() > 0;
-      return true;
+      co_return true;
     }
     capacity_bits -= static_cast<float>(8 * (body.size - capacity_bytes) + (4U << (2 * count)));
   }
-  return false;
+  co_return false;
 }
 
 bool DigestBuilder::has_baseless_report() const {
@@ -67,13 +70,15 @@ bool DigestBuilder::has_baseless_report() const {
   return std::ranges::any_of(items_, is_baseless);
 }
 
-void DigestBuilder::fill_digest(Period period, float capacity_bits, bool is_owned) {
+Task<> DigestBuilder::fill_digest(Slicer& slicer, Period period, float capacity_bits,
+                                  bool is_owned) {
   const MessageCodec& codec = state_.codec;
   digest_.reset(state_.window.get_end());
   digest_.reach_levels = state_.sites.get_reach_levels();
   digest_.is_hub = state_.sites.is_hub();
   digest_.is_battery_low = state_.context.is_battery_low;
   digest_.has_baseless = !state_.startup.is_far_behind() && has_baseless_report();
+  co_await slicer.check_slice();
   state_.startup.fill_digest(digest_);
   state_.requester.fill_digest(digest_);
   state_.conflicts.list_conflicts(digest_);
@@ -89,6 +94,7 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits, bool is_owne
   }
   state_.anchors.list_anchors(digest_);
 
+  co_await slicer.check_slice();
   float free_bits = capacity_bits - codec.count_header_bits(digest_) - 1;
   const auto get_limit = [&](float share) {
     return std::min(share * free_bits, free_bits - min_payload_bits);
@@ -98,13 +104,15 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits, bool is_owne
   if (digest_.missing_span > 0) {
     free_bits -= codec.fit_missing_set(digest_, get_limit(max_missing_share));
   }
+  co_await slicer.check_slice();
   const float anchor_bits = std::min(codec.fit_anchors(digest_, free_bits - min_payload_bits),
                                      get_limit(max_anchor_share));
-  const PayloadPlan plan = plan_payload(free_bits - anchor_bits);
-  fill_payload(period, plan);
+  const PayloadPlan plan = co_await plan_payload(slicer, free_bits - anchor_bits);
+  co_await fill_payload(slicer, period, plan);
   if (digest_.track_checksum) {
     digest_.track_checksum = state_.comparator.make_checksum(digest_);
   }
+  co_await slicer.check_slice();
   codec.fit_anchors(digest_, std::max(anchor_bits, free_bits - plan.bit_count));
 }
 
@@ -117,18 +125,21 @@ bool DigestBuilder::is_for_lagging_radio(std::span<const ReportIndex> items) con
          planner_.has_lagging_demand(items, state_.lagging_columns);
 }
 
-PayloadPlan DigestBuilder::plan_payload(float capacity_bits) {
-  const PayloadPlan plan = planner_.plan_payload(capacity_bits, digest_, state_.lagging_columns,
-                                                 state_.contention.get_contender_count());
+Task<PayloadPlan> DigestBuilder::plan_payload(Slicer& slicer, float capacity_bits) {
+  const PayloadPlan plan =
+      co_await planner_.plan_payload(slicer, capacity_bits, digest_, state_.lagging_columns,
+                                     state_.contention.get_contender_count());
   const std::span items = std::span(items_).first(plan.item_count);
   if (items.size() == items_.size() || state_.context.backlog_share == 0 ||
       is_for_lagging_radio(items)) {
-    return plan;
+    co_return plan;
   }
-  return batch_planner_.plan_batch(capacity_bits, digest_, items).value_or(plan);
+  const std::optional<PayloadPlan> batch =
+      co_await batch_planner_.plan_batch(slicer, capacity_bits, digest_, items);
+  co_return batch.value_or(plan);
 }
 
-void DigestBuilder::fill_payload(Period period, const PayloadPlan& plan) {
+Task<> DigestBuilder::fill_payload(Slicer& slicer, Period period, const PayloadPlan& plan) {
   digest_.is_plain = plan.is_plain;
   digest_.bitmap_depth = static_cast<int>(digest_.end_index - plan.end);
   digest_.bitmap_size = static_cast<int>(plan.end - plan.begin);
@@ -153,11 +164,13 @@ void DigestBuilder::fill_payload(Period period, const PayloadPlan& plan) {
     for (ReportIndex index = plan.end - shift - 1;
          index >= std::max(plan.begin - shift, state_.window.get_begin()); --index) {
       add_entry(index);
+      co_await slicer.check_slice();
     }
   }
   for (std::size_t item = plan.item_count; item-- > 0;) {
     if (items_[item] < plan.begin) {
       add_entry(items_[item]);
+      co_await slicer.check_slice();
     }
   }
 }

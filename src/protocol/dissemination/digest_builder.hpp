@@ -19,16 +19,16 @@ class DigestBuilder {
 
   /// Builds a frame for `period`, which must be the last one of the window. An extra frame has no
   /// `own_codeword`. Returns false if nothing fits `capacity_bytes`.
-  bool build_body(Period period, std::optional<Codeword> own_codeword, std::size_t capacity_bytes,
-                  Body& body, std::uint32_t table_summary = 0);
+  Task<bool> build_body(Slicer& slicer, Period period, std::optional<Codeword> own_codeword,
+                        std::size_t capacity_bytes, Body& body, std::uint32_t table_summary = 0);
   void record_sent(const Digest& digest);
 
  private:
-  void fill_digest(Period period, float capacity_bits, bool is_owned);
-  [[nodiscard]] PayloadPlan plan_payload(float capacity_bits);
+  Task<> fill_digest(Slicer& slicer, Period period, float capacity_bits, bool is_owned);
+  Task<PayloadPlan> plan_payload(Slicer& slicer, float capacity_bits);
   /// True if `items` are mostly requests of this radio or of a neighbor that decodes no batch.
   [[nodiscard]] bool is_for_lagging_radio(std::span<const ReportIndex> items) const;
-  void fill_payload(Period period, const PayloadPlan& plan);
+  Task<> fill_payload(Slicer& slicer, Period period, const PayloadPlan& plan);
   [[nodiscard]] bool has_baseless_report() const;
 
   GossipState& state_;

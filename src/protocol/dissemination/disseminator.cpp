@@ -132,8 +132,9 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
   access_.decay_activity();
 }
 
-bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame, float margin_db,
-                                std::uint32_t& table_summary) {
+Task<bool> Disseminator::handle_frame(Slicer& slicer, IncidentTimeUs time_us,
+                                      const OpenedFrame& frame, float margin_db,
+                                      std::uint32_t& table_summary) {
   const GossipContext& context = state_.context;
   const Period period = context.layout.get_period(frame.slot);
   advance_time(time_us, period);
@@ -142,20 +143,22 @@ bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame
                                                       static_cast<float>(context.radio_count));
   audible_index_ = context.get_elapsed_s(sent_cs_) < silence_s ? sent_index_ : audible_index_;
   if (frame.is_beacon) {
-    return true;
+    co_return true;
   }
   const ReportIndex index = get_report_index(frame.slot, frame.sender);
   const bool is_owned = frame.slot.kind == SlotKind::owned;
   if (is_owned && frame.body.size() <= max_bare_report_bytes) {
     const Codeword codeword = state_.codec.decode_bare_report(frame.body, &table_summary);
     state_.contention.record_owner_frame(index, 0);
-    receiver_.receive_frame(period, frame.sender, std::pair(index, codeword), nullptr);
-    return true;
+    co_await receiver_.receive_frame(slicer, period, frame.sender, std::pair(index, codeword),
+                                     nullptr);
+    co_return true;
   }
   std::optional<Codeword> codeword = is_owned ? std::optional<Codeword>(0) : std::nullopt;
-  const Digest* digest = decode_digest(period, frame.body, codeword);
+  co_await slicer.check_slice();
+  const Digest* digest = co_await decode_digest(slicer, period, frame.body, codeword);
   if (digest == nullptr) {
-    return false;
+    co_return false;
   }
   table_summary = digest->table_summary;
   state_.load.record_digest(frame.body.size());
@@ -164,19 +167,21 @@ bool Disseminator::handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame
   if (is_owned) {
     state_.contention.record_owner_frame(index, digest->priority);
   }
-  receiver_.receive_frame(period, frame.sender,
-                          codeword ? std::optional(std::pair(index, *codeword)) : std::nullopt,
-                          digest);
-  return true;
+  const auto own_report = codeword ? std::optional(std::pair(index, *codeword)) : std::nullopt;
+  co_await slicer.check_slice();
+  co_await receiver_.receive_frame(slicer, period, frame.sender, own_report, digest);
+  co_return true;
 }
 
-const Digest* Disseminator::decode_digest(Period period, std::span<const std::uint8_t> bytes,
-                                          std::optional<Codeword>& own_codeword) {
+Task<const Digest*> Disseminator::decode_digest(Slicer& slicer, Period period,
+                                                std::span<const std::uint8_t> bytes,
+                                                std::optional<Codeword>& own_codeword) {
   digest_.reset(state_.context.layout.get_end_index(period));
   if (DecodingCache* cache = state_.context.node.platform.get_decoding_cache()) {
-    return cache->decode_digest(state_.codec, bytes, own_codeword, digest_);
+    co_return cache->decode_digest(state_.codec, bytes, own_codeword, digest_);
   }
-  return state_.codec.decode_digest(bytes, own_codeword, digest_) ? &digest_ : nullptr;
+  const bool is_valid = co_await state_.codec.decode_digest(slicer, bytes, own_codeword, digest_);
+  co_return is_valid ? &digest_ : nullptr;
 }
 
 bool Disseminator::has_backlog() const {
@@ -216,9 +221,9 @@ float Disseminator::get_urgency(TimeCs time_cs) {
   return urgency;
 }
 
-void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,
-                                      std::uint32_t table_summary, std::size_t capacity_bytes,
-                                      std::size_t digest_capacity_bytes, Body& body) {
+Task<> Disseminator::build_report_frame(Slicer& slicer, ReportIndex index, Codeword codeword,
+                                        std::uint32_t table_summary, std::size_t capacity_bytes,
+                                        std::size_t digest_capacity_bytes, Body& body) {
   const SlotLayout& layout = state_.context.layout;
   const Period period = layout.get_period(layout.get_report_slot(index));
   if (layout.has_long_slot(index) && digest_capacity_bytes > max_bare_report_bytes &&
@@ -227,15 +232,18 @@ void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,
     const ColumnMask demand = std::exchange(state_.window[index].demand, 0);
     // Absent radios leave fewer own slots for digests, and make each bitmap longer.
     const float share = state_.context.get_active_share();
-    const bool has_digest =
-        (get_urgency(state_.context.now_cs) >=
-             min_slot_urgency * share * share /
-                 std::sqrt(static_cast<float>(layout.get_group_size())) ||
-         (state_.comparator.is_due() && state_.sites.get_neighbor_count() > 0)) &&
-        builder_.build_body(period, codeword, digest_capacity_bytes, body, table_summary);
+    co_await slicer.check_slice();
+    bool has_digest = get_urgency(state_.context.now_cs) >=
+                          min_slot_urgency * share * share /
+                              std::sqrt(static_cast<float>(layout.get_group_size())) ||
+                      (state_.comparator.is_due() && state_.sites.get_neighbor_count() > 0);
+    if (has_digest) {
+      has_digest = co_await builder_.build_body(slicer, period, codeword, digest_capacity_bytes,
+                                                body, table_summary);
+    }
     state_.window.add_demand(index, demand);
     if (has_digest) {
-      return;
+      co_return;
     }
   }
   state_.codec.encode_bare_report(codeword, body, table_summary, capacity_bytes);
@@ -247,20 +255,22 @@ bool Disseminator::may_need_extra_frame(IncidentTimeUs time_us, std::int64_t hor
          access_.draw_attempt(scanner_.get_priority(), horizon_us);
 }
 
-std::optional<Slot> Disseminator::build_extra_frame(IncidentTimeUs time_us, const Slot& slot,
-                                                    std::size_t capacity_bytes, Body& body) {
+Task<std::optional<Slot>> Disseminator::build_extra_frame(Slicer& slicer, IncidentTimeUs time_us,
+                                                          const Slot& slot,
+                                                          std::size_t capacity_bytes, Body& body) {
   const SlotLayout& layout = state_.context.layout;
   const Period period = layout.get_period(slot);
   advance_time(time_us, period);
   if (layout.get_end_index(period) != state_.window.get_end() ||
-      get_urgency(state_.context.now_cs) < 1 ||
-      !builder_.build_body(period, std::nullopt, capacity_bytes, body)) {
-    return std::nullopt;
+      get_urgency(state_.context.now_cs) < 1) {
+    co_return std::nullopt;
   }
-  return access_.align_frame(slot, body.size);
+  const bool has_body =
+      co_await builder_.build_body(slicer, period, std::nullopt, capacity_bytes, body);
+  co_return has_body ? std::optional<Slot>(access_.align_frame(slot, body.size)) : std::nullopt;
 }
 
-void Disseminator::handle_sent_frame(const Slot& slot, const Body& body) {
+Task<> Disseminator::handle_sent_frame(Slicer& slicer, const Slot& slot, const Body& body) {
   const GossipContext& context = state_.context;
   const bool is_owned = slot.kind == SlotKind::owned;
   if (is_owned) {
@@ -276,13 +286,15 @@ void Disseminator::handle_sent_frame(const Slot& slot, const Body& body) {
     access_.record_extra_frame();
   }
   if (is_owned && body.size <= max_bare_report_bytes) {
-    return;
+    co_return;
   }
   // Other frames may have used `digest_` since this one was built.
   std::optional<Codeword> codeword = is_owned ? std::optional<Codeword>(0) : std::nullopt;
-  const Digest* digest = decode_digest(context.layout.get_period(slot), body.get_bytes(), codeword);
+  const Digest* digest =
+      co_await decode_digest(slicer, context.layout.get_period(slot), body.get_bytes(), codeword);
   assert(digest != nullptr && "an own digest decodes");
   state_.load.record_digest(body.size);
+  co_await slicer.check_slice();
   builder_.record_sent(*digest);
 }
 

@@ -27,8 +27,8 @@ class Disseminator {
   /// Call once a second. A radio whose battery is low leaves forwarding to others.
   void handle_second(IncidentTimeUs time_us, bool is_battery_low);
   /// Returns false for a malformed frame. Sets `table_summary` if the frame has one.
-  bool handle_frame(IncidentTimeUs time_us, const OpenedFrame& frame, float margin_db,
-                    std::uint32_t& table_summary);
+  Task<bool> handle_frame(Slicer& slicer, IncidentTimeUs time_us, const OpenedFrame& frame,
+                          float margin_db, std::uint32_t& table_summary);
   [[nodiscard]] bool has_pending_work() const { return receiver_.has_pending_work(); }
   void run_slice() { receiver_.run_slice(); }
 
@@ -39,9 +39,9 @@ class Disseminator {
   /// Builds the frame for that report's slot. It has a digest of up to `digest_capacity_bytes`, the
   /// report included, if that is worth its bytes. A bare report has `table_summary` only if both
   /// fit `capacity_bytes`.
-  void build_report_frame(ReportIndex index, Codeword codeword, std::uint32_t table_summary,
-                          std::size_t capacity_bytes, std::size_t digest_capacity_bytes,
-                          Body& body);
+  Task<> build_report_frame(Slicer& slicer, ReportIndex index, Codeword codeword,
+                            std::uint32_t table_summary, std::size_t capacity_bytes,
+                            std::size_t digest_capacity_bytes, Body& body);
 
   /// True if an extra frame may become due within `horizon_us`, and the radio is to contend for it.
   /// Otherwise, call it again after that time.
@@ -51,9 +51,10 @@ class Disseminator {
     return access_.extend_slot(access_.draw_backoff(access_.draw_slot(time_us)));
   }
   /// If an extra frame is due, builds it and returns `slot` with the frame's delay.
-  std::optional<Slot> build_extra_frame(IncidentTimeUs time_us, const Slot& slot,
-                                        std::size_t capacity_bytes, Body& body);
-  void handle_sent_frame(const Slot& slot, const Body& body);
+  Task<std::optional<Slot>> build_extra_frame(Slicer& slicer, IncidentTimeUs time_us,
+                                              const Slot& slot, std::size_t capacity_bytes,
+                                              Body& body);
+  Task<> handle_sent_frame(Slicer& slicer, const Slot& slot, const Body& body);
   [[nodiscard]] const ReportWindow& get_window() const { return state_.window; }
   /// True if reports are so late that each radio finds other subjects silent.
   [[nodiscard]] bool has_backlog() const;
@@ -79,8 +80,9 @@ class Disseminator {
   /// Advances the window to `time_us`, and at least to the end of `period`.
   void advance_time(IncidentTimeUs time_us, Period period = 0);
   /// Returns the digest of a frame in `period`, or null if it is malformed. Overwrites `digest_`.
-  const Digest* decode_digest(Period period, std::span<const std::uint8_t> bytes,
-                              std::optional<Codeword>& own_codeword);
+  Task<const Digest*> decode_digest(Slicer& slicer, Period period,
+                                    std::span<const std::uint8_t> bytes,
+                                    std::optional<Codeword>& own_codeword);
   /// Returns `DemandScanner::scan_demand`, with the newest notices.
   float get_urgency(TimeCs time_cs);
   [[nodiscard]] ReportIndex get_report_index(const Slot& slot, RadioId owner) const {

@@ -55,9 +55,9 @@ void FrameReceiver::run_slice() {
   }
 }
 
-void FrameReceiver::receive_frame(Period period, RadioId sender_id,
-                                  std::optional<std::pair<ReportIndex, Codeword>> own_report,
-                                  const Digest* digest) {
+Task<> FrameReceiver::receive_frame(Slicer& slicer, Period period, RadioId sender_id,
+                                    std::optional<std::pair<ReportIndex, Codeword>> own_report,
+                                    const Digest* digest) {
   SiteTable& sites = state_.sites;
   if (own_report) {
     if (const Codeword* held = find_codeword(own_report->first);
@@ -77,7 +77,7 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
     state_.window[own_report->first].demand &= sender.unreached;
   }
   if (digest == nullptr) {
-    return;
+    co_return;
   }
   if (!digest->is_plain) {
     decoder_.prefetch_state();
@@ -96,7 +96,9 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   state_.conflicts.record_received(*digest);
   state_.notices.record_received(*digest, sender.unreached);
   state_.orders.record_received(*digest, sender.site, sender.unreached);
+  co_await slicer.check_slice();
   read_anchors(*digest, sender);
+  co_await slicer.check_slice();
   if (sender.is_near && digest->batch_round_count == 0) {
     clear_omitted_demand(*digest);
   }
@@ -104,10 +106,12 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
       digest->bitmap_depth + digest->batch_round_count > 0) {
     sender.unreached |= find_unserved(*digest) & ~(sender.column | sender.site);
   }
-  read_entries(*digest, sender);
-  read_payload(period, *digest, sender_id);
+  co_await read_entries(slicer, *digest, sender);
+  co_await read_payload(slicer, period, *digest, sender_id);
+  co_await slicer.check_slice();
   if (has_pending_work()) {
     run_slice();
+    co_await slicer.check_slice();
   }
   if (digest->track_checksum) {
     state_.comparator.postpone_checksum();
@@ -115,6 +119,7 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   if (const std::optional<ReportIndex> index = state_.comparator.find_conflict(*digest)) {
     state_.conflicts.record_conflict(*index);
   }
+  co_await slicer.check_slice();
   state_.startup.record_received(*digest, sender.column, sender.is_near);
 }
 
@@ -216,7 +221,7 @@ inline std::uint32_t FrameReceiver::read_equal_entries(const Digest& digest,
   return remaining_mask;
 }
 
-void FrameReceiver::read_entries(const Digest& digest, const Sender& sender) {
+Task<> FrameReceiver::read_entries(Slicer& slicer, const Digest& digest, const Sender& sender) {
   const ReportWindow& window = state_.window;
   int lagging_count = 0;
   bool offers_missing_base = false;
@@ -237,6 +242,7 @@ void FrameReceiver::read_entries(const Digest& digest, const Sender& sender) {
     entries = entries.first(entries.size() - 1);
   }
   while (!entries.empty()) {
+    co_await slicer.check_slice();
     const std::span batch = entries.first(std::min<std::size_t>(entries.size(), 32));
     for (std::uint32_t mask = read_equal_entries(digest, batch, sender); mask != 0;
          mask &= mask - 1) {
@@ -311,9 +317,10 @@ inline void FrameReceiver::read_offer(const Digest& digest, const DigestEntry& e
   state_.window.request_report(index);
 }
 
-void FrameReceiver::read_payload(Period period, const Digest& digest, RadioId sender) {
+Task<> FrameReceiver::read_payload(Slicer& slicer, Period period, const Digest& digest,
+                                   RadioId sender) {
   if (digest.entries.empty()) {
-    return;
+    co_return;
   }
   if (!digest.is_plain) {
     const DigestEntry oldest = digest.entries[digest.entries.size() - 1];
@@ -323,9 +330,11 @@ void FrameReceiver::read_payload(Period period, const Digest& digest, RadioId se
       named_offsets_[count] = static_cast<std::uint16_t>(oldest.depth - entry.depth);
       count += entry.status == ReportStatus::held ? 1 : 0;
     }
-    decoder_.add_frame(make_parity_seed(period, sender), digest.parity,
-                       {digest.get_index(oldest), std::span(named_offsets_).first(count)}, *this);
-    return;
+    const ReportSet named{digest.get_index(oldest), std::span(named_offsets_).first(count)};
+    co_await slicer.check_slice();
+    co_await decoder_.add_frame(slicer, make_parity_seed(period, sender), digest.parity, named,
+                                *this);
+    co_return;
   }
   std::size_t codeword_count = digest.codewords.size();
   for (std::size_t position = digest.entries.size(); position-- > 0;) {
@@ -338,6 +347,7 @@ void FrameReceiver::read_payload(Period period, const Digest& digest, RadioId se
       } else if (held == nullptr) {
         store_codeword(index, codeword, ReportEvent::received);
         decoder_.notify_stored_codeword(index);
+        co_await slicer.check_slice();
       }
     }
   }

@@ -18,9 +18,9 @@ class FrameReceiver final : private CodewordStore {
 
   void clear() { decoder_.clear(); }
   /// `digest` is null for a bare report, and `own_report` is empty in an extra frame.
-  void receive_frame(Period period, RadioId sender,
-                     std::optional<std::pair<ReportIndex, Codeword>> own_report,
-                     const Digest* digest);
+  Task<> receive_frame(Slicer& slicer, Period period, RadioId sender,
+                       std::optional<std::pair<ReportIndex, Codeword>> own_report,
+                       const Digest* digest);
 
   [[nodiscard]] bool has_pending_work() const { return decoder_.has_pending_work(); }
   /// Continues to decode for a bounded time.
@@ -57,10 +57,10 @@ class FrameReceiver final : private CodewordStore {
   /// Takes at most 32 entries, and returns a bit for each one that it has not read.
   std::uint32_t read_equal_entries(const Digest& digest, std::span<const DigestEntry> entries,
                                    const Sender& sender);
-  void read_entries(const Digest& digest, const Sender& sender);
+  Task<> read_entries(Slicer& slicer, const Digest& digest, const Sender& sender);
   void read_request(const Digest& digest, const DigestEntry& entry, const Sender& sender);
   void read_offer(const Digest& digest, const DigestEntry& entry, const Sender& sender);
-  void read_payload(Period period, const Digest& digest, RadioId sender);
+  Task<> read_payload(Slicer& slicer, Period period, const Digest& digest, RadioId sender);
 
   GossipState& state_;
   ParityDecoder decoder_;

@@ -60,7 +60,7 @@ DigestEntry PayloadPlanner::make_entry(ReportIndex index, bool is_plain) const {
   return {depth, status, is_plain && status == ReportStatus::held && window_[index].demand != 0};
 }
 
-void PayloadPlanner::update_prefix_costs() {
+Task<> PayloadPlanner::update_prefix_costs(Slicer& slicer) {
   PayloadCounter payload(context_.code);
   for (std::size_t item = 0; item < items_.size(); ++item) {
     const Report& report = window_[items_[item]];
@@ -72,12 +72,16 @@ void PayloadPlanner::update_prefix_costs() {
       continue;
     }
     payload.add_parity_report(report);
-    cost.codeword_bits += report.width;
+
     if (cost.plain_bits <= 8 * max_frame_payload_bytes) {
       payload.add_plain_report(report);
       cost.plain_bits = static_cast<std::uint16_t>(payload.get_plain_bits());
     }
-    cost.row_counts = payload.get_row_counts();
+    static_assert(UINT8_MAX * row_count_step > max_row_count);
+    std::ranges::transform(payload.get_row_counts(), cost.row_steps.begin(), [](int row_count) {
+      return static_cast<std::uint8_t>(std::min(row_count / row_count_step, UINT8_MAX));
+    });
+    co_await slicer.check_slice();
   }
 }
 
@@ -146,8 +150,11 @@ bool PayloadPlanner::plan_prefix(std::size_t item_count, Limits limits, Search s
           .begin = end,
           .end = end,
           .item_count = item_count,
-          .row_counts = costs_[item_count].row_counts,
+
           .bit_count = end < window_.get_end() ? truncation_bits : 0};
+  std::ranges::transform(costs_[item_count].row_steps, plan.row_counts.begin(), [](int step_count) {
+    return static_cast<std::uint16_t>(step_count * row_count_step);
+  });
   if (!plan.is_plain && std::ranges::max(plan.row_counts) > get_row_limit(context_.radio_count)) {
     return false;
   }
@@ -156,22 +163,34 @@ bool PayloadPlanner::plan_prefix(std::size_t item_count, Limits limits, Search s
   return plan.bit_count < limits.capacity_bits && plan_naming(plan, limits, search);
 }
 
-PayloadPlan PayloadPlanner::plan_longest_prefix(bool is_plain, Limits limits) const {
+Task<PayloadPlan> PayloadPlanner::plan_longest_prefix(Slicer& slicer, bool is_plain,
+                                                      Limits limits) const {
   // A full list of items omits newer ones, which a plain payload must not carry unplanned.
   std::size_t max_count = items_.size() - (items_.get_free_count() == 0 ? 1 : 0);
   max_count = is_plain ? std::min(max_count, max_codeword_count) : max_count;
   PayloadPlan plan{.is_plain = is_plain};
+  co_await slicer.check_slice();
   if (plan_prefix(max_count, limits, Search::best_fit, plan)) {
-    return plan;
+    co_return plan;
   }
   // Bisects between a count that fits and one that does not.
   std::size_t fitting_count = 0;
   while (fitting_count + 1 < max_count) {
+    co_await slicer.check_slice();
     const std::size_t count = (fitting_count + max_count) / 2;
     (plan_prefix(count, limits, Search::first_fit, plan) ? fitting_count : max_count) = count;
   }
+  co_await slicer.check_slice();
   plan_prefix(fitting_count, limits, Search::best_fit, plan);
-  return plan;
+  co_return plan;
+}
+
+int PayloadPlanner::count_codeword_bits(std::size_t item_count) const {
+  int bit_count = 0;
+  for (const ReportIndex index : std::span(items_).first(item_count)) {
+    bit_count += window_.get_status(index) == ReportStatus::held ? window_[index].width : 0;
+  }
+  return bit_count;
 }
 
 bool PayloadPlanner::has_lagging_demand(std::span<const ReportIndex> items,
@@ -182,9 +201,10 @@ bool PayloadPlanner::has_lagging_demand(std::span<const ReportIndex> items,
          }) >= min_lagging_item_count;
 }
 
-PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, const Digest& digest,
-                                         ColumnMask lagging_columns, float contender_count) {
-  update_prefix_costs();
+Task<PayloadPlan> PayloadPlanner::plan_payload(Slicer& slicer, float capacity_bits,
+                                               const Digest& digest, ColumnMask lagging_columns,
+                                               float contender_count) {
+  co_await update_prefix_costs(slicer);
   const bool is_grouped = context_.layout.get_group_size() > 1;
   const Limits limits{
       capacity_bits, digest.has_baseless,
@@ -192,20 +212,20 @@ PayloadPlan PayloadPlanner::plan_payload(float capacity_bits, const Digest& dige
       is_grouped ? backlog_value_bits * context_.get_active_share() *
                        std::min(1.0F, contender_count / full_value_contender_count)
                  : 0};
-  const PayloadPlan plain = plan_longest_prefix(true, limits);
+  const PayloadPlan plain = co_await plan_longest_prefix(slicer, true, limits);
   if (has_lagging_demand(items_, lagging_columns)) {
-    return plain;
+    co_return plain;
   }
-  const PayloadPlan coded = plan_longest_prefix(false, limits);
+  const PayloadPlan coded = co_await plan_longest_prefix(slicer, false, limits);
   const auto framing_bits =
       static_cast<float>(8 * (context_.node.provisioning.radio.overhead_bytes + tag_bytes));
   const auto get_efficiency = [&](const PayloadPlan& plan) {
-    return static_cast<float>(costs_[plan.item_count].codeword_bits) /
+    return static_cast<float>(count_codeword_bits(plan.item_count)) /
            (plan.bit_count + framing_bits);
   };
   const float plain_factor =
       is_grouped ? 1 : plain_efficiency_factor * (1 + contender_count / plain_contender_count);
-  return get_efficiency(coded) > plain_factor * get_efficiency(plain) ? coded : plain;
+  co_return get_efficiency(coded) > plain_factor* get_efficiency(plain) ? coded : plain;
 }
 
 }  // namespace ridgeline::core::gossip

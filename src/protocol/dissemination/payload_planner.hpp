@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/dissemination/demand_scanner.hpp"
+#include "protocol/platform/task.hpp"
 
 namespace ridgeline::core::gossip {
 
@@ -31,8 +32,8 @@ class PayloadPlanner {
   /// Returns the plan that serves the most bits of demanded codewords per bit on air. It is plain
   /// if many items are for `lagging_columns`, which lack too much to decode parity. `digest` has
   /// its header.
-  PayloadPlan plan_payload(float capacity_bits, const Digest& digest, ColumnMask lagging_columns,
-                           float contender_count);
+  Task<PayloadPlan> plan_payload(Slicer& slicer, float capacity_bits, const Digest& digest,
+                                 ColumnMask lagging_columns, float contender_count);
   /// True if many of `items` are held, and in demand by `lagging_columns`.
   [[nodiscard]] bool has_lagging_demand(std::span<const ReportIndex> items,
                                         ColumnMask lagging_columns) const;
@@ -43,10 +44,10 @@ class PayloadPlanner {
   /// The cost of the items up to one.
   struct PrefixCost {
     float list_bits = 0;
-    /// The widths of the held items, and their size in a plain payload.
-    std::uint16_t codeword_bits = 0;
+    /// The size of the held items in a plain payload.
     std::uint16_t plain_bits = 0;
-    RowCounts row_counts{};
+    /// `RowCounts` in units of `row_count_step`, which saturate above `max_row_count`.
+    std::array<std::uint8_t, layer_count> row_steps{};
   };
   struct Limits {
     float capacity_bits = 0;
@@ -60,8 +61,8 @@ class PayloadPlanner {
   /// `first_fit` only decides whether any naming fits, and leaves the plan incomplete.
   enum class Search : std::uint8_t { first_fit, best_fit };
 
-  void update_prefix_costs();
-  [[nodiscard]] PayloadPlan plan_longest_prefix(bool is_plain, Limits limits) const;
+  Task<> update_prefix_costs(Slicer& slicer);
+  Task<PayloadPlan> plan_longest_prefix(Slicer& slicer, bool is_plain, Limits limits) const;
   /// Plans the first `item_count` items in the kind of payload that `plan` has. Returns false if
   /// they do not fit.
   bool plan_prefix(std::size_t item_count, Limits limits, Search search, PayloadPlan& plan) const;
@@ -69,6 +70,9 @@ class PayloadPlanner {
   [[nodiscard]] float add_list_bits(float bits, std::size_t item_count, ReportIndex end) const;
   /// Sets `begin` and adds the bits that name the reports. Returns false if they cannot fit.
   [[nodiscard]] bool plan_naming(PayloadPlan& plan, Limits limits, Search search) const;
+
+  /// Returns the total width of the held reports among the first `item_count` items.
+  [[nodiscard]] int count_codeword_bits(std::size_t item_count) const;
 
   const GossipContext& context_;
   const ReportWindow& window_;

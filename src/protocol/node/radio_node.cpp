@@ -83,13 +83,14 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample,
       restart_own_chain();
     }
     slots_.handle_clock_step(now_us);
-    run_tick(now_us);
+    run_tick(slicer_, now_us).finish();
   }
   slots_.update_report_time(now_us);
   return true;
 }
 
 void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample, bool is_aboard) {
+  finish_task();
   const Context& context = radio_.context;
   profiles_.record_sample(sample);
   mesh_time_.postpone_request(now_us);
@@ -115,27 +116,50 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
   radio_.view.store_sample_record(record);
 }
 
+void RadioNode::keep_task(LocalTimeUs now_us, Task<> task) {
+  if (!task.is_done()) {
+    task_.emplace(std::move(task));
+    task_start_us_ = now_us;
+  }
+}
+
+void RadioNode::finish_task() {
+  if (task_) {
+    task_->finish();
+    task_.reset();
+    task_start_us_ = no_timeout;
+  }
+}
+
 void RadioNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
+  finish_task();
+  keep_task(now_us, receive_frame(slicer_, now_us, frame));
+}
+
+Task<> RadioNode::receive_frame(Slicer& slicer, LocalTimeUs now_us, const ReceivedFrame& frame) {
   const Notice own_notice = radio_.emergency.get_notice();
   radio_.link.update_key(now_us);
-  dispatch_frame(now_us, frame);
+  const bool is_for_reconciler = co_await reconciler_.receive_frame(slicer, now_us, frame);
+  const std::optional<OpenedFrame> opened =
+      is_for_reconciler ? std::nullopt : dispatch_frame(now_us, frame);
+  if (opened) {
+    co_await slots_.receive_frame(slicer, now_us, *opened, frame.rssi_dbm);
+  }
   // A restart before the sync would let the notice that caused a reissue replace the request.
   if (radio_.emergency.get_notice() != own_notice) {
     request_commit(now_us);
   }
 }
 
-void RadioNode::dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
-  if (reconciler_.receive_frame(now_us, frame)) {
-    return;
-  }
+std::optional<OpenedFrame> RadioNode::dispatch_frame(LocalTimeUs now_us,
+                                                     const ReceivedFrame& frame) {
   const LocalTimeUs min_delay_us = Reconciler::get_min_delay_us();
   if (alerts_.receive_frame(now_us, frame.payload, min_delay_us) ||
       mesh_time_.receive_frame(now_us, frame, min_delay_us)) {
-    return;
+    return std::nullopt;
   }
   if (profiles_.receive_frame(now_us, frame) || key_changes_.receive_frame(now_us, frame.payload)) {
-    return;
+    return std::nullopt;
   }
   const bool had_shared_time = radio_.clock.has_shared_time();
   const std::optional<OpenedFrame> opened = radio_.link.open(now_us, frame);
@@ -146,16 +170,29 @@ void RadioNode::dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
     }
     orders_.record_contact(now_us);
     reconciler_.record_slotted_sender(now_us, opened->sender);
-    slots_.receive_frame(now_us, *opened, frame.rssi_dbm);
   }
+  return opened;
 }
 
 void RadioNode::handle_timeout(LocalTimeUs now_us) {
+  if (!task_) {
+    keep_task(now_us, run_due_actions(slicer_, now_us));
+    return;
+  }
+  task_->resume();
+  if (task_->is_done()) {
+    finish_task();
+  }
+}
+
+Task<> RadioNode::run_due_actions(Slicer& slicer, LocalTimeUs now_us) {
   radio_.link.update_key(now_us);
   if (now_us >= tick_us_) {
-    run_tick(now_us);
+    co_await run_tick(slicer, now_us);
   }
-  slots_.run_due_actions(now_us);
+  if (now_us >= slots_.get_next_timeout()) {
+    co_await slots_.run_due_actions(slicer, now_us);
+  }
   if (now_us >= alerts_.get_next_timeout()) {
     alerts_.handle_timeout(now_us);
   }
@@ -170,11 +207,13 @@ void RadioNode::handle_timeout(LocalTimeUs now_us) {
     key_changes_.handle_timeout(now_us);
   }
   if (now_us >= reconciler_.get_next_timeout()) {
+    co_await slicer.check_slice();
     reconciler_.handle_timeout(now_us, get_verified_time_s(now_us));
   }
 }
 
 void RadioNode::handle_sync_result(LocalTimeUs now_us, bool is_durable) {
+  finish_task();
   const bool had_writes = radio_.view.has_synced();
   radio_.order_store.finish_sync(is_durable);
   radio_.view.finish_commit(is_durable);
@@ -195,12 +234,14 @@ void RadioNode::handle_sync_result(LocalTimeUs now_us, bool is_durable) {
 }
 
 void RadioNode::handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent) {
+  finish_task();
   profiles_.handle_transmit_result(now_us, start_us, is_sent);
   reconciler_.handle_transmit_result(now_us, start_us, is_sent);
-  slots_.handle_transmit_result(start_us, is_sent);
+  keep_task(now_us, slots_.handle_transmit_result(slicer_, start_us, is_sent));
 }
 
 void RadioNode::handle_emergency(LocalTimeUs now_us, bool is_raised) {
+  finish_task();
   if (radio_.emergency.handle_request(is_raised, get_verified_time_s(now_us))) {
     reconciler_.announce_request(now_us);
   }
@@ -208,6 +249,7 @@ void RadioNode::handle_emergency(LocalTimeUs now_us, bool is_raised) {
 }
 
 void RadioNode::handle_key_schedule(LocalTimeUs now_us, const KeySchedule& schedule) {
+  finish_task();
   if (std::exchange(radio_.context.provisioning.key_schedule, schedule) != schedule) {
     radio_.link.update_key(now_us);
     key_changes_.restart(now_us);
@@ -223,20 +265,24 @@ OrderError RadioNode::commit_order_change(LocalTimeUs now_us, OrderError error) 
 }
 
 OrderResult RadioNode::give_order(LocalTimeUs now_us, const OrderRequest& request) {
+  finish_task();
   const OrderResult result = orders_.give_order(now_us, request);
   return {commit_order_change(now_us, result.error), result.id};
 }
 
 OrderError RadioNode::cancel_order(LocalTimeUs now_us, OrderId id) {
+  finish_task();
   return commit_order_change(now_us, orders_.cancel_order(id));
 }
 
 OrderError RadioNode::acknowledge_emergency(LocalTimeUs now_us, RadioId subject,
                                             std::uint64_t flag_version) {
+  finish_task();
   return commit_order_change(now_us, orders_.acknowledge_emergency(now_us, subject, flag_version));
 }
 
 OrderError RadioNode::acknowledge_order(LocalTimeUs now_us, OrderId id) {
+  finish_task();
   return commit_order_change(now_us, orders_.acknowledge_order(id));
 }
 
@@ -285,12 +331,16 @@ std::optional<IncidentTimeS> RadioNode::get_verified_time_s(LocalTimeUs now_us) 
 }
 
 LocalTimeUs RadioNode::get_next_timeout() const {
-  return std::min({tick_us_, alerts_.get_next_timeout(), mesh_time_.get_next_timeout(),
-                   profiles_.get_next_timeout(), slots_.get_next_timeout(),
-                   reconciler_.get_next_timeout(), key_changes_.get_next_timeout()});
+  return std::min({task_start_us_, tick_us_, alerts_.get_next_timeout(),
+                   mesh_time_.get_next_timeout(), profiles_.get_next_timeout(),
+                   slots_.get_next_timeout(), reconciler_.get_next_timeout(),
+                   key_changes_.get_next_timeout()});
 }
 
 LocalTimeUs RadioNode::get_earliest_channel_access(LocalTimeUs now_us) const {
+  if (task_) {
+    return now_us;
+  }
   return std::min({slots_.get_earliest_channel_access(now_us), alerts_.get_next_timeout(),
                    mesh_time_.get_next_timeout(), profiles_.get_next_timeout(),
                    now_us + ProfileExchange::min_delay_us, reconciler_.get_next_timeout(),
@@ -337,7 +387,7 @@ void RadioNode::plan_tick(LocalTimeUs now_us) {
   tick_us_ = now_us + microseconds_per_second + half_second_us - phase_us;
 }
 
-void RadioNode::run_tick(LocalTimeUs now_us) {
+Task<> RadioNode::run_tick(Slicer& slicer, LocalTimeUs now_us) {
   const bool was_paused = now_us - tick_us_ > min_pause_us;
   plan_tick(now_us);
   if (const std::optional<IncidentTimeS> now_s = get_verified_time_s(now_us)) {
@@ -348,7 +398,9 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
   if (was_paused && radio_.clock.has_time()) {
     reconciler_.handle_discontinuity(now_us);
   }
+  co_await slicer.check_slice();
   reconciler_.update_timers(now_us);
+  co_await slicer.check_slice();
   orders_.update_timers(now_us);
   if (radio_.clock.may_repeat_time()) {
     radio_.clock.advance_time(now_us);
@@ -362,13 +414,14 @@ void RadioNode::run_tick(LocalTimeUs now_us) {
   profiles_.update_timers(now_us, is_relay());
   radio_.view.update_time_errors();
   update_storage(now_us);
+  co_await slicer.check_slice();
   // No radio answers a query after the incident's end.
   if (radio_.clock.has_only_late_time()) {
     radio_.view.show_stored_tracks();
   }
   if (!radio_.clock.has_time()) {
     radio_.budget.update_energy(now_us, std::nullopt);
-    return;
+    co_return;
   }
   radio_.budget.update_energy(now_us, static_cast<double>(radio_.clock.get_time_us(now_us)) / 1e6);
   slots_.handle_tick(now_us);

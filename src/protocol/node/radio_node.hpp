@@ -66,9 +66,17 @@ class RadioNode final : public Node {
   }
 
  private:
-  void run_tick(LocalTimeUs now_us);
+  Task<> run_tick(Slicer& slicer, LocalTimeUs now_us);
   void plan_tick(LocalTimeUs now_us);
-  void dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame);
+  /// `frame` is valid only until the first suspension.
+  Task<> receive_frame(Slicer& slicer, LocalTimeUs now_us, const ReceivedFrame& frame);
+  /// Returns the frame if it is for the `SlotSender`.
+  std::optional<OpenedFrame> dispatch_frame(LocalTimeUs now_us, const ReceivedFrame& frame);
+  Task<> run_due_actions(Slicer& slicer, LocalTimeUs now_us);
+  /// Keeps `task` if it is suspended.
+  void keep_task(LocalTimeUs now_us, Task<> task);
+  /// Must precede each change of state, since a suspended task has left that incomplete.
+  void finish_task();
   void start_commit(LocalTimeUs now_us);
   /// Commits now, or as soon as the sync in progress ends.
   void request_commit(LocalTimeUs now_us);
@@ -96,6 +104,10 @@ class RadioNode final : public Node {
   LocalTimeUs tick_us_ = 0;
   LocalTimeUs commit_start_us_ = 0;
   bool is_commit_requested_ = false;
+  /// The rest of the call at `task_start_us_`. It is destroyed before `slicer_`.
+  Slicer slicer_{&radio_.context.platform};
+  std::optional<Task<>> task_;
+  LocalTimeUs task_start_us_ = no_timeout;
 };
 
 }  // namespace ridgeline::core

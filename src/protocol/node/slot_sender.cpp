@@ -52,12 +52,16 @@ void SlotSender::handle_tick(LocalTimeUs now_us) {
                             disseminator_.get_reception_share());
 }
 
-void SlotSender::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm) {
+Task<> SlotSender::receive_frame(Slicer& slicer, LocalTimeUs now_us, const OpenedFrame& frame,
+                                 float rssi_dbm) {
   const float margin_db =
       rssi_dbm - static_cast<float>(context_.provisioning.radio.sensitivity_dbm);
   owner_frame_us_ = frame.slot.kind == SlotKind::owned ? now_us : owner_frame_us_;
   std::uint32_t table_summary = 0;
-  if (!disseminator_.handle_frame(get_time_us(now_us), frame, margin_db, table_summary)) {
+  const bool is_valid = co_await disseminator_.handle_frame(slicer, get_time_us(now_us), frame,
+                                                            margin_db, table_summary);
+  co_await slicer.check_slice();
+  if (!is_valid) {
     context_.platform.count_refusal(Refusal::malformed, 1);
   } else {
     reconciler_.receive_slot_summary(now_us, frame, rssi_dbm, table_summary);
@@ -65,21 +69,24 @@ void SlotSender::receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, flo
   decoding_us_ = disseminator_.has_pending_work() ? now_us : no_timeout;
 }
 
-void SlotSender::run_due_actions(LocalTimeUs now_us) {
+Task<> SlotSender::run_due_actions(Slicer& slicer, LocalTimeUs now_us) {
   if (now_us >= report_us_) {
-    send_report(now_us);
+    co_await send_report(slicer, now_us);
     plan_report(now_us, report_index_ + context_.provisioning.radio_count);
   }
   if (now_us >= extra_us_ && !extra_slot_) {
+    co_await slicer.check_slice();
     plan_extra_frame(now_us);
   }
   if (now_us >= extra_us_ && !extra_body_) {
-    build_extra_frame(now_us);
+    co_await slicer.check_slice();
+    co_await build_extra_frame(slicer, now_us);
   }
   if (now_us >= extra_us_ && extra_body_) {
-    send_extra_frame(now_us);
+    co_await send_extra_frame(slicer, now_us);
   }
   if (now_us >= decoding_us_) {
+    co_await slicer.check_slice();
     disseminator_.run_slice();
     decoding_us_ = disseminator_.has_pending_work() ? now_us : no_timeout;
   }
@@ -140,7 +147,7 @@ std::size_t SlotSender::get_digest_capacity(LocalTimeUs now_us, const Slot& slot
                         radio_.link.get_capacity(now_us, slot).value_or(0));
 }
 
-void SlotSender::send_report(LocalTimeUs now_us) {
+Task<> SlotSender::send_report(Slicer& slicer, LocalTimeUs now_us) {
   const Slot slot = layout_.get_report_slot(report_index_);
   used_period_ = layout_.get_period(slot);
   const std::optional<std::size_t> capacity = radio_.link.get_capacity(now_us, slot);
@@ -152,19 +159,23 @@ void SlotSender::send_report(LocalTimeUs now_us) {
   const std::optional<Codeword> codeword = make_report();
   // An earlier boot may have sent another report with this index.
   if (!codeword || radio_.clock.may_repeat_time()) {
-    return;
+    co_return;
   }
   disseminator_.handle_own_report(get_time_us(now_us), report_index_, *codeword);
   if (!capacity || !radio_.clock.is_verified()) {
-    return;
+    co_return;
   }
   Body body;
-  disseminator_.build_report_frame(report_index_, *codeword,
-                                   reconciler_.make_slot_summary(now_us, slot), *capacity,
-                                   get_digest_capacity(now_us, slot), body);
+  const std::size_t digest_capacity = get_digest_capacity(now_us, slot);
+  co_await slicer.check_slice();
+  const std::uint32_t table_summary = reconciler_.make_slot_summary(now_us, slot);
+  co_await disseminator_.build_report_frame(slicer, report_index_, *codeword, table_summary,
+                                            *capacity, digest_capacity, body);
+  co_await slicer.check_slice();
   if (body.size <= *capacity) {
     radio_.link.send(slot, body, 0);
-    disseminator_.handle_sent_frame(slot, body);
+    co_await slicer.check_slice();
+    co_await disseminator_.handle_sent_frame(slicer, slot, body);
   }
 }
 
@@ -189,7 +200,7 @@ void SlotSender::plan_extra_frame(LocalTimeUs now_us) {
   extra_us_ = std::max(now_us + 1, radio_.link.get_submit_time_us(*extra_slot_));
 }
 
-void SlotSender::build_extra_frame(LocalTimeUs now_us) {
+Task<> SlotSender::build_extra_frame(Slicer& slicer, LocalTimeUs now_us) {
   // A frame in the slot before the own one would leave that nothing to send.
   const Period period = layout_.get_period(*extra_slot_);
   const Period report_period = layout_.get_period(layout_.get_report_slot(report_index_));
@@ -198,10 +209,12 @@ void SlotSender::build_extra_frame(LocalTimeUs now_us) {
   const std::size_t capacity = is_blocked || radio_.link.is_awaiting_result(now_us)
                                    ? 0
                                    : get_digest_capacity(now_us, *extra_slot_);
-  const std::optional<Slot> slot =
-      capacity > 0 ? disseminator_.build_extra_frame(get_time_us(now_us), *extra_slot_, capacity,
-                                                     extra_body_.emplace())
-                   : std::nullopt;
+  std::optional<Slot> slot;
+  if (capacity > 0) {
+    slot = co_await disseminator_.build_extra_frame(slicer, get_time_us(now_us), *extra_slot_,
+                                                    capacity, extra_body_.emplace());
+  }
+  co_await slicer.check_slice();
   if (slot) {
     used_period_ = period;
     extra_slot_ = slot;
@@ -211,18 +224,21 @@ void SlotSender::build_extra_frame(LocalTimeUs now_us) {
   }
 }
 
-void SlotSender::send_extra_frame(LocalTimeUs now_us) {
+Task<> SlotSender::send_extra_frame(Slicer& slicer, LocalTimeUs now_us) {
   const Body& body = *extra_body_;
   if (radio_.link.get_capacity(now_us, *extra_slot_) >= body.size &&
       !radio_.link.is_channel_busy() && radio_.link.send_if_idle(now_us, *extra_slot_, body, 0)) {
-    disseminator_.handle_sent_frame(*extra_slot_, body);
+    co_await slicer.check_slice();
+    co_await disseminator_.handle_sent_frame(slicer, *extra_slot_, body);
   }
+  co_await slicer.check_slice();
   plan_extra_frame(now_us);
 }
 
-void SlotSender::handle_transmit_result(LocalTimeUs start_us, bool is_sent) {
-  if (const auto frame = radio_.link.take_result(start_us, is_sent); frame && is_sent) {
-    disseminator_.handle_sent_frame(frame->slot, frame->body);
+Task<> SlotSender::handle_transmit_result(Slicer& slicer, LocalTimeUs start_us, bool is_sent) {
+  const auto frame = radio_.link.take_result(start_us, is_sent);
+  if (frame && is_sent) {
+    co_await disseminator_.handle_sent_frame(slicer, frame->slot, frame->body);
   }
 }
 

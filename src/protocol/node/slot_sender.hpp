@@ -19,9 +19,10 @@ class SlotSender {
   void handle_clock_step(LocalTimeUs now_us);
   /// Follows each accepted GNSS time, which may have moved the slots on the local clock.
   void update_report_time(LocalTimeUs now_us);
-  void receive_frame(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm);
-  void run_due_actions(LocalTimeUs now_us);
-  void handle_transmit_result(LocalTimeUs start_us, bool is_sent);
+  Task<> receive_frame(Slicer& slicer, LocalTimeUs now_us, const OpenedFrame& frame,
+                       float rssi_dbm);
+  Task<> run_due_actions(Slicer& slicer, LocalTimeUs now_us);
+  Task<> handle_transmit_result(Slicer& slicer, LocalTimeUs start_us, bool is_sent);
   /// Call once a second while the clock has a time.
   void handle_tick(LocalTimeUs now_us);
 
@@ -45,7 +46,7 @@ class SlotSender {
   }
   /// Selects the first own report from `index` on whose slot is not over.
   void plan_report(LocalTimeUs now_us, ReportIndex index);
-  void send_report(LocalTimeUs now_us);
+  Task<> send_report(Slicer& slicer, LocalTimeUs now_us);
   /// Applies and logs the report `report_index_`. Returns `nullopt` without a usable sample.
   std::optional<Codeword> make_report();
   /// Returns the largest body for other radios' sake, or 0 while the budget allows only small ones.
@@ -53,8 +54,8 @@ class SlotSender {
 
   /// Selects a slot to contend for if an extra frame may become due, or else the next check.
   void plan_extra_frame(LocalTimeUs now_us);
-  void build_extra_frame(LocalTimeUs now_us);
-  void send_extra_frame(LocalTimeUs now_us);
+  Task<> build_extra_frame(Slicer& slicer, LocalTimeUs now_us);
+  Task<> send_extra_frame(Slicer& slicer, LocalTimeUs now_us);
 
   RadioState& radio_;
   const Context& context_;

@@ -1,9 +1,19 @@
 #pragma once
 
 #include <bit>
+#include <cstddef>
 #include <cstdint>
 
 namespace ridgeline::core {
+
+/// Returns `dividend / divisor` for a positive `divisor`. A microcontroller divides 32 bits in one
+/// instruction, and 64 bits in about 60.
+constexpr std::int64_t divide(std::int64_t dividend, std::int64_t divisor) {
+  const auto narrow_dividend = static_cast<std::ptrdiff_t>(dividend);
+  const auto narrow_divisor = static_cast<std::ptrdiff_t>(divisor);
+  return narrow_dividend == dividend && narrow_divisor == divisor ? narrow_dividend / narrow_divisor
+                                                                  : dividend / divisor;
+}
 
 /// A positive divisor that is used often. Dividends from 0 to 2^31 - 1 take one multiplication
 /// (Granlund and Montgomery, 1994).

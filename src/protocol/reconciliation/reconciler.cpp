@@ -222,11 +222,15 @@ bool Reconciler::is_acceptable(const ExchangeMessage& message, LocalTimeUs start
               : message.step != ExchangeStep::query && !message.is_answer());
 }
 
-bool Reconciler::receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
+Task<bool> Reconciler::receive_exchange_frame(Slicer& slicer, LocalTimeUs now_us,
+                                              ReceivedFrame frame) {
   const std::optional<ExchangeMessage> message = codec_.open_message(frame.payload);
+  if (message) {
+    co_await slicer.check_slice();
+  }
   table_.update_cutoff(now_us);
   if (!message || !is_acceptable(*message, frame.start_us)) {
-    return message.has_value();
+    co_return message.has_value();
   }
   const RadioParameters& radio = context_.provisioning.radio;
   const auto reduction_db =
@@ -241,7 +245,9 @@ bool Reconciler::receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame&
   if (message->kind == EntryKind::track) {
     volunteer_.receive_message(now_us, *message);
   }
+  co_await slicer.check_slice();
   exchange.receive_message(now_us, *message, statement, airtime_us);
+  co_await slicer.check_slice();
   if (message->kind == EntryKind::notice) {
     lacked_ranges_ |= exchange.find_lacked_ranges(now_us, *message);
   } else if (message->kind == EntryKind::track) {
@@ -267,10 +273,11 @@ bool Reconciler::receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame&
       exchange.schedule_comparison(now_us, statement);
     }
   }
-  return true;
+  co_return true;
 }
 
-bool Reconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
+Task<bool> Reconciler::receive_frame(Slicer& slicer, LocalTimeUs now_us,
+                                     const ReceivedFrame& frame) {
   // A radio without notices and slots has nothing to ask for until it hears another radio.
   if (!std::exchange(has_heard_frame_, true)) {
     summary_timer_.restart(now_us);
@@ -279,12 +286,17 @@ bool Reconciler::receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
   if (const std::optional<FlagMessage> message = flag_codec_.open_message(frame.payload)) {
     announcer_.receive_message(now_us, *message);
     throttle_.record_heard_frame();
-  } else if (!ExchangeCodec::has_marker(frame.payload) || !receive_exchange_frame(now_us, frame)) {
-    return false;
+  } else if (!ExchangeCodec::has_marker(frame.payload)) {
+    co_return false;
+  } else {
+    const bool is_authentic = co_await receive_exchange_frame(slicer, now_us, frame);
+    if (!is_authentic) {
+      co_return false;
+    }
   }
   announcer_.update_announcement(now_us);
   update_timeout();
-  return true;
+  co_return true;
 }
 
 bool Reconciler::is_in_mesh(LocalTimeUs now_us) const {

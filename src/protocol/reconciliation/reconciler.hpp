@@ -4,6 +4,7 @@
 #include <optional>
 #include <variant>
 
+#include "protocol/platform/task.hpp"
 #include "protocol/reconciliation/announcer.hpp"
 #include "protocol/reconciliation/anti_entropy.hpp"
 #include "protocol/reconciliation/frame_fitter.hpp"
@@ -29,8 +30,9 @@ class Reconciler {
   void announce_request(LocalTimeUs now_us);
   /// Call at least once a second.
   void update_timers(LocalTimeUs now_us);
-  /// Returns false unless `frame` is an authentic flag or exchange frame.
-  bool receive_frame(LocalTimeUs now_us, const ReceivedFrame& frame);
+  /// Returns false unless `frame` is an authentic flag or exchange frame. It suspends only for
+  /// those, and then reads no more of the payload.
+  Task<bool> receive_frame(Slicer& slicer, LocalTimeUs now_us, const ReceivedFrame& frame);
   /// Call at or after `get_next_timeout`. `now_s` is the time of a verified clock.
   void handle_timeout(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s);
   void handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent);
@@ -78,7 +80,7 @@ class Reconciler {
   std::uint32_t make_order_summary(LocalTimeUs now_us, const Slot& slot);
   void compare_order_hash(LocalTimeUs now_us, const ExchangeMessage& summary,
                           AntiEntropy::Statement statement);
-  bool receive_exchange_frame(LocalTimeUs now_us, const ReceivedFrame& frame);
+  Task<bool> receive_exchange_frame(Slicer& slicer, LocalTimeUs now_us, ReceivedFrame frame);
   /// Sets `message_` to the most urgent one that is due. Returns false if there is none.
   bool select_message(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s);
   /// True if this radio exchanges slotted frames with others.

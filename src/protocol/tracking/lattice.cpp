@@ -4,11 +4,14 @@
 #include <array>
 #include <cstdlib>
 
+#include "protocol/platform/divisor.hpp"
+
 namespace ridgeline::core {
 namespace {
 
-std::int64_t divide_down(std::int64_t dividend, std::int64_t divisor) {
-  return dividend / divisor - (dividend % divisor < 0 ? 1 : 0);
+std::int64_t divide_down(std::int64_t dividend, std::int32_t divisor) {
+  const std::int64_t quotient = divide(dividend, divisor);
+  return quotient - (dividend < quotient * divisor ? 1 : 0);
 }
 
 Cell find_nearest_cell(std::int64_t east_cm, std::int64_t north_cm) {
@@ -36,8 +39,8 @@ Cell find_nearest_cell(Position position) {
 
 Cell scale_cell(Cell cell, std::int64_t numerator, std::int64_t denominator) {
   const Position center = get_cell_center(cell);
-  return find_nearest_cell(center.east_cm * numerator / denominator,
-                           center.north_cm * numerator / denominator);
+  return find_nearest_cell(divide(center.east_cm * numerator, denominator),
+                           divide(center.north_cm * numerator, denominator));
 }
 
 Cell rotate_cell(Cell cell, int turn) {

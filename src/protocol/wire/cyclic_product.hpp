@@ -23,15 +23,15 @@ constexpr std::uint64_t sum_rotations(std::uint64_t value, std::uint32_t factor)
 constexpr std::uint64_t sum_rotations_of_halves(std::uint64_t value, std::uint32_t factor) {
   const auto low_half = static_cast<std::uint32_t>(value);
   const auto high_half = static_cast<std::uint32_t>(value >> 32U);
-  std::uint64_t low_sum = 0;
-  std::uint64_t high_sum = 0;
+  std::uint64_t sum = 0;
   while (factor != 0) {
     const std::uint32_t lowest_bit = factor & -factor;
-    low_sum ^= std::uint64_t{low_half} * lowest_bit;
-    high_sum ^= std::uint64_t{high_half} * lowest_bit;
+    // The parts have no bit in common, so one multiply-accumulate instruction joins them.
+    sum ^=
+        std::rotl(std::uint64_t{high_half} * lowest_bit, 32) + std::uint64_t{low_half} * lowest_bit;
     factor ^= lowest_bit;
   }
-  return low_sum ^ (high_sum << 32U | high_sum >> 32U);
+  return sum;
 }
 
 /// Returns `sum_rotations(value, factor)`, which is a carry-less product modulo x^64 + 1. On x86-64

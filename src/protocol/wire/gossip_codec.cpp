@@ -13,6 +13,9 @@
 namespace ridgeline::core::gossip {
 namespace {
 
+/// A bitmap checks for the end of a slice once for this many entries or subjects.
+constexpr int slice_entry_count = 64;
+
 /// Codes a number that has about `exponent` bits.
 template <std::size_t exponent, typename Coder>
 void code_count(Coder& coder, int& value) {
@@ -33,7 +36,7 @@ class DigestCoder {
         radio_count_(context.schedule.get_radio_count()),
         digest_(digest) {}
 
-  void code_digest(const ReportCode& code, int window_size) {
+  Task<> code_digest(Slicer& slicer, const ReportCode& code, int window_size) {
     const auto fits = [](std::size_t /*count*/) { return true; };
     code_header();
     coder_.account(Purpose::header);
@@ -46,15 +49,28 @@ class DigestCoder {
     if (allows_batches(radio_count_)) {
       coder_.code_flag(8, is_batch);
     }
-    if (!(is_batch ? code_batch(depth_limit)
-                   : code_bitmap(depth_limit) && code_list(depth_limit))) {
-      return;
+    bool is_valid = false;
+    if (is_batch) {
+      is_valid = co_await code_batch(slicer, depth_limit);
+    } else {
+      is_valid = co_await code_bitmap(slicer, depth_limit);
+      co_await slicer.check_slice();
+      is_valid = is_valid && code_list(depth_limit);
+    }
+    if (!is_valid) {
+      co_return;
     }
     coder_.account(Purpose::control);
-    code_payload(code);
+    co_await slicer.check_slice();
+    if (digest_.is_plain) {
+      co_await code_plain_payload(slicer, code);
+    } else {
+      code_parity_block(coder_, digest_.parity);
+    }
     coder_.account(Purpose::delta);
     code_notices(fits);
     coder_.account(Purpose::header);
+    co_await slicer.check_slice();
     code_anchors(fits);
     coder_.account(Purpose::anchor);
   }
@@ -239,33 +255,36 @@ class DigestCoder {
     return is_truncated && depth == 0;
   }
 
-  bool code_bitmap(int depth_limit) {
+  Task<bool> code_bitmap(Slicer& slicer, int depth_limit) {
     int unit_count = digest_.bitmap_size / bitmap_unit;
     code_count<4>(coder_, unit_count);
     if (!require(coder_, digest_.bitmap_depth <= depth_limit &&
                              unit_count <= (depth_limit - digest_.bitmap_depth) / bitmap_unit)) {
-      return false;
+      co_return false;
     }
     digest_.bitmap_size = unit_count * bitmap_unit;
     BitmapModel model(digest_.has_baseless, digest_.is_plain);
     for (int index = 0; index < digest_.bitmap_size; ++index) {
       DigestEntry* entry = find_entry(static_cast<std::size_t>(index));
       if (entry == nullptr) {
-        return false;
+        co_return false;
       }
       entry->depth = static_cast<std::uint16_t>(digest_.bitmap_depth + index);
       model.code_entry(coder_, *entry);
+      if (index % slice_entry_count == 0) {
+        co_await slicer.check_slice();
+      }
     }
-    return true;
+    co_return true;
   }
 
-  bool code_batch(int depth_limit) {
+  Task<bool> code_batch(Slicer& slicer, int depth_limit) {
     int last_round = digest_.batch_round_count - 1;
     code_index(coder_, max_batch_round_count, last_round);
     digest_.batch_round_count = last_round + 1;
     const int subject_count = std::min(radio_count_, depth_limit);
     if (!require(coder_, digest_.bitmap_depth <= subject_count)) {
-      return false;
+      co_return false;
     }
     code_index(coder_, subject_count - digest_.bitmap_depth + 1, digest_.bitmap_size);
     std::size_t count = 0;
@@ -275,13 +294,16 @@ class DigestCoder {
            depth < std::min(depth_limit, begin_depth + digest_.bitmap_size); ++depth) {
         DigestEntry* entry = find_entry(count++);
         if (entry == nullptr) {
-          return false;
+          co_return false;
         }
         entry->depth = static_cast<std::uint16_t>(depth);
       }
     }
     BatchModel model(digest_.has_baseless, digest_.is_plain);
     for (int offset = 0; offset < digest_.bitmap_size; ++offset) {
+      if (offset % slice_entry_count == 0) {
+        co_await slicer.check_slice();
+      }
       model.start_subject();
       for (int round = last_round; round >= 0; --round) {
         if (const auto position = static_cast<std::size_t>(round) * digest_.bitmap_size + offset;
@@ -290,7 +312,7 @@ class DigestCoder {
         }
       }
     }
-    return true;
+    co_return true;
   }
 
   bool code_list(int depth_limit) {
@@ -325,11 +347,7 @@ class DigestCoder {
     return true;
   }
 
-  void code_payload(const ReportCode& code) {
-    if (!digest_.is_plain) {
-      code_parity_block(coder_, digest_.parity);
-      return;
-    }
+  Task<> code_plain_payload(Slicer& slicer, const ReportCode& code) {
     for (const DigestEntry& entry : digest_.entries) {
       require(coder_, Coder::is_encoder || !entry.is_carried || digest_.codewords.append(0));
     }
@@ -337,6 +355,7 @@ class DigestCoder {
     PlainModel model(code);
     for (std::size_t index = digest_.codewords.size(); index-- > 0;) {
       model.code_report(coder_, digest_.codewords[index]);
+      co_await slicer.check_slice();
     }
   }
 
@@ -411,8 +430,8 @@ Codeword MessageCodec::decode_bare_report(std::span<const std::uint8_t> bytes,
   return codeword;
 }
 
-void MessageCodec::encode_digest(std::optional<Codeword> own_codeword, Digest& digest,
-                                 Body& body) const {
+Task<> MessageCodec::encode_digest(Slicer& slicer, std::optional<Codeword> own_codeword,
+                                   Digest& digest, Body& body) const {
   body.buffer = {};
   RangeEncoder encoder(body.buffer);
   if (own_codeword) {
@@ -421,20 +440,23 @@ void MessageCodec::encode_digest(std::optional<Codeword> own_codeword, Digest& d
     code_table_summary(encoder, digest.table_summary);
     encoder.account(Purpose::control);
   }
-  DigestCoder(encoder, context_, digest).code_digest(code_, window_size_);
+  DigestCoder coder(encoder, context_, digest);
+  co_await coder.code_digest(slicer, code_, window_size_);
   body.purpose_bytes = encoder.get_purpose_bytes();
   body.size = std::max(encoder.finish(), own_codeword ? max_bare_report_bytes + 1 : 0);
 }
 
-bool MessageCodec::decode_digest(std::span<const std::uint8_t> bytes,
-                                 std::optional<Codeword>& own_codeword, Digest& digest) const {
+Task<bool> MessageCodec::decode_digest(Slicer& slicer, std::span<const std::uint8_t> bytes,
+                                       std::optional<Codeword>& own_codeword,
+                                       Digest& digest) const {
   RangeDecoder decoder(bytes);
   if (own_codeword) {
     code_codeword(decoder, widths_, *own_codeword);
     code_table_summary(decoder, digest.table_summary);
   }
-  DigestCoder(decoder, context_, digest).code_digest(code_, window_size_);
-  return decoder.is_valid();
+  DigestCoder coder(decoder, context_, digest);
+  co_await coder.code_digest(slicer, code_, window_size_);
+  co_return decoder.is_valid();
 }
 
 float MessageCodec::fit_missing_set(Digest& digest, float capacity_bits) const {

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "protocol/platform/slot_layout.hpp"
+#include "protocol/platform/task.hpp"
 #include "protocol/tracking/context.hpp"
 #include "protocol/wire/body.hpp"
 #include "protocol/wire/gossip_message.hpp"
@@ -35,11 +36,23 @@ class MessageCodec {
 
   /// Encodes an owner's frame, or an extra frame without `own_codeword`. If `body.size` exceeds
   /// its buffer, the content is invalid.
-  void encode_digest(std::optional<Codeword> own_codeword, Digest& digest, Body& body) const;
+  Task<> encode_digest(Slicer& slicer, std::optional<Codeword> own_codeword, Digest& digest,
+                       Body& body) const;
   /// Decodes an owner's frame if `own_codeword` has a value. `digest` must be reset. Returns false
   /// for a malformed message.
+  Task<bool> decode_digest(Slicer& slicer, std::span<const std::uint8_t> bytes,
+                           std::optional<Codeword>& own_codeword, Digest& digest) const;
+
+  /// The same two in one slice, for a tool or a simulator.
+  void encode_digest(std::optional<Codeword> own_codeword, Digest& digest, Body& body) const {
+    Slicer slicer;
+    encode_digest(slicer, own_codeword, digest, body).finish();
+  }
   [[nodiscard]] bool decode_digest(std::span<const std::uint8_t> bytes,
-                                   std::optional<Codeword>& own_codeword, Digest& digest) const;
+                                   std::optional<Codeword>& own_codeword, Digest& digest) const {
+    Slicer slicer;
+    return decode_digest(slicer, bytes, own_codeword, digest).finish();
+  }
 
   /// These shorten one part of `digest` to at most `capacity_bits`, and return its bits.
   float fit_missing_set(Digest& digest, float capacity_bits) const;

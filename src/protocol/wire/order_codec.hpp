@@ -119,8 +119,10 @@ class OrderModel {
   template <typename Coder>
   void code_block(Coder& coder, std::size_t radio_count, ReceiptBlock& block) {
     code_key(coder, block.key);
+    // GCC 12 reports a false overflow for a bytewise write into the variant.
+    ReceiptArray receipts = block.receipts;
     for (std::size_t offset = 0; offset < radio_count; ++offset) {
-      const auto stated = static_cast<std::size_t>(block.receipts.get_receipt(offset));
+      const auto stated = static_cast<std::size_t>(receipts.get_receipt(offset));
       const std::size_t distance = (stated + receipt_count - previous_receipt_) % receipt_count;
       std::size_t coded = 0;
       for (bool is_larger = true; is_larger && coded + 1 < receipt_count;) {
@@ -129,8 +131,9 @@ class OrderModel {
         coded += is_larger ? 1 : 0;
       }
       previous_receipt_ = (previous_receipt_ + coded) % receipt_count;
-      block.receipts.set_receipt(offset, static_cast<Receipt>(previous_receipt_));
+      receipts.set_receipt(offset, static_cast<Receipt>(previous_receipt_));
     }
+    block.receipts = receipts;
   }
 
   using DistanceModel = std::array<BitModel, receipt_count - 1>;

@@ -92,6 +92,10 @@ struct ParityBlock {
  private:
   template <int layer>
   void toggle_layer(RowWord coefficients, Codeword bits, int word) {
+    // On x86-64, the product is cheaper than this branch.
+    if (sizeof(void*) == 4 && word * row_word_bits >= row_counts[layer]) {
+      return;
+    }
     rows[layer][word] ^= multiply_cyclic(std::rotl(coefficients, get_layer_offset(layer)),
                                          get_layer_bits(bits, layer, get_max_layer_width(layer)));
   }

@@ -79,31 +79,34 @@ ParityDecoder::ParityDecoder(const LayerWidths& widths, int radio_count)
   latest_frame_.missing_offsets.resize(get_column_capacity(radio_count));
 }
 
-void ParityDecoder::add_frame(ParitySeed seed, const ParityBlock& block, ReportSet named,
-                              const CodewordStore& store) {
+Task<> ParityDecoder::add_frame(Slicer& slicer, ParitySeed seed, const ParityBlock& block,
+                                ReportSet named, const CodewordStore& store) {
   if (is_searching_ || !is_well_formed(block, named) || is_redundant(seed, block, named, store)) {
-    return;
+    co_return;
   }
-  has_latest_frame_ = cancel_stored_reports({seed, block}, named, store);
+  co_await slicer.check_slice();
+  has_latest_frame_ = co_await cancel_stored_reports(slicer, seed, block, named, store);
   if (!has_latest_frame_) {
-    return;
+    co_return;
   }
   const LatestFrame& frame = latest_frame_;
   if (frame.missing_count == 0) {
     start_search();
-    return;
+    co_return;
   }
   solver_.add_frame(frame.syndrome, {frame.first_index,
                                      std::span(frame.missing_offsets).first(frame.missing_count)});
 }
 
 /// Fills `latest_frame_`. Returns false if the missing reports exceed its capacity.
-bool ParityDecoder::cancel_stored_reports(Syndrome syndrome, ReportSet named,
-                                          const CodewordStore& store) {
+Task<bool> ParityDecoder::cancel_stored_reports(Slicer& slicer, ParitySeed seed,
+                                                const ParityBlock& block, ReportSet named,
+                                                const CodewordStore& store) {
   LatestFrame& frame = latest_frame_;
   const ReportIndex first_index = named.first_index;
   const int window_offset = std::max(0, named.offsets.back() - search_window_size + 1);
   int missing_count = 0;
+  frame.syndrome = {seed, block};
   frame.cancelled_words = {};
   // The last word of `cancelled_words`. Loading it for each bit would wait for the previous store.
   unsigned word = 0;
@@ -115,11 +118,12 @@ bool ParityDecoder::cancel_stored_reports(Syndrome syndrome, ReportSet named,
     store.fill_batch({first_index, offsets}, batch);
     for (ReportBatch::Mask mask = batch.missing_mask; mask != 0; mask &= mask - 1) {
       if (missing_count == std::ssize(frame.missing_offsets)) {
-        return false;
+        co_return false;
       }
       frame.missing_offsets[missing_count++] = offsets[std::countr_zero(mask)];
     }
-    batch.toggle_reports(syndrome.seed, syndrome.block);
+    batch.toggle_reports(seed, frame.syndrome.block);
+    co_await slicer.check_slice();
     for (ReportBatch::Mask mask = batch.held_mask; mask != 0; mask &= mask - 1) {
       if (const int offset = offsets[std::countr_zero(mask)]; offset >= window_offset) {
         const unsigned bit = offset - window_offset;
@@ -128,11 +132,10 @@ bool ParityDecoder::cancel_stored_reports(Syndrome syndrome, ReportSet named,
       }
     }
   }
-  frame.syndrome = syndrome;
   frame.first_index = first_index;
   frame.missing_count = missing_count;
   frame.window_offset = window_offset;
-  return true;
+  co_return true;
 }
 
 SliceResult ParityDecoder::run_slice(CodewordStore& store) {

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/platform/task.hpp"
 #include "protocol/wire/parity_block.hpp"
 #include "protocol/wire/parity_solver.hpp"
 
@@ -33,8 +34,8 @@ class ParityDecoder {
   /// reports that `block` covers. A frame is ignored if it is
   /// malformed, lacks more reports than one linear system has columns, or arrives during a conflict
   /// search.
-  void add_frame(ParitySeed seed, const ParityBlock& block, ReportSet named,
-                 const CodewordStore& store);
+  Task<> add_frame(Slicer& slicer, ParitySeed seed, const ParityBlock& block, ReportSet named,
+                   const CodewordStore& store);
   /// Tells the decoder that the store has received report `index` by other means. It is cheap.
   void notify_stored_codeword(ReportIndex index) { solver_.notify_stored_codeword(index); }
 
@@ -71,7 +72,8 @@ class ParityDecoder {
   };
   class ProbeStore;
 
-  bool cancel_stored_reports(Syndrome syndrome, ReportSet named, const CodewordStore& store);
+  Task<bool> cancel_stored_reports(Slicer& slicer, ParitySeed seed, const ParityBlock& block,
+                                   ReportSet named, const CodewordStore& store);
   void start_search();
   void start_probe(const CodewordStore& store);
   std::optional<ReportIndex> continue_search(CodewordStore& store);

@@ -32,9 +32,10 @@ class AnchorRequesterTest : public testing::Test {
   void receive_steps(int count) {
     for (auto subject = static_cast<RadioId>(subject_count - count); subject < subject_count;
          ++subject) {
-      requester_.receiver.receive_frame(requester_.period, subject,
-                                        std::pair(GossipRadio::get_index(subject), Codeword{0}),
-                                        nullptr);
+      requester_.receiver
+          .receive_frame(requester_.slicer, requester_.period, subject,
+                         std::pair(GossipRadio::get_index(subject), Codeword{0}), nullptr)
+          .finish();
     }
   }
   [[nodiscard]] int count_missing_subjects() const {

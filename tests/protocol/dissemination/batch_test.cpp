@@ -114,7 +114,8 @@ TEST_F(BatchTest, ParityThatIsFarTooShortLeavesARequestPending) {
                                   digest.get_index(entry),
                                   window[digest.get_index(entry)].codeword);
     }
-    relay->receiver.receive_frame(relay->period, neighbor_id, std::nullopt, &digest);
+    relay->receiver.receive_frame(relay->slicer, relay->period, neighbor_id, std::nullopt, &digest)
+        .finish();
     EXPECT_EQ((window[index].demand & column) != 0, is_pending) << "row_count=" << row_count;
   }
 }

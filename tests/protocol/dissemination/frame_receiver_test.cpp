@@ -55,7 +55,8 @@ void draw_state(GossipRadio& radio, std::uint64_t seed) {
 }
 
 void receive_entries(GossipRadio& radio) {
-  radio.receiver.receive_frame(radio.period, sender, std::nullopt, &radio.digest);
+  radio.receiver.receive_frame(radio.slicer, radio.period, sender, std::nullopt, &radio.digest)
+      .finish();
 }
 
 /// The shortcut takes no offer of a digest with `has_baseless`, and no request for a report with

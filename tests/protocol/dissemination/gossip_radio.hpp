@@ -61,7 +61,7 @@ struct BasicGossipRadio {
   Body send_digest(std::size_t capacity_bytes = 240) {
     scan_demand();
     Body body;
-    if (builder.build_body(period, std::nullopt, capacity_bytes, body)) {
+    if (builder.build_body(slicer, period, std::nullopt, capacity_bytes, body).finish()) {
       builder.record_sent(digest);
     }
     return body;
@@ -74,7 +74,7 @@ struct BasicGossipRadio {
       return false;
     }
     state.sites.record_frame(sender, 20);
-    receiver.receive_frame(period, sender, std::nullopt, &digest);
+    receiver.receive_frame(slicer, period, sender, std::nullopt, &digest).finish();
     while (receiver.has_pending_work()) {
       receiver.run_slice();
     }
@@ -90,6 +90,7 @@ struct BasicGossipRadio {
   DemandScanner scanner{state};
   DigestBuilder builder{state, scanner.get_items(), digest};
   FrameReceiver receiver{state, get_max_entry_count(radio_count)};
+  Slicer slicer;
   Period period = 0;
 };
 

@@ -78,7 +78,9 @@ class Receiver final : public CodewordStore {
     decoder.notify_stored_codeword(index);
   }
   void add_frame(const Frame& frame) {
-    decoder.add_frame(frame.seed, frame.block, {frame.first_index, frame.offsets}, *this);
+    Slicer slicer;
+    decoder.add_frame(slicer, frame.seed, frame.block, {frame.first_index, frame.offsets}, *this)
+        .finish();
   }
   void run_slice() {
     const SliceResult result = decoder.run_slice(*this);

@@ -30,6 +30,7 @@ class MemoryPlatform : public Platform {
   bool is_channel_busy() override;
   double get_battery_share() override { return battery_share; }
   std::uint64_t get_random() override { return random_(); }
+  bool is_slice_over() override { return check_slice(); }
   void read_storage(std::size_t offset, std::span<std::uint8_t> bytes) override;
   void write_storage(std::size_t offset, std::span<const std::uint8_t> bytes) override;
   void start_sync() override;
@@ -78,6 +79,8 @@ class MemoryPlatform : public Platform {
   std::function<void()> on_sync_start = [] {};
   /// Gives the result of `is_channel_busy`. The default is that of a radio with no neighbor.
   std::function<bool()> sense_carrier = [] { return false; };
+  /// Gives the result of `is_slice_over`.
+  std::function<bool()> check_slice = [] { return false; };
   /// Gives the result of `get_wall_clock_offset_us`. The default is a host without that clock.
   std::function<std::optional<std::int64_t>()> read_wall_offset_us = [] { return std::nullopt; };
   double battery_share = 1;
