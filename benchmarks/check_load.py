@@ -15,6 +15,7 @@ from pathlib import Path
 from load.checks import check_record
 from load.plan import FAULT_WEIGHTS, GEOMETRIES, MIN_DURATION_S, build_plan
 from load.record import Record
+from load.replay import replay_record
 from load.run import record_load
 
 EXAMPLE_LIMIT = 5
@@ -48,7 +49,9 @@ def main() -> int:
                               arguments.duration_s, arguments.fault_count)
             record_load(arguments.program, plan, arguments.record_directory,
                         itertools.count(arguments.base_port), arguments.transmit_lead_ms)
-        tally = check_record(Record(arguments.program, arguments.record_directory))
+        record = Record(arguments.record_directory)
+        replay_record(arguments.program, record)
+        tally = check_record(record)
     except (OSError, ValueError, subprocess.CalledProcessError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 2

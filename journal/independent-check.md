@@ -457,3 +457,13 @@ One of the 90 `slotted` runs failed: the third scenario with seed 8826 had 9 van
   after a storage loss cannot be classified, since that depends on what the neighbors held.
 - **Listening and storage syncs.** Energy is bounded, not measured, and no record covers a whole shift.
 - **Emergency flags,** and the maps of radios that are not observers.
+
+## Ninth round
+
+**Questions for several machines,** written before they were borrowed. One machine can lose neither its power nor its disk, and this one is
+too busy to tell a late timer from a late protocol.
+
+1. Do 400 real radios at six hops keep every promise through a power loss, a partition and a destroyed host during the mass departure? Four hosts are the fewest
+   that give each fault its own host and spare one. At about 16 radios per core, they need 6 cores each.
+2. Do 2,000 real radios on the current protocol keep them through a departure of all and the loss of a host, do they match the simulator, and does the medium miss under 0.01% of the deadlines?
+   That takes 16 hosts of 8 cores, since 62 radios per core were [too many](real-time-medium.md#why-62-radios-per-core-are-too-many).

@@ -7,7 +7,7 @@ import numpy as np
 
 from check_records import ENERGY_LEAD_SHARE, check_frames
 from load.flags import FlagChecker
-from load.record import MEDIUM_FAULTS, Array, Record
+from load.record import MEDIUM_FAULTS, TRANSPORT_DROPS, Array, Record
 from load.responses import ResponseChecker
 from load.tally import Tally
 from load.views import HISTOGRAM_SIZE_M, REBUILD_S, ObserverChecker, Summary
@@ -24,6 +24,9 @@ ACCURACY_LIMITS = [("foot", "error", 95, 25), ("foot", "radius", 50, 75),
 # The figure, the axes of minute, observer and subject that it sums, and its least value.
 LIVE_SHARE_LIMITS = [("live_share", (1, 2, 3), 0.995), ("worst_subject", (1, 2), 0.95),
                      ("worst_observer", (1, 3), 0.95), ("worst_minute", (2, 3), 0.97)]
+# A report's slot begins within this time of its sample.
+REPORT_DELAY_S = 1.2
+SIMULATED_KEYS = ("violations", "vanished_entries", "accuracy", "bytes_per_radio_minute")
 
 
 def check_observers(record: Record, tally: Tally) -> list[Summary]:
@@ -119,6 +122,23 @@ def check_budgets(record: Record, tally: Tally) -> None:
         byte_count / record.radio_count / record.duration_s * 60))
 
 
+def measure_host_delays(record: Record, tally: Tally) -> None:
+    """Add the figures that tell a late host from a late protocol."""
+    report_count = unsent_count = 0
+    for radio, frames in enumerate(record.frames):
+        seconds = np.flatnonzero(record.reports["confirmed_time_s"][:record.duration_s, radio])
+        begins, ends = np.searchsorted(frames.start_s, [seconds, seconds + REPORT_DELAY_S])
+        report_count += len(seconds)
+        unsent_count += np.count_nonzero(begins == ends)
+    report = record.simulated_report
+    tally.figures.update(
+        frame_count=sum(len(frames.start_s) for frames in record.frames),
+        unsent_report_share=round(unsent_count / max(report_count, 1), 4),
+        transport_drops={name: int(count) for name, count
+                         in zip(TRANSPORT_DROPS, record.transport_drop_counts) if count},
+        simulated={key: report[key] for key in SIMULATED_KEYS})
+
+
 def check_processes(record: Record, tally: Tally, summaries: list[Summary]) -> None:
     for event in record.events["exit"]:
         tally.add_result("process.exit_0_only_on_sigterm",
@@ -156,6 +176,7 @@ def check_record(record: Record) -> Tally:
     check_last_known_positions(record, tally, summaries)
     check_accuracy(record, tally, summaries)
     check_budgets(record, tally)
+    measure_host_delays(record, tally)
     FlagChecker(record, tally, summaries).check_flags()
     ResponseChecker(record, tally, summaries).check_bodies(record.read_bodies())
     return tally

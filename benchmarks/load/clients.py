@@ -40,10 +40,10 @@ class Clients:
         # By radio, the `boot_id` and `uptime_us` of its last view.
         self.boot_states: dict[int, tuple[int, ...]] = {}
         self.request_times_s: dict[int, float] = {}
-        self.tasks: set[asyncio.Task[None]] = set()
+        self.tasks: set[asyncio.Task[object]] = set()
 
-    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
-        def finish_task(task: asyncio.Task[None]) -> None:
+    def start_task(self, coroutine: Coroutine[Any, Any, object]) -> None:
+        def finish_task(task: asyncio.Task[object]) -> None:
             self.tasks.discard(task)
             if not task.cancelled() and task.exception():
                 self.recorder.log_event("client_error", error=repr(task.exception()))
@@ -105,12 +105,14 @@ class Clients:
                     self.boot_states[radio] = struct.unpack_from("<Qq", body, 8)
                 await self.recorder.sleep_until(request_s + 1)
 
-    async def fetch_resource(self, radio: int, path: str) -> None:
+    async def fetch_resource(self, radio: int, path: str) -> bytes:
+        """Log the response and return its body, which is empty without a complete response."""
         request_s = self.recorder.read_clock()
         status, body = await self.send_request(radio, "GET", path)
         if status:
             self.recorder.log_body(body, source=path, radio=radio, request_s=request_s,
                                    status=status)
+        return body
 
     async def send_mixed_requests(self) -> None:
         """Send requests whose radio has a Zipf distribution, with occasional bursts."""

@@ -43,6 +43,7 @@ FAULT_WEIGHTS: dict[str, dict[str, float]] = {
 }
 # The scheme and the period in seconds of each radio with Cursor on Target output.
 COT_SENDERS = {0: ("udp", 5), 1: ("tcp", 5), 2: ("tcp", 2), 3: ("udp", 30)}
+COMMAND_POST = 0
 # No fault is active and no request is sent during this final interval.
 QUIET_S = 200
 MIN_DURATION_S = 600
@@ -67,6 +68,16 @@ class Request:
     methods: tuple[str, ...]
 
 
+@dataclass(frozen=True)
+class Order:
+    """The keys of a scenario's `[[order]]`. Without `radios`, it addresses everyone."""
+
+    at_s: int
+    kind: str
+    radios: list[int] | None = None
+    cancel_s: int | None = None
+
+
 @dataclass
 class Plan:
     geometry: Geometry
@@ -74,6 +85,7 @@ class Plan:
     duration_s: int
     actions: list[Action] = field(default_factory=list)
     requests: list[Request] = field(default_factory=list)
+    orders: list[Order] = field(default_factory=list)
     # The `[[fault]]` tables of the scenario, which the media apply.
     medium_faults: list[dict[str, Any]] = field(default_factory=list)
 
@@ -238,6 +250,14 @@ class PlanBuilder:
                 self.add_request(at_s, radio, *methods[:3 if draw.random() < 0.15 else 1])
                 at_s += draw.choice([0.5, 4, 20, 60, 150, 250]) * draw.uniform(0.7, 1.3)
 
+    def add_orders(self) -> None:
+        draw = self.random
+        radios = sorted(draw.sample(range(self.radio_count), self.radio_count // 8))
+        self.plan.orders += [
+            Order(draw.randrange(60, 150), "report_status", radios,
+                  draw.randrange(300, self.end_s)),
+            Order(draw.randrange(240, 300), "evacuate")]
+
 
 def build_plan(geometry: Geometry, fault_set: str, seed: int, duration_s: int,
                fault_count: int) -> Plan:
@@ -260,9 +280,11 @@ def build_plan(geometry: Geometry, fault_set: str, seed: int, duration_s: int,
         builder.add_absent_observers()
     else:
         builder.add_flag_traffic()
+    builder.add_orders()
     return builder.plan
 
 
-def format_faults(faults: list[dict[str, Any]]) -> str:
-    return "".join("[[fault]]\n" + "".join(f"{key} = {value!r}\n" for key, value in fault.items())
-                   for fault in faults)
+def format_tables(name: str, tables: Iterable[dict[str, Any]]) -> str:
+    """Return a TOML array of tables, without the keys whose value is `None`."""
+    return "".join(f"[[{name}]]\n" + "".join(f"{key} = {value!r}\n" for key, value in table.items()
+                                             if value is not None) for table in tables)

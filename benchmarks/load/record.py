@@ -3,7 +3,6 @@
 import json
 import math
 import struct
-import subprocess
 import zlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -14,7 +13,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from load.plan import format_faults
 from record_input import Frames, read_scenario, split_by_radio
 
 Array = NDArray[Any]
@@ -40,17 +38,21 @@ PROCESS_FAULTS = {
     "medium_kill": (("medium_kill",), "medium_boot", "pause"),
     "medium_pause": (("medium_pause",), "medium_resume", "pause")}
 MEDIUM_FAULTS = ("medium_kill", "medium_pause")
-MAX_EXACT_RADIO_COUNT = 60
-REFERENCE_COUNT = 30
+# A `HostSecond` ends with these counts, and then with four histograms of 14 counts.
+TRANSPORT_DROPS = """missed_local_deadline missed_peer_deadline missed_delivery_deadline
+    foreign_datagram invalid_datagram unsynchronized_peer missed_carrier_deadline
+    unconfirmed_peer_frame""".split()
+COUNTERS_TYPE = np.dtype([("drops", "u8", len(TRANSPORT_DROPS)), ("histograms", "u8", (4, 14))])
 
 
 class Record:
-    def __init__(self, program: Path, directory: Path) -> None:
+    def __init__(self, directory: Path) -> None:
         self.directory = directory
         run = json.loads((directory / "run.json").read_text())
         self.duration_s: int = run["duration_s"]
         self.start_unix_s: int = run["start_unix_s"]
         self.origin_s: float = run["origin_s"]
+        self.transmit_lead_ms: float = run.get("transmit_lead_ms", 5)
         self.key_digits = (directory / "key").read_bytes().strip().split(b":")[1]
         self.scenario = read_scenario(directory / "scenario/scenario.toml")
         self.radio_count, self.positions = self.scenario.radio_count, self.scenario.positions
@@ -70,8 +72,11 @@ class Record:
         self.reports = np.zeros(self.positions.shape, REPORT_TYPE)
         self.has_gnss = np.zeros(self.positions.shape, bool)
         self.battery_shares = np.ones(self.positions.shape)
+        self.transport_drop_counts: Array = np.zeros(len(TRANSPORT_DROPS), np.uint64)
         self.frames = self.read_medium_records()
-        self.is_scored = self.compute_scored_pairs(program)
+        # `replay_record` sets these. The pairs are indexed by second, observer and subject.
+        self.is_scored = np.zeros((*self.positions.shape, self.radio_count), bool)
+        self.simulated_report: Fields = {}
 
     def read_events(self, host_count: int) -> None:
         for event in map(json.loads, (self.directory / "events.jsonl").read_text().splitlines()):
@@ -110,6 +115,8 @@ class Record:
                     radios = np.frombuffer(body, RADIO_SECOND_TYPE, radio_count, 28 + host_count)
                     self.has_gnss[second, radios["radio"]] = radios["has_gnss"]
                     self.battery_shares[second, radios["radio"]] = radios["battery_share"]
+                    self.transport_drop_counts += np.frombuffer(
+                        body[-COUNTERS_TYPE.itemsize:], COUNTERS_TYPE)["drops"][0]
         return [Frames(rows[:, 0], rows[:, 2], rows[:, 3])
                 for rows in split_by_radio(np.array(list(frames)).reshape(-1, 4), self.radio_count)]
 
@@ -152,45 +159,3 @@ class Record:
             while sizes := file.read(8):
                 header_size, data_size = struct.unpack("<II", sizes)
                 yield json.loads(file.read(header_size)), zlib.decompress(file.read(data_size))
-
-    def list_equivalent_faults(self) -> list[Fields]:
-        """Return the process faults as scenario faults, each widened to whole seconds."""
-        faults = defaultdict(list)
-        for (kind, radio), intervals in self.intervals.items():
-            for begin_s, end_s in intervals if kind in PROCESS_FAULTS else []:
-                end = int(min(end_s + 2, self.duration_s))
-                if kind == "medium_kill":  # Until its first sample, the radio is in a GNSS outage.
-                    end += int(self.has_gnss[end:end + 40, radio].argmax())
-                faults[PROCESS_FAULTS[kind][2], int(begin_s), end].append(radio)
-        return [{"kind": kind, "at_s": begin, "duration_s": end - begin, "radios": radios}
-                for (kind, begin, end), radios in faults.items()]
-
-    def compute_scored_pairs(self, program: Path) -> Array:
-        """Return which pairs `simulate` scores under the same faults, by second, observer, subject.
-
-        In a large roster, it records only some reference radios. Another pair counts as scored if
-        both are scored with one reference, which ignores the limit of 10 links.
-        """
-        radio_count = self.radio_count
-        count = radio_count if radio_count <= MAX_EXACT_RADIO_COUNT else REFERENCE_COUNT
-        path, output_directory = self.directory / "scenario/scored.toml", self.directory / "scored"
-        path.write_text(path.with_name("scenario.toml").read_text()
-                        + format_faults(self.list_equivalent_faults()))
-        result = subprocess.run(
-            [str(program), "simulate", str(path), "--threads=2", f"--record={output_directory}",
-             "--observers", ",".join(map(str, range(count)))], capture_output=True, text=True)
-        if result.returncode not in (0, 1):
-            raise ValueError(f"simulate exited with status {result.returncode}: {result.stderr}")
-        columns = np.loadtxt(output_directory / "views.csv", np.float32, delimiter=",", skiprows=1,
-                             usecols=range(4)).astype(int).T
-        (output_directory / "views.csv").unlink()
-        is_scored = np.zeros((len(self.positions), radio_count, radio_count), bool)
-        is_scored[columns[0], columns[1], columns[2]] = columns[3]
-        if count == radio_count:
-            return is_scored
-        for matrix in is_scored:
-            known = matrix[:count].astype(np.float32)
-            matrix[count:] = (known.T @ known > 0)[count:]
-            matrix[:, :count] = known.T
-            np.fill_diagonal(matrix, False)
-        return is_scored

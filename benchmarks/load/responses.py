@@ -10,6 +10,7 @@ import numpy as np
 from load.cot import CotChecker
 from load.entries import (PROJECTION_ERROR_M, Entry, EntryChecker, parse_description,
                           project_position)
+from load.orders import OrderChecker
 from load.record import Fields, Record
 from load.tally import Tally
 from load.views import CM_TO_POSITION, Summary, predict_positions_cm
@@ -32,7 +33,8 @@ STATUS_FIELDS: dict[str, tuple[set[str], set[str]]] = {
     "stale": (POSITION_FIELDS | {"fix"}, set()),
     "recovered": (POSITION_FIELDS | {"last_known"}, set())}
 FLAG_FIELDS: dict[bool, tuple[set[str], set[str]]] = {
-    True: ({"emergency_version"}, {"emergency_time_s", "is_emergency_restored"}),
+    True: ({"emergency_version"}, {"emergency_time_s", "is_emergency_restored",
+                                   "has_command_acknowledgment"}),
     False: (set(), {"emergency_version", "is_clear_restored"})}
 # The time after which each fault must fail `/health`.
 HEALTH_DELAYS_S = {"medium_kill": 7, "medium_pause": 7, "gnss_outage": 7, "write_error": 17}
@@ -175,6 +177,7 @@ class ResponseChecker(EntryChecker):
                     "/api/view.geojson": self.check_geojson, "/api/view.gpx": self.check_gpx,
                     "/health": self.check_health, "/metrics": self.check_metrics,
                     "/api/incident": self.check_incident, "/api/terrain": self.check_terrain,
+                    "/api/orders": OrderChecker(self.record, self.tally).check_response,
                     "cot": cot_checker.collect_events}
         for header, body in bodies:
             self.tally.add_result("security.key_not_in_response", self.record.key_digits in body,

@@ -12,11 +12,13 @@ import socket
 import subprocess
 import time
 from collections.abc import Iterator
+from dataclasses import asdict
 from pathlib import Path
 from typing import IO, Any
 
 from load.clients import LOOPBACK, Clients
-from load.plan import COT_SENDERS, Action, Plan, format_faults
+from load.order_clients import SECRET_FILE_NAME, OrderClients
+from load.plan import COMMAND_POST, COT_SENDERS, Action, Plan, format_tables
 from load.recorder import Recorder
 
 # The scenario outlasts the run, so that the true tracks cover the validity of its last TAK events.
@@ -100,6 +102,8 @@ class LoadRun:
                      "--state-directory", path.parent,
                      "--http", f"{LOOPBACK}:{self.clients.http_ports[radio]}",
                      "--medium", f"{LOOPBACK}:{self.medium_ports[radio % self.host_count]}"]
+        if radio == COMMAND_POST:
+            arguments += ["--command-secret-file", self.directory / SECRET_FILE_NAME]
         if radio in COT_SENDERS:
             scheme, period_s = COT_SENDERS[radio]
             arguments += ["--cot", f"{scheme}://{LOOPBACK}:{self.clients.cot_ports[radio]}",
@@ -146,6 +150,7 @@ class LoadRun:
         for host in range(self.host_count):
             self.start_medium(host)
         self.clients.start_all()
+        OrderClients(self.clients).start_all()
         first_boot = Action(-2, "boot", list(range(self.radio_count)))
         for action in sorted([first_boot, *self.plan.actions], key=lambda action: action.at_s):
             await self.recorder.sleep_until(action.at_s)
@@ -159,7 +164,8 @@ def write_scenario(program: Path, plan: Plan, directory: Path) -> None:
     (directory / "source.toml").write_text(
         f"seed = {plan.seed}\nduration_s = {plan.duration_s + SCENARIO_MARGIN_S}\n"
         f"{plan.geometry.tables}radio_count = {plan.geometry.radio_count}\n"
-        + format_faults(plan.medium_faults))
+        f"[command]\nradios = [{COMMAND_POST}]\n" + format_tables("fault", plan.medium_faults)
+        + format_tables("order", map(asdict, plan.orders)))
     for arguments in ["generate", "source.toml", "--output", "scenario"], ["keygen", "key"]:
         subprocess.run([str(program.resolve()), *arguments], cwd=directory, check=True,
                        stdout=subprocess.DEVNULL)
@@ -187,4 +193,4 @@ def record_load(program: Path, plan: Plan, directory: Path, ports: Iterator[int]
     (directory / "run.json").write_text(json.dumps({
         "duration_s": plan.duration_s, "host_count": run.host_count,
         "start_unix_s": recorder.start_unix_s, "origin_s": recorder.origin_s,
-        "medium_faults": plan.medium_faults}))
+        "transmit_lead_ms": transmit_lead_ms, "medium_faults": plan.medium_faults}))

@@ -1,6 +1,7 @@
 """benchmarks/check_load.py passes a run of six radios, and detects each change to its record."""
 
 import copy
+import json
 import re
 import shutil
 import subprocess
@@ -14,10 +15,12 @@ import pytest
 from conftest import PROGRAM, RADIO_COUNT, TIMEOUT_S, find_free_ports
 
 import check_load
+import load.orders
 from load.checks import check_record
-from load.plan import (FAULT_WEIGHTS, GEOMETRIES, MIN_DURATION_S, QUIET_S, Action, Geometry, Plan,
-                       Request, build_plan)
-from load.record import Array, Record
+from load.plan import (FAULT_WEIGHTS, GEOMETRIES, MIN_DURATION_S, QUIET_S, Action, Geometry, Order,
+                       Plan, Request, build_plan)
+from load.record import Array, Fields, Record
+from load.replay import replay_record
 from load.run import record_load
 from record_input import LIVE, RECOVERED, STALE, UNKNOWN
 
@@ -30,7 +33,8 @@ PLAN = Plan(
     actions=[Action(30, "kill", [KILLED]), Action(40, "kill", [RESTARTED]),
              Action(42, "boot", [RESTARTED])],
     requests=[Request(10, RAISED, ("PUT",)), Request(10, CLEARED, ("PUT",)),
-              Request(25, CLEARED, ("DELETE",))])
+              Request(25, CLEARED, ("DELETE",))],
+    orders=[Order(10, "evacuate"), Order(11, "report_status", [RAISED], cancel_s=50)])
 # A host that stalls fails these checks, although the radios are correct.
 LOAD_DEPENDENT_PREFIXES = ("timing.", "accuracy.")
 
@@ -40,7 +44,9 @@ def original(tmp_path_factory: pytest.TempPathFactory) -> Record:
     directory = tmp_path_factory.mktemp("load") / "record"
     ports = iter(lambda: find_free_ports(1)[0], None)
     record_load(Path(PROGRAM), PLAN, directory, ports, transmit_lead_ms=50)
-    return Record(Path(PROGRAM), directory)
+    record = Record(directory)
+    replay_record(Path(PROGRAM), record)
+    return record
 
 
 @pytest.fixture
@@ -137,6 +143,39 @@ def test_change_of_a_response_is_detected(
     assert check in list_violations(record)
 
 
+@pytest.mark.parametrize("check, kind, radio, change", [
+    ("not_invented", "evacuate", RAISED, {"kind": "all_clear"}),
+    ("only_addressees", "report_status", RAISED, {"pending": [CLEARED]}),
+    ("end_not_invented", "evacuate", RAISED, {"is_active": False}),
+    ("not_revived", "report_status", RAISED, {"is_active": True}),
+    ("end_within_120_s", "report_status", RAISED, {"is_active": True}),
+    ("shown_within_120_s", "evacuate", RAISED, {"own_receipt": "not_addressed"}),
+    ("delivery_not_invented", "evacuate", RAISED, {"own_receipt": "not_addressed"}),
+    ("acknowledgment_not_invented", "evacuate", 0, {"acknowledged": [CLEARED]}),
+    ("delivered_at_post_within_120_s", "evacuate", 0, {"delivered": [], "acknowledged": []}),
+])
+def test_change_of_an_order_is_detected(record: Record, monkeypatch: pytest.MonkeyPatch,
+                                        check: str, kind: str, radio: int, change: Fields) -> None:
+    # The post gives the orders only once it has caught up, at a time that depends on the host.
+    monkeypatch.setattr(load.orders, "DEADLINE_S", 60)
+    bodies = []
+    for header, body in record.read_bodies():
+        if header["source"] == "/api/orders":
+            response = json.loads(body)
+            for order in response["orders"]:
+                if (order["kind"], header["radio"]) == (kind, radio) and header["time_s"] > 140:
+                    order.update(change)
+            bodies.append((header, json.dumps(response).encode()))
+    record.read_bodies = lambda: bodies
+    assert f"orders.{check}" in list_violations(record)
+
+
+def test_unsent_reports_are_counted(record: Record) -> None:
+    for frames in record.frames:
+        frames.start_s[:] += record.duration_s + 2
+    assert check_record(record).figures["unsent_report_share"] == 1
+
+
 def test_exceeded_budgets_are_detected(record: Record) -> None:
     record.frames[0].size_bytes[-1] = 20_000
     record.battery_shares[100, 0] = 0.98
@@ -165,4 +204,4 @@ def test_plan_ends_with_an_interval_without_actions(fault_set: str) -> None:
         plan = build_plan(geometry, fault_set, 1, MIN_DURATION_S, fault_count=30)
         assert plan.requests
         assert all(0 < step.at_s <= MIN_DURATION_S - QUIET_S
-                   for step in [*plan.actions, *plan.requests])
+                   for step in [*plan.actions, *plan.requests, *plan.orders])
