@@ -34,7 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration-s", type=int, default=780, help=f"at least {MIN_DURATION_S}")
     parser.add_argument("--transmit-lead-ms", type=float, default=5, help="as in `ridgeline radio`")
     parser.add_argument("--base-port", type=int, default=20_000,
-                        help="first of the consecutive ports: one per radio, and up to 16 more")
+                        help="first of up to 16 consecutive ports for the media and TAK clients")
     arguments = parser.parse_args()
     if not MIN_DURATION_S <= arguments.duration_s <= 30_000:
         parser.error(f"--duration-s {arguments.duration_s} is outside {MIN_DURATION_S} to 30000")

@@ -35,18 +35,33 @@ INVALID_REQUESTS = [
 class Clients:
     def __init__(self, plan: Plan, recorder: Recorder, ports: Iterator[int]) -> None:
         self.plan, self.recorder, self.radio_count = plan, recorder, plan.geometry.radio_count
-        self.http_ports = [next(ports) for _ in range(self.radio_count)]
+        self.http_ports = [self.reserve_port() for _ in range(self.radio_count)]
         self.cot_ports = {radio: next(ports) for radio in COT_SENDERS}
         # By radio, the `boot_id` and `uptime_us` of its last view.
         self.boot_states: dict[int, tuple[int, ...]] = {}
         self.request_times_s: dict[int, float] = {}
         self.tasks: set[asyncio.Task[object]] = set()
+        self.first_error: BaseException | None = None
+
+    def reserve_port(self) -> int:
+        """Bind a TCP port for the whole run, so that no other program gets a stopped radio's.
+
+        With `SO_REUSEADDR`, the radio can still listen on it.
+        """
+        reservation = self.recorder.enter_context(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind((LOOPBACK, 0))
+        return int(reservation.getsockname()[1])
+
+    def check_tasks(self) -> None:
+        if self.first_error:
+            raise ValueError(f"a client failed: {self.first_error!r}")
 
     def start_task(self, coroutine: Coroutine[Any, Any, object]) -> None:
         def finish_task(task: asyncio.Task[object]) -> None:
             self.tasks.discard(task)
-            if not task.cancelled() and task.exception():
-                self.recorder.log_event("client_error", error=repr(task.exception()))
+            if not task.cancelled():
+                self.first_error = self.first_error or task.exception()
 
         task = asyncio.create_task(coroutine)
         self.tasks.add(task)

@@ -60,8 +60,6 @@ class Record:
         # By fault and radio, each begin and end.
         self.intervals: dict[tuple[str, int], list[list[float]]] = defaultdict(list)
         self.read_events(run["host_count"])
-        if self.events["client_error"]:
-            raise ValueError(f"{directory}: a client failed: {self.events['client_error'][0]}")
         for fault in run["medium_faults"]:
             for radio in fault["radios"]:
                 self.intervals[fault["kind"], radio].append(

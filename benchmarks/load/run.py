@@ -154,8 +154,10 @@ class LoadRun:
         first_boot = Action(-2, "boot", list(range(self.radio_count)))
         for action in sorted([first_boot, *self.plan.actions], key=lambda action: action.at_s):
             await self.recorder.sleep_until(action.at_s)
+            self.clients.check_tasks()
             await asyncio.gather(*(self.apply_action(action, target) for target in action.targets))
         await self.recorder.sleep_until(self.plan.duration_s)
+        self.clients.check_tasks()
         self.clients.stop_all()
         await asyncio.gather(*(self.stop_process(name, signal.SIGTERM) for name in self.processes))
 
@@ -178,6 +180,9 @@ def record_load(program: Path, plan: Plan, directory: Path, ports: Iterator[int]
     for name in "logs", "views", "state", "snapshots", "media":
         (directory / name).mkdir()
     write_scenario(program, plan, directory)
+    # Each radio takes a port reservation, a view file and several connections.
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     with Recorder(directory) as recorder:
         run = LoadRun(program, plan, recorder, ports, transmit_lead_ms)
         if run.links.proxy_ports:
