@@ -15,6 +15,7 @@ from pathlib import Path
 from load.checks import check_record
 from load.plan import FAULT_WEIGHTS, GEOMETRIES, MIN_DURATION_S, build_plan
 from load.record import Record
+from load.replay import replay_record
 from load.run import record_load
 
 EXAMPLE_LIMIT = 5
@@ -33,7 +34,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration-s", type=int, default=780, help=f"at least {MIN_DURATION_S}")
     parser.add_argument("--transmit-lead-ms", type=float, default=5, help="as in `ridgeline radio`")
     parser.add_argument("--base-port", type=int, default=20_000,
-                        help="first of the consecutive ports: one per radio, and up to 16 more")
+                        help="first of up to 16 consecutive ports for the media and TAK clients")
     arguments = parser.parse_args()
     if not MIN_DURATION_S <= arguments.duration_s <= 30_000:
         parser.error(f"--duration-s {arguments.duration_s} is outside {MIN_DURATION_S} to 30000")
@@ -48,7 +49,9 @@ def main() -> int:
                               arguments.duration_s, arguments.fault_count)
             record_load(arguments.program, plan, arguments.record_directory,
                         itertools.count(arguments.base_port), arguments.transmit_lead_ms)
-        tally = check_record(Record(arguments.program, arguments.record_directory))
+        record = Record(arguments.record_directory)
+        replay_record(arguments.program, record)
+        tally = check_record(record)
     except (OSError, ValueError, subprocess.CalledProcessError) as error:
         print(f"error: {error}", file=sys.stderr)
         return 2

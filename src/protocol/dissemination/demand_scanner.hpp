@@ -33,6 +33,7 @@ class DemandScanner {
   /// Returns the weight with which the demand of the last scan contends for extra frames. In a
   /// large roster, it grows with the frame's *utility*: the bits that the mean site would gain.
   [[nodiscard]] float get_access_weight() const { return access_weight_; }
+  [[nodiscard]] Priority get_priority() const { return find_priority(access_weight_); }
 
  private:
   /// These return true if the report is an item.

@@ -26,12 +26,12 @@ class ContentionTest : public testing::Test {
     }
   }
   /// Returns the share of the draws with an interval of `period_count` that lead to an attempt.
-  [[nodiscard]] double measure_attempt_share(Priority priority, int period_count = 1) const {
+  [[nodiscard]] double measure_attempt_share(Priority priority, int period_count = 1) {
     constexpr int draw_count = 50'000;
     int attempt_count = 0;
     for (int count = 0; count < draw_count; ++count) {
       attempt_count +=
-          access.draw_attempt(priority, period_count * radio.node.layout.get_period_us()) ? 1 : 0;
+          access.draw_attempt(get_access_weight(priority), period_count * radio.node.layout.get_period_us()) ? 1 : 0;
     }
     return static_cast<double>(attempt_count) / draw_count;
   }
