@@ -14,6 +14,7 @@
 #include "plan/coverage_map.hpp"
 #include "plan/geographic_export.hpp"
 #include "plan/summary.hpp"
+#include "scenario/capacity.hpp"
 #include "scenario/input_error.hpp"
 #include "scenario/radio_region.hpp"
 #include "scoring/connectivity.hpp"
@@ -96,6 +97,7 @@ void publish_plan(const Plan& plan, const OutputOptions& output) {
 
 int run_plan_command(PlanOptions options) {
   const Scenario scenario = load_scenario(options.scenario);
+  print_warnings(list_capacity_warnings(scenario));
   const PlanSettings settings = make_settings(options, scenario);
   check_inputs(options, scenario, settings.equipment);
   std::string shown_status;

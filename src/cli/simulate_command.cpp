@@ -12,6 +12,7 @@
 #include "cli/report_options.hpp"
 #include "cli/scenario_options.hpp"
 #include "report/html_report.hpp"
+#include "scenario/capacity.hpp"
 #include "scenario/text_file.hpp"
 #include "simulator/simulation.hpp"
 
@@ -47,6 +48,7 @@ Report simulate(const Scenario& scenario, const SimulateOptions& options,
 
 int run_simulate_command(const SimulateOptions& options) {
   const Scenario scenario = load_scenario(options.scenario);
+  print_warnings(list_capacity_warnings(scenario));
   prepare_outputs(options.report, scenario, options.html_path);
   ReplayRecorder recorder(scenario);
   const Report report = simulate(scenario, options, recorder);

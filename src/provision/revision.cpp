@@ -16,6 +16,7 @@
 #include "provision/difference.hpp"
 #include "provision/map_features.hpp"
 #include "provision/number_assignment.hpp"
+#include "scenario/capacity.hpp"
 #include "scenario/incident/crew_staffing.hpp"
 #include "scenario/incident/incident.hpp"
 #include "scenario/input_error.hpp"
@@ -48,9 +49,12 @@ std::size_t select_spare_count(const Scenario& scenario, std::size_t holder_coun
 IncidentRecord make_first_record(const ProvisionRequest& request, const Incident& incident,
                                  Scenario& scenario) {
   std::size_t holder_count = 1 + scenario.repeaters.size();
+  std::size_t running_count = 0;
   for (const Crew& crew : incident.crews) {
     holder_count += crew.duty == Duty::released ? 0 : crew.head_count;
+    running_count += crew.duty == Duty::on_shift ? crew.head_count : 0;
   }
+  check_channel_capacity(scenario.radio, running_count);
   const std::size_t spare_count =
       request.spare_count.value_or(select_spare_count(scenario, holder_count));
   if (holder_count + spare_count > max_radio_count) {

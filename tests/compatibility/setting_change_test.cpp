@@ -48,16 +48,18 @@ std::vector<MapEntry> get_recovered_view(const Provisioning& provisioning,
   return {view.begin(), view.end()};
 }
 
-void expect_covering_entries(const SettingList& previous_settings, const SettingList& settings) {
-  const Provisioning provisioning = make_provisioning(256);
+/// Without `is_reencoded`, the core opens the storage as it is, as in an embedder's radio.
+void expect_covering_entries(const SettingList& previous_settings, const SettingList& settings,
+                             std::uint32_t radio_count = 256, bool is_reencoded = true) {
+  const Provisioning provisioning = make_provisioning(radio_count);
   const Bytes storage = make_storage(provisioning, previous_settings);
   const std::vector<MapEntry> previous_view =
       get_recovered_view(provisioning, previous_settings, storage);
   const std::vector<MapEntry> view = get_recovered_view(
       provisioning, settings,
-      reencode_storage(
+      is_reencoded ? reencode_storage(
           provisioning, settings, provisioning.key, storage, {}, false, {},
-          core::list_track_parameters(core::resolve_settings(provisioning, previous_settings))));
+          core::list_track_parameters(core::resolve_settings(provisioning, previous_settings))) : storage);
   for (RadioId subject = 1; subject < provisioning.radio_count; ++subject) {
     SCOPED_TRACE(testing::Message() << "subject=" << subject);
     const MapEntry& previous = previous_view[subject];
@@ -83,6 +85,14 @@ TEST(SettingChange, NarrowerErrorBoundAndShorterRoundKeepEachRadius) {
 
 TEST(SettingChange, WiderErrorBoundAndLongerRoundKeepEachRadius) {
   expect_covering_entries({}, {{"cycle_s", 4}, {"shard_count", 7}, {"error_bound_m", 28}});
+}
+
+// Commit 6108c66c had an error bound of 28 m from 616 radios on, and of 40 m from 2,017 on.
+TEST(SettingChange, PreviousDefaultErrorBoundKeepsEachRadius) {
+  for (const bool is_reencoded : {false, true}) {
+    expect_covering_entries({{"error_bound_m", 28}}, {}, 616, is_reencoded);
+    expect_covering_entries({{"error_bound_m", 40}}, {}, 2017, is_reencoded);
+  }
 }
 
 TEST(SettingChange, OtherRoundOrDelayKeepsEachRadius) {

@@ -195,6 +195,12 @@ def test_bad_table_changes_nothing(incident: Incident, row: str, cause: str) -> 
     assert incident.read_files() == files
 
 
+def test_more_radios_on_shift_than_a_channel_carries_are_refused(incident: Incident) -> None:
+    incident.write_crews(*(f"Crew {index},A,20,{LOCATION}" for index in range(300)))
+    assert "6000 radios on shift exceed the limit" in incident.run_provision(status=2)
+    assert not incident.output.exists()
+
+
 def test_lost_or_outdated_roster_file_never_restarts_the_numbering(incident: Incident) -> None:
     incident.run_provision()
     roster_path = incident.output / "incident.roster"
