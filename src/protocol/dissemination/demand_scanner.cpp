@@ -60,6 +60,10 @@ constexpr float utility_backlog_bits = 2000;
 constexpr float unit_utility_latency_s = 15;
 /// A report's utility doubles up to this age.
 constexpr float utility_age_s = 16;
+/// For each overdue own request, unless all radios have a backlog.
+constexpr float request_utility_bits = 2;
+/// The weight of a priority is raised to this power, since nobody else makes this radio's requests.
+constexpr float priority_exponent = 2;
 /// A requester counts as this share of all sites, and fewer sites count as this many.
 constexpr float requester_share = 0.08;
 constexpr int min_utility_site_count = 4;
@@ -86,7 +90,9 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
   notices_.add_backlog(time_cs, backlog);
   orders_.add_backlog(time_cs, backlog);
   const float utility_weight = get_utility_weight(backlog);
-  access_weight_ = std::max(gossip::get_access_weight(select_priority(backlog)), utility_weight);
+  const float priority_weight = std::pow(gossip::get_access_weight(select_priority(backlog)),
+      std::lerp(1.0F, priority_exponent, context_.get_utility_share() * (1 - context_.backlog_share)));
+  access_weight_ = std::max(std::min(priority_weight, max_utility_weight), utility_weight);
   return get_urgency(backlog) + utility_weight;
 }
 
@@ -197,6 +203,8 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
   } else {
     backlog.weighted_wait += wait_s * request_weight / context_.active_scale;
     backlog.bit_count += wait_s > min_backlog_request_wait_s ? request_backlog_bits : 0;
+    backlog.utility_bits +=
+        wait_s > min_backlog_request_wait_s ? request_utility_bits * (1 - context_.backlog_share) : 0;
     backlog.max_request_wait_s = std::max(backlog.max_request_wait_s, wait_s);
   }
   return true;

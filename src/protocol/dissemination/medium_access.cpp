@@ -24,7 +24,7 @@ constexpr int max_draw_count = 12;
 /// With access by utility, a weight of 1 waits for this many periods per neighbor, so that frames of
 /// little use stay rare on an idle channel too. A utility lasts only until the next frame, so the
 /// slot follows its draw sooner by the next share.
-constexpr float wait_count_per_neighbor = 2.7;
+constexpr float wait_count_per_neighbor = 4;
 constexpr float utility_wait_reduction = 0.9;
 /// With equal slots, the attempts go to the radios that have recently sent. Many holders would each
 /// repeat the oldest part of one backlog, while a few advance through it.
