@@ -105,3 +105,45 @@ No test that passed became an expected failure or was skipped, and no file of th
 | `StoredPositionsAreShownInTimeUnderCongestion` | This expected failure searches 100 seeds instead of 20. |
 
 The reviewer itself changed `order_inbox.test.js` and `IsolatedPostWithEmptyStorageReplacesNoActiveOrder`, so those two had no independent review.
+
+## The channel, hardware and flash models against their sources
+
+A model that wrote none of them read `docs/radio-model.md`, `docs/hardware.md`, the flash model and their code at commit 6108c66c.
+
+| claim | checked against | result |
+|---|---|---|
+| LoRa's airtime | `sx126x_get_lora_time_on_air_numerator` in Semtech's driver, recomputed for SF7 to SF12, four bandwidths, all coding rates and all payload sizes | Equal in all 24,480 cases |
+| The narrowband sensitivity | SATELLINE-M3-TR4 integration guide 3.4, section 9.2 | -113 dBm at 9,600 bit/s and 1% of bit errors, as stated. The step to 0.1% is 2.01 dB on the model's curve |
+| The table of frames lost to bit errors and fades, the two Eb/N0 points, the asymmetry of 2.8 dB, and each profile's range | Closed forms, computed separately | Equal to the stated digits |
+| LoRa's `bit_error_rate` | The stated 1% of 64-byte frames | 1.0% |
+| The profiles' power | The stated currents at 3.3 V | 120 and 47 mA for 118 and 45 mA, and 22.4 and 20.8 mW for receiving |
+| The hourly duty cycle | A bucket that fills at 95% and holds 4% | At most 99% of the limit in any hour |
+| Partial erases: slices add up, the CPU stalls, and an incomplete erase leaves undefined bits | The nRF5340's product specification | The model and its faults agree |
+| 85 ms for an erase and 41 µs for a word | Nordic's simulation model of the flash controller has 87.5 ms and 42 µs, and Zephyr bounds an erase by 89.7 ms | The model is up to 6% too fast, and has no setup time for a slice. A host needs that margin. The erase counts do not depend on it |
+| A region's band | The code | **Wrong, and fixed:** only the center frequency was checked, so a 500 kHz channel at 928 MHz was accepted (`WholeChannelMustBeInsideTheBand`) |
+
+**Not confirmed.** The tables of the SX1261/2 datasheet were not available to the reviewer, so its sensitivities, co-channel rejection, currents and switching times were checked only for consistency.
+The nearest source was the SX1272's datasheet, with -116 dBm at SF7 and 500 kHz, against the profile's -117 dBm. The texts of the regional rules were not reread. The terrain model was not reread either; its tests hold the validation examples of ITU-R P.452.
+
+One approximation is harmless: the slant range of an airborne radio uses the altitudes above the ground, and ignores the difference of the two ground elevations.
+
+## The medium, the scorer and the fault search from e62bc52 to 6108c66c
+
+The same model read the changes to the channel, the links, the storage model, the connectivity, the checks of views and budgets, and the drawn scenarios. It did not read the new checkers of orders and zones, which only add checks.
+Nothing eases an existing scenario. The new effects are off by default, the new ranges of seeds leave the lower ones unchanged, and one-way links only add scored pairs.
+Four runs of the flooding baselines under faults, with 10 to 24 million violations each, give equal JSON reports with the programs of f511c51 and 6108c66c.
+
+- A battery change restarts the `energy` promise with a full battery. It needs a fault that no earlier scenario has.
+- With a `duplicate_number` fault, that number's violations are counted apart for the whole run, also before the fault and long after it. That is wider than necessary, and hides how long the recovery takes, which
+  only `last_wrong_position_s` shows. All other subjects are checked in full.
+
+### Tests up to 6108c66c
+
+| test | verdict |
+|---|---|
+| `LoadControlTest.ColdStartLeavesTheSlackUnchanged` | Its replacement was weaker. `RadiiAfterAColdStartAreThoseOfTheSteadyState` now requires the result for users: the radii of the first scored minute match those of the steady state. With a controller that was changed to widen the slack in a cold start, it fails at 80 m against 60 m. |
+| `IsolatedPostWithEmptyStorageReplacesNoActiveOrder` | Stricter. It must pass now, with the same loss of storage. The case that remains has a new expected failure. |
+| `order_inbox.test.js` | The same assertions, with the new input. One case is added. |
+| `ScenarioFile.ReadsEveryKey`, `NamesFileLineAndKeyOfEachError` | The same assertions, with a new field and the new limit. |
+| `TwoThousandRadiosSpreadOverAnAreaAreLive` | The same scenario and limit, through a helper. A passing test is added beside it. |
+| The export links in `map_page.test.js` | Only the selector is narrower. |
