@@ -49,10 +49,45 @@ the 20 km square 97.7%: the default does not guarantee 98%.
 
 ## What it does not solve
 
-docs/planning.md has the results. With 15 repeaters, 98 to 99% of the pairs are connected and only 83 to 98%
+With the protocol of that time and 15 repeaters, 98 to 99% of the pairs are connected and only 83 to 98%
 are live, and every run violates `rebuild`. More sites are not the remedy for that; the dissemination is.
 The default terrain model needs 0 to 2 repeaters where the pessimistic one needs 15, so the choice of the
 model matters more than the search. Neither was compared with field measurements.
 
 One simulated hour of 400 radios on ridges takes about 110 s of CPU time, hence `--max-simulated-s`.
 Its first default of 1,800 s [missed what happens later](bugs/plan-confirmed-half-an-hour.md).
+
+## Results with elected relays
+
+With coded gossip, five of six such plans are confirmed; docs/planning.md has those figures. These are the earlier ones.
+
+400 people with recorded movement walk a 10 km x 4 km perimeter for an hour, at three sites of the
+Jacksboro elevation grid (75 m cells). Neither input is in the repository. The figures are for commit 5d8f150. Ranges are over seeds 1 to 3;
+"before" is seed 1 with `--max-repeaters 0`.
+
+```sh
+ridgeline plan SITE.toml --set command_post=0 --set terrain.model=MODEL --output plan
+```
+
+| terrain model | site | repeaters | pairs connected, before | with the plan | everyone live, before | with the plan | runs that violate `rebuild` |
+|---|---|---|---|---|---|---|---|
+| `delta-bullington` | a | 2 | 83.7% | 99.1 to 99.3% | 90.2% | 99.2 to 99.4% | 0 of 3 |
+| | b | 2 | 87.0% | 98.5 to 98.8% | 92.7% | 99.0 to 99.2% | 2 of 3 |
+| | c | 0 | 99.7% | 99.7 to 99.9% | 99.9% | 99.9% | 0 of 3 |
+| `pessimistic` | a | 15 | 35.3% | 97.6 to 98.6% | 52.7% | 83.3 to 86.7% | 3 of 3 |
+| | b | 15 | 28.1% | 99.2 to 99.4% | 33.4% | 84.7 to 86.7% | 3 of 3 |
+| | c | 15 | 53.2% | 98.9 to 99.2% | 72.7% | 96.6 to 97.6% | 3 of 3 |
+
+**The repeaters connect the radios, but the protocol does not keep up over so many hops.** Under
+`pessimistic` no plan is confirmed. Under `delta-bullington`, the median radius on foot is 339 m at a and
+444 m at b (seed 1), against the hard limit of 75 m; only c has the hard column's accuracy.
+
+These times are for people spread over a 20 km square of that grid (`generator.layout = "area"`), from
+one run each with `--threads 6` on a busy AMD EPYC. Both plans, simulated for 1,800 s, miss `rebuild`.
+
+| people | options | repeaters | time | CPU time |
+|---|---|---|---|---|
+| 400 | | 8 | 44 s | 218 s |
+| 400 | `--survive-loss` | 14 | 72 s | 282 s |
+| 400 | `--survive-loss --seed-count 0`, `pessimistic` | 30, target missed | 80 s | 325 s |
+| 2,000 | `--seed-count 0` | 4 | 45 s | 227 s |

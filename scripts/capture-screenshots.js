@@ -155,8 +155,8 @@ async function captureHistory(page, path) {
     await page.click("#zone-acknowledge");
     await page.click(".history-button");
     await page.click("#trail-tab");
-    await page.fill("#trail-search", "Crew 5");
-    await page.click('#trail-matches button:has(.row-name:text-is("Crew 5"))');
+    await page.fill("#trail-search", "Crew 1");
+    await page.click('#trail-matches button:has(.row-name:text-is("Crew 1"))');
     await page.waitForSelector(".trail-row");
     await page.waitForResponse("**/api/view");
     await page.screenshot({ path, animations: "disabled" });
