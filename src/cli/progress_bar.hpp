@@ -15,6 +15,7 @@ class ProgressBar final : public SimulationObserver {
   ProgressBar& operator=(const ProgressBar&) = delete;
   ~ProgressBar() override;
 
+  [[nodiscard]] bool needs_entries() const override { return false; }
   void end_second(IncidentTimeS time_s) override;
 
  private:

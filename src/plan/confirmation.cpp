@@ -17,6 +17,7 @@ class ProgressObserver final : public SimulationObserver {
  public:
   explicit ProgressObserver(StageProgress& progress) : progress_(progress) {}
 
+  [[nodiscard]] bool needs_entries() const override { return false; }
   void end_second(IncidentTimeS /*time_s*/) override { progress_.finish_step(); }
 
  private:

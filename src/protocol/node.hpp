@@ -16,12 +16,9 @@
 
 namespace ridgeline {
 
-namespace core {
-class ViewCache;
-namespace gossip {
+namespace core::gossip {
 class DecodingCache;
-}  // namespace gossip
-}  // namespace core
+}  // namespace core::gossip
 
 /// What a payload's bytes are spent on. The host accounts for the frame overhead itself.
 enum class Purpose : std::uint8_t { tag, header, confirmation, delta, anchor, repair, control };
@@ -180,10 +177,10 @@ class Platform {
   /// emergency request. A host that can lose a queued frame shows `sent` only once one has left.
   virtual void record_emergency_transmission() {}
 
-  /// A simulator returns a cache that its nodes share, valid until the node's handler returns.
-  /// It changes no result of `Node::get_view`. A host of one node gains nothing from it.
-  virtual core::ViewCache* get_view_cache() { return nullptr; }
-  /// The same for received frames.
+  /// True if the host calls `Node::fill_view_keys`, which takes 8 bytes per subject.
+  virtual bool needs_view_keys() { return false; }
+  /// A simulator returns a cache of received frames that its nodes share, valid until the node's
+  /// handler returns. It changes no result. A host of one node gains nothing from it.
   virtual core::gossip::DecodingCache* get_decoding_cache() { return nullptr; }
 };
 
@@ -250,6 +247,16 @@ inline constexpr std::size_t max_setting_mismatch_count = 48;
 
 inline constexpr LocalTimeUs no_timeout = std::numeric_limits<LocalTimeUs>::max();
 
+/// A 58-bit hash of all inputs of a map entry, and a *way*. At one instant, the entries of a subject
+/// on the maps of one mesh are equal if their keys are. A simulator thus computes and checks each
+/// distinct entry once. The different entries of a subject should mostly have different ways.
+using ViewKey = std::uint64_t;
+inline constexpr std::uint32_t view_way_count = 64;
+constexpr ViewKey make_view_key(std::uint64_t hash, std::uint64_t way) {
+  return hash * view_way_count + way % view_way_count;
+}
+constexpr std::uint32_t get_view_way(ViewKey key) { return key % view_way_count; }
+
 /// One radio's protocol between a boot and a crash. It reads no clock and performs no I/O of its
 /// own. `now_us` never decreases. After each `handle_` call the host reads `get_next_timeout`
 /// again.
@@ -303,6 +310,15 @@ class Node {
   /// Fills `entries[subject]` for all `radio_count` subjects, this radio included. It changes no
   /// state, so `now_us` may also lie in the future.
   virtual void get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const = 0;
+  /// Fills the key of each entry of `get_view`. Returns false if the node has no keys at this time.
+  [[nodiscard]] virtual bool fill_view_keys(LocalTimeUs /*now_us*/,
+                                            std::span<ViewKey> /*keys*/) const {
+    return false;
+  }
+  /// Returns one entry of `get_view`. Requires that `fill_view_keys(now_us)` returns true.
+  [[nodiscard]] virtual MapEntry get_entry(LocalTimeUs /*now_us*/, RadioId /*subject*/) const {
+    return {};
+  }
   /// Returns the newest position that the node holds of `subject`, even if its view withholds it.
   [[nodiscard]] virtual std::optional<Position> find_held_position(RadioId /*subject*/) const {
     return std::nullopt;

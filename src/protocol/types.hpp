@@ -94,6 +94,7 @@ struct MapEntry {
   /// greater one wins. It is below 2^47. 0 means that the observer knows of no raise and no clear,
   /// or that the protocol does not order flags.
   std::uint64_t flag_version = 0;
+  friend bool operator==(const MapEntry&, const MapEntry&) = default;
 };
 
 }  // namespace ridgeline

@@ -45,6 +45,7 @@ class ReplayRecorder final : public SimulationObserver {
 
   void handle_fault(const FaultStep& step) override;
   void begin_second(const SecondSnapshot& snapshot) override;
+  [[nodiscard]] bool needs_entries() const override { return current_frame_.has_value(); }
   void handle_view(const ObserverView& view) override;
   void end_second(IncidentTimeS time_s) override;
 

@@ -8,11 +8,11 @@ namespace ridgeline {
 BlackoutTracker::BlackoutTracker(const World& world)
     : world_(world), maps_(world.get_radio_count()), contacts_(world.setup.get_person_count()) {}
 
-void BlackoutTracker::add_view(const ObserverView& view) {
+void BlackoutTracker::add_view(const ObserverView& view, const RadioSet& live_subjects) {
   MapState& state = maps_[view.observer];
   state = MapState::nobody_live;
   for (std::size_t subject = 0; subject < contacts_.size(); ++subject) {
-    if (subject != view.observer && view.entries[subject].status == EntryStatus::live) {
+    if (subject != view.observer && test_bit(live_subjects, subject)) {
       state = MapState::someone_live;
       break;
     }

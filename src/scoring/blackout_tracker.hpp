@@ -18,7 +18,7 @@ class BlackoutTracker {
   explicit BlackoutTracker(const World& world);
 
   /// May run in parallel for distinct observers.
-  void add_view(const ObserverView& view);
+  void add_view(const ObserverView& view, const RadioSet& live_subjects);
   void end_second();
   /// Returns those that are open or last `live_age_limit_ms` or more, by kind and then by time.
   [[nodiscard]] std::vector<Blackout> list_blackouts() const;

@@ -34,7 +34,7 @@ void EmergencyTracker::check_view(const ObserverView& view,
                                   std::span<const std::uint64_t> scored_subjects, Tally& tally) {
   for (auto& [subject, emergency] : emergencies_) {
     Delivery& delivery = emergency.deliveries[view.observer];
-    const MapEntry& entry = view.entries[subject];
+    const MapEntry entry = view.get_entry(subject);
     const bool is_scored = test_bit(scored_subjects, subject);
     const bool is_measured = delivery == Delivery::unobserved || delivery == Delivery::pending;
     if (emergency.is_suspended) {

@@ -20,7 +20,7 @@ void FinalPositionChecker::update_silent_subjects() {
 
 void FinalPositionChecker::add_view(const ObserverView& view) {
   for (auto& [subject, positions] : positions_by_subject_) {
-    const MapEntry& entry = view.entries[subject];
+    const MapEntry entry = view.get_entry(subject);
     const IncidentTimeS fix_time_s =
         entry.status == EntryStatus::unknown ? no_time_s : entry.fix_time_s;
     ShownPosition& shown = positions[view.observer];

@@ -34,7 +34,7 @@ void FlagReachTracker::add_view(const ObserverView& view) {
   }
   for (Flag& flag : flags_) {
     Delivery& delivery = flag.deliveries[view.observer];
-    const MapEntry& entry = view.entries[flag.radio];
+    const MapEntry entry = view.get_entry(flag.radio);
     delivery.shown_version = entry.has_emergency ? std::optional(entry.flag_version) : std::nullopt;
     if (flag.state == FlagState::raised && flag.radio != view.observer && !delivery.delay_s) {
       const std::int64_t elapsed_us = std::max<std::int64_t>(0, view.time_us - flag.raised_us);

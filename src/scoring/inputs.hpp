@@ -117,11 +117,19 @@ struct GroundTruth {
   std::optional<BitMatrix> one_way_links{};
 };
 
+/// Computes the entries of a view on demand.
+class EntrySource {
+ public:
+  virtual ~EntrySource() = default;
+  virtual MapEntry get_entry(RadioId subject) = 0;
+};
+
 /// One observer's map, as returned by `Node::get_view`.
 struct ObserverView {
   RadioId observer = 0;
   /// The exact time of the view, less than 1 s from `GroundTruth::time_s`.
   std::int64_t time_us = 0;
+  /// May be empty if there is a `source`, unless `Scorer::needs_entries`.
   std::span<const MapEntry> entries;
   /// Positions at `time_us`. May be empty if `time_us` equals `GroundTruth::time_s`.
   std::span<const TruePosition> true_positions;
@@ -130,7 +138,16 @@ struct ObserverView {
   /// bit has passed `find_unverified_subjects`, and has only `status` and `fix_time_s`. A summary
   /// adds nothing to the histograms of error, radius and age.
   std::span<const std::uint64_t> complete_subjects{};
+  /// If not empty, the result of `Node::fill_view_keys`. `source` then has the entries.
+  std::span<const ViewKey> keys{};
+  EntrySource* source = nullptr;
 
+  [[nodiscard]] std::size_t get_size() const {
+    return entries.empty() ? keys.size() : entries.size();
+  }
+  [[nodiscard]] MapEntry get_entry(RadioId subject) const {
+    return entries.empty() ? source->get_entry(subject) : entries[subject];
+  }
   [[nodiscard]] bool is_summary() const { return !complete_subjects.empty(); }
 };
 

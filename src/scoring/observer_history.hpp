@@ -12,6 +12,8 @@ namespace ridgeline {
 
 /// What one observer has shown of one subject. It outlives the restarts of both.
 struct PairHistory {
+  static constexpr std::uint32_t max_status_change_s = (1U << 26U) - 1;
+
   /// The newest fix or last known position ever shown.
   IncidentTimeS newest_shown_s = no_time_s;
   /// The second in which `is_live` last changed.
@@ -66,9 +68,10 @@ struct ObserverHistory {
   /// entry turned live within 30 s, returns the time that it held until then.
   [[nodiscard]] IncidentTimeS get_offered_time_s(const NeighborQuery& query,
                                                  IncidentTimeS now_s) const;
-  /// Ends the timers whose observer shows all of `scored_subjects` as live.
+  /// Ends the timers if all of `scored_subjects` are among `live_subjects`.
   void update_recovery_timers(const World& world, RadioId observer,
-                              std::span<const std::uint64_t> scored_subjects, Tally& tally);
+                              std::span<const std::uint64_t> scored_subjects,
+ std::span<const std::uint64_t> live_subjects, Tally& tally);
   /// Adds the stale intervals and overdue timers that are open at `time_s`.
   void tally_open_intervals(IncidentTimeS time_s, Tally& tally) const;
 

@@ -254,12 +254,18 @@ void Scorer::prefetch_history(RadioId observer) const {
   core::prefetch_values(pairs.first(std::min(pairs.size(), pair_prefetch_distance)));
 }
 
+bool Scorer::needs_entries(RadioId observer) const {
+  const ScoringSetup& setup = state_->setup;
+  return observer == setup.command_post || state_->zones ||
+         std::ranges::count(setup.recorded_observers, observer) > 0;
+}
+
 void Scorer::check_view(const ObserverView& view) {
   State& state = *state_;
-  if (view.observer >= state.setup.radio_count || view.entries.size() != state.setup.radio_count) {
+  if (view.observer >= state.setup.radio_count || view.get_size() != state.setup.radio_count) {
     throw std::invalid_argument(
         fmt::format("radio_count={} does not fit a view with observer={} and {} entries",
-                    state.setup.radio_count, view.observer, view.entries.size()));
+                    state.setup.radio_count, view.observer, view.get_size()));
   }
   ThreadTally& thread = state.thread_tallies.local();
   ObserverHistory& history = state.histories[view.observer];
@@ -269,10 +275,10 @@ void Scorer::check_view(const ObserverView& view) {
   }
   ++thread.tally.view_count;
   thread.relay_view_count += view.is_relay ? 1 : 0;
-  check_entries(state.world, view, scored_subjects, history, thread.caches, thread.tally);
-  history.update_recovery_timers(state.world, view.observer, scored_subjects, thread.tally);
-  state.visibility.add_view(view);
-  state.blackouts.add_view(view);
+  const RadioSet live_subjects = check_entries(state.world, view, scored_subjects, history, thread.caches, thread.tally);
+  history.update_recovery_timers(state.world, view.observer, scored_subjects, live_subjects, thread.tally);
+  state.visibility.add_view(view, live_subjects);
+  state.blackouts.add_view(view, live_subjects);
   state.flag_reach.add_view(view);
   state.final_positions.add_view(view);
   if (view.observer == state.setup.command_post) {

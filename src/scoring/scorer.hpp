@@ -42,6 +42,8 @@ class Scorer {
   void record_frame(const SentFrame& frame);
 
   void begin_second(GroundTruth truth);
+  /// True if the views of `observer` need `ObserverView::entries`, even if they have a source.
+  [[nodiscard]] bool needs_entries(RadioId observer) const;
   void check_view(const ObserverView& view);
   /// Hides cache misses of the next `check_view` for `observer`. Thread-safe.
   void prefetch_history(RadioId observer) const;

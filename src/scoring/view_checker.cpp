@@ -33,23 +33,35 @@ class ViewChecker {
         is_vanished_check_due_(history.is_vanished_check_pending && is_rebuild_due_ &&
                                world.is_settled(view.observer)) {}
 
-  void check_all_entries(std::span<const std::uint64_t> scored_subjects) {
-    for (std::size_t first = 0; first < view_.entries.size(); first += bits_per_word) {
-      const std::uint64_t remaining_word =
+  RadioSet check_all_entries(std::span<const std::uint64_t> scored_subjects) {
+    const std::size_t radio_count = view_.get_size();
+    RadioSet live_subjects(get_word_count(radio_count));
+    if (is_on_whole_second_) {
+      caches_.steady.begin_view(world_, view_);
+    }
+    for (std::size_t first = 0; first < radio_count; first += bits_per_word) {
+      const auto [rejected_word, live_word] =
           is_on_whole_second_ && !is_vanished_check_due_
-              ? caches_.steady.accept_entries(world_, view_, first,
+              ? caches_.steady.accept_entries(world_, view_.observer, first,
                                               scored_subjects[first / bits_per_word],
                                               is_rebuild_due_, history_, tally_)
-              : ~std::uint64_t{0};
-      visit_set_bits(std::array{remaining_word}, [&](std::size_t index) {
-        if (const std::size_t subject = first + index;
-            subject < view_.entries.size() && subject != view_.observer) {
-          check_entry(static_cast<RadioId>(subject), view_.entries[subject],
-                      test_bit(scored_subjects, subject));
+              : SteadyEntries::Result{~std::uint64_t{0}};
+      live_subjects[first / bits_per_word] = live_word & ~rejected_word;
+      visit_set_bits(std::array{rejected_word}, [&](std::size_t index) {
+        if (const auto subject = static_cast<RadioId>(first + index);
+            subject < radio_count && subject != view_.observer) {
+          check_entry(subject, view_.get_entry(subject), test_bit(scored_subjects, subject));
+          if (history_.pairs[subject].is_live) {
+            set_bit(live_subjects, subject);
+          }
         }
       });
     }
+    if (view_.get_entry(view_.observer).status == EntryStatus::live) {
+      set_bit(live_subjects, view_.observer);
+    }
     history_.is_vanished_check_pending &= !is_vanished_check_due_;
+    return live_subjects;
   }
 
   /// Returns true if the checks that need no history find nothing in the entry.
@@ -316,10 +328,10 @@ class ViewChecker {
 
 }  // namespace
 
-void check_entries(const World& world, const ObserverView& view,
+RadioSet check_entries(const World& world, const ObserverView& view,
                    std::span<const std::uint64_t> scored_subjects, ObserverHistory& history,
                    EntryCaches& caches, Tally& tally) {
-  ViewChecker(world, view, history, caches, tally).check_all_entries(scored_subjects);
+  return ViewChecker(world, view, history, caches, tally).check_all_entries(scored_subjects);
 }
 
 RadioSet find_unverified_subjects(const World& world, const ObserverView& view,

@@ -14,15 +14,16 @@ namespace ridgeline {
 
 /// What one thread has already checked in other views.
 struct EntryCaches {
-  explicit EntryCaches(std::size_t radio_count) : steady(radio_count), stale(radio_count) {}
+  explicit EntryCaches(std::size_t radio_count) : stale(radio_count) {}
 
   SteadyEntries steady;
   StaleEntryCache stale;
 };
 
 /// Checks the promises about map entries for one view, updates `history`, and adds the scored
-/// entries to `tally`. `scored_subjects` has one bit per subject.
-void check_entries(const World& world, const ObserverView& view,
+/// entries to `tally`. `scored_subjects` has one bit per subject. Returns the subjects whose entries
+/// are live, which can include the observer.
+RadioSet check_entries(const World& world, const ObserverView& view,
                    std::span<const std::uint64_t> scored_subjects, ObserverHistory& history,
                    EntryCaches& caches, Tally& tally);
 

@@ -42,6 +42,14 @@ void ViolationLog::insert_example(const Violation& violation) {
   kept.resize(std::min(kept.size(), example_limit));
 }
 
+bool ViolationLog::count_late_violations(const Violation& first, std::uint64_t count) {
+  if (is_early_enough(first)) {
+    return false;
+  }
+  counts.at(static_cast<std::size_t>(first.check)) += count;
+  return true;
+}
+
 void ViolationLog::merge_log(const ViolationLog& other) {
   duplicated_count += other.duplicated_count;
   duplicated_position_us = std::max(duplicated_position_us, other.duplicated_position_us);

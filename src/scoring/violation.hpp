@@ -69,6 +69,9 @@ struct ViolationLog {
       insert_example(violation);
     }
   }
+  /// Counts `count` violations from `first` on, none of them in a duplicated subject. Returns false
+  /// instead if `first` would be kept as an example.
+  [[nodiscard]] bool count_late_violations(const Violation& first, std::uint64_t count);
   void merge_log(const ViolationLog& other);
   [[nodiscard]] std::uint64_t get_count(Check check) const {
     return counts.at(static_cast<std::size_t>(check));

@@ -23,22 +23,19 @@ std::size_t count_radios(const RadioSet& radios) {
 VisibilityTracker::VisibilityTracker(const World& world)
     : world_(world), maps_(world.get_radio_count()), people_(world.setup.get_person_count()) {}
 
-void VisibilityTracker::add_view(const ObserverView& view) {
+void VisibilityTracker::add_view(const ObserverView& view, const RadioSet& live_subjects) {
   if (!world_.setup.has_map_reader(view.observer) || world_.time_s < settling_s) {
     return;
   }
   Map& map = maps_[view.observer];
   const std::size_t person_count = people_.size();
   map.has_view = true;
-  map.has_live_entry =
-      std::ranges::find(view.entries, EntryStatus::live, &MapEntry::status) != view.entries.end();
+  map.has_live_entry = std::ranges::any_of(live_subjects, [](std::uint64_t word) { return word != 0; });
   map.missing_people.resize(get_word_count(person_count));
   for (std::size_t first = 0; first < person_count; first += bits_per_word) {
-    std::uint64_t word = 0;
-    for (std::size_t subject = std::min(first + bits_per_word, person_count); subject-- > first;) {
-      word = 2 * word + (view.entries[subject].status != EntryStatus::live ? 1 : 0);
-    }
-    map.missing_people[first / bits_per_word] = word;
+    const std::size_t count = std::min(bits_per_word, person_count - first);
+    map.missing_people[first / bits_per_word] =
+        ~live_subjects[first / bits_per_word] & ~std::uint64_t{0} >> (bits_per_word - count);
   }
   if (view.observer < person_count) {
     clear_bit(map.missing_people, view.observer);

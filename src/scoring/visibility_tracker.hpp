@@ -18,7 +18,7 @@ class VisibilityTracker {
   explicit VisibilityTracker(const World& world);
 
   /// May run in parallel for distinct observers.
-  void add_view(const ObserverView& view);
+  void add_view(const ObserverView& view, const RadioSet& live_subjects);
   void end_second();
   /// Sets `people` and `everyone_minutes`.
   void fill_tally(Tally& tally) const;

@@ -18,7 +18,7 @@ Shard::Shard(RadioEnvironment environment)
     : environment_(std::move(environment)),
       inboxes_(get_radio_ids().size()),
       tasks_(get_radio_ids().size()),
-      view_buffer_(environment_.scenario.get_radio_count()) {
+      is_prefetching_(environment_.scenario.get_radio_count() >= min_prefetch_radio_count) {
   environment_.next_events_us.assign(get_radio_ids().size(), end_of_time_us);
   environment_.access_times_us = environment_.next_events_us;
   radios_.reserve(get_radio_ids().size());
@@ -115,7 +115,7 @@ bool Shard::run_radio(std::size_t index, TrueTimeUs end_us) {
     return false;
   }
   SimulatedRadio& radio = radios_[index];
-  if (view_buffer_.size() >= min_prefetch_radio_count) {
+  if (is_prefetching_) {
     // Radios mostly run in order.
     if (index + 1 < radios_.size()) {
       core::prefetch_values(std::span<const SimulatedRadio>(&radios_[index + 1], 1));
@@ -141,7 +141,7 @@ bool Shard::run_radio(std::size_t index, TrueTimeUs end_us) {
 bool Shard::run_radio_task(std::size_t index) {
   const RadioTask* task = std::exchange(tasks_[index], nullptr);
   if (task != nullptr) {
-    (*task)(get_radio_ids()[index], view_buffer_);
+    (*task)(get_radio_ids()[index]);
   }
   return task != nullptr;
 }

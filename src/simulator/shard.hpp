@@ -25,8 +25,7 @@ class Shard {
     bool reacts_to_frames = false;
   };
 
-  /// Gets a radio, and scratch space for its view.
-  using RadioTask = std::function<void(RadioId, std::span<MapEntry>)>;
+  using RadioTask = std::function<void(RadioId)>;
 
   explicit Shard(RadioEnvironment environment);
   Shard(const Shard&) = delete;
@@ -88,7 +87,7 @@ class Shard {
   TrueTimeUs deferred_end_us_ = 0;
   std::size_t deferred_index_ = 0;
   // Scratch buffers.
-  std::vector<MapEntry> view_buffer_;
+  bool is_prefetching_;
   std::vector<RadioId> senders_;
 };
 

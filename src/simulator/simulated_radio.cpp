@@ -10,6 +10,8 @@ namespace {
 
 /// A node with more timeouts than this at one instant is in an endless loop.
 constexpr std::uint32_t max_same_instant_event_count = 100'000;
+/// The scorer relies on a node's view keys, so one view in this many is compared with `get_view`.
+constexpr std::int64_t key_audit_interval = 256;
 
 IncidentKey draw_key(RandomGenerator random) {
   IncidentKey key{};
@@ -251,6 +253,19 @@ void SimulatedRadio::settle_sync() {
 void SimulatedRadio::fill_view(TrueTimeUs time_us, std::span<MapEntry> entries) {
   now_us_ = time_us;
   node_->get_view(clock_.to_local(time_us), entries);
+}
+
+void SimulatedRadio::read_view(bool needs_entries, ObserverView& view) {
+  now_us_ = view.time_us;
+  ViewReader& reader = environment_->caches.local().views;
+  reader.read_view(*node_, clock_.to_local(now_us_), needs_entries, view);
+  if (!view.keys.empty() &&
+      (now_us_ / microseconds_per_second + radio_id_) % key_audit_interval == 0) {
+    if (const std::optional<RadioId> subject = reader.find_wrong_key()) {
+      throw_contract_error(
+          fmt::format("the view key of subject={} stands for another entry than get_view shows", *subject));
+    }
+  }
 }
 
 void SimulatedRadio::transmit(const Transmission& transmission) {

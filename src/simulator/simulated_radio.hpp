@@ -19,11 +19,11 @@
 #include "medium/transceiver.hpp"
 #include "protocol/node.hpp"
 #include "protocol/platform/prefetch.hpp"
-#include "protocol/state/view_cache.hpp"
 #include "protocol/wire/decoding_cache.hpp"
 #include "scoring/scorer.hpp"
 #include "simulator/scoring_inputs.hpp"
 #include "simulator/simulation.hpp"
+#include "simulator/view_reader.hpp"
 
 namespace ridgeline {
 
@@ -44,7 +44,7 @@ struct QueuedReport {
 struct NodeCaches {
   explicit NodeCaches(std::size_t radio_count) : views(radio_count) {}
 
-  core::ViewCache views;
+  ViewReader views;
   core::gossip::DecodingCache decodings;
 };
 using ThreadCaches = tbb::enumerable_thread_specific<NodeCaches>;
@@ -112,6 +112,8 @@ class SimulatedRadio final : public Platform {
   [[nodiscard]] TrueTimeUs get_idle_from_us() const;
   /// Requires `is_running`.
   void fill_view(TrueTimeUs time_us, std::span<MapEntry> entries);
+  /// Calls `ViewReader::read_view` of this thread. Requires `is_running`.
+  void read_view(bool needs_entries, ObserverView& view);
 
   void transmit(const Transmission& transmission) override;
   void set_listening(bool is_listening) override;
@@ -124,7 +126,7 @@ class SimulatedRadio final : public Platform {
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
   void record_report_event(RadioId subject, IncidentTimeS time_s, ReportEvent event) override;
-  core::ViewCache* get_view_cache() override { return &environment_->caches.local().views; }
+  bool needs_view_keys() override { return true; }
   core::gossip::DecodingCache* get_decoding_cache() override {
     return &environment_->caches.local().decodings;
   }

@@ -1,5 +1,6 @@
 #include "simulator/simulation.hpp"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -258,21 +259,21 @@ class Simulation {
                               scorer_.get_links()});
     }
     scored_time_s_ = time_s;
-    view_task_ = [this, time_s](RadioId radio, std::span<MapEntry> entries) {
-      score_view(radio, time_s * microseconds_per_second, entries);
+    view_task_ = [this, time_s, needs_entries = std::ranges::any_of(observers_, &SimulationObserver::needs_entries)](RadioId radio) {
+      score_view(radio, time_s * microseconds_per_second, needs_entries);
     };
     event_loop_.defer_radio_task(view_task_);
   }
 
-  void score_view(RadioId radio_id, TrueTimeUs time_us, std::span<MapEntry> entries) {
+  void score_view(RadioId radio_id, TrueTimeUs time_us, bool needs_entries) {
     SimulatedRadio& radio = event_loop_.get_radio(radio_id);
     if (!radio.is_running()) {
       return;
     }
     scorer_.prefetch_history(radio_id);
-    radio.fill_view(time_us, entries);
-    const ObserverView view{radio_id, time_us, entries, geometry_.scored_positions,
+    ObserverView view{radio_id, time_us, {}, geometry_.scored_positions,
                             relay_flags_[radio_id] != 0};
+    radio.read_view(needs_entries || scorer_.needs_entries(radio_id), view);
     scorer_.check_view(view);
     for (SimulationObserver* observer : observers_) {
       observer->handle_view(view);

@@ -60,6 +60,8 @@ class SimulationObserver {
   virtual void handle_frame(const SentFrame& /*frame*/) {}
   /// Called for each second from 0 to `duration_s`. The spans are valid until `end_second`.
   virtual void begin_second(const SecondSnapshot& /*snapshot*/) {}
+  /// Called after `begin_second`. Without `ObserverView::entries`, a simulation is faster.
+  [[nodiscard]] virtual bool needs_entries() const { return true; }
   /// Called for each running radio, concurrently for distinct radios.
   virtual void handle_view(const ObserverView& /*view*/) {}
   virtual void end_second(IncidentTimeS /*time_s*/) {}

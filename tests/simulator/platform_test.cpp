@@ -80,6 +80,16 @@ TEST(Platform, OtherBreachesAreErrorsOnAnyThread) {
       "during a sync");
 }
 
+TEST(Platform, ViewKeyThatDiffersFromTheViewIsAnError) {
+  MapEntry entry;
+  Script script;
+  script.on_boot = [&](ScriptedNode& node) { node.keyed_entry = entry; };
+  const auto run = [&] { run_script(make_exact_scenario(6, 1), script, make_options(1)); };
+  EXPECT_NO_THROW(run());
+  entry.flag_version = 2;
+  EXPECT_THAT(run, ThrowsMessage<PlatformContractError>(HasSubstr("the view key of subject=0")));
+}
+
 TEST(Platform, SyncTakesSyncMs) {
   std::vector<LocalTimeUs> times_us;
   Script script;

@@ -67,11 +67,20 @@ class ScriptedNode final : public Node {
   void get_view(LocalTimeUs /*time_us*/, std::span<MapEntry> entries) const override {
     std::fill(entries.begin(), entries.end(), MapEntry{});
   }
+  [[nodiscard]] bool fill_view_keys(LocalTimeUs /*time_us*/, std::span<ViewKey> keys) const override {
+    std::ranges::fill(keys, ViewKey{1});
+    return keyed_entry.has_value();
+  }
+  [[nodiscard]] MapEntry get_entry(LocalTimeUs /*time_us*/, RadioId /*subject*/) const override {
+    return keyed_entry.value_or(MapEntry{});
+  }
   [[nodiscard]] bool is_relay() const override { return radio_id == 1; }
 
   RadioId radio_id;
   Platform& platform;
   LocalTimeUs now_us = 0;
+  /// If set, the node has view keys, which all stand for this entry.
+  std::optional<MapEntry> keyed_entry;
   LocalTimeUs timeout_us = no_timeout;
   LocalTimeUs access_us = 0;
 

@@ -136,11 +136,20 @@ void AlertExchange::handle_timeout(LocalTimeUs now_us) {
   send_us_ = has_more ? now_us + context_.draw_delay_us(interval_us) : no_timeout;
 }
 
-void AlertExchange::widen_entries(std::span<MapEntry> entries) const {
+void AlertExchange::widen_entries(std::span<MapEntry> entries, RadioId first_subject) const {
   for (const HeldAlert& held : alerts_) {
-    MapEntry& entry = entries[held.alert.subject];
-    if (entry.status != EntryStatus::unknown && !is_superseded(held.alert)) {
-      widen_entry(context_.model, held.alert, entry);
+    const auto index = static_cast<std::size_t>(held.alert.subject - first_subject);
+    if (index < entries.size() && entries[index].status != EntryStatus::unknown &&
+        !is_superseded(held.alert)) {
+      widen_entry(context_.model, held.alert, entries[index]);
+    }
+  }
+}
+
+void AlertExchange::update_view_keys(std::span<ViewKey> keys) const {
+  for (const HeldAlert& held : alerts_) {
+    if (!is_superseded(held.alert)) {
+      keys[held.alert.subject] = hash_observer(context_.get_own_id());
     }
   }
 }

@@ -33,7 +33,10 @@ class AlertExchange {
   [[nodiscard]] LocalTimeUs get_next_timeout() const { return send_us_; }
   void handle_timeout(LocalTimeUs now_us);
   void handle_clock_step() { alerts_.clear(); }
-  void widen_entries(std::span<MapEntry> entries) const;
+  /// Widens those of `entries` that an alert concerns. The first one is that of `first_subject`.
+  void widen_entries(std::span<MapEntry> entries, RadioId first_subject = 0) const;
+  /// Makes the keys of the entries that it may widen unique to this radio.
+  void update_view_keys(std::span<ViewKey> keys) const;
 
  private:
   struct HeldAlert {

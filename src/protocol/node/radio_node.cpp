@@ -353,6 +353,23 @@ void RadioNode::get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const 
   radio_.emergency.fill_entry(entries[radio_.context.get_own_id()]);
 }
 
+bool RadioNode::fill_view_keys(LocalTimeUs now_us, std::span<ViewKey> keys) const {
+  if (!radio_.view.fill_keys(now_us, keys)) {
+    return false;
+  }
+  alerts_.update_view_keys(keys);
+  return true;
+}
+
+MapEntry RadioNode::get_entry(LocalTimeUs now_us, RadioId subject) const {
+  MapEntry entry = radio_.view.get_entry(now_us, subject);
+  alerts_.widen_entries({&entry, 1}, subject);
+  if (subject == radio_.context.get_own_id()) {
+    radio_.emergency.fill_entry(entry);
+  }
+  return entry;
+}
+
 std::optional<Position> RadioNode::find_held_position(RadioId subject) const {
   const Track& track = radio_.table[subject].track;
   if (subject == radio_.context.get_own_id() || track.confirmed_time_s == no_time) {

@@ -38,6 +38,8 @@ class RadioNode final : public Node {
   [[nodiscard]] LocalTimeUs get_next_timeout() const override;
   [[nodiscard]] LocalTimeUs get_earliest_channel_access(LocalTimeUs now_us) const override;
   void get_view(LocalTimeUs now_us, std::span<MapEntry> entries) const override;
+  [[nodiscard]] bool fill_view_keys(LocalTimeUs now_us, std::span<ViewKey> keys) const override;
+  [[nodiscard]] MapEntry get_entry(LocalTimeUs now_us, RadioId subject) const override;
   [[nodiscard]] std::optional<Position> find_held_position(RadioId subject) const override;
   [[nodiscard]] NodeStatus get_status(LocalTimeUs now_us) const override;
   [[nodiscard]] std::size_t get_setting_mismatches(

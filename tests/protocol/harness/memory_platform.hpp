@@ -54,7 +54,7 @@ class MemoryPlatform : public Platform {
   std::optional<std::int64_t> get_wall_clock_offset_us() override { return read_wall_offset_us(); }
   void log_report(const Fix& fix, IncidentTimeS confirmed_time_s) override;
   void count_refusal(Refusal reason, std::uint32_t count) override;
-  core::ViewCache* get_view_cache() override { return view_cache; }
+  bool needs_view_keys() override { return true; }
 
   /// Ends the pending sync. Returns true if the writes became durable.
   bool complete_sync();
@@ -84,7 +84,6 @@ class MemoryPlatform : public Platform {
   /// Gives the result of `get_wall_clock_offset_us`. The default is a host without that clock.
   std::function<std::optional<std::int64_t>()> read_wall_offset_us = [] { return std::nullopt; };
   double battery_share = 1;
-  core::ViewCache* view_cache = nullptr;
   /// While true, each sync fails and drops its writes, as on a full disk.
   bool is_sync_failing = false;
   /// While true, the writes of a failed sync reach the disk nevertheless.

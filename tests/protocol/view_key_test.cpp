@@ -1,36 +1,35 @@
-#include "protocol/state/view_cache.hpp"
-
+#include <cmath>
+#include <map>
 #include <set>
-#include <tuple>
+#include <utility>
 
 #include "protocol/mesh_test.hpp"
 
 namespace ridgeline::harness {
 namespace {
 
-auto tie_fields(const MapEntry& entry) {
-  return std::tie(entry.fix_time_s, entry.fix_position, entry.estimate, entry.estimate_time_s,
-                  entry.radius_cm, entry.age_ms, entry.motion, entry.status, entry.has_emergency);
-}
+using ViewKeyTest = MeshTest;
 
-using ViewCacheTest = MeshTest;
-
-TEST_F(ViewCacheTest, SharedCacheChangesNoEntry) {
-  core::ViewCache cache(mesh.get_radio_count());
+TEST_F(ViewKeyTest, EqualKeysStandForEqualEntries) {
   std::set<EntryStatus> statuses;
+  std::size_t shared_count = 0;
   const auto compare_views = [&] {
+    std::map<std::pair<RadioId, ViewKey>, MapEntry> entries_by_key;
     for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
-      if (mesh.get_radio(radio).node == nullptr) {
+      const auto& node = mesh.get_radio(radio).node;
+      const LocalTimeUs now_us = std::llround(mesh.get_time_s() * 1e6) - mesh.get_radio(radio).boot_us;
+      std::vector<ViewKey> keys(mesh.get_radio_count());
+      if (node == nullptr || !node->fill_view_keys(now_us, keys)) {
         continue;
       }
       const std::vector<MapEntry> expected = mesh.get_view(radio);
-      mesh.get_radio(radio).platform.view_cache = &cache;
-      const std::vector<MapEntry> actual = mesh.get_view(radio);
-      mesh.get_radio(radio).platform.view_cache = nullptr;
-      for (std::size_t index = 0; index < expected.size(); ++index) {
-        ASSERT_EQ(tie_fields(actual[index]), tie_fields(expected[index]))
+      for (RadioId index = 0; index < mesh.get_radio_count(); ++index) {
+        const auto [shared, is_new] =
+            entries_by_key.try_emplace({index, keys[index]}, node->get_entry(now_us, index));
+        ASSERT_TRUE(node->get_entry(now_us, index) == expected[index] && shared->second == expected[index])
             << "time_s=" << mesh.get_time_s() << " observer=" << radio << " subject=" << index;
         statuses.insert(expected[index].status);
+        shared_count += is_new ? 0 : 1;
       }
     }
   };
@@ -48,6 +47,7 @@ TEST_F(ViewCacheTest, SharedCacheChangesNoEntry) {
     mesh.run_until(time_s);
     compare_views();
   }
+  EXPECT_GT(shared_count, 1000U);
   EXPECT_EQ(statuses, (std::set{EntryStatus::unknown, EntryStatus::live, EntryStatus::stale,
                                 EntryStatus::recovered}));
 }
