@@ -247,9 +247,10 @@ inline constexpr std::size_t max_setting_mismatch_count = 48;
 
 inline constexpr LocalTimeUs no_timeout = std::numeric_limits<LocalTimeUs>::max();
 
-/// A 58-bit hash of all inputs of a map entry, and a *way*. At one instant, the entries of a subject
-/// on the maps of one mesh are equal if their keys are. A simulator thus computes and checks each
-/// distinct entry once. The different entries of a subject should mostly have different ways.
+/// A 58-bit hash of all inputs of a map entry, and a *way*. At one instant, the entries of a
+/// subject on the maps of one mesh are equal if their keys are. A simulator thus computes and
+/// checks each distinct entry once. The different entries of a subject should mostly have different
+/// ways.
 using ViewKey = std::uint64_t;
 inline constexpr std::uint32_t view_way_count = 64;
 constexpr ViewKey make_view_key(std::uint64_t hash, std::uint64_t way) {

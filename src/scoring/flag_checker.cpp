@@ -36,7 +36,8 @@ void FlagChecker::check_view(const ObserverView& view,
                                      [&] { return std::string(message); });
       shown.is_reported = true;
     };
-    if (const bool is_raised = view.get_entry(subject).has_emergency; is_raised != shown.is_raised) {
+    if (const bool is_raised = view.get_entry(subject).has_emergency;
+        is_raised != shown.is_raised) {
       shown = {is_raised, false, shown.change_count + 1};
       if (shown.change_count > history.request_count && history.request_count > 0) {
         shown.change_count -= 2;

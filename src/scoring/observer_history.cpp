@@ -92,21 +92,21 @@ IncidentTimeS ObserverHistory::get_offered_time_s(const NeighborQuery& query,
 
 void ObserverHistory::update_recovery_timers(const World& world, RadioId observer,
                                              std::span<const std::uint64_t> scored_subjects,
- std::span<const std::uint64_t> live_subjects,
+                                             std::span<const std::uint64_t> live_subjects,
                                              Tally& tally) {
   const auto is_due = [&](const RecoveryTimer& timer) { return world.time_s >= timer.due_s; };
   if (std::none_of(recovery_timers.begin(), recovery_timers.end(), is_due) ||
       !world.is_settled(observer)) {
     return;
   }
-  const bool is_all_live =
-      std::ranges::equal(scored_subjects, live_subjects,
-                         [](std::uint64_t scored, std::uint64_t live) { return (scored & ~live) == 0; });
+  const bool is_all_live = std::ranges::equal(
+      scored_subjects, live_subjects,
+      [](std::uint64_t scored, std::uint64_t live) { return (scored & ~live) == 0; });
   IncidentTimeS all_live_since_s = no_time_s;
   if (is_all_live) {
-  visit_set_bits(scored_subjects, [&](std::size_t subject) {
-    all_live_since_s = std::max<IncidentTimeS>(all_live_since_s, pairs[subject].status_change_s);
-  });
+    visit_set_bits(scored_subjects, [&](std::size_t subject) {
+      all_live_since_s = std::max<IncidentTimeS>(all_live_since_s, pairs[subject].status_change_s);
+    });
   }
   const IncidentTimeS first_sample_s =
       world.statuses[observer].first_sample_s.value_or(world.time_s);

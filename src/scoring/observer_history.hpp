@@ -71,7 +71,7 @@ struct ObserverHistory {
   /// Ends the timers if all of `scored_subjects` are among `live_subjects`.
   void update_recovery_timers(const World& world, RadioId observer,
                               std::span<const std::uint64_t> scored_subjects,
- std::span<const std::uint64_t> live_subjects, Tally& tally);
+                              std::span<const std::uint64_t> live_subjects, Tally& tally);
   /// Adds the stale intervals and overdue timers that are open at `time_s`.
   void tally_open_intervals(IncidentTimeS time_s, Tally& tally) const;
 

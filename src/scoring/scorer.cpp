@@ -275,8 +275,10 @@ void Scorer::check_view(const ObserverView& view) {
   }
   ++thread.tally.view_count;
   thread.relay_view_count += view.is_relay ? 1 : 0;
-  const RadioSet live_subjects = check_entries(state.world, view, scored_subjects, history, thread.caches, thread.tally);
-  history.update_recovery_timers(state.world, view.observer, scored_subjects, live_subjects, thread.tally);
+  const RadioSet live_subjects =
+      check_entries(state.world, view, scored_subjects, history, thread.caches, thread.tally);
+  history.update_recovery_timers(state.world, view.observer, scored_subjects, live_subjects,
+                                 thread.tally);
   state.visibility.add_view(view, live_subjects);
   state.blackouts.add_view(view, live_subjects);
   state.flag_reach.add_view(view);

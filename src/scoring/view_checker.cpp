@@ -329,8 +329,8 @@ class ViewChecker {
 }  // namespace
 
 RadioSet check_entries(const World& world, const ObserverView& view,
-                   std::span<const std::uint64_t> scored_subjects, ObserverHistory& history,
-                   EntryCaches& caches, Tally& tally) {
+                       std::span<const std::uint64_t> scored_subjects, ObserverHistory& history,
+                       EntryCaches& caches, Tally& tally) {
   return ViewChecker(world, view, history, caches, tally).check_all_entries(scored_subjects);
 }
 

@@ -21,11 +21,11 @@ struct EntryCaches {
 };
 
 /// Checks the promises about map entries for one view, updates `history`, and adds the scored
-/// entries to `tally`. `scored_subjects` has one bit per subject. Returns the subjects whose entries
-/// are live, which can include the observer.
+/// entries to `tally`. `scored_subjects` has one bit per subject. Returns the subjects whose
+/// entries are live, which can include the observer.
 RadioSet check_entries(const World& world, const ObserverView& view,
-                   std::span<const std::uint64_t> scored_subjects, ObserverHistory& history,
-                   EntryCaches& caches, Tally& tally);
+                       std::span<const std::uint64_t> scored_subjects, ObserverHistory& history,
+                       EntryCaches& caches, Tally& tally);
 
 /// Returns the subjects whose entries fail `radius`, `authenticity` or the age limits of
 /// `staleness` in `world`. No further report in a subject's log can make another entry fail them.

@@ -30,7 +30,8 @@ void VisibilityTracker::add_view(const ObserverView& view, const RadioSet& live_
   Map& map = maps_[view.observer];
   const std::size_t person_count = people_.size();
   map.has_view = true;
-  map.has_live_entry = std::ranges::any_of(live_subjects, [](std::uint64_t word) { return word != 0; });
+  map.has_live_entry =
+      std::ranges::any_of(live_subjects, [](std::uint64_t word) { return word != 0; });
   map.missing_people.resize(get_word_count(person_count));
   for (std::size_t first = 0; first < person_count; first += bits_per_word) {
     const std::size_t count = std::min(bits_per_word, person_count - first);

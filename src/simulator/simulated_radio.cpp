@@ -262,8 +262,8 @@ void SimulatedRadio::read_view(bool needs_entries, ObserverView& view) {
   if (!view.keys.empty() &&
       (now_us_ / microseconds_per_second + radio_id_) % key_audit_interval == 0) {
     if (const std::optional<RadioId> subject = reader.find_wrong_key()) {
-      throw_contract_error(
-          fmt::format("the view key of subject={} stands for another entry than get_view shows", *subject));
+      throw_contract_error(fmt::format(
+          "the view key of subject={} stands for another entry than get_view shows", *subject));
     }
   }
 }

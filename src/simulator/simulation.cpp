@@ -259,7 +259,9 @@ class Simulation {
                               scorer_.get_links()});
     }
     scored_time_s_ = time_s;
-    view_task_ = [this, time_s, needs_entries = std::ranges::any_of(observers_, &SimulationObserver::needs_entries)](RadioId radio) {
+    view_task_ = [this, time_s,
+                  needs_entries = std::ranges::any_of(
+                      observers_, &SimulationObserver::needs_entries)](RadioId radio) {
       score_view(radio, time_s * microseconds_per_second, needs_entries);
     };
     event_loop_.defer_radio_task(view_task_);
@@ -271,8 +273,8 @@ class Simulation {
       return;
     }
     scorer_.prefetch_history(radio_id);
-    ObserverView view{radio_id, time_us, {}, geometry_.scored_positions,
-                            relay_flags_[radio_id] != 0};
+    ObserverView view{
+        radio_id, time_us, {}, geometry_.scored_positions, relay_flags_[radio_id] != 0};
     radio.read_view(needs_entries || scorer_.needs_entries(radio_id), view);
     scorer_.check_view(view);
     for (SimulationObserver* observer : observers_) {

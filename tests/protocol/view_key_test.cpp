@@ -17,7 +17,8 @@ TEST_F(ViewKeyTest, EqualKeysStandForEqualEntries) {
     std::map<std::pair<RadioId, ViewKey>, MapEntry> entries_by_key;
     for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
       const auto& node = mesh.get_radio(radio).node;
-      const LocalTimeUs now_us = std::llround(mesh.get_time_s() * 1e6) - mesh.get_radio(radio).boot_us;
+      const LocalTimeUs now_us =
+          std::llround(mesh.get_time_s() * 1e6) - mesh.get_radio(radio).boot_us;
       std::vector<ViewKey> keys(mesh.get_radio_count());
       if (node == nullptr || !node->fill_view_keys(now_us, keys)) {
         continue;
@@ -26,7 +27,8 @@ TEST_F(ViewKeyTest, EqualKeysStandForEqualEntries) {
       for (RadioId index = 0; index < mesh.get_radio_count(); ++index) {
         const auto [shared, is_new] =
             entries_by_key.try_emplace({index, keys[index]}, node->get_entry(now_us, index));
-        ASSERT_TRUE(node->get_entry(now_us, index) == expected[index] && shared->second == expected[index])
+        ASSERT_TRUE(node->get_entry(now_us, index) == expected[index] &&
+                    shared->second == expected[index])
             << "time_s=" << mesh.get_time_s() << " observer=" << radio << " subject=" << index;
         statuses.insert(expected[index].status);
         shared_count += is_new ? 0 : 1;

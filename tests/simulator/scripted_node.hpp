@@ -67,7 +67,8 @@ class ScriptedNode final : public Node {
   void get_view(LocalTimeUs /*time_us*/, std::span<MapEntry> entries) const override {
     std::fill(entries.begin(), entries.end(), MapEntry{});
   }
-  [[nodiscard]] bool fill_view_keys(LocalTimeUs /*time_us*/, std::span<ViewKey> keys) const override {
+  [[nodiscard]] bool fill_view_keys(LocalTimeUs /*time_us*/,
+                                    std::span<ViewKey> keys) const override {
     std::ranges::fill(keys, ViewKey{1});
     return keyed_entry.has_value();
   }

@@ -14,8 +14,8 @@ constexpr float max_anchor_wait_s = 4;
 constexpr float max_request_wait_s = 12;
 constexpr float max_site_wait_s = 24;
 constexpr float full_backlog_bits = 800;
-/// This backlog alone makes the urgency exceed 2, so the waits of further reports are not weighed.
-constexpr float saturated_backlog_bits = 1.2F * full_backlog_bits;
+/// No decision distinguishes higher urgencies.
+constexpr float saturated_urgency = 2;
 
 /// An old report weighs more, by the square of its age in this unit.
 constexpr float age_scale_s = 6;
@@ -52,6 +52,21 @@ float square(float value) { return value * value; }
 }  // namespace
 
 float DemandScanner::scan_demand(TimeCs time_cs) {
+  // A saturated backlog lasts for many scans, and weighing its reports takes most of their time.
+  if (is_saturated_) {
+    if (const float urgency = get_urgency(collect_backlog(time_cs)); urgency >= saturated_urgency) {
+      return urgency;
+    }
+    is_saturated_ = false;
+  }
+  Backlog backlog = collect_backlog(time_cs);
+  const float urgency = get_urgency(backlog);
+  backlog.weighted_wait = 0;
+  is_saturated_ = urgency >= saturated_urgency && get_urgency(backlog) >= saturated_urgency;
+  return urgency;
+}
+
+Backlog DemandScanner::collect_backlog(TimeCs time_cs) {
   Backlog backlog;
   items_.clear();
   weighted_demand_ = 0;
@@ -69,7 +84,7 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
   notices_.add_backlog(time_cs, backlog);
   orders_.add_backlog(time_cs, backlog);
   priority_ = select_priority(backlog);
-  return get_urgency(backlog);
+  return backlog;
 }
 
 Priority DemandScanner::select_priority(const Backlog& backlog) const {
@@ -102,24 +117,23 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
     return false;
   }
   backlog.requested_count += (report.demand & ~site_columns) != 0 ? 1 : 0;
-  if (backlog.bit_count >= saturated_backlog_bits) {
+  const float wait_s = std::max(0.0F, to_seconds(time_cs - report.since_cs));
+  const auto width = static_cast<float>(report.width);
+  backlog.max_site_wait_s =
+      std::max(backlog.max_site_wait_s, (report.demand & site_columns) != 0 ? wait_s : 0);
+  backlog.bit_count += width * (report.is_keyframe ? 1 : step_backlog_share);
+  if (is_saturated_) {
     return true;
   }
-  const float wait_s = std::max(0.0F, to_seconds(time_cs - report.since_cs));
   const float age = std::min(max_scaled_age, static_cast<float>(window_.get_end() - index) *
                                                  (reference_round_s / age_scale_s) /
                                                  static_cast<float>(context_.radio_count));
-  const auto width = static_cast<float>(report.width);
   if (std::exchange(weighted_demand_, report.demand) != report.demand) {
     demand_weight_ = sites_.get_weight(report.demand);
   }
   backlog.weighted_wait += wait_s * (demand_weight_ * (1 + square(age)) +
                                      weight_per_bit * width / context_.active_scale +
                                      (anchors_.is_fresh(report.subject) ? fresh_anchor_weight : 0));
-  if ((report.demand & site_columns) != 0) {
-    backlog.max_site_wait_s = std::max(backlog.max_site_wait_s, wait_s);
-  }
-  backlog.bit_count += width * (report.is_keyframe ? 1 : step_backlog_share);
   return true;
 }
 

@@ -34,6 +34,8 @@ class DemandScanner {
   [[nodiscard]] Priority get_priority() const { return priority_; }
 
  private:
+  /// Fills `items_` and `priority_` too. A repetition has the same result.
+  Backlog collect_backlog(TimeCs time_cs);
   /// These return true if the report is an item.
   bool add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog);
   bool add_request(ReportIndex index, ReportStatus status, TimeCs time_cs, Backlog& backlog);
@@ -55,6 +57,8 @@ class DemandScanner {
   ColumnMask weighted_demand_ = 0;
   float demand_weight_ = 0;
   Priority priority_ = 1;
+  /// The last urgency was high without the weighted waits, so those of held reports are omitted.
+  bool is_saturated_ = false;
 };
 
 }  // namespace ridgeline::core::gossip

@@ -42,7 +42,7 @@ class FrameReceiver final : private CodewordStore {
     return state_.window.find_codeword(index);
   }
   void fill_batch(ReportSet reports, ReportBatch& batch) const override {
-    batch.fill_reports(reports.first_index, reports.offsets, state_.window);
+    state_.window.fill_batch(reports.first_index, reports.offsets, batch);
   }
   void accept_codeword(ReportIndex index, Codeword codeword) override {
     store_codeword(index, codeword, ReportEvent::decoded);

@@ -95,6 +95,24 @@ void ReportWindow::prefetch_active_reports(ReportIndex end_index) {
   }
 }
 
+void ReportWindow::fill_batch(ReportIndex first_index, std::span<const std::uint16_t> offsets,
+                              ReportBatch& batch) const {
+  if (offsets.empty() || !contains(first_index + offsets.front()) ||
+      !contains(first_index + offsets.back())) {
+    batch.fill_reports(first_index, offsets, *this);
+    return;
+  }
+  // Which reports are held is unpredictable, so this loop has no branches.
+  const Report* const reports = reports_.data();
+  const ReportIndex first_position = first_index - lap_begin_;
+  const ReportIndex size = size_;
+  batch.load_reports(first_index, offsets, [=](std::uint16_t offset) {
+    const ReportIndex position = first_position + offset;
+    const Report& report = reports[position + (position >> 63U & size)];
+    return std::pair<Codeword, bool>(report.codeword, report.has_codeword);
+  });
+}
+
 ReportIndex ReportWindow::find_next_index(RadioId subject) const {
   const std::optional<ReportIndex> index =
       table_.has_base(subject)

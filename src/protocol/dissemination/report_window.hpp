@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "protocol/dissemination/gossip_context.hpp"
@@ -9,10 +10,12 @@
 #include "protocol/state/subject_table.hpp"
 #include "protocol/wire/conflict_quarantine.hpp"
 #include "protocol/wire/gossip_message.hpp"
+#include "protocol/wire/report_batch.hpp"
 
 namespace ridgeline::core::gossip {
 
 struct Report {
+  /// 0 without `has_codeword`.
   Codeword codeword = 0;
   /// The columns that may lack it.
   ColumnMask demand = 0;
@@ -67,6 +70,10 @@ class ReportWindow {
     const Report& report = (*this)[index];
     return report.has_codeword ? &report.codeword : nullptr;
   }
+
+  /// Has the effect of `batch.fill_reports` with this store.
+  void fill_batch(ReportIndex first_index, std::span<const std::uint16_t> offsets,
+                  ReportBatch& batch) const;
 
   /// Returns the first report of `subject` that is not applied, or -1 if its track is no base.
   [[nodiscard]] ReportIndex get_next_index(RadioId subject) const { return next_indexes_[subject]; }

@@ -195,6 +195,7 @@ ColumnMask SiteTable::update_sites() {
   std::array<std::optional<std::pair<float, RadioId>>, quadrant_count> nearest{};
   reach_m_ = {};
   established_sites_ = 0;
+  const float site_margin_db = get_site_margin_db();
   for (const RadioId radio : neighbor_ids_) {
     const std::optional<Point> point = find_point(radio);
     if (!point) {
@@ -205,10 +206,10 @@ ColumnMask SiteTable::update_sites() {
     if (candidate.first > level_reaches_m[0]) {
       nearest[quadrant] = std::min(nearest[quadrant].value_or(candidate), candidate);
     }
-    if (neighbors_[radio].margin_db >= min_reach_margin_db) {
-      reach_m_[quadrant] = std::max(reach_m_[quadrant], candidate.first);
-    }
-    if (neighbors_[radio].margin_db >= get_site_margin_db()) {
+    const float margin_db = neighbors_[radio].margin_db;
+    reach_m_[quadrant] = std::max(
+        reach_m_[quadrant], candidate.first * static_cast<float>(margin_db >= min_reach_margin_db));
+    if (margin_db >= site_margin_db) {
       add_member(radio, *point, sums);
     }
   }
@@ -220,7 +221,7 @@ ColumnMask SiteTable::update_sites() {
       continue;
     }
     const auto [distance_m, radio] = *nearest[quadrant];
-    if (neighbors_[radio].margin_db < get_site_margin_db()) {
+    if (neighbors_[radio].margin_db < site_margin_db) {
       add_member(radio, *find_point(radio), sums);
     }
     reach_m_[quadrant] = std::max(reach_m_[quadrant], distance_m);

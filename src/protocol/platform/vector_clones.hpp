@@ -6,7 +6,8 @@
 /// reports others as ODR violations.
 #if defined(__x86_64__) && defined(__GLIBC__) && !defined(__clang__) && \
     !defined(__SANITIZE_THREAD__)
-#define RIDGELINE_VECTOR_CLONES [[gnu::target_clones("avx512f", "avx2", "default")]]
+#define RIDGELINE_VECTOR_CLONES \
+  [[gnu::target_clones("arch=x86-64-v4", "arch=x86-64-v3", "default")]]
 #else
 #define RIDGELINE_VECTOR_CLONES
 #endif

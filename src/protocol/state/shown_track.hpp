@@ -32,8 +32,8 @@ struct ViewTime {
   IncidentTimeS now_s = 0;
 };
 
-/// A `ViewKey` is the XOR of the next three hashes. The track's round selects one of this many ways,
-/// and the time selects the group of those.
+/// A `ViewKey` is the XOR of the next three hashes. The track's round selects one of this many
+/// ways, and the time selects the group of those.
 inline constexpr unsigned track_way_count = 16;
 
 /// Returns 0 for a track that is not shown.
@@ -43,13 +43,15 @@ inline ViewKey hash_shown_track(const ShownTrack& shown, IncidentTimeS round_s) 
   }
   // Wider loads than those of the fields would stall on store forwarding.
   const auto join_words = [](auto low, auto high) {
-    return std::bit_cast<std::uint32_t>(low) | std::uint64_t{std::bit_cast<std::uint32_t>(high)} << 32U;
+    return std::bit_cast<std::uint32_t>(low) | std::uint64_t{std::bit_cast<std::uint32_t>(high)}
+                                                   << 32U;
   };
-  const std::uint32_t levels = shown.motion | shown.time_error_level << 4U | shown.slack_level << 8U |
-                               shown.gnss_level << 12U | shown.sample_lag_s << 16U | (shown.is_fix ? 1U : 0U) << 24U;
-  const std::uint64_t hash =
-      mix_bits(mix_bits(join_words(shown.fix_time_s, shown.cell)) ^ join_words(levels, shown.drift)) ^
-      mix_bits(~static_cast<std::uint64_t>(shown.confirmed_time_s));
+  const std::uint32_t levels = shown.motion | shown.time_error_level << 4U |
+                               shown.slack_level << 8U | shown.gnss_level << 12U |
+                               shown.sample_lag_s << 16U | (shown.is_fix ? 1U : 0U) << 24U;
+  const std::uint64_t hash = mix_bits(mix_bits(join_words(shown.fix_time_s, shown.cell)) ^
+                                      join_words(levels, shown.drift)) ^
+                             mix_bits(~static_cast<std::uint64_t>(shown.confirmed_time_s));
   const auto round = static_cast<std::uint32_t>(shown.confirmed_time_s / round_s);
   return make_view_key(hash, 1 + round % (track_way_count - 1));
 }

@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <utility>
 
 #include "protocol/wire/parity_block.hpp"
 
@@ -20,19 +21,26 @@ struct ReportBatch {
   template <typename Store>
   void fill_reports(ReportIndex first_index, std::span<const std::uint16_t> offsets,
                     const Store& store) {
-    static constexpr Codeword absent_codeword = 0;
-    Mask missing = 0;
+    load_reports(first_index, offsets, [&](std::uint16_t offset) {
+      const Codeword* found = store.find_codeword(first_index + offset);
+      return std::pair(found != nullptr ? *found : 0, found != nullptr);
+    });
+  }
+  /// The same from `load_report(offset)`, which returns the codeword or 0, and whether it is held.
+  template <typename LoadReport>
+  void load_reports(ReportIndex first_index, std::span<const std::uint16_t> offsets,
+                    LoadReport load_report) {
+    Mask held = 0;
     Mask nonzero = 0;
     for (std::size_t position = offsets.size(); position-- > 0;) {
-      const ReportIndex index = indexes[position] = first_index + offsets[position];
-      const Codeword* found = store.find_codeword(index);
-      const Codeword codeword = codewords[position] =
-          *(found != nullptr ? found : &absent_codeword);
-      missing = 2 * missing + (found == nullptr ? 1 : 0);
+      const auto [codeword, is_held] = load_report(offsets[position]);
+      indexes[position] = first_index + offsets[position];
+      codewords[position] = codeword;
+      held = 2 * held + (is_held ? 1 : 0);
       nonzero = 2 * nonzero + (codeword != 0 ? 1 : 0);
     }
-    missing_mask = missing;
-    held_mask = ~missing & static_cast<Mask>((std::uint64_t{1} << offsets.size()) - 1);
+    held_mask = held;
+    missing_mask = ~held & static_cast<Mask>((std::uint64_t{1} << offsets.size()) - 1);
     nonzero_mask = nonzero;
   }
 
