@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "faults/suite_case.hpp"
@@ -39,6 +40,16 @@ TEST(OrderFaultsTest, EvacuationAtSixHopsMeetsItsDeadlines) {
   EXPECT_LE(order.receipt.worst_s, 60);
   EXPECT_GE(report.accuracy.worst_minute_live_share, 0.97);
   EXPECT_EQ(report.violations.get_failure_count(), 0) << format_summary(report);
+}
+
+TEST(ExpectedFailureOrderFaultsTest, ReceiptsOfTwoThousandRadiosArriveWithinTwoMinutes) {
+  const Report report = simulate_suite_case(
+      "roster-2000.toml", {"duration_s=275", "generator.departure_s=275", "command.radios=[0]",
+                           "order=[{at_s=150,kind='report_status'}]"});
+  const OrderReport& order = report.orders.at(0);
+  ASSERT_GT(order.delivery.count, 1900);
+  EXPECT_LE(order.delivery.p99_s, 60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(order.receipt.p99_s, 120), "receipt.p99_s");
 }
 
 TEST(OrderFaultsTest, OrderToAZoneAddressesOnlyThoseWhoMayBeInside) {
