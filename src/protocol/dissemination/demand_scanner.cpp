@@ -15,8 +15,8 @@ constexpr float max_anchor_wait_s = 4;
 constexpr float max_request_wait_s = 12;
 constexpr float max_site_wait_s = 24;
 constexpr float full_backlog_bits = 800;
-/// This backlog alone makes the urgency exceed 2, so the waits of further reports are not weighed.
-constexpr float saturated_backlog_bits = 1.2F * full_backlog_bits;
+/// No decision distinguishes higher urgencies.
+constexpr float saturated_urgency = 2;
 
 /// An old report weighs more, by the square of its age in this unit.
 constexpr float age_scale_s = 6;
@@ -73,6 +73,21 @@ float square(float value) { return value * value; }
 }  // namespace
 
 float DemandScanner::scan_demand(TimeCs time_cs) {
+  // A saturated backlog lasts for many scans, and weighing its reports takes most of their time.
+  if (is_saturated_) {
+    if (const float urgency = get_urgency(collect_backlog(time_cs)); urgency >= saturated_urgency) {
+      return urgency;
+    }
+    is_saturated_ = false;
+  }
+  Backlog backlog = collect_backlog(time_cs);
+  const float urgency = get_urgency(backlog);
+  backlog.weighted_wait = 0;
+  is_saturated_ = urgency >= saturated_urgency && get_urgency(backlog) >= saturated_urgency;
+  return urgency;
+}
+
+Backlog DemandScanner::collect_backlog(TimeCs time_cs) {
   Backlog backlog;
   items_.clear();
   weighted_demand_ = 0;
@@ -89,11 +104,11 @@ float DemandScanner::scan_demand(TimeCs time_cs) {
   conflicts_.add_backlog(backlog);
   notices_.add_backlog(time_cs, backlog);
   orders_.add_backlog(time_cs, backlog);
-  const float utility_weight = get_utility_weight(backlog);
-  const float priority_weight = std::pow(gossip::get_access_weight(select_priority(backlog)),
-      std::lerp(1.0F, priority_exponent, context_.get_utility_share() * (1 - context_.backlog_share)));
-  access_weight_ = std::max(std::min(priority_weight, max_utility_weight), utility_weight);
-  return get_urgency(backlog) + utility_weight;
+  utility_weight_ = get_utility_weight(backlog);
+  const float exponent = std::lerp(1.0F, priority_exponent, context_.get_utility_share() * (1 - context_.backlog_share));
+  const float priority_weight = std::pow(gossip::get_access_weight(select_priority(backlog)), exponent);
+  access_weight_ = std::max(std::min(priority_weight, max_utility_weight), utility_weight_);
+  return backlog;
 }
 
 float DemandScanner::get_utility_weight(const Backlog& backlog) const {
@@ -140,29 +155,28 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
     return false;
   }
   backlog.requested_count += (report.demand & ~site_columns) != 0 ? 1 : 0;
-  if (backlog.bit_count >= std::max(saturated_backlog_bits, context_.get_utility_share() * utility_backlog_bits)) {
+  const float wait_s = std::max(0.0F, to_seconds(time_cs - report.since_cs));
+  const auto width = static_cast<float>(report.width);
+  backlog.max_site_wait_s =
+      std::max(backlog.max_site_wait_s, (report.demand & site_columns) != 0 ? wait_s : 0);
+  backlog.bit_count += width * (report.is_keyframe ? 1 : step_backlog_share);
+  if (backlog.bit_count < utility_backlog_bits && context_.large_roster_share > 0) {
+    const float age_s = static_cast<float>((window_.get_end() - index) * context_.round_s) /
+                        static_cast<float>(context_.radio_count);
+    backlog.utility_bits += get_demand_share(report.demand) * width * (1 + std::min(1.0F, age_s / utility_age_s));
+  }
+  if (is_saturated_) {
     return true;
   }
-  const float wait_s = std::max(0.0F, to_seconds(time_cs - report.since_cs));
   const float age = std::min(max_scaled_age, static_cast<float>(window_.get_end() - index) *
                                                  (reference_round_s / age_scale_s) /
                                                  static_cast<float>(context_.radio_count));
-  const auto width = static_cast<float>(report.width);
   if (std::exchange(weighted_demand_, report.demand) != report.demand) {
     demand_weight_ = sites_.get_weight(report.demand);
-    demand_share_ = get_demand_share(report.demand);
   }
-  const float age_s = static_cast<float>((window_.get_end() - index) * context_.round_s) /
-                      static_cast<float>(context_.radio_count);
-  backlog.utility_bits += demand_share_ * width *
-                          (1 + std::min(1.0F, age_s / utility_age_s));
   backlog.weighted_wait += wait_s * (demand_weight_ * (1 + square(age)) +
                                      weight_per_bit * width / context_.active_scale +
                                      (anchors_.is_fresh(report.subject) ? fresh_anchor_weight : 0));
-  if ((report.demand & site_columns) != 0) {
-    backlog.max_site_wait_s = std::max(backlog.max_site_wait_s, wait_s);
-  }
-  backlog.bit_count += width * (report.is_keyframe ? 1 : step_backlog_share);
   return true;
 }
 
@@ -224,7 +238,7 @@ float DemandScanner::get_urgency(const Backlog& backlog) const {
   const float sparse_factor =
       1 + sparse_neighbor_count / static_cast<float>(sites_.get_neighbor_count() + 1);
   // Waiting and the price serve to fill frames. Beyond a full frame they only limit throughput.
-  return (weighted_share + wait_share) * sparse_factor + backlog.due_share +
+  return (weighted_share + wait_share) * sparse_factor + backlog.due_share + utility_weight_ +
          square(square(backlog.bit_count / full_backlog_bits));
 }
 

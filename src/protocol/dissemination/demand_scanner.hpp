@@ -36,6 +36,8 @@ class DemandScanner {
   [[nodiscard]] Priority get_priority() const { return find_priority(access_weight_); }
 
  private:
+  /// Fills `items_` and the weights too. A repetition has the same result.
+  Backlog collect_backlog(TimeCs time_cs);
   /// These return true if the report is an item.
   bool add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog);
   bool add_request(ReportIndex index, ReportStatus status, TimeCs time_cs, Backlog& backlog);
@@ -59,8 +61,10 @@ class DemandScanner {
   /// The last demand that this scan has weighed, which consecutive reports mostly share.
   ColumnMask weighted_demand_ = 0;
   float demand_weight_ = 0;
-  float demand_share_ = 0;
+  float utility_weight_ = 0;
   float access_weight_ = 1;
+  /// The last urgency was high without the weighted waits, so those of held reports are omitted.
+  bool is_saturated_ = false;
 };
 
 }  // namespace ridgeline::core::gossip
