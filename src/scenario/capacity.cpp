@@ -29,7 +29,8 @@ std::size_t get_max_running_count(const RadioParameters& radio, double length_km
 
 std::string describe_capacity() {
   return fmt::format(
-      "at {} bit/s, one channel keeps up to {} radios live on a perimeter {} km long, and {} on one "
+      "at {} bit/s, one channel keeps up to {} radios live on a perimeter {} km long, and {} on "
+      "one "
       "of {} km; split the incident over several channels, or raise radio.bitrate_bps",
       measured_bitrate_bps, short_fire.radio_count, short_fire.length_km, long_fire.radio_count,
       long_fire.length_km);
@@ -39,7 +40,8 @@ std::string describe_capacity() {
 std::size_t count_running_radios(const Scenario& scenario) {
   std::size_t count = std::ranges::count(scenario.roster, Duty::on_shift, &RosterEntry::duty);
   for (const Fault& fault : scenario.faults) {
-    if (fault.kind == FaultKind::crash && fault.at_s == 0 && fault.duration_s >= scenario.duration_s) {
+    if (fault.kind == FaultKind::crash && fault.at_s == 0 &&
+        fault.duration_s >= scenario.duration_s) {
       count -= std::min(count, fault.radios.size() + fault.selection_count);
     }
   }

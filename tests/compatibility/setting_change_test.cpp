@@ -57,9 +57,11 @@ void expect_covering_entries(const SettingList& previous_settings, const Setting
       get_recovered_view(provisioning, previous_settings, storage);
   const std::vector<MapEntry> view = get_recovered_view(
       provisioning, settings,
-      is_reencoded ? reencode_storage(
-          provisioning, settings, provisioning.key, storage, {}, false, {},
-          core::list_track_parameters(core::resolve_settings(provisioning, previous_settings))) : storage);
+      is_reencoded
+          ? reencode_storage(provisioning, settings, provisioning.key, storage, {}, false, {},
+                             core::list_track_parameters(
+                                 core::resolve_settings(provisioning, previous_settings)))
+          : storage);
   for (RadioId subject = 1; subject < provisioning.radio_count; ++subject) {
     SCOPED_TRACE(testing::Message() << "subject=" << subject);
     const MapEntry& previous = previous_view[subject];

@@ -105,17 +105,22 @@ Backlog DemandScanner::collect_backlog(TimeCs time_cs) {
   notices_.add_backlog(time_cs, backlog);
   orders_.add_backlog(time_cs, backlog);
   utility_weight_ = get_utility_weight(backlog);
-  const float exponent = std::lerp(1.0F, priority_exponent, context_.get_utility_share() * (1 - context_.backlog_share));
-  const float priority_weight = std::pow(gossip::get_access_weight(select_priority(backlog)), exponent);
+  const float exponent = std::lerp(1.0F, priority_exponent,
+                                   context_.get_utility_share() * (1 - context_.backlog_share));
+  const float priority_weight =
+      std::pow(gossip::get_access_weight(select_priority(backlog)), exponent);
   access_weight_ = std::max(std::min(priority_weight, max_utility_weight), utility_weight_);
   return backlog;
 }
 
 float DemandScanner::get_utility_weight(const Backlog& backlog) const {
   const float unit_bits =
-      unit_utility_bits * std::max(1.0F, load_.get_latency_s() / load_.get_path_factor() / unit_utility_latency_s);
+      unit_utility_bits *
+      std::max(1.0F, load_.get_latency_s() / load_.get_path_factor() / unit_utility_latency_s);
   return context_.get_utility_share() *
-         std::min(max_utility_weight, unit_utility_weight * std::pow(backlog.utility_bits / unit_bits, utility_exponent));
+         std::min(
+             max_utility_weight,
+             unit_utility_weight * std::pow(backlog.utility_bits / unit_bits, utility_exponent));
 }
 
 float DemandScanner::get_demand_share(ColumnMask demand) const {
@@ -163,7 +168,8 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
   if (backlog.bit_count < utility_backlog_bits && context_.large_roster_share > 0) {
     const float age_s = static_cast<float>((window_.get_end() - index) * context_.round_s) /
                         static_cast<float>(context_.radio_count);
-    backlog.utility_bits += get_demand_share(report.demand) * width * (1 + std::min(1.0F, age_s / utility_age_s));
+    backlog.utility_bits +=
+        get_demand_share(report.demand) * width * (1 + std::min(1.0F, age_s / utility_age_s));
   }
   if (is_saturated_) {
     return true;
@@ -217,8 +223,9 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
   } else {
     backlog.weighted_wait += wait_s * request_weight / context_.active_scale;
     backlog.bit_count += wait_s > min_backlog_request_wait_s ? request_backlog_bits : 0;
-    backlog.utility_bits +=
-        wait_s > min_backlog_request_wait_s ? request_utility_bits * (1 - context_.backlog_share) : 0;
+    backlog.utility_bits += wait_s > min_backlog_request_wait_s
+                                ? request_utility_bits * (1 - context_.backlog_share)
+                                : 0;
     backlog.max_request_wait_s = std::max(backlog.max_request_wait_s, wait_s);
   }
   return true;

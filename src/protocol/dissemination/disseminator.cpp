@@ -265,7 +265,8 @@ Task<std::optional<Slot>> Disseminator::build_extra_frame(Slicer& slicer, Incide
   const Period period = layout.get_period(slot);
   advance_time(time_us, period);
   if (layout.get_end_index(period) != state_.window.get_end() ||
-      get_urgency(state_.context.now_cs) < 1 || !access_.confirm_attempt(scanner_.get_access_weight())) {
+      get_urgency(state_.context.now_cs) < 1 ||
+      !access_.confirm_attempt(scanner_.get_access_weight())) {
     co_return std::nullopt;
   }
   const bool has_body =

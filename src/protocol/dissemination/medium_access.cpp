@@ -21,9 +21,9 @@ constexpr float grouped_attempt_count = 2;
 constexpr float max_path_attempt_factor = 3;
 constexpr float reuse_factor = 2.1;
 constexpr int max_draw_count = 12;
-/// With access by utility, a weight of 1 waits for this many periods per neighbor, so that frames of
-/// little use stay rare on an idle channel too. A utility lasts only until the next frame, so the
-/// slot follows its draw sooner by the next share.
+/// With access by utility, a weight of 1 waits for this many periods per neighbor, so that frames
+/// of little use stay rare on an idle channel too. A utility lasts only until the next frame, so
+/// the slot follows its draw sooner by the next share.
 constexpr float wait_count_per_neighbor = 4;
 constexpr float utility_wait_reduction = 0.9;
 /// With equal slots, the attempts go to the radios that have recently sent. Many holders would each
@@ -77,7 +77,9 @@ bool MediumAccess::draw_attempt(float weight, std::int64_t interval_us) {
   drawn_weight_ = weight;
   const float attempt_count =
       context_.layout.get_group_size() > 1
-          ? grouped_attempt_count * std::lerp(1.0F, std::min(load_.get_path_factor(), max_path_attempt_factor), context_.get_utility_share())
+          ? grouped_attempt_count *
+                std::lerp(1.0F, std::min(load_.get_path_factor(), max_path_attempt_factor),
+                          context_.get_utility_share())
           : base_attempt_count * std::pow(get_access_gain(), gain_exponent);
   const float min_wait_count = context_.get_utility_share() * wait_count_per_neighbor *
                                static_cast<float>(sites_.get_neighbor_count()) / weight;

@@ -132,9 +132,8 @@ Settings make_previous_settings(Settings settings) {
 }
 
 std::uint64_t derive_track_seed(const Provisioning& provisioning, const Settings& settings) {
-  return derive_checksum_seed(
-      provisioning.key,
-      hash_parameters(hash_provisioning(provisioning), list_track_parameters(settings)));
+  return derive_checksum_seed(provisioning.key, hash_parameters(hash_provisioning(provisioning),
+                                                                list_track_parameters(settings)));
 }
 
 }  // namespace
@@ -142,7 +141,8 @@ std::uint64_t derive_track_seed(const Provisioning& provisioning, const Settings
 RecordCodec::RecordCodec(const Context& context)
     : context_(context),
       checksum_seed_(derive_track_seed(context.provisioning, context.settings)),
-      previous_checksum_seed_(derive_track_seed(context.provisioning, make_previous_settings(context.settings))),
+      previous_checksum_seed_(
+          derive_track_seed(context.provisioning, make_previous_settings(context.settings))),
       legacy_checksum_seed_(derive_checksum_seed(
           context.provisioning.key,
           static_cast<std::uint64_t>(context.provisioning.incident_start_unix_s))) {}
@@ -189,7 +189,8 @@ std::optional<SampleRecord> RecordCodec::decode_sample_record(const Bytes& bytes
       static_cast<MotionClass>(words[0] >> 8U & 0xfU),
       {}};
   if (bytes[0] != storage_format_version || sample.motion > max_motion ||
-      !find_checksum_seed({checksum_seed_, previous_checksum_seed_}, sample_record_subject, words)) {
+      !find_checksum_seed({checksum_seed_, previous_checksum_seed_}, sample_record_subject,
+                          words)) {
     return std::nullopt;
   }
   return SampleRecord{sample, unpack_bit(words[0], 12)
@@ -251,7 +252,8 @@ std::optional<StoredRecord> RecordCodec::decode_version_1_record(RadioId subject
                                                                  const Version1Bytes& bytes) const {
   const auto words = load_words(bytes);
   if (bytes[0] != 1 || bytes[2] >= slack_level_count ||
-      !find_checksum_seed({checksum_seed_, previous_checksum_seed_, legacy_checksum_seed_}, subject, words)) {
+      !find_checksum_seed({checksum_seed_, previous_checksum_seed_, legacy_checksum_seed_}, subject,
+                          words)) {
     return std::nullopt;
   }
   StoredRecord record;

@@ -134,8 +134,7 @@ Track TrackModel::convert_track(const TrackModel& previous, const Track& track) 
   const Position previous_center = extrapolate_fix(previous_fix, sample_time_s);
 
   Track result = track;
-  result.drift =
-      scale_cell(track.drift, drift_period_s_, previous_period_s);
+  result.drift = scale_cell(track.drift, drift_period_s_, previous_period_s);
   for (std::uint8_t level = 0; level < slack_level_count; ++level) {
     result.attributes.slack_level = level;
     const Position center = extrapolate_fix(get_fix(result), sample_time_s);

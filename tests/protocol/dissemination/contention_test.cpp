@@ -30,8 +30,10 @@ class ContentionTest : public testing::Test {
     constexpr int draw_count = 50'000;
     int attempt_count = 0;
     for (int count = 0; count < draw_count; ++count) {
-      attempt_count +=
-          access.draw_attempt(get_access_weight(priority), period_count * radio.node.layout.get_period_us()) ? 1 : 0;
+      attempt_count += access.draw_attempt(get_access_weight(priority),
+                                           period_count * radio.node.layout.get_period_us())
+                           ? 1
+                           : 0;
     }
     return static_cast<double>(attempt_count) / draw_count;
   }
