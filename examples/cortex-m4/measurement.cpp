@@ -3,12 +3,15 @@
 #include <unistd.h>
 
 #include <cstdio>
+#include <cstdlib>
 
 namespace example {
 namespace {
 
 constexpr unsigned painted_stack_bytes = 64 * 1024;
 constexpr std::uint8_t stack_paint = 0xa5;
+
+unsigned allocation_count = 0;
 
 unsigned get_address(const void* pointer) {
   return static_cast<unsigned>(reinterpret_cast<std::uintptr_t>(pointer));
@@ -39,6 +42,21 @@ unsigned MemoryMeter::print_ram_bytes() const {
   return ram_bytes;
 }
 
+unsigned get_allocation_count() { return allocation_count; }
+
 unsigned get_flash_bytes() { return get_address(data_image_end); }
 
 }  // namespace example
+
+void* operator new(std::size_t size) {
+  ++example::allocation_count;
+  void* const memory = std::malloc(size);
+  if (memory == nullptr) {
+    std::abort();
+  }
+  return memory;
+}
+
+void operator delete(void* memory) noexcept { std::free(memory); }
+
+void operator delete(void* memory, std::size_t /*size*/) noexcept { std::free(memory); }

@@ -55,6 +55,8 @@ class MemoryMeter {
   volatile std::uint8_t* painted_stack_ = nullptr;
 };
 
+/// Counts the calls of `operator new`.
+unsigned get_allocation_count();
 /// Returns the size of the whole image.
 unsigned get_flash_bytes();
 

@@ -25,8 +25,10 @@ constexpr unsigned call_limit_instructions = instructions_per_second * 5 / 1000;
 /// The node's next check comes at most about 4 ms later.
 constexpr unsigned slice_instructions = instructions_per_second / 2000;
 constexpr unsigned load_limit_permille = 100;
+/// `ram_limit_bytes` holds up to this roster.
 constexpr unsigned max_limited_radio_count = 400;
 constexpr LocalTimeUs min_replay_us = 60 * microseconds_per_second;
+
 constexpr LocalTimeUs view_interval_us = 30 * microseconds_per_second;
 
 LocalTimeUs to_duration_us(unsigned instruction_count) {
@@ -111,15 +113,26 @@ struct ReplayStatistics {
       calls[type].print_row(call_type_names[type]);
       total_instructions += calls[type].total_instructions;
     }
-    views.print_row("get_view");
+    views.print_row("get_entry");
     mounts.print_row("LogStore");
     const auto duration_ms = static_cast<std::uint64_t>(duration_us / 1000 + 1);
     const auto load_permille = static_cast<unsigned>(total_instructions * 1000 * 1000 /
                                                      instructions_per_second / duration_ms);
-    std::printf("load_permille=%u (limit %u for 400 radios), flash_stall_permille=%u, in %u s\n",
-                load_permille, load_limit_permille, static_cast<unsigned>(stall_us / duration_ms),
+    std::printf("load_permille=%u (limit %u), flash_stall_permille=%u, in %u s\n", load_permille,
+                load_limit_permille, static_cast<unsigned>(stall_us / duration_ms),
                 static_cast<unsigned>(duration_ms / 1000));
     return load_permille;
+  }
+
+  [[nodiscard]] unsigned get_slow_call_count(CallType type) const {
+    return calls[static_cast<std::size_t>(type)].slow_call_count;
+  }
+  [[nodiscard]] unsigned count_slow_calls() const {
+    unsigned count = views.slow_call_count;
+    for (const CallStatistics& statistics : calls) {
+      count += statistics.slow_call_count;
+    }
+    return count;
   }
 
   std::array<CallStatistics, call_type_names.size()> calls{};
@@ -176,11 +189,28 @@ bool replay_calls(std::FILE* file, ridgeline::Node& node, ReplayPlatform& platfo
       break;
     }
     if (call.now_us / view_interval_us > statistics.duration_us / view_interval_us) {
-      statistics.views.add_call(count_instructions([&] { node.get_view(call.now_us, view); }));
+      for (ridgeline::RadioId subject = 0; subject < view.size(); ++subject) {
+        statistics.views.add_call(
+            count_instructions([&] { view[subject] = node.get_entry(call.now_us, subject); }));
+      }
     }
     statistics.duration_us = call.now_us;
   }
   return platform.transmission_hash != 0 && statistics.duration_us >= min_replay_us;
+}
+
+bool check_requirement(bool is_met, const char* requirement) {
+  if (!is_met) {
+    std::printf("FAILED: %s\n", requirement);
+  }
+  return is_met;
+}
+
+/// Fails once a requirement that docs/known-issues.md lists as unmet is met.
+bool check_expected_failure(bool is_met, const char* requirement) {
+  std::printf("%s: %s\n", is_met ? "FAILED, since a known issue is resolved" : "expected failure",
+              requirement);
+  return !is_met;
 }
 
 }  // namespace
@@ -207,7 +237,10 @@ bool replay_trace(const char* trace_path) {
   platform.store = store.get();
   const auto node = ridgeline::create_node(provisioning, {}, platform);
   memory.start_stack_measurement();
-  const bool is_same = replay_calls(file, *node, platform, view, statistics);
+  const unsigned allocation_count = get_allocation_count();
+  bool is_valid = check_requirement(replay_calls(file, *node, platform, view, statistics),
+                                    "the node follows the trace for 60 s");
+  is_valid &= check_requirement(get_allocation_count() == allocation_count, "no call allocates");
   std::fclose(file);
 
   const unsigned ram_bytes = memory.print_ram_bytes();
@@ -219,9 +252,19 @@ bool replay_trace(const char* trace_path) {
               static_cast<unsigned>(platform.transmit_lead_us),
               static_cast<unsigned>(platform.max_frame_delay_us));
   // A load of 0 means that the timer did not run.
-  return is_same && load_permille > 0 &&
-         (provisioning.radio_count > max_limited_radio_count ||
-          (ram_bytes <= ram_limit_bytes && load_permille < load_limit_permille));
+  is_valid &= check_requirement(load_permille > 0 && load_permille < load_limit_permille,
+                                "the load is under 10%");
+  const bool is_large = provisioning.radio_count > max_limited_radio_count;
+  is_valid &=
+      check_requirement(is_large || ram_bytes <= ram_limit_bytes, "the RAM is within its limit");
+  // The first GNSS sample sets the clock.
+  const unsigned start_count = statistics.get_slow_call_count(CallType::boot) +
+                               std::min(1U, statistics.get_slow_call_count(CallType::gnss_sample));
+  is_valid &= check_requirement(statistics.count_slow_calls() == start_count,
+                                "no later call takes over 5 ms");
+  is_valid &= check_expected_failure(start_count == 0,
+                                     "the boot and the first GNSS sample take at most 5 ms");
+  return is_valid;
 }
 
 }  // namespace example

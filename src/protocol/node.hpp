@@ -316,7 +316,8 @@ class Node {
                                             std::span<ViewKey> /*keys*/) const {
     return false;
   }
-  /// Returns one entry of `get_view`. Requires that `fill_view_keys(now_us)` returns true.
+  /// Returns one entry of `get_view`. The core always has it, and another protocol if
+  /// `fill_view_keys(now_us)` returns true.
   [[nodiscard]] virtual MapEntry get_entry(LocalTimeUs /*now_us*/, RadioId /*subject*/) const {
     return {};
   }

@@ -110,7 +110,7 @@ Task<> DigestBuilder::fill_digest(Slicer& slicer, Period period, float capacity_
   const PayloadPlan plan = co_await plan_payload(slicer, free_bits - anchor_bits);
   co_await fill_payload(slicer, period, plan);
   if (digest_.track_checksum) {
-    digest_.track_checksum = state_.comparator.make_checksum(digest_);
+    digest_.track_checksum = co_await state_.comparator.make_checksum(slicer, digest_);
   }
   co_await slicer.check_slice();
   codec.fit_anchors(digest_, std::max(anchor_bits, free_bits - plan.bit_count));

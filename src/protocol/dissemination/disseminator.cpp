@@ -90,8 +90,9 @@ void Disseminator::update_active_count() {
   }
 }
 
-void Disseminator::refresh_tracks() {
+Task<> Disseminator::refresh_tracks(Slicer& slicer) {
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
+    co_await slicer.check_slice(subject);
     if (state_.window.merge_anchor(subject, state_.table[subject].track)) {
       state_.startup.record_track(subject);
       // A starting radio has fetched what its neighbors hold already.
@@ -102,13 +103,15 @@ void Disseminator::refresh_tracks() {
   }
 }
 
-void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
+Task<> Disseminator::handle_second(Slicer& slicer, IncidentTimeUs time_us, bool is_battery_low) {
   advance_time(time_us);
   state_.context.is_battery_low = is_battery_low;
   ReportWindow& window = state_.window;
   // The first site in a direction has no other source for the keyframes from before its discovery.
-  if (const ColumnMask first_sites = state_.sites.update_sites(); first_sites != 0) {
+  const ColumnMask first_sites = co_await state_.sites.update_sites(slicer);
+  if (first_sites != 0) {
     for (ReportIndex index = window.get_begin(); index < window.get_end(); ++index) {
+      co_await slicer.check_slice(index);
       if (window[index].is_keyframe &&
           index + state_.context.radio_count >= window.get_next_index(window[index].subject)) {
         window.add_demand(index, first_sites);
@@ -120,6 +123,7 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
     window.add_demand(std::exchange(unsent_index_, -1), state_.sites.get_sites());
   }
   if (time_us / microseconds_per_second % active_count_interval_s == 0) {
+    co_await slicer.check_slice();
     update_active_count();
   }
   state_.load.update_means();

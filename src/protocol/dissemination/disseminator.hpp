@@ -21,11 +21,11 @@ class Disseminator {
   /// The clock has been set or has stepped. Must precede all other calls.
   void handle_discontinuity(IncidentTimeUs time_us);
   /// Applies the held reports to the tracks that the table has got from elsewhere.
-  void refresh_tracks();
+  Task<> refresh_tracks(Slicer& slicer);
   /// See `NoticeForwarder::repeat_notices`.
   void repeat_notices(NoticeRangeMask ranges) { state_.notices.repeat_notices(ranges); }
   /// Call once a second. A radio whose battery is low leaves forwarding to others.
-  void handle_second(IncidentTimeUs time_us, bool is_battery_low);
+  Task<> handle_second(Slicer& slicer, IncidentTimeUs time_us, bool is_battery_low);
   /// Returns false for a malformed frame. Sets `table_summary` if the frame has one.
   Task<bool> handle_frame(Slicer& slicer, IncidentTimeUs time_us, const OpenedFrame& frame,
                           float margin_db, std::uint32_t& table_summary);

@@ -115,9 +115,11 @@ Task<> FrameReceiver::receive_frame(Slicer& slicer, Period period, RadioId sende
   }
   if (digest->track_checksum) {
     state_.comparator.postpone_checksum();
-  }
-  if (const std::optional<ReportIndex> index = state_.comparator.find_conflict(*digest)) {
-    state_.conflicts.record_conflict(*index);
+    const std::optional<ReportIndex> index =
+        co_await state_.comparator.find_conflict(slicer, *digest);
+    if (index) {
+      state_.conflicts.record_conflict(*index);
+    }
   }
   co_await slicer.check_slice();
   state_.startup.record_received(*digest, sender.column, sender.is_near);

@@ -90,7 +90,8 @@ float PayloadPlanner::add_list_bits(float bits, std::size_t item_count, ReportIn
          (item_count > 0 ? estimate_number_bits(end - items_[item_count - 1] - 1) : 0);
 }
 
-bool PayloadPlanner::plan_naming(PayloadPlan& plan, Limits limits, Search search) const {
+Task<bool> PayloadPlanner::plan_naming(Slicer& slicer, PayloadPlan& plan, Limits limits,
+                                       Search search) const {
   const float free_bits = limits.capacity_bits - plan.bit_count;
   const float value_bits =
       (plan.is_plain ? plain_bitmap_value_bits : bitmap_value_bits) + limits.extra_value_bits;
@@ -110,6 +111,7 @@ bool PayloadPlanner::plan_naming(PayloadPlan& plan, Limits limits, Search search
     if (size + list_count > get_max_entry_count(context_.radio_count)) {
       break;
     }
+    co_await slicer.check_slice(size);
     constexpr float size_bits = 6;
     const float bitmap_bits = size_bits + bitmap.get_bit_count();
     const auto is_best = [&](float bits) {
@@ -123,7 +125,7 @@ bool PayloadPlanner::plan_naming(PayloadPlan& plan, Limits limits, Search search
                            : std::numeric_limits<float>::infinity();
     if (is_best(bits)) {
       if (search == Search::first_fit) {
-        return true;
+        co_return true;
       }
       best_score = bits - value_bits * static_cast<float>(size);
       best_bits = bits;
@@ -139,11 +141,11 @@ bool PayloadPlanner::plan_naming(PayloadPlan& plan, Limits limits, Search search
     }
   }
   plan.bit_count += best_bits;
-  return best_score.has_value();
+  co_return best_score.has_value();
 }
 
-bool PayloadPlanner::plan_prefix(std::size_t item_count, Limits limits, Search search,
-                                 PayloadPlan& plan) const {
+Task<bool> PayloadPlanner::plan_prefix(Slicer& slicer, std::size_t item_count, Limits limits,
+                                       Search search, PayloadPlan& plan) const {
   const ReportIndex end = item_count < items_.size() ? items_[item_count] : window_.get_end();
   constexpr float truncation_bits = 12;
   plan = {.is_plain = plan.is_plain,
@@ -156,11 +158,14 @@ bool PayloadPlanner::plan_prefix(std::size_t item_count, Limits limits, Search s
     return static_cast<std::uint16_t>(step_count * row_count_step);
   });
   if (!plan.is_plain && std::ranges::max(plan.row_counts) > get_row_limit(context_.radio_count)) {
-    return false;
+    co_return false;
   }
   plan.bit_count += static_cast<float>(plan.is_plain ? costs_[item_count].plain_bits
                                                      : count_parity_bits(plan.row_counts));
-  return plan.bit_count < limits.capacity_bits && plan_naming(plan, limits, search);
+  if (plan.bit_count >= limits.capacity_bits) {
+    co_return false;
+  }
+  co_return co_await plan_naming(slicer, plan, limits, search);
 }
 
 Task<PayloadPlan> PayloadPlanner::plan_longest_prefix(Slicer& slicer, bool is_plain,
@@ -169,19 +174,18 @@ Task<PayloadPlan> PayloadPlanner::plan_longest_prefix(Slicer& slicer, bool is_pl
   std::size_t max_count = items_.size() - (items_.get_free_count() == 0 ? 1 : 0);
   max_count = is_plain ? std::min(max_count, max_codeword_count) : max_count;
   PayloadPlan plan{.is_plain = is_plain};
-  co_await slicer.check_slice();
-  if (plan_prefix(max_count, limits, Search::best_fit, plan)) {
+  bool fits = co_await plan_prefix(slicer, max_count, limits, Search::best_fit, plan);
+  if (fits) {
     co_return plan;
   }
   // Bisects between a count that fits and one that does not.
   std::size_t fitting_count = 0;
   while (fitting_count + 1 < max_count) {
-    co_await slicer.check_slice();
     const std::size_t count = (fitting_count + max_count) / 2;
-    (plan_prefix(count, limits, Search::first_fit, plan) ? fitting_count : max_count) = count;
+    fits = co_await plan_prefix(slicer, count, limits, Search::first_fit, plan);
+    (fits ? fitting_count : max_count) = count;
   }
-  co_await slicer.check_slice();
-  plan_prefix(fitting_count, limits, Search::best_fit, plan);
+  co_await plan_prefix(slicer, fitting_count, limits, Search::best_fit, plan);
   co_return plan;
 }
 

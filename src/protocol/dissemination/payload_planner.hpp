@@ -65,11 +65,12 @@ class PayloadPlanner {
   Task<PayloadPlan> plan_longest_prefix(Slicer& slicer, bool is_plain, Limits limits) const;
   /// Plans the first `item_count` items in the kind of payload that `plan` has. Returns false if
   /// they do not fit.
-  bool plan_prefix(std::size_t item_count, Limits limits, Search search, PayloadPlan& plan) const;
+  Task<bool> plan_prefix(Slicer& slicer, std::size_t item_count, Limits limits, Search search,
+                         PayloadPlan& plan) const;
   /// Returns `bits` plus those of a list of the first `item_count` items, which ends at `end`.
   [[nodiscard]] float add_list_bits(float bits, std::size_t item_count, ReportIndex end) const;
   /// Sets `begin` and adds the bits that name the reports. Returns false if they cannot fit.
-  [[nodiscard]] bool plan_naming(PayloadPlan& plan, Limits limits, Search search) const;
+  Task<bool> plan_naming(Slicer& slicer, PayloadPlan& plan, Limits limits, Search search) const;
 
   /// Returns the total width of the held reports among the first `item_count` items.
   [[nodiscard]] int count_codeword_bits(std::size_t item_count) const;

@@ -168,10 +168,10 @@ inline void SiteTable::add_member(RadioId radio, Point point, SiteSums& sums) {
   }
 }
 
-ColumnMask SiteTable::update_sites() {
+Task<ColumnMask> SiteTable::update_sites(Slicer& slicer) {
   const float elapsed_s = context_.get_elapsed_s(update_cs_);
   if (elapsed_s < update_interval_s && !has_new_neighbor_ && own_point_) {
-    return 0;
+    co_return 0;
   }
   update_cs_ = context_.now_cs;
   has_new_neighbor_ = false;
@@ -189,14 +189,16 @@ ColumnMask SiteTable::update_sites() {
   });
   own_point_ = find_point(context_.own_id);
   if (!own_point_) {
-    return 0;
+    co_return 0;
   }
   SiteSums sums{};
   std::array<std::optional<std::pair<float, RadioId>>, quadrant_count> nearest{};
   reach_m_ = {};
   established_sites_ = 0;
   const float site_margin_db = get_site_margin_db();
-  for (const RadioId radio : neighbor_ids_) {
+  for (std::size_t index = 0; index < neighbor_ids_.size(); ++index) {
+    co_await slicer.check_slice(index);
+    const RadioId radio = neighbor_ids_[index];
     const std::optional<Point> point = find_point(radio);
     if (!point) {
       continue;
@@ -237,13 +239,13 @@ ColumnMask SiteTable::update_sites() {
     }
   }
   sites_ = located_ & site_columns;
-  update_range();
-  return first_sites;
+  co_await update_range(slicer);
+  co_return first_sites;
 }
 
-void SiteTable::update_range() {
+Task<> SiteTable::update_range(Slicer& slicer) {
   if (context_.get_elapsed_s(range_cs_) < range_interval_s * context_.time_scale) {
-    return;
+    co_return;
   }
   range_cs_ = context_.now_cs;
   const IncidentTimeS oldest_live_s =
@@ -253,6 +255,7 @@ void SiteTable::update_range() {
   // Only the distances that can limit the range are kept, which shortens the selection.
   auto end = silent_distances_m_.begin();
   for (RadioId radio = 0; radio < context_.radio_count; ++radio) {
+    co_await slicer.check_slice(radio);
     if (!neighbors_[radio].is_listed && radio != context_.own_id &&
         table_[radio].track.confirmed_time_s >= oldest_live_s) {
       *end = range_factor * get_distance_m(*own_point_, *find_point(radio));

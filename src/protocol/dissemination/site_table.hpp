@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/dissemination/gossip_context.hpp"
+#include "protocol/platform/task.hpp"
 #include "protocol/state/subject_table.hpp"
 #include "protocol/wire/gossip_message.hpp"
 
@@ -30,7 +31,7 @@ class SiteTable {
   void clear();
   /// Clusters the neighbors again if that is due. Call once a second. Returns the sites that are
   /// the first in their direction.
-  ColumnMask update_sites();
+  Task<ColumnMask> update_sites(Slicer& slicer);
   void record_frame(RadioId sender, float margin_db);
   /// The sender has offered a report before any other neighbor.
   void record_supply(RadioId sender) { neighbors_[sender].supply += 1; }
@@ -104,7 +105,7 @@ class SiteTable {
   void add_member(RadioId radio, Point point, SiteSums& sums);
   /// Returns the nearest site, or a free one if the nearest is too far.
   std::uint8_t assign_site(Point point);
-  void update_range();
+  Task<> update_range(Slicer& slicer);
 
   const GossipContext& context_;
   const SubjectTable& table_;

@@ -36,7 +36,8 @@ bool TrackComparator::is_due() const {
          std::clamp(min_interval_s / context_.active_scale, min_interval_s, max_interval_s);
 }
 
-std::optional<TrackChecksum> TrackComparator::make_checksum(const Digest& digest) const {
+Task<std::optional<TrackChecksum>> TrackComparator::make_checksum(Slicer& slicer,
+                                                                  const Digest& digest) const {
   std::optional<TrackChecksum> checksum;
   for (const DigestEntry& entry : digest.entries) {
     if (!is_covered(entry)) {
@@ -45,31 +46,32 @@ std::optional<TrackChecksum> TrackComparator::make_checksum(const Digest& digest
     const ReportIndex index = digest.get_index(entry);
     const auto subject = static_cast<RadioId>(index % context_.radio_count);
     if (window_.get_next_index(subject) != index + context_.radio_count) {
-      return std::nullopt;
+      co_return std::nullopt;
     }
+    co_await slicer.check_slice();
     const std::uint32_t hash = hash_track(table_[subject].track);
     const auto [sum, weighted_sum] = checksum.value_or(TrackChecksum{});
     checksum = {static_cast<std::uint16_t>((sum + hash) % modulus),
                 static_cast<std::uint16_t>((weighted_sum + apply_weight(hash, entry)) % modulus)};
   }
-  return checksum;
+  co_return checksum;
 }
 
-std::optional<ReportIndex> TrackComparator::find_conflict(const Digest& digest) const {
-  const std::optional<TrackChecksum> own =
-      digest.track_checksum ? make_checksum(digest) : std::nullopt;
+Task<std::optional<ReportIndex>> TrackComparator::find_conflict(Slicer& slicer,
+                                                                const Digest& digest) const {
+  const std::optional<TrackChecksum> own = co_await make_checksum(slicer, digest);
   if (!own || own->sum == digest.track_checksum->sum) {
-    return std::nullopt;
+    co_return std::nullopt;
   }
   const std::uint32_t difference = (modulus + own->sum - digest.track_checksum->sum) % modulus;
   const std::uint32_t weighted_difference =
       (modulus + own->weighted_sum - digest.track_checksum->weighted_sum) % modulus;
   for (const DigestEntry& entry : digest.entries) {
     if (is_covered(entry) && apply_weight(difference, entry) == weighted_difference) {
-      return digest.get_index(entry);
+      co_return digest.get_index(entry);
     }
   }
-  return std::nullopt;
+  co_return std::nullopt;
 }
 
 }  // namespace ridgeline::core::gossip

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/dissemination/report_window.hpp"
+#include "protocol/platform/task.hpp"
 
 namespace ridgeline::core::gossip {
 
@@ -19,12 +20,13 @@ class TrackComparator {
   [[nodiscard]] bool is_due() const;
   /// Returns the checksum of the tracks whose newest reports `digest` names as held. It is empty if
   /// there are none, or if one of those reports is not the last that was applied here.
-  [[nodiscard]] std::optional<TrackChecksum> make_checksum(const Digest& digest) const;
+  Task<std::optional<TrackChecksum>> make_checksum(Slicer& slicer, const Digest& digest) const;
   /// Call when the clock is set, and when a checksum is sent or received.
   void postpone_checksum() { checksum_cs_ = context_.now_cs; }
   /// Returns the report after which the sender's track differs, if exactly one does. Call after the
   /// digest's reports are stored.
-  [[nodiscard]] std::optional<ReportIndex> find_conflict(const Digest& digest) const;
+  /// Requires a `digest` with a checksum.
+  Task<std::optional<ReportIndex>> find_conflict(Slicer& slicer, const Digest& digest) const;
 
  private:
   [[nodiscard]] bool is_covered(const DigestEntry& entry) const {

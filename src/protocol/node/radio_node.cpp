@@ -416,7 +416,7 @@ Task<> RadioNode::run_tick(Slicer& slicer, LocalTimeUs now_us) {
     reconciler_.handle_discontinuity(now_us);
   }
   co_await slicer.check_slice();
-  reconciler_.update_timers(now_us);
+  co_await reconciler_.update_timers(slicer, now_us);
   co_await slicer.check_slice();
   orders_.update_timers(now_us);
   if (radio_.clock.may_repeat_time()) {
@@ -441,7 +441,7 @@ Task<> RadioNode::run_tick(Slicer& slicer, LocalTimeUs now_us) {
     co_return;
   }
   radio_.budget.update_energy(now_us, static_cast<double>(radio_.clock.get_time_us(now_us)) / 1e6);
-  slots_.handle_tick(now_us);
+  co_await slots_.handle_tick(slicer, now_us);
 }
 
 }  // namespace ridgeline::core

@@ -38,11 +38,12 @@ void SlotSender::update_report_time(LocalTimeUs now_us) {
       std::max(now_us, radio_.link.get_submit_time_us(layout_.get_report_slot(report_index_)));
 }
 
-void SlotSender::handle_tick(LocalTimeUs now_us) {
+Task<> SlotSender::handle_tick(Slicer& slicer, LocalTimeUs now_us) {
   if (reconciler_.take_has_merged_track()) {
-    disseminator_.refresh_tracks();
+    co_await disseminator_.refresh_tracks(slicer);
   }
-  disseminator_.handle_second(get_time_us(now_us), radio_.budget.get_energy().is_low());
+  co_await disseminator_.handle_second(slicer, get_time_us(now_us),
+                                       radio_.budget.get_energy().is_low());
   disseminator_.repeat_notices(reconciler_.take_lacked_ranges());
   if (disseminator_.has_backlog()) {
     reconciler_.record_backlog(now_us);

@@ -24,7 +24,7 @@ class SlotSender {
   Task<> run_due_actions(Slicer& slicer, LocalTimeUs now_us);
   Task<> handle_transmit_result(Slicer& slicer, LocalTimeUs start_us, bool is_sent);
   /// Call once a second while the clock has a time.
-  void handle_tick(LocalTimeUs now_us);
+  Task<> handle_tick(Slicer& slicer, LocalTimeUs now_us);
 
   [[nodiscard]] LocalTimeUs get_next_timeout() const {
     return std::min({report_us_, extra_us_, decoding_us_});

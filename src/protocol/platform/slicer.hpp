@@ -28,6 +28,11 @@ class Slicer {
     return {{}, platform_ != nullptr && platform_->is_slice_over()};
   }
 
+  /// The same for a loop whose iterations are too cheap to ask the host in each.
+  [[nodiscard]] SliceEnd check_slice(std::size_t iteration) const {
+    return iteration % 32 == 0 ? check_slice() : SliceEnd{};
+  }
+
   /// The compiler decides the size of a frame, so the heap takes one that exceeds the stack. The
   /// allocation tests show that none does with the supported compilers.
   [[nodiscard]] void* allocate_frame(std::size_t size);
@@ -39,7 +44,7 @@ class Slicer {
     /// Null on the heap.
     Slicer* slicer;
   };
-  static constexpr std::size_t stack_bytes = sizeof(void*) == 4 ? 4608 : 8192;
+  static constexpr std::size_t stack_bytes = sizeof(void*) == 4 ? 5120 : 8192;
 
   Platform* platform_;
   /// The elements of `stack_` that are in use.

@@ -77,9 +77,11 @@ void Reconciler::announce_request(LocalTimeUs now_us) {
   update_timeout();
 }
 
-void Reconciler::update_timers(LocalTimeUs now_us) {
+Task<> Reconciler::update_timers(Slicer& slicer, LocalTimeUs now_us) {
   table_.update_cutoff(now_us);
+  co_await slicer.check_slice();
   table_.update_track_hash();
+  co_await slicer.check_slice();
   announcer_.update_announcement(now_us);
   for (const EntryKind kind : entry_kinds) {
     if (!get_exchange(kind).detect_change(now_us, radio_.link.has_slots(now_us),
@@ -102,7 +104,8 @@ void Reconciler::update_timers(LocalTimeUs now_us) {
     }
   }
   if (radio_.clock.has_time()) {
-    release_.update_view(now_us);
+    co_await release_.update_view(slicer, now_us);
+    co_await slicer.check_slice();
     fetcher_.update_timers(now_us);
   }
   update_timeout();

@@ -29,7 +29,7 @@ class Reconciler {
   /// Sends the own notice at once. Call after a new request.
   void announce_request(LocalTimeUs now_us);
   /// Call at least once a second.
-  void update_timers(LocalTimeUs now_us);
+  Task<> update_timers(Slicer& slicer, LocalTimeUs now_us);
   /// Returns false unless `frame` is an authentic flag or exchange frame. It suspends only for
   /// those, and then reads no more of the payload.
   Task<bool> receive_frame(Slicer& slicer, LocalTimeUs now_us, const ReceivedFrame& frame);

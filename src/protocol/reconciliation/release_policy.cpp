@@ -238,10 +238,10 @@ void ReleasePolicy::update_demand(LocalTimeUs now_us) {
   }
 }
 
-void ReleasePolicy::update_view(LocalTimeUs now_us) {
+Task<> ReleasePolicy::update_view(Slicer& slicer, LocalTimeUs now_us) {
   MapView& view = radio_.view;
   if (!std::exchange(has_change_, false) && is_complete_) {
-    return;
+    co_return;
   }
   if (is_complete_) {
     // The first holder to come into range may not have the newest track.
@@ -261,6 +261,7 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
   bool has_withheld_track = false;
   for (RadioId subject = 0; subject < radio_.table.get_size() && !view.is_each_recovered();
        ++subject) {
+    co_await slicer.check_slice(subject);
     is_late_arrival_[subject] =
         is_late_arrival_[subject] || (is_arrival_late && radio_.table[subject].is_changed);
     const bool is_postponed = postpones_late_arrivals && is_late_arrival_[subject];
@@ -271,6 +272,7 @@ void ReleasePolicy::update_view(LocalTimeUs now_us) {
     has_withheld_track = has_withheld_track || is_withheld(subject);
   }
   is_complete_ = !has_withheld_track && (is_complete_ || now_us >= release_us_);
+  co_await slicer.check_slice();
   update_demand(now_us);
   if (is_complete_) {
     view.mark_complete();

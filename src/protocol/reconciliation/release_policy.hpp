@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/platform/task.hpp"
 #include "protocol/reconciliation/contact_monitor.hpp"
 #include "protocol/reconciliation/replicated_table.hpp"
 #include "protocol/reconciliation/track_fetcher.hpp"
@@ -32,7 +33,7 @@ class ReleasePolicy {
   /// See `ContactMonitor::record_reception_share`.
   void record_reception_share(float share) { contact_.record_reception_share(share); }
   /// Call once a second while the clock has a time.
-  void update_view(LocalTimeUs now_us);
+  Task<> update_view(Slicer& slicer, LocalTimeUs now_us);
 
   /// True until a radio that has restarted shows all tracks that it holds.
   [[nodiscard]] bool is_recovering() const { return !is_complete_ && !radio_.view.is_first_run(); }

@@ -12,10 +12,11 @@ namespace {
 constexpr IncidentTimeS cutoff_step_s = 10;
 constexpr IncidentTimeS min_silence_s = 45;
 
+bool has_hash(Version version) { return version != absent_version && version != live_version; }
+
 std::uint64_t hash_version(Version version, RadioId index) {
-  return version == absent_version || version == live_version
-             ? 0
-             : mix_bits(static_cast<std::uint64_t>(version) * max_radio_count + index);
+  return has_hash(version) ? mix_bits(static_cast<std::uint64_t>(version) * max_radio_count + index)
+                           : 0;
 }
 
 }  // namespace
@@ -50,8 +51,10 @@ void ReplicatedTable::update_track_hash() {
     radio_.table.prefetch(subject);
   }
   track_hash_ = 0;
-  resumption_count_ +=
-      std::erase_if(silent_subjects_, [&](RadioId subject) { return !add_hash(subject); });
+  resumption_count_ += std::erase_if(silent_subjects_, [&](RadioId subject) {
+    // A new list is hashed below.
+    return is_list_outdated_ ? !has_hash(get_track_version(subject)) : !add_hash(subject);
+  });
   if (std::exchange(is_list_outdated_, false)) {
     silent_subjects_.clear();
     track_hash_ = 0;

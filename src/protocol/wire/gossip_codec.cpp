@@ -13,9 +13,6 @@
 namespace ridgeline::core::gossip {
 namespace {
 
-/// A bitmap checks for the end of a slice once for this many entries or subjects.
-constexpr int slice_entry_count = 64;
-
 /// Codes a number that has about `exponent` bits.
 template <std::size_t exponent, typename Coder>
 void code_count(Coder& coder, int& value) {
@@ -271,9 +268,7 @@ class DigestCoder {
       }
       entry->depth = static_cast<std::uint16_t>(digest_.bitmap_depth + index);
       model.code_entry(coder_, *entry);
-      if (index % slice_entry_count == 0) {
-        co_await slicer.check_slice();
-      }
+      co_await slicer.check_slice(index);
     }
     co_return true;
   }
@@ -301,9 +296,7 @@ class DigestCoder {
     }
     BatchModel model(digest_.has_baseless, digest_.is_plain);
     for (int offset = 0; offset < digest_.bitmap_size; ++offset) {
-      if (offset % slice_entry_count == 0) {
-        co_await slicer.check_slice();
-      }
+      co_await slicer.check_slice(offset);
       model.start_subject();
       for (int round = last_round; round >= 0; --round) {
         if (const auto position = static_cast<std::size_t>(round) * digest_.bitmap_size + offset;

@@ -30,7 +30,7 @@ class BatchTest : public testing::Test {
     relay->state.context.backlog_share = 1;
     relay->add_neighbor(west_id, -2000);
     relay->add_neighbor(east_id, 2000);
-    relay->state.sites.update_sites();
+    relay->update_sites();
     std::mt19937_64 random(1);
     for (RadioId subject = east_id + 1; subject < LargeRadio::radio_count; ++subject) {
       if (const auto side = random() % 6; side < 2) {

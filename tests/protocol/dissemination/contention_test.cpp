@@ -14,7 +14,7 @@ class ContentionTest : public testing::Test {
     for (RadioId neighbor = 1; neighbor <= neighbor_count; ++neighbor) {
       radio.add_neighbor(neighbor, neighbor);
     }
-    radio.state.sites.update_sites();
+    radio.update_sites();
   }
   /// For a minute, each `step`-th of the neighbors' frames arrives, and states `priority`.
   void receive_frames(Priority priority, int step = 1) {

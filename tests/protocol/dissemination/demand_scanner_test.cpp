@@ -13,7 +13,7 @@ class OwnRequestTest : public testing::Test {
     for (RadioId subject = 1; subject < GossipRadio::radio_count; ++subject) {
       radio.add_neighbor(subject, subject);
     }
-    radio.state.sites.update_sites();
+    radio.update_sites();
   }
   void request_reports(RadioId count) {
     for (RadioId subject = 1; subject <= count; ++subject) {

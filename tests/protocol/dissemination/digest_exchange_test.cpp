@@ -27,7 +27,7 @@ class DigestExchangeTest : public testing::Test {
     }
     relay.add_neighbor(west_id, -2000);
     relay.add_neighbor(east_id, 2000);
-    relay.state.sites.update_sites();
+    relay.update_sites();
   }
   /// The relay has received the subject's report from `source`, and the other side lacks it.
   void add_report(GossipRadio& source, RadioId subject, Codeword codeword) {

@@ -22,7 +22,7 @@ void draw_state(GossipRadio& radio, std::uint64_t seed) {
   radio.store_track(0, 1);
   radio.add_neighbor(sender, 1000);
   radio.add_neighbor(2, -2000);
-  radio.state.sites.update_sites();
+  radio.update_sites();
   radio.digest.reset(window.get_end());
   for (RadioId subject = 0; subject < GossipRadio::radio_count; ++subject) {
     if (random() % 4 > 0) {

@@ -54,6 +54,7 @@ struct BasicGossipRadio {
     store_track(radio, 1, east_m);
     state.sites.record_frame(radio, 20);
   }
+  ColumnMask update_sites() { return state.sites.update_sites(slicer).finish(); }
   float scan_demand(float delay_s = 0) {
     return scanner.scan_demand(state.context.now_cs + to_centiseconds(delay_s));
   }

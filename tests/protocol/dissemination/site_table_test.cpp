@@ -20,7 +20,7 @@ class SiteTableTest : public testing::Test {
     radio.add_neighbor(west, -2000);
     radio.add_neighbor(west + 1, -2030);
     radio.add_neighbor(east, 2000);
-    first_sites = sites.update_sites();
+    first_sites = radio.update_sites();
   }
 
   GossipRadio radio{0};
@@ -35,7 +35,7 @@ TEST_F(SiteTableTest, NearbyNeighborsShareASite) {
 
 TEST_F(SiteTableTest, EachDirectionHasOneFirstSite) {
   EXPECT_EQ(std::popcount(first_sites), 2);
-  EXPECT_EQ(sites.update_sites(), 0U);
+  EXPECT_EQ(radio.update_sites(), 0U);
 }
 
 TEST_F(SiteTableTest, FrameFromOneSideDoesNotReachTheOther) {
@@ -58,14 +58,14 @@ TEST_F(SiteTableTest, SupplierOutweighsALargerSite) {
     sites.record_supply(east);
   }
   radio.advance_to(GossipRadio::get_index(0, -2));
-  sites.update_sites();
+  radio.update_sites();
   EXPECT_GT(sites.get_weight(east_site), sites.get_weight(west_site));
 }
 
 TEST_F(SiteTableTest, SilentNeighborsExpire) {
   radio.advance_to(GossipRadio::get_index(0, -20));
   sites.record_frame(east, 20);
-  sites.update_sites();
+  radio.update_sites();
   EXPECT_EQ(sites.get_neighbor_count(), 1);
   EXPECT_EQ(std::popcount(sites.get_sites()), 1);
 }
