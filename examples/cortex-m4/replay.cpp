@@ -189,7 +189,7 @@ bool replay_calls(std::FILE* file, ridgeline::Node& node, ReplayPlatform& platfo
       break;
     }
     if (call.now_us / view_interval_us > statistics.duration_us / view_interval_us) {
-      for (ridgeline::RadioId subject = 0; subject < view.size(); ++subject) {
+      for (std::size_t subject = 0; subject < view.size(); ++subject) {
         statistics.views.add_call(
             count_instructions([&] { view[subject] = node.get_entry(call.now_us, subject); }));
       }

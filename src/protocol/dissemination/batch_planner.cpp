@@ -80,8 +80,7 @@ Task<BatchPlanner::Batch> BatchPlanner::fill_batch(Slicer& slicer, BatchSelectio
 Task<std::optional<PayloadPlan>> BatchPlanner::plan_batch(Slicer& slicer, float capacity_bits,
                                                           const Digest& digest,
                                                           std::span<const ReportIndex> rival) {
-  co_await slicer.check_slice();
-  const BatchSelection selection = selector_.select_batch(capacity_bits);
+  const BatchSelection selection = co_await selector_.select_batch(slicer, capacity_bits);
   co_await slicer.check_slice();
   if (selection.round_count == 0) {
     co_return std::nullopt;

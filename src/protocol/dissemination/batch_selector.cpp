@@ -37,9 +37,9 @@ float BatchSelector::get_useful_bits(const Report& report) const {
          static_cast<float>(site_total);
 }
 
-void BatchSelector::update_units() {
+Task<> BatchSelector::update_units(Slicer& slicer) {
   std::ranges::fill(units_, Unit{});
-  window_.visit_active_reports(window_.get_end(), [&](ReportIndex index) {
+  const auto add_report = [&](ReportIndex index) {
     const auto depth = static_cast<int>(window_.get_end() - 1 - index);
     Unit& unit = units_[static_cast<std::size_t>(depth % context_.radio_count / bitmap_unit)];
     unit.round_count = std::max(unit.round_count, depth / context_.radio_count + 1);
@@ -52,11 +52,17 @@ void BatchSelector::update_units() {
                                           static_cast<float>(context_.radio_count));
     unit.payload_bits +=
         std::min(width, min_parity_share * width + parity_bits_per_useful_bit * useful_bits);
-  });
+  };
+  constexpr ReportIndex slice_size = 256;
+  for (ReportIndex begin = window_.get_begin(); begin < window_.get_end(); begin += slice_size) {
+    window_.visit_active_reports(begin, std::min(begin + slice_size, window_.get_end()),
+                                 add_report);
+    co_await slicer.check_slice();
+  }
 }
 
-BatchSelection BatchSelector::select_batch(float capacity_bits) {
-  update_units();
+Task<BatchSelection> BatchSelector::select_batch(Slicer& slicer, float capacity_bits) {
+  co_await update_units(slicer);
   const auto get_cost_bits = [](const Unit& unit) {
     return unit.payload_bits +
            bitmap_unit * (subject_bits + subject_round_bits * static_cast<float>(unit.round_count));
@@ -81,7 +87,7 @@ BatchSelection BatchSelector::select_batch(float capacity_bits) {
   for (const Unit& unit : best) {
     selection.round_count = std::max(selection.round_count, unit.round_count);
   }
-  return selection;
+  co_return selection;
 }
 
 }  // namespace ridgeline::core::gossip

@@ -4,6 +4,7 @@
 
 #include "protocol/dissemination/report_window.hpp"
 #include "protocol/dissemination/site_table.hpp"
+#include "protocol/platform/task.hpp"
 
 namespace ridgeline::core::gossip {
 
@@ -20,7 +21,7 @@ class BatchSelector {
  public:
   BatchSelector(const GossipContext& context, ReportWindow& window, const SiteTable& sites);
 
-  [[nodiscard]] BatchSelection select_batch(float capacity_bits);
+  Task<BatchSelection> select_batch(Slicer& slicer, float capacity_bits);
   /// Returns the bits of a held report, times the share of the sites that lack it.
   [[nodiscard]] float get_useful_bits(const Report& report) const;
 
@@ -32,7 +33,7 @@ class BatchSelector {
     int round_count = 0;
   };
 
-  void update_units();
+  Task<> update_units(Slicer& slicer);
 
   const GossipContext& context_;
   ReportWindow& window_;

@@ -137,7 +137,12 @@ class ReportWindow {
   void visit_active_reports(ReportIndex end_index, Visit visit) {
     end_index = std::min(end_index, end_index_);
     prefetch_active_reports(end_index);
-    active_.visit_indexes(begin_index_, end_index, [&](ReportIndex index) {
+    visit_active_reports(begin_index_, end_index, visit);
+  }
+  /// The same for a range within the window.
+  template <typename Visit>
+  void visit_active_reports(ReportIndex begin_index, ReportIndex end_index, Visit visit) {
+    active_.visit_indexes(begin_index, end_index, [&](ReportIndex index) {
       const Report& report = (*this)[index];
       const bool is_active = report.is_requested || (report.has_codeword && report.demand != 0);
       if (is_active) {

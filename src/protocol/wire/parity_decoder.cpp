@@ -32,24 +32,6 @@ bool is_well_formed(const ParityBlock& block, ReportSet named) {
          std::ranges::max(block.row_counts) <= max_row_count;
 }
 
-/// Returns whether `store` has all named reports, and they match the checksum.
-bool is_redundant(ParitySeed seed, const ParityBlock& block, ReportSet named,
-                  const CodewordStore& store) {
-  std::uint32_t checksum = block.checksum;
-  // The newest reports are the most likely to be missing.
-  ReportBatch batch;
-  for (std::size_t end = named.offsets.size(); end > 0;) {
-    const std::size_t count = std::min(end, ReportBatch::capacity);
-    end -= count;
-    store.fill_batch({named.first_index, named.offsets.subspan(end, count)}, batch);
-    if (batch.missing_mask != 0) {
-      return false;
-    }
-    checksum ^= batch.sum_checksums(seed);
-  }
-  return checksum == 0;
-}
-
 }  // namespace
 
 /// Compares the verified codewords of a probe with the stored ones, and passes on the new ones.
@@ -81,10 +63,13 @@ ParityDecoder::ParityDecoder(const LayerWidths& widths, int radio_count)
 
 Task<> ParityDecoder::add_frame(Slicer& slicer, ParitySeed seed, const ParityBlock& block,
                                 ReportSet named, const CodewordStore& store) {
-  if (is_searching_ || !is_well_formed(block, named) || is_redundant(seed, block, named, store)) {
+  if (is_searching_ || !is_well_formed(block, named)) {
     co_return;
   }
-  co_await slicer.check_slice();
+  const bool has_nothing_new = co_await is_redundant(slicer, seed, block, named, store);
+  if (has_nothing_new) {
+    co_return;
+  }
   has_latest_frame_ = co_await cancel_stored_reports(slicer, seed, block, named, store);
   if (!has_latest_frame_) {
     co_return;
@@ -96,6 +81,25 @@ Task<> ParityDecoder::add_frame(Slicer& slicer, ParitySeed seed, const ParityBlo
   }
   solver_.add_frame(frame.syndrome, {frame.first_index,
                                      std::span(frame.missing_offsets).first(frame.missing_count)});
+}
+
+/// Returns whether `store` has all named reports, and they match the checksum.
+Task<bool> ParityDecoder::is_redundant(Slicer& slicer, ParitySeed seed, const ParityBlock& block,
+                                       ReportSet named, const CodewordStore& store) {
+  std::uint32_t checksum = block.checksum;
+  // The newest reports are the most likely to be missing.
+  ReportBatch batch;
+  for (std::size_t end = named.offsets.size(); end > 0;) {
+    const std::size_t count = std::min(end, ReportBatch::capacity);
+    end -= count;
+    store.fill_batch({named.first_index, named.offsets.subspan(end, count)}, batch);
+    if (batch.missing_mask != 0) {
+      co_return false;
+    }
+    checksum ^= batch.sum_checksums(seed);
+    co_await slicer.check_slice();
+  }
+  co_return checksum == 0;
 }
 
 /// Fills `latest_frame_`. Returns false if the missing reports exceed its capacity.

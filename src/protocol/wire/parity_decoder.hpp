@@ -72,6 +72,8 @@ class ParityDecoder {
   };
   class ProbeStore;
 
+  Task<bool> is_redundant(Slicer& slicer, ParitySeed seed, const ParityBlock& block,
+                          ReportSet named, const CodewordStore& store);
   Task<bool> cancel_stored_reports(Slicer& slicer, ParitySeed seed, const ParityBlock& block,
                                    ReportSet named, const CodewordStore& store);
   void start_search();
