@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "protocol/platform/prefetch.hpp"
+#include "protocol/platform/vector_clones.hpp"
 
 namespace ridgeline::core::gossip {
 namespace {
@@ -26,6 +27,45 @@ constexpr int min_lagging_report_count = 32;
 /// Batches can also leave a whole crew behind. Its strong neighbors serve it from this count.
 constexpr int min_remote_lagging_count = 400;
 constexpr float min_remote_margin_db = 12;
+
+/// Returns the entries of `digest` whose reports have not left `window`.
+std::span<const DigestEntry> get_current_entries(const Digest& digest, const ReportWindow& window) {
+  std::span<const DigestEntry> entries(digest.entries.begin(), digest.entries.end());
+  while (!entries.empty() && digest.get_index(entries.back()) < window.get_begin()) {
+    entries = entries.first(entries.size() - 1);
+  }
+  return entries;
+}
+
+/// Returns the reports that the parity of `digest` covers, which must have entries.
+[[gnu::noinline]] ReportSet list_held_reports(const Digest& digest, std::span<std::uint16_t> offsets) {
+  const DigestEntry oldest = digest.entries[digest.entries.size() - 1];
+  std::size_t count = 0;
+  for (std::size_t position = digest.entries.size(); position-- > 0;) {
+    const DigestEntry entry = digest.entries[position];
+    offsets[count] = static_cast<std::uint16_t>(oldest.depth - entry.depth);
+    count += entry.status == ReportStatus::held ? 1 : 0;
+  }
+  return {digest.get_index(oldest), offsets.first(count)};
+}
+
+/// By request column: the bits that it lacks of the reports that a digest names as held.
+using RequestDeficits = std::array<int, column_count - site_count>;
+
+RIDGELINE_VECTOR_CLONES
+RequestDeficits sum_request_deficits(const Digest& digest, ReportWindow& window) {
+  RequestDeficits deficits{};
+  window.visit_entries(
+      digest, get_current_entries(digest, window),
+      [&](DigestEntry entry, const Report& report) __attribute__((always_inline)) {
+        const auto columns = static_cast<std::uint32_t>(report.demand >> site_count);
+        const int width = report.width & -static_cast<int>(entry.status == ReportStatus::held);
+        for (std::uint32_t column = 0; column < RequestDeficits().size(); ++column) {
+          deficits[column] += width & -static_cast<int>(columns >> column & 1U);
+        }
+      });
+  return deficits;
+}
 
 }  // namespace
 
@@ -126,21 +166,12 @@ Task<> FrameReceiver::receive_frame(Slicer& slicer, Period period, RadioId sende
 }
 
 ColumnMask FrameReceiver::find_unserved(const Digest& digest) const {
-  const ReportWindow& window = state_.window;
-  std::array<int, column_count> deficits{};
-  for (const DigestEntry& entry : digest.entries) {
-    if (const ReportIndex index = digest.get_index(entry);
-        entry.status == ReportStatus::held && window.contains(index)) {
-      const Report& report = window[index];
-      visit_columns(report.demand & ~site_columns,
-                    [&](std::size_t column) { deficits[column] += report.width; });
-    }
-  }
+  const RequestDeficits deficits = sum_request_deficits(digest, state_.window);
   const int row_count =
       std::reduce(digest.parity.row_counts.begin(), digest.parity.row_counts.end(), 0);
   ColumnMask columns = 0;
-  for (std::size_t column = 0; column < column_count; ++column) {
-    columns |= ColumnMask{deficits[column] > unserved_row_factor * row_count} << column;
+  for (std::size_t column = 0; column < deficits.size(); ++column) {
+    columns |= ColumnMask{deficits[column] > unserved_row_factor * row_count} << (site_count + column);
   }
   return columns;
 }
@@ -192,66 +223,70 @@ void FrameReceiver::clear_omitted_demand(const Digest& digest) {
   });
 }
 
+/// A plain payload serves only the reports that it carries; see also `clear_omitted_demand`.
+ColumnMask FrameReceiver::get_remaining_demand(const Digest& digest, bool is_carried, const Sender& sender) {
+  return !digest.is_plain || is_carried || sender.is_near ? sender.unreached : ~sender.column;
+}
+
 /// Most entries are about a report that both radios hold or that both lack, and change only its
 /// demand. Which ones is unpredictable, so this loop has no branches.
 inline std::uint32_t FrameReceiver::read_equal_entries(const Digest& digest,
                                                        std::span<const DigestEntry> entries,
                                                        const Sender& sender) {
-  ReportWindow& window = state_.window;
-  const ReportIndex last_index = digest.end_index - 1;
-  const ReportIndex end_index = window.get_end();
-  const RadioId own_id = state_.context.own_id;
-  // The other offers, and their order, also affect the demand for anchors.
-  const bool are_offers_independent =
-      !digest.is_plain && !digest.has_baseless && !state_.anchors.has_demand();
-  const ColumnMask reached = ~sender.unreached;
-  const ColumnMask column = sender.column;
-  std::uint32_t remaining_mask = 0;
-  for (std::size_t position = entries.size(); position-- > 0;) {
-    const DigestEntry entry = entries[position];
-    Report& report = window[last_index - entry.depth];
-    const auto to_mask = [](bool condition) { return -static_cast<ColumnMask>(condition); };
-    const ColumnMask held = to_mask(are_offers_independent) &
-                            to_mask(entry.status == ReportStatus::held) &
-                            to_mask(report.has_codeword) & to_mask(report.subject != own_id) &
-                            to_mask(window.get_next_index(report.subject) >= end_index);
-    const ColumnMask lacking = to_mask(entry.status == ReportStatus::lacking) &
-                               to_mask(!report.has_codeword) & to_mask(!report.is_requested);
-    report.demand = (report.demand & ~(held & reached)) | (lacking & column);
-    remaining_mask = 2 * remaining_mask + 1 + static_cast<std::uint32_t>(held | lacking);
+  // Indexed by 0 for an entry that is not read, 1 for a lacking one, and 2 or 3 for a held one that
+  // is not carried or carried.
+  const std::array<ColumnMask, 4> kept_columns = {~ColumnMask{0}, ~ColumnMask{0},
+                                                  get_remaining_demand(digest, false, sender),
+                                                  get_remaining_demand(digest, true, sender)};
+  const std::array<ColumnMask, 4> added_columns = {0, sender.column};
+  static_assert(static_cast<int>(ReportStatus::lacking) == 0 && static_cast<int>(ReportStatus::held) == 1);
+  std::uint32_t equal_mask = 0;
+  state_.window.visit_entries(digest, entries, [&](DigestEntry entry, Report& report) {
+    const auto status = static_cast<unsigned>(entry.status);
+    // This is 3, which is no status, unless the report is applied or is lacking without a request.
+    const unsigned own_status = 3 * (unsigned{report.has_codeword} | unsigned{report.is_requested}) - 2 * unsigned{report.is_applied};
+    const auto is_equal = static_cast<unsigned>(own_status == status);
+    const unsigned action = (1 + status + unsigned{entry.is_carried}) & -is_equal;
+    report.demand = (report.demand & kept_columns[action]) | added_columns[action];
+    equal_mask = 2 * equal_mask + is_equal;
+  });
+  return equal_mask;
+}
+
+void FrameReceiver::read_entry_group(const Digest& digest, std::span<const DigestEntry> entries,
+                                     const Sender& sender, EntryTotals& totals) {
+  const ReportWindow& window = state_.window;
+  const std::uint32_t equal_mask = read_equal_entries(digest, entries, sender);
+  // All offers, and their order, affect the demand for anchors.
+  const std::uint32_t read_mask = digest.has_baseless || state_.anchors.has_demand() ? 0 : equal_mask;
+  for (std::uint32_t mask = ~read_mask & UINT32_MAX >> (32 - entries.size()); mask != 0; mask &= mask - 1) {
+    const int position = std::countr_zero(mask);
+    const DigestEntry& entry = entries[position];
+    const ReportIndex index = digest.get_index(entry);
+    if ((equal_mask >> position & 1U) != 0) {
+      const ColumnMask holders = entry.status == ReportStatus::held ? sender.column | sender.site : 0;
+      state_.anchors.restrict_demand(window[index].subject, ~holders);
+    } else if (entry.status == ReportStatus::held) {
+      read_offer(digest, entry, sender);
+      totals.offers_missing_base = totals.offers_missing_base || window.is_baseless(index);
+    } else {
+      read_request(digest, entry, sender);
+      totals.lagging_count += static_cast<int>(entry.status == ReportStatus::lacking &&
+                                               2 * entry.depth > state_.context.radio_count &&
+                                               window.get_status(index) == ReportStatus::held);
+    }
   }
-  return remaining_mask;
 }
 
 Task<> FrameReceiver::read_entries(Slicer& slicer, const Digest& digest, const Sender& sender) {
-  const ReportWindow& window = state_.window;
-  int lagging_count = 0;
-  bool offers_missing_base = false;
-  const auto read_entry = [&](const DigestEntry& entry) {
-    const ReportIndex index = digest.get_index(entry);
-    if (entry.status == ReportStatus::held) {
-      read_offer(digest, entry, sender);
-      offers_missing_base = offers_missing_base || window.is_baseless(index);
-      return;
-    }
-    read_request(digest, entry, sender);
-    lagging_count += static_cast<int>(entry.status == ReportStatus::lacking &&
-                                      2 * entry.depth > state_.context.radio_count &&
-                                      window.get_status(index) == ReportStatus::held);
-  };
-  std::span<const DigestEntry> entries(digest.entries.begin(), digest.entries.end());
-  while (!entries.empty() && digest.get_index(entries.back()) < window.get_begin()) {
-    entries = entries.first(entries.size() - 1);
-  }
-  while (!entries.empty()) {
+  EntryTotals totals;
+  for (std::span entries = get_current_entries(digest, state_.window); !entries.empty();) {
     co_await slicer.check_slice();
-    const std::span batch = entries.first(std::min<std::size_t>(entries.size(), 32));
-    for (std::uint32_t mask = read_equal_entries(digest, batch, sender); mask != 0;
-         mask &= mask - 1) {
-      read_entry(batch[std::countr_zero(mask)]);
-    }
-    entries = entries.subspan(batch.size());
+    const std::span group = entries.first(std::min<std::size_t>(entries.size(), 32));
+    read_entry_group(digest, group, sender, totals);
+    entries = entries.subspan(group.size());
   }
+  const int lagging_count = totals.lagging_count;
   state_.lagging_columns &= ~sender.column;
   const bool is_remote_lagging = state_.context.backlog_share > 0 &&
                                  lagging_count >= min_remote_lagging_count &&
@@ -259,7 +294,7 @@ Task<> FrameReceiver::read_entries(Slicer& slicer, const Digest& digest, const S
   if ((sender.is_near && lagging_count >= min_lagging_report_count) || is_remote_lagging) {
     state_.lagging_columns |= sender.column;
   }
-  if (offers_missing_base) {
+  if (totals.offers_missing_base) {
     state_.requester.record_holder(sender.id);
   }
 }
@@ -298,9 +333,7 @@ inline void FrameReceiver::read_offer(const Digest& digest, const DigestEntry& e
                                       const Sender& sender) {
   const ReportIndex index = digest.get_index(entry);
   Report& report = state_.window[index];
-  // A plain payload serves only the reports that it carries; see also `clear_omitted_demand`.
-  report.demand &=
-      !digest.is_plain || entry.is_carried || sender.is_near ? sender.unreached : ~sender.column;
+  report.demand &= get_remaining_demand(digest, entry.is_carried, sender);
   if (report.subject == state_.context.own_id) {
     state_.echoed_index = std::max(state_.echoed_index, index);
   }
@@ -325,14 +358,7 @@ Task<> FrameReceiver::read_payload(Slicer& slicer, Period period, const Digest& 
     co_return;
   }
   if (!digest.is_plain) {
-    const DigestEntry oldest = digest.entries[digest.entries.size() - 1];
-    std::size_t count = 0;
-    for (std::size_t position = digest.entries.size(); position-- > 0;) {
-      const DigestEntry entry = digest.entries[position];
-      named_offsets_[count] = static_cast<std::uint16_t>(oldest.depth - entry.depth);
-      count += entry.status == ReportStatus::held ? 1 : 0;
-    }
-    const ReportSet named{digest.get_index(oldest), std::span(named_offsets_).first(count)};
+    const ReportSet named = list_held_reports(digest, named_offsets_);
     co_await slicer.check_slice();
     co_await decoder_.add_frame(slicer, make_parity_seed(period, sender), digest.parity, named,
                                 *this);

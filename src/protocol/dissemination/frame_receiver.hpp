@@ -38,6 +38,13 @@ class FrameReceiver final : private CodewordStore {
     bool is_near = false;
   };
 
+  /// What the entries of one digest have shown.
+  struct EntryTotals {
+    /// The old reports that this radio holds and the sender lacks.
+    int lagging_count = 0;
+    bool offers_missing_base = false;
+  };
+
   [[nodiscard]] const Codeword* find_codeword(ReportIndex index) const override {
     return state_.window.find_codeword(index);
   }
@@ -54,7 +61,11 @@ class FrameReceiver final : private CodewordStore {
   [[nodiscard]] ColumnMask find_unserved(const Digest& digest) const;
   void read_anchors(const Digest& digest, const Sender& sender);
   void clear_omitted_demand(const Digest& digest);
-  /// Takes at most 32 entries, and returns a bit for each one that it has not read.
+  /// Returns the columns that may still lack a report which `digest` names as held.
+  [[nodiscard]] static ColumnMask get_remaining_demand(const Digest& digest, bool is_carried, const Sender& sender);
+  /// Takes 1 to 32 entries.
+  void read_entry_group(const Digest& digest, std::span<const DigestEntry> entries, const Sender& sender, EntryTotals& totals);
+  /// The same. Returns a bit for each entry whose report it has updated.
   std::uint32_t read_equal_entries(const Digest& digest, std::span<const DigestEntry> entries,
                                    const Sender& sender);
   Task<> read_entries(Slicer& slicer, const Digest& digest, const Sender& sender);

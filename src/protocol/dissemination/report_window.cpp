@@ -80,16 +80,10 @@ void ReportWindow::prefetch_recent_reports() const {
 void ReportWindow::prefetch_active_reports(ReportIndex end_index) {
   // A microcontroller has no data cache.
   if constexpr (sizeof(void*) == 8) {
-    const ReportIndex radio_count = context_.radio_count;
-    ReportIndex round_begin = begin_index_ - begin_index_ % radio_count;
     active_.visit_indexes(begin_index_, end_index, [&](ReportIndex index) {
-      while (index - round_begin >= radio_count) {
-        round_begin += radio_count;
-      }
       const Report& report = (*this)[index];
       prefetch_line(&report.demand);
       prefetch_line(&report.width);
-      prefetch_line(&next_indexes_[static_cast<std::size_t>(index - round_begin)]);
       return true;
     });
   }
@@ -121,20 +115,36 @@ ReportIndex ReportWindow::find_next_index(RadioId subject) const {
   return index ? *index + context_.radio_count : -1;
 }
 
+template <typename Visit>
+void ReportWindow::visit_subject_reports(RadioId subject, Visit visit) {
+  const int radio_count = context_.radio_count;
+  for (ReportIndex index = end_index_ - 1 - (end_index_ - 1 + radio_count - subject) % radio_count;
+       index >= begin_index_; index -= radio_count) {
+    visit(index);
+  }
+}
+
 void ReportWindow::apply_reports(RadioId subject) {
+  const ReportIndex old_index = next_indexes_[subject];
   ReportIndex& index = next_indexes_[subject] = find_next_index(subject);
+  bool is_blocked = false;
   for (; subject != context_.own_id && contains(index) && (*this)[index].has_codeword;
        index += context_.radio_count) {
     Report& report = (*this)[index];
     const std::optional<Step> step =
         context_.code.decode_step(report.codeword, table_[subject].track);
     if (!step) {
-      return;
+      is_blocked = true;
+      break;
     }
     table_.apply_step(subject, *step);
     assert(table_[subject].track.confirmed_time_s == context_.layout.get_report_time_s(index) &&
            "a step applies only to the track of one round earlier");
     report.since_cs = context_.now_cs;
+    report.is_applied = true;
+  }
+  if (is_blocked || index < old_index) [[unlikely]] {
+    visit_subject_reports(subject, [this](ReportIndex other) { (*this)[other].is_applied = false; });
   }
 }
 
@@ -154,8 +164,8 @@ bool ReportWindow::merge_track(RadioId subject, const Track& track, bool is_keyf
     return false;
   }
   const int radio_count = context_.radio_count;
-  for (ReportIndex index = end_index_ - 1 - (end_index_ - 1 + radio_count - subject) % radio_count;
-       index >= begin_index_; index -= radio_count) {
+  const bool has_base = !needs_anchor(subject);
+  visit_subject_reports(subject, [&](ReportIndex index) {
     Report& report = (*this)[index];
     // The neighbors need a keyframe and the steps after it, but no earlier report.
     if (index + radio_count < next_index &&
@@ -164,8 +174,9 @@ bool ReportWindow::merge_track(RadioId subject, const Track& track, bool is_keyf
     }
     if (report.has_codeword) {
       report.since_cs = context_.now_cs;
+      report.is_applied = has_base && index < next_index;
     }
-  }
+  });
   return true;
 }
 
@@ -220,9 +231,13 @@ bool ReportWindow::store_report(ReportIndex index, Codeword codeword) {
     }
   }
   apply_reports(subject);
-  if (index >= next_indexes_[subject] && subject != context_.own_id) {
-    context_.node.platform.count_refusal(Refusal::anchor_missing, 1);
-    request_gaps(index);
+  if (!report.is_applied && subject != context_.own_id) {
+    if (index < next_indexes_[subject]) {
+      report.is_applied = !needs_anchor(subject);
+    } else {
+      context_.node.platform.count_refusal(Refusal::anchor_missing, 1);
+      request_gaps(index);
+    }
   }
   return index + context_.radio_count == next_indexes_[subject];
 }

@@ -32,6 +32,9 @@ struct Report {
   bool has_conflict : 1 = false;
   /// A neighbor has asked for it again while its first request was unserved.
   bool has_repeated_request : 1 = false;
+  /// Implies that it is another radio's report, is held, and that its subject needs no anchor. It
+  /// spares the frequent cases the access to the subject's state.
+  bool is_applied : 1 = false;
   /// Of its codeword.
   std::uint8_t width = 0;
 };
@@ -71,6 +74,18 @@ class ReportWindow {
     return report.has_codeword ? &report.codeword : nullptr;
   }
 
+  /// Calls `visit(entry, report)` for each of `entries`, last to first, without a branch. Requires
+  /// that the window contains their reports.
+  template <typename Visit>
+  void visit_entries(const Digest& digest, std::span<const DigestEntry> entries, Visit visit) {
+    Report* const reports = reports_.data();
+    const auto last_position = static_cast<std::ptrdiff_t>(digest.end_index - 1 - lap_begin_);
+    const std::ptrdiff_t size = size_;
+    for (std::size_t index = entries.size(); index-- > 0;) {
+      const std::ptrdiff_t position = last_position - entries[index].depth;
+      visit(entries[index], reports[position < 0 ? position + size : position]);
+    }
+  }
   /// Has the effect of `batch.fill_reports` with this store.
   void fill_batch(ReportIndex first_index, std::span<const std::uint16_t> offsets,
                   ReportBatch& batch) const;
@@ -93,6 +108,9 @@ class ReportWindow {
   /// receiver would request the gap from neighbors that lack it too.
   [[nodiscard]] ReportStatus get_status(ReportIndex index) const {
     const Report& report = (*this)[index];
+    if (report.is_applied) {
+      return ReportStatus::held;
+    }
     if (!report.has_codeword) {
       return ReportStatus::lacking;
     }
@@ -160,6 +178,9 @@ class ReportWindow {
   }
   void prefetch_active_reports(ReportIndex end_index);
   [[nodiscard]] ReportIndex find_next_index(RadioId subject) const;
+  /// Calls `visit(index)` for the subject's reports in the window, newest first.
+  template <typename Visit>
+  void visit_subject_reports(RadioId subject, Visit visit);
   void set_codeword(ReportIndex index, Codeword codeword);
   bool merge_track(RadioId subject, const Track& track, bool is_keyframe);
   void request_gaps(ReportIndex index);

@@ -12,6 +12,8 @@ namespace {
 using Word = ParityEliminator::Word;
 using Group = ParityEliminator::Group;
 constexpr int lane_count = ParityEliminator::lane_count;
+/// Columns of up to this many words stay in registers.
+constexpr int max_short_word_count = 4;
 
 /// Returns the groups that hold one word of `column_count` columns and the right-hand side.
 constexpr int count_groups(int column_count) { return column_count / lane_count + 1; }
@@ -42,6 +44,45 @@ template <std::size_t addend_count>
   }
 }
 
+/// A processor with caches adds this many columns to the later ones in one pass over the matrix.
+constexpr int block_column_count = 8;
+constexpr bool uses_blocks = lane_count % block_column_count == 0;
+
+/// One word of the addend of each pivot of a block.
+using BlockWords = std::array<Word, block_column_count>;
+
+/// Adds addend `k` to each column in `groups` that had bit `pivots[k]` set before the call.
+[[gnu::always_inline]] inline void add_block_to_columns(
+    std::span<Group> groups, const std::array<unsigned, block_column_count>& pivots,
+    std::span<const BlockWords> addends) {
+  constexpr unsigned word_bits = 8 * sizeof(Word);
+  for (std::size_t first = 0; first < groups.size(); first += addends.size()) {
+    std::array<Group, block_column_count> masks;
+#pragma GCC unroll 8
+    for (int index = 0; index < block_column_count; ++index) {
+      const Group& source = groups[first + pivots[index] / word_bits];
+#pragma GCC unroll 16
+      for (int lane = 0; lane < lane_count; ++lane) {
+        masks[index].lanes[lane] = -(source.lanes[lane] >> pivots[index] % word_bits & 1U);
+      }
+    }
+    Group* target = &groups[first];
+    for (const BlockWords words : addends) {
+#pragma GCC unroll 1
+      for (int lane = 0; lane < lane_count; ++lane) {
+        Word sum = target->lanes[lane];
+#pragma GCC unroll 8
+        for (int index = 0; index < block_column_count; ++index) {
+          sum ^= words[index] & masks[index].lanes[lane];
+        }
+        target->lanes[lane] = sum;
+      }
+      ++target;
+      asm volatile("");
+    }
+  }
+}
+
 template <typename Function>
 RIDGELINE_VECTOR_CLONES auto call_vectorized(Function function) {
   return function();
@@ -56,7 +97,7 @@ ParityEliminator::ParityEliminator(int column_capacity)
 void ParityEliminator::reset(int row_count, int column_count) {
   word_count_ = (row_count + word_bits - 1) / word_bits;
   column_count_ = column_count;
-  column_ = word_ = 0;
+  column_ = word_ = block_end_ = 0;
   pivot_mask_ = {};
   std::fill_n(groups_.begin(), word_count_ * count_groups(column_count), Group{});
 }
@@ -103,17 +144,47 @@ template <std::size_t word_count>
   budget = remaining_budget;
 }
 
+/// Eliminates the columns from `column_` to the end of their block, or up to a singular one.
+[[gnu::always_inline]] inline void ParityEliminator::eliminate_block() {
+  const auto word_count = static_cast<std::size_t>(word_count_);
+  const std::span groups = std::span(groups_).first(word_count * count_groups(column_count_)).subspan(get_group_index(column_, 0));
+  const int end = std::min(column_count_, (column_ / block_column_count + 1) * block_column_count);
+  std::array<unsigned, block_column_count> pivots{};
+  std::array<BlockWords, max_word_count> block_addends;
+  std::fill_n(block_addends.begin(), word_count, BlockWords{});
+  for (block_end_ = column_; block_end_ < end && select_pivot(block_end_); ++block_end_) {
+    const int index = block_end_ - column_;
+    const unsigned pivot = pivots[index] = pivots_[block_end_];
+    std::array<Word, max_word_count> addends;
+    fill_addends(block_end_, 0, word_count, addends);
+    add_to_columns(groups.first(word_count), word_count, pivot / word_bits, pivot % word_bits, 0,
+                   std::span<const Word>(addends).first(word_count));
+    // An earlier addend that changes this pivot's bit also causes this addition.
+    BlockWords masks = block_addends[pivot / word_bits];
+    for (int other = 0; other < block_column_count; ++other) {
+      masks[other] = other == index ? ~Word{0} : -(masks[other] >> pivot % word_bits & 1U);
+    }
+    for (std::size_t word = 0; word < word_count; ++word) {
+      for (int other = 0; other < block_column_count; ++other) {
+        block_addends[word][other] ^= addends[word] & masks[other];
+      }
+      asm volatile("");
+    }
+  }
+  add_block_to_columns(groups.subspan(word_count), pivots, std::span(block_addends).first(word_count));
+}
+
 [[gnu::always_inline]] inline ParityEliminator::Status ParityEliminator::eliminate_words(
     int& budget, int word_cost) {
   const std::span groups = std::span(groups_).first(word_count_ * count_groups(column_count_));
   for (; column_ < column_count_; ++column_, word_ = 0) {
-    if (word_ == 0) {
-      const int pivot = find_free_row(column_);
-      if (pivot < 0) {
+    if (word_ == 0 && column_ >= block_end_) {
+      if (uses_blocks && word_count_ > max_short_word_count) {
+        eliminate_block();
+      }
+      if (column_ >= block_end_ && !select_pivot(column_)) {
         return Status::singular;
       }
-      pivots_[column_] = pivot;
-      pivot_mask_[pivot / word_bits] |= Word{1} << pivot % word_bits;
     }
     const int cost = word_cost * count_column_words(column_);
     int count = word_count_ - word_;
@@ -123,15 +194,14 @@ template <std::size_t word_count>
     if (count == 0) {
       continue;
     }
+    if (column_ >= block_end_) {
     const unsigned pivot = pivots_[column_];
-    const Word pivot_bit = Word{1} << pivot % word_bits;
     std::array<Word, max_word_count> addends;
-    for (unsigned word = word_; word < static_cast<unsigned>(word_ + count); ++word) {
-      addends[word] = get_word(column_, word) & ~(word == pivot / word_bits ? pivot_bit : 0);
-    }
+    fill_addends(column_, word_, word_ + count, addends);
     // The first group may include this and finished columns. Neither is read again in these words.
     add_to_columns(groups.subspan(get_group_index(column_ + 1, 0)), word_count_, pivot / word_bits,
                    pivot % word_bits, word_, std::span<const Word>(addends).subspan(word_, count));
+    }
     word_ += count;
     budget -= count * cost;
     if (budget <= 0) {
@@ -154,14 +224,31 @@ ParityEliminator::Status ParityEliminator::eliminate_columns(int& budget, int wo
       case 3:
         eliminate_short_columns<3>(budget, word_cost);
         break;
-      case 4:
-        eliminate_short_columns<4>(budget, word_cost);
+      case max_short_word_count:
+        eliminate_short_columns<max_short_word_count>(budget, word_cost);
         break;
       default:
         break;
     }
     return eliminate_words(budget, word_cost);
   });
+}
+
+inline bool ParityEliminator::select_pivot(int column) {
+  const int pivot = find_free_row(column);
+  if (pivot >= 0) {
+    pivots_[column] = pivot;
+    pivot_mask_[pivot / word_bits] |= Word{1} << pivot % word_bits;
+  }
+  return pivot >= 0;
+}
+
+inline void ParityEliminator::fill_addends(int column, unsigned begin_word, unsigned end_word, std::span<Word> addends) const {
+  const unsigned pivot = pivots_[column];
+  const Word pivot_bit = Word{1} << pivot % word_bits;
+  for (unsigned word = begin_word; word < end_word; ++word) {
+    addends[word] = get_word(column, word) & ~(word == pivot / word_bits ? pivot_bit : 0);
+  }
 }
 
 inline int ParityEliminator::find_free_row(int column) const {

@@ -103,7 +103,12 @@ class ParityEliminator {
   }
   template <std::size_t word_count>
   void eliminate_short_columns(int& budget, int word_cost);
+  void eliminate_block();
   Status eliminate_words(int& budget, int word_cost);
+  /// Sets the pivot of `column`. Returns false if it has none.
+  bool select_pivot(int column);
+  /// Copies these words of `column`, without its pivot's bit.
+  void fill_addends(int column, unsigned begin_word, unsigned end_word, std::span<Word> addends) const;
   /// Returns a set row of `column` that is no pivot, or -1 if there is none.
   [[nodiscard]] int find_free_row(int column) const;
 
@@ -112,6 +117,8 @@ class ParityEliminator {
   /// The column that is being added to the later ones, and its next word.
   int column_ = 0;
   int word_ = 0;
+  /// `eliminate_block` has done the work of the columns before this one, but not charged it.
+  int block_end_ = 0;
   std::array<Word, max_word_count> pivot_mask_{};
   std::vector<std::uint16_t> pivots_;
   std::vector<Group> groups_;
