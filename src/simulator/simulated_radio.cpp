@@ -257,7 +257,7 @@ void SimulatedRadio::fill_view(TrueTimeUs time_us, std::span<MapEntry> entries) 
 
 void SimulatedRadio::read_view(bool needs_entries, ObserverView& view) {
   now_us_ = view.time_us;
-  ViewReader& reader = environment_->caches.local().views;
+  ViewReader& reader = environment_->caches.get_local().views;
   reader.read_view(*node_, clock_.to_local(now_us_), needs_entries, view);
   if (!view.keys.empty() &&
       (now_us_ / microseconds_per_second + radio_id_) % key_audit_interval == 0) {

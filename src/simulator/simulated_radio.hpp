@@ -2,6 +2,7 @@
 
 #include <tbb/enumerable_thread_specific.h>
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
@@ -9,6 +10,7 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "medium/channel.hpp"
@@ -47,7 +49,28 @@ struct NodeCaches {
   ViewReader views;
   core::gossip::DecodingCache decodings;
 };
-using ThreadCaches = tbb::enumerable_thread_specific<NodeCaches>;
+
+/// One `NodeCaches` per thread.
+class ThreadCaches {
+ public:
+  explicit ThreadCaches(std::size_t radio_count) : caches_(radio_count) {}
+
+  /// A node calls this several times per frame, so it omits the lookup in a hash table.
+  NodeCaches& get_local() {
+    thread_local std::pair<std::uint64_t, NodeCaches*> last_result;
+    if (last_result.first != id_) [[unlikely]] {
+      last_result = {id_, &caches_.local()};
+    }
+    return *last_result.second;
+  }
+
+ private:
+  static inline std::atomic<std::uint64_t> instance_count = 0;
+
+  /// Unlike an address, it is never used again.
+  std::uint64_t id_ = ++instance_count;
+  tbb::enumerable_thread_specific<NodeCaches> caches_;
+};
 
 /// What the radios of one shard share. Only that shard's thread uses it.
 struct RadioEnvironment {
@@ -128,7 +151,7 @@ class SimulatedRadio final : public Platform {
   void record_report_event(RadioId subject, IncidentTimeS time_s, ReportEvent event) override;
   bool needs_view_keys() override { return true; }
   core::gossip::DecodingCache* get_decoding_cache() override {
-    return &environment_->caches.local().decodings;
+    return &environment_->caches.get_local().decodings;
   }
 
  private:

@@ -71,7 +71,9 @@ class Disseminator {
       state_.table.prefetch(sender);
       state_.sites.prefetch_neighbor(sender);
     }
-    state_.window.prefetch_recent_reports();
+    if (!senders.empty()) {
+ state_.window.prefetch_recent_reports();
+}
   }
 
  private:

@@ -6,6 +6,7 @@
 
 #include "protocol/platform/prefetch.hpp"
 #include "protocol/platform/vector_clones.hpp"
+#include "protocol/wire/decoding_cache.hpp"
 
 namespace ridgeline::core::gossip {
 namespace {
@@ -69,6 +70,15 @@ RequestDeficits sum_request_deficits(const Digest& digest, ReportWindow& window)
 
 }  // namespace
 
+FrameReceiver::FrameReceiver(GossipState& state, std::size_t max_entry_count)
+    : state_(state),
+      decoder_(state.context.code.get_layer_widths(), state.context.radio_count),
+      named_offsets_(max_entry_count) {
+  if (DecodingCache* cache = state.context.node.platform.get_decoding_cache()) {
+    decoder_.release_matrix(cache->get_spare_matrix());
+  }
+}
+
 void FrameReceiver::record_event(ReportIndex index, ReportEvent event) const {
   state_.context.node.platform.record_report_event(
       state_.window[index].subject, state_.context.layout.get_report_time_s(index), event);
@@ -90,8 +100,15 @@ void FrameReceiver::store_codeword(ReportIndex index, Codeword codeword, ReportE
 }
 
 void FrameReceiver::run_slice() {
+  DecodingCache* cache = state_.context.node.platform.get_decoding_cache();
+  if (cache != nullptr) {
+    decoder_.acquire_matrix(cache->get_spare_matrix());
+  }
   if (const std::optional<ReportIndex> index = decoder_.run_slice(*this).conflict_index) {
     state_.conflicts.record_conflict(*index);
+  }
+  if (cache != nullptr) {
+    decoder_.release_matrix(cache->get_spare_matrix());
   }
 }
 

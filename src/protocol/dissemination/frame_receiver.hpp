@@ -11,10 +11,7 @@ namespace ridgeline::core::gossip {
 /// Takes the reports out of received frames, and infers from each frame who now holds what.
 class FrameReceiver final : private CodewordStore {
  public:
-  FrameReceiver(GossipState& state, std::size_t max_entry_count)
-      : state_(state),
-        decoder_(state.context.code.get_layer_widths(), state.context.radio_count),
-        named_offsets_(max_entry_count) {}
+  FrameReceiver(GossipState& state, std::size_t max_entry_count);
 
   void clear() { decoder_.clear(); }
   /// `digest` is null for a bare report, and `own_report` is empty in an extra frame.

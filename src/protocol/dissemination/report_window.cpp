@@ -65,16 +65,15 @@ void ReportWindow::advance(ReportIndex end_index, ColumnMask demand) {
 }
 
 void ReportWindow::prefetch_recent_reports() const {
-  static constexpr std::size_t past_count = 160;
   static constexpr std::size_t future_count = 16;
-  const auto prefetch_around = [](auto values, std::size_t position) {
+  const auto prefetch_around = [](auto values, std::size_t position, std::size_t past_count) {
     const std::size_t begin = position - std::min(position, past_count);
     prefetch_values(
         values.subspan(begin, std::min(position + future_count, values.size()) - begin));
   };
-  prefetch_around(std::span(reports_), static_cast<std::size_t>(end_index_ - lap_begin_));
+  prefetch_around(std::span(reports_), static_cast<std::size_t>(end_index_ - lap_begin_), 160);
   prefetch_around(std::span(next_indexes_),
-                  static_cast<std::size_t>(end_index_ % context_.radio_count));
+                  static_cast<std::size_t>(end_index_ % context_.radio_count), 64);
 }
 
 void ReportWindow::prefetch_active_reports(ReportIndex end_index) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/node/visibility.hpp"
+#include "protocol/wire/decoding_cache.hpp"
 
 namespace ridgeline::core {
 namespace {
@@ -83,7 +84,7 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample,
       restart_own_chain();
     }
     slots_.handle_clock_step(now_us);
-    run_tick(slicer_, now_us).finish();
+    run_tick(get_slicer(), now_us).finish();
   }
   slots_.update_report_time(now_us);
   return true;
@@ -116,6 +117,11 @@ void RadioNode::handle_gnss_sample(LocalTimeUs now_us, const GnssSample& sample,
   radio_.view.store_sample_record(record);
 }
 
+Slicer& RadioNode::get_slicer() {
+  gossip::DecodingCache* cache = radio_.context.platform.get_decoding_cache();
+  return cache != nullptr ? cache->get_slicer() : slicer_;
+}
+
 void RadioNode::keep_task(LocalTimeUs now_us, Task<> task) {
   if (!task.is_done()) {
     task_.emplace(std::move(task));
@@ -133,7 +139,7 @@ void RadioNode::finish_task() {
 
 void RadioNode::handle_frame(LocalTimeUs now_us, const ReceivedFrame& frame) {
   finish_task();
-  keep_task(now_us, receive_frame(slicer_, now_us, frame));
+  keep_task(now_us, receive_frame(get_slicer(), now_us, frame));
 }
 
 Task<> RadioNode::receive_frame(Slicer& slicer, LocalTimeUs now_us, const ReceivedFrame& frame) {
@@ -176,7 +182,7 @@ std::optional<OpenedFrame> RadioNode::dispatch_frame(LocalTimeUs now_us,
 
 void RadioNode::handle_timeout(LocalTimeUs now_us) {
   if (!task_) {
-    keep_task(now_us, run_due_actions(slicer_, now_us));
+    keep_task(now_us, run_due_actions(get_slicer(), now_us));
     return;
   }
   task_->resume();
@@ -237,7 +243,7 @@ void RadioNode::handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us,
   finish_task();
   profiles_.handle_transmit_result(now_us, start_us, is_sent);
   reconciler_.handle_transmit_result(now_us, start_us, is_sent);
-  keep_task(now_us, slots_.handle_transmit_result(slicer_, start_us, is_sent));
+  keep_task(now_us, slots_.handle_transmit_result(get_slicer(), start_us, is_sent));
 }
 
 void RadioNode::handle_emergency(LocalTimeUs now_us, bool is_raised) {

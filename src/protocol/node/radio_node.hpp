@@ -79,6 +79,7 @@ class RadioNode final : public Node {
   void keep_task(LocalTimeUs now_us, Task<> task);
   /// Must precede each change of state, since a suspended task has left that incomplete.
   void finish_task();
+  Slicer& get_slicer();
   void start_commit(LocalTimeUs now_us);
   /// Commits now, or as soon as the sync in progress ends.
   void request_commit(LocalTimeUs now_us);

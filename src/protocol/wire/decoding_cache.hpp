@@ -8,6 +8,7 @@
 
 #include "protocol/wire/frame_cipher.hpp"
 #include "protocol/wire/gossip_codec.hpp"
+#include "protocol/wire/parity_eliminator.hpp"
 
 namespace ridgeline::core::gossip {
 
@@ -23,6 +24,10 @@ class DecodingCache {
   /// valid until the next call and need not be `digest`, or null for a malformed message.
   const Digest* decode_digest(const MessageCodec& codec, std::span<const std::uint8_t> bytes,
                               std::optional<Codeword>& own_codeword, Digest& digest);
+
+  /// Scratch memory. That of each node would never be in the CPU cache when it is needed.
+  Slicer& get_slicer() { return slicer_; }
+  ParityEliminator::Matrix& get_spare_matrix() { return spare_matrix_; }
 
  private:
   /// Several times the number of frames for which a simulator may defer a frame.
@@ -44,6 +49,9 @@ class DecodingCache {
   /// Both are direct-mapped by a hash of the message, and hold only valid ones.
   std::vector<FrameEntry> frames_{entry_count};
   std::vector<Entry> entries_{entry_count};
+  /// It suspends no task, so its stack is empty after each call of a node.
+  Slicer slicer_;
+  ParityEliminator::Matrix spare_matrix_;
 };
 
 }  // namespace ridgeline::core::gossip

@@ -107,39 +107,46 @@ Task<bool> ParityDecoder::cancel_stored_reports(Slicer& slicer, ParitySeed seed,
                                                 const ParityBlock& block, ReportSet named,
                                                 const CodewordStore& store) {
   LatestFrame& frame = latest_frame_;
-  const ReportIndex first_index = named.first_index;
-  const int window_offset = std::max(0, named.offsets.back() - search_window_size + 1);
-  int missing_count = 0;
   frame.syndrome = {seed, block};
+  frame.first_index = named.first_index;
+  frame.missing_count = 0;
+  frame.window_offset = std::max(0, named.offsets.back() - search_window_size + 1);
   frame.cancelled_words = {};
-  // The last word of `cancelled_words`. Loading it for each bit would wait for the previous store.
-  unsigned word = 0;
-  std::uint32_t bits = 0;
   ReportBatch batch;
   for (std::span rest = named.offsets; !rest.empty();) {
     const std::span offsets = rest.first(std::min(rest.size(), ReportBatch::capacity));
     rest = rest.subspan(offsets.size());
-    store.fill_batch({first_index, offsets}, batch);
-    for (ReportBatch::Mask mask = batch.missing_mask; mask != 0; mask &= mask - 1) {
-      if (missing_count == std::ssize(frame.missing_offsets)) {
-        co_return false;
-      }
-      frame.missing_offsets[missing_count++] = offsets[std::countr_zero(mask)];
+    if (!cancel_batch(offsets, store, batch)) {
+      co_return false;
     }
-    batch.toggle_reports(seed, frame.syndrome.block);
     co_await slicer.check_slice();
-    for (ReportBatch::Mask mask = batch.held_mask; mask != 0; mask &= mask - 1) {
-      if (const int offset = offsets[std::countr_zero(mask)]; offset >= window_offset) {
-        const unsigned bit = offset - window_offset;
-        bits = (bit / 32 == word ? bits : 0) | 1U << bit % 32;
-        frame.cancelled_words[word = bit / 32] = bits;
-      }
+  }
+  co_return true;
+}
+
+/// A coroutine would keep the variables of these loops in memory.
+[[gnu::noinline]] bool ParityDecoder::cancel_batch(std::span<const std::uint16_t> offsets, const CodewordStore& store, ReportBatch& batch) {
+  LatestFrame& frame = latest_frame_;
+  store.fill_batch({frame.first_index, offsets}, batch);
+  for (ReportBatch::Mask mask = batch.missing_mask; mask != 0; mask &= mask - 1) {
+    if (frame.missing_count == std::ssize(frame.missing_offsets)) {
+      return false;
+    }
+    frame.missing_offsets[frame.missing_count++] = offsets[std::countr_zero(mask)];
+  }
+  batch.toggle_reports(frame.syndrome.seed, frame.syndrome.block);
+  // Loading a word of `cancelled_words` for each bit would wait for the previous store.
+  const int window_offset = frame.window_offset;
+  unsigned word = static_cast<unsigned>(std::max(0, offsets.front() - window_offset)) / 32;
+  std::uint32_t bits = frame.cancelled_words[word];
+  for (ReportBatch::Mask mask = batch.held_mask; mask != 0; mask &= mask - 1) {
+    if (const int offset = offsets[std::countr_zero(mask)]; offset >= window_offset) {
+      const unsigned bit = offset - window_offset;
+      bits = (bit / 32 == word ? bits : 0) | 1U << bit % 32;
+      frame.cancelled_words[word = bit / 32] = bits;
     }
   }
-  frame.first_index = first_index;
-  frame.missing_count = missing_count;
-  frame.window_offset = window_offset;
-  co_return true;
+  return true;
 }
 
 SliceResult ParityDecoder::run_slice(CodewordStore& store) {

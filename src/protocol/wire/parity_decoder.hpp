@@ -44,6 +44,10 @@ class ParityDecoder {
   }
   /// Works for at most about 150,000 Cortex-M4 instructions.
   SliceResult run_slice(CodewordStore& store);
+  /// A simulator's decoders share one matrix. After `release_matrix`, each `run_slice` needs an
+  /// `acquire_matrix` before it.
+  void release_matrix(ParityEliminator::Matrix& spare) { solver_.release_matrix(spare); }
+  void acquire_matrix(ParityEliminator::Matrix& spare) { solver_.acquire_matrix(spare); }
 
   /// Hides the cache misses of the next frame.
   void prefetch_state() const {
@@ -76,6 +80,8 @@ class ParityDecoder {
                           ReportSet named, const CodewordStore& store);
   Task<bool> cancel_stored_reports(Slicer& slicer, ParitySeed seed, const ParityBlock& block,
                                    ReportSet named, const CodewordStore& store);
+  /// Takes at most `ReportBatch::capacity` reports.
+  bool cancel_batch(std::span<const std::uint16_t> offsets, const CodewordStore& store, ReportBatch& batch);
   void start_search();
   void start_probe(const CodewordStore& store);
   std::optional<ReportIndex> continue_search(CodewordStore& store);

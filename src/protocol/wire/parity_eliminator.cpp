@@ -90,9 +90,17 @@ RIDGELINE_VECTOR_CLONES auto call_vectorized(Function function) {
 
 }  // namespace
 
-ParityEliminator::ParityEliminator(int column_capacity)
-    : pivots_(column_capacity),
-      groups_((get_row_capacity() + word_bits - 1) / word_bits * count_groups(column_capacity)) {}
+ParityEliminator::ParityEliminator(int column_capacity) : pivots_(column_capacity) {
+  Matrix no_matrix;
+  acquire_matrix(no_matrix);
+}
+
+void ParityEliminator::acquire_matrix(Matrix& spare) {
+  if (groups_.empty()) {
+    groups_.swap(spare);
+    groups_.resize((get_row_capacity() + word_bits - 1) / word_bits * count_groups(get_column_capacity()));
+  }
+}
 
 void ParityEliminator::reset(int row_count, int column_count) {
   word_count_ = (row_count + word_bits - 1) / word_bits;

@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "protocol/platform/prefetch.hpp"
@@ -30,17 +31,22 @@ class ParityEliminator {
     std::array<Word, lane_count> lanes{};
   };
 
+  using Matrix = std::vector<Group>;
+
   /// `column_capacity` is at most `max_column_count`.
   explicit ParityEliminator(int column_capacity);
 
   [[nodiscard]] int get_column_capacity() const { return static_cast<int>(pivots_.size()); }
   [[nodiscard]] int get_row_capacity() const { return get_column_capacity() + spare_row_count; }
 
+  /// Gives its memory to `spare`, which ends the current system. No other call may follow until
+  /// `acquire_matrix`.
+  void release_matrix(Matrix& spare) { spare = std::exchange(groups_, {}); }
+  /// Takes the memory of `spare` if it has none, and allocates if that is too small.
+  void acquire_matrix(Matrix& spare);
+
   /// Hides the cache misses of a small system.
-  void prefetch_matrix() const {
-    prefetch_values(std::span(groups_).first(12));
-    prefetch_values(std::span(pivots_).first(64));
-  }
+  void prefetch_pivots() const { prefetch_values(std::span(pivots_).first(64)); }
   /// Starts a zero matrix. The right-hand side is column `column_count`.
   void reset(int row_count, int column_count);
   /// Sets `row_count` zero rows of the column `first_column + k` to the low bits of `bits` rotated
@@ -121,7 +127,7 @@ class ParityEliminator {
   int block_end_ = 0;
   std::array<Word, max_word_count> pivot_mask_{};
   std::vector<std::uint16_t> pivots_;
-  std::vector<Group> groups_;
+  Matrix groups_;
 };
 
 }  // namespace ridgeline::core

@@ -57,11 +57,19 @@ class ParitySolver {
   void add_frame(const Syndrome& syndrome, ReportSet missing);
   void notify_stored_codeword(ReportIndex index);
 
+  /// See `ParityEliminator`. The solver keeps a matrix that has an unfinished system.
+  void release_matrix(ParityEliminator::Matrix& spare) {
+    if (phase_ != Phase::fill && phase_ != Phase::eliminate && phase_ != Phase::assign) {
+      eliminator_.release_matrix(spare);
+    }
+  }
+  void acquire_matrix(ParityEliminator::Matrix& spare) { eliminator_.acquire_matrix(spare); }
+
   /// Hides the cache misses of the next frame.
   void prefetch_state() const {
     prefetch_values(std::span(frames_).first(2));
     prefetch_values(std::span(unknowns_).first(48));
-    eliminator_.prefetch_matrix();
+    eliminator_.prefetch_pivots();
   }
 
   [[nodiscard]] bool has_pending_work() const { return phase_ != Phase::idle; }
