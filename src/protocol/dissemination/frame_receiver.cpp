@@ -64,6 +64,8 @@ RequestDeficits sum_request_deficits(const Digest& digest, ReportWindow& window)
         for (std::uint32_t column = 0; column < RequestDeficits().size(); ++column) {
           deficits[column] += width & -static_cast<int>(columns >> column & 1U);
         }
+        // GCC otherwise swaps the two loops, and vectorizes neither.
+        asm volatile("");
       });
   return deficits;
 }

@@ -67,15 +67,20 @@ using BlockWords = std::array<Word, block_column_count>;
       }
     }
     Group* target = &groups[first];
-    for (const BlockWords words : addends) {
+    for (const BlockWords& words : addends) {
+      std::array<Word, lane_count> sums;
 #pragma GCC unroll 1
       for (int lane = 0; lane < lane_count; ++lane) {
-        Word sum = target->lanes[lane];
+        Word sum = 0;
 #pragma GCC unroll 8
         for (int index = 0; index < block_column_count; ++index) {
           sum ^= words[index] & masks[index].lanes[lane];
         }
-        target->lanes[lane] = sum;
+        sums[lane] = sum;
+      }
+#pragma GCC unroll 16
+      for (int lane = 0; lane < lane_count; ++lane) {
+        target->lanes[lane] ^= sums[lane];
       }
       ++target;
       asm volatile("");
@@ -169,12 +174,15 @@ template <std::size_t word_count>
                    std::span<const Word>(addends).first(word_count));
     // An earlier addend that changes this pivot's bit also causes this addition.
     BlockWords masks = block_addends[pivot / word_bits];
+#pragma GCC unroll 1
     for (int other = 0; other < block_column_count; ++other) {
-      masks[other] = other == index ? ~Word{0} : -(masks[other] >> pivot % word_bits & 1U);
+      masks[other] = -((masks[other] >> pivot % word_bits & 1U) | Word{other == index});
     }
     for (std::size_t word = 0; word < word_count; ++word) {
+      const Word addend = addends[word];
+#pragma GCC unroll 1
       for (int other = 0; other < block_column_count; ++other) {
-        block_addends[word][other] ^= addends[word] & masks[other];
+        block_addends[word][other] ^= addend & masks[other];
       }
       asm volatile("");
     }
