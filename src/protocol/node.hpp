@@ -180,7 +180,8 @@ class Platform {
   /// True if the host calls `Node::fill_view_keys`, which takes 8 bytes per subject.
   virtual bool needs_view_keys() { return false; }
   /// A simulator returns a cache of received frames that its nodes share, valid until the node's
-  /// handler returns. It must do so in all calls or in none. It changes no result. A host of one node gains nothing from it.
+  /// handler returns. It must do so in all calls or in none. It changes no result. A host of one
+  /// node gains nothing from it.
   virtual core::gossip::DecodingCache* get_decoding_cache() { return nullptr; }
 };
 

@@ -58,7 +58,7 @@ class ThreadCaches {
   /// A node calls this several times per frame, so it omits the lookup in a hash table.
   NodeCaches& get_local() {
     thread_local std::pair<std::uint64_t, NodeCaches*> last_result;
-    if (last_result.first != id_) [[unlikely]] {
+    if (last_result.first != id_ || last_result.second == nullptr) [[unlikely]] {
       last_result = {id_, &caches_.local()};
     }
     return *last_result.second;

@@ -72,8 +72,8 @@ class Disseminator {
       state_.sites.prefetch_neighbor(sender);
     }
     if (!senders.empty()) {
- state_.window.prefetch_recent_reports();
-}
+      state_.window.prefetch_recent_reports();
+    }
   }
 
  private:

@@ -39,7 +39,8 @@ std::span<const DigestEntry> get_current_entries(const Digest& digest, const Rep
 }
 
 /// Returns the reports that the parity of `digest` covers, which must have entries.
-[[gnu::noinline]] ReportSet list_held_reports(const Digest& digest, std::span<std::uint16_t> offsets) {
+[[gnu::noinline]] ReportSet list_held_reports(const Digest& digest,
+                                              std::span<std::uint16_t> offsets) {
   const DigestEntry oldest = digest.entries[digest.entries.size() - 1];
   std::size_t count = 0;
   for (std::size_t position = digest.entries.size(); position-- > 0;) {
@@ -190,7 +191,8 @@ ColumnMask FrameReceiver::find_unserved(const Digest& digest) const {
       std::reduce(digest.parity.row_counts.begin(), digest.parity.row_counts.end(), 0);
   ColumnMask columns = 0;
   for (std::size_t column = 0; column < deficits.size(); ++column) {
-    columns |= ColumnMask{deficits[column] > unserved_row_factor * row_count} << (site_count + column);
+    columns |= ColumnMask{deficits[column] > unserved_row_factor * row_count}
+               << (site_count + column);
   }
   return columns;
 }
@@ -243,7 +245,8 @@ void FrameReceiver::clear_omitted_demand(const Digest& digest) {
 }
 
 /// A plain payload serves only the reports that it carries; see also `clear_omitted_demand`.
-ColumnMask FrameReceiver::get_remaining_demand(const Digest& digest, bool is_carried, const Sender& sender) {
+ColumnMask FrameReceiver::get_remaining_demand(const Digest& digest, bool is_carried,
+                                               const Sender& sender) {
   return !digest.is_plain || is_carried || sender.is_near ? sender.unreached : ~sender.column;
 }
 
@@ -258,12 +261,15 @@ inline std::uint32_t FrameReceiver::read_equal_entries(const Digest& digest,
                                                   get_remaining_demand(digest, false, sender),
                                                   get_remaining_demand(digest, true, sender)};
   const std::array<ColumnMask, 4> added_columns = {0, sender.column};
-  static_assert(static_cast<int>(ReportStatus::lacking) == 0 && static_cast<int>(ReportStatus::held) == 1);
+  static_assert(static_cast<int>(ReportStatus::lacking) == 0 &&
+                static_cast<int>(ReportStatus::held) == 1);
   std::uint32_t equal_mask = 0;
   state_.window.visit_entries(digest, entries, [&](DigestEntry entry, Report& report) {
     const auto status = static_cast<unsigned>(entry.status);
     // This is 3, which is no status, unless the report is applied or is lacking without a request.
-    const unsigned own_status = 3 * (unsigned{report.has_codeword} | unsigned{report.is_requested}) - 2 * unsigned{report.is_applied};
+    const unsigned own_status =
+        3 * (unsigned{report.has_codeword} | unsigned{report.is_requested}) -
+        2 * unsigned{report.is_applied};
     const auto is_equal = static_cast<unsigned>(own_status == status);
     const unsigned action = (1 + status + unsigned{entry.is_carried}) & -is_equal;
     report.demand = (report.demand & kept_columns[action]) | added_columns[action];
@@ -277,13 +283,16 @@ void FrameReceiver::read_entry_group(const Digest& digest, std::span<const Diges
   const ReportWindow& window = state_.window;
   const std::uint32_t equal_mask = read_equal_entries(digest, entries, sender);
   // All offers, and their order, affect the demand for anchors.
-  const std::uint32_t read_mask = digest.has_baseless || state_.anchors.has_demand() ? 0 : equal_mask;
-  for (std::uint32_t mask = ~read_mask & UINT32_MAX >> (32 - entries.size()); mask != 0; mask &= mask - 1) {
+  const std::uint32_t read_mask =
+      digest.has_baseless || state_.anchors.has_demand() ? 0 : equal_mask;
+  for (std::uint32_t mask = ~read_mask & UINT32_MAX >> (32 - entries.size()); mask != 0;
+       mask &= mask - 1) {
     const int position = std::countr_zero(mask);
     const DigestEntry& entry = entries[position];
     const ReportIndex index = digest.get_index(entry);
     if ((equal_mask >> position & 1U) != 0) {
-      const ColumnMask holders = entry.status == ReportStatus::held ? sender.column | sender.site : 0;
+      const ColumnMask holders =
+          entry.status == ReportStatus::held ? sender.column | sender.site : 0;
       state_.anchors.restrict_demand(window[index].subject, ~holders);
     } else if (entry.status == ReportStatus::held) {
       read_offer(digest, entry, sender);

@@ -59,9 +59,11 @@ class FrameReceiver final : private CodewordStore {
   void read_anchors(const Digest& digest, const Sender& sender);
   void clear_omitted_demand(const Digest& digest);
   /// Returns the columns that may still lack a report which `digest` names as held.
-  [[nodiscard]] static ColumnMask get_remaining_demand(const Digest& digest, bool is_carried, const Sender& sender);
+  [[nodiscard]] static ColumnMask get_remaining_demand(const Digest& digest, bool is_carried,
+                                                       const Sender& sender);
   /// Takes 1 to 32 entries.
-  void read_entry_group(const Digest& digest, std::span<const DigestEntry> entries, const Sender& sender, EntryTotals& totals);
+  void read_entry_group(const Digest& digest, std::span<const DigestEntry> entries,
+                        const Sender& sender, EntryTotals& totals);
   /// The same. Returns a bit for each entry whose report it has updated.
   std::uint32_t read_equal_entries(const Digest& digest, std::span<const DigestEntry> entries,
                                    const Sender& sender);

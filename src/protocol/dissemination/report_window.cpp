@@ -143,7 +143,8 @@ void ReportWindow::apply_reports(RadioId subject) {
     report.is_applied = true;
   }
   if (is_blocked || index < old_index) [[unlikely]] {
-    visit_subject_reports(subject, [this](ReportIndex other) { (*this)[other].is_applied = false; });
+    visit_subject_reports(subject,
+                          [this](ReportIndex other) { (*this)[other].is_applied = false; });
   }
 }
 

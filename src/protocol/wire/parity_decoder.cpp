@@ -125,7 +125,8 @@ Task<bool> ParityDecoder::cancel_stored_reports(Slicer& slicer, ParitySeed seed,
 }
 
 /// A coroutine would keep the variables of these loops in memory.
-[[gnu::noinline]] bool ParityDecoder::cancel_batch(std::span<const std::uint16_t> offsets, const CodewordStore& store, ReportBatch& batch) {
+[[gnu::noinline]] bool ParityDecoder::cancel_batch(std::span<const std::uint16_t> offsets,
+                                                   const CodewordStore& store, ReportBatch& batch) {
   LatestFrame& frame = latest_frame_;
   store.fill_batch({frame.first_index, offsets}, batch);
   for (ReportBatch::Mask mask = batch.missing_mask; mask != 0; mask &= mask - 1) {

@@ -81,7 +81,8 @@ class ParityDecoder {
   Task<bool> cancel_stored_reports(Slicer& slicer, ParitySeed seed, const ParityBlock& block,
                                    ReportSet named, const CodewordStore& store);
   /// Takes at most `ReportBatch::capacity` reports.
-  bool cancel_batch(std::span<const std::uint16_t> offsets, const CodewordStore& store, ReportBatch& batch);
+  bool cancel_batch(std::span<const std::uint16_t> offsets, const CodewordStore& store,
+                    ReportBatch& batch);
   void start_search();
   void start_probe(const CodewordStore& store);
   std::optional<ReportIndex> continue_search(CodewordStore& store);

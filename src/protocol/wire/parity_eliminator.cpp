@@ -103,7 +103,8 @@ ParityEliminator::ParityEliminator(int column_capacity) : pivots_(column_capacit
 void ParityEliminator::acquire_matrix(Matrix& spare) {
   if (groups_.empty()) {
     groups_.swap(spare);
-    groups_.resize((get_row_capacity() + word_bits - 1) / word_bits * count_groups(get_column_capacity()));
+    groups_.resize((get_row_capacity() + word_bits - 1) / word_bits *
+                   count_groups(get_column_capacity()));
   }
 }
 
@@ -160,7 +161,9 @@ template <std::size_t word_count>
 /// Eliminates the columns from `column_` to the end of their block, or up to a singular one.
 [[gnu::always_inline]] inline void ParityEliminator::eliminate_block() {
   const auto word_count = static_cast<std::size_t>(word_count_);
-  const std::span groups = std::span(groups_).first(word_count * count_groups(column_count_)).subspan(get_group_index(column_, 0));
+  const std::span groups = std::span(groups_)
+                               .first(word_count * count_groups(column_count_))
+                               .subspan(get_group_index(column_, 0));
   const int end = std::min(column_count_, (column_ / block_column_count + 1) * block_column_count);
   std::array<unsigned, block_column_count> pivots{};
   std::array<BlockWords, max_word_count> block_addends;
@@ -187,7 +190,8 @@ template <std::size_t word_count>
       asm volatile("");
     }
   }
-  add_block_to_columns(groups.subspan(word_count), pivots, std::span(block_addends).first(word_count));
+  add_block_to_columns(groups.subspan(word_count), pivots,
+                       std::span(block_addends).first(word_count));
 }
 
 [[gnu::always_inline]] inline ParityEliminator::Status ParityEliminator::eliminate_words(
@@ -211,12 +215,14 @@ template <std::size_t word_count>
       continue;
     }
     if (column_ >= block_end_) {
-    const unsigned pivot = pivots_[column_];
-    std::array<Word, max_word_count> addends;
-    fill_addends(column_, word_, word_ + count, addends);
-    // The first group may include this and finished columns. Neither is read again in these words.
-    add_to_columns(groups.subspan(get_group_index(column_ + 1, 0)), word_count_, pivot / word_bits,
-                   pivot % word_bits, word_, std::span<const Word>(addends).subspan(word_, count));
+      const unsigned pivot = pivots_[column_];
+      std::array<Word, max_word_count> addends;
+      fill_addends(column_, word_, word_ + count, addends);
+      // The first group may include this and finished columns. Neither is read again in these
+      // words.
+      add_to_columns(groups.subspan(get_group_index(column_ + 1, 0)), word_count_,
+                     pivot / word_bits, pivot % word_bits, word_,
+                     std::span<const Word>(addends).subspan(word_, count));
     }
     word_ += count;
     budget -= count * cost;
@@ -259,7 +265,8 @@ inline bool ParityEliminator::select_pivot(int column) {
   return pivot >= 0;
 }
 
-inline void ParityEliminator::fill_addends(int column, unsigned begin_word, unsigned end_word, std::span<Word> addends) const {
+inline void ParityEliminator::fill_addends(int column, unsigned begin_word, unsigned end_word,
+                                           std::span<Word> addends) const {
   const unsigned pivot = pivots_[column];
   const Word pivot_bit = Word{1} << pivot % word_bits;
   for (unsigned word = begin_word; word < end_word; ++word) {

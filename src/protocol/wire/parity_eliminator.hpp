@@ -114,7 +114,8 @@ class ParityEliminator {
   /// Sets the pivot of `column`. Returns false if it has none.
   bool select_pivot(int column);
   /// Copies these words of `column`, without its pivot's bit.
-  void fill_addends(int column, unsigned begin_word, unsigned end_word, std::span<Word> addends) const;
+  void fill_addends(int column, unsigned begin_word, unsigned end_word,
+                    std::span<Word> addends) const;
   /// Returns a set row of `column` that is no pivot, or -1 if there is none.
   [[nodiscard]] int find_free_row(int column) const;
 
