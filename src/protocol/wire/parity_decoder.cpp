@@ -32,24 +32,6 @@ bool is_well_formed(const ParityBlock& block, ReportSet named) {
          std::ranges::max(block.row_counts) <= max_row_count;
 }
 
-/// Returns whether `store` has all named reports, and they match the checksum.
-bool is_redundant(ParitySeed seed, const ParityBlock& block, ReportSet named,
-                  const CodewordStore& store) {
-  std::uint32_t checksum = block.checksum;
-  // The newest reports are the most likely to be missing.
-  ReportBatch batch;
-  for (std::size_t end = named.offsets.size(); end > 0;) {
-    const std::size_t count = std::min(end, ReportBatch::capacity);
-    end -= count;
-    store.fill_batch({named.first_index, named.offsets.subspan(end, count)}, batch);
-    if (batch.missing_mask != 0) {
-      return false;
-    }
-    checksum ^= batch.sum_checksums(seed);
-  }
-  return checksum == 0;
-}
-
 }  // namespace
 
 /// Compares the verified codewords of a probe with the stored ones, and passes on the new ones.
@@ -81,10 +63,13 @@ ParityDecoder::ParityDecoder(const LayerWidths& widths, int radio_count)
 
 Task<> ParityDecoder::add_frame(Slicer& slicer, ParitySeed seed, const ParityBlock& block,
                                 ReportSet named, const CodewordStore& store) {
-  if (is_searching_ || !is_well_formed(block, named) || is_redundant(seed, block, named, store)) {
+  if (is_searching_ || !is_well_formed(block, named)) {
     co_return;
   }
-  co_await slicer.check_slice();
+  const bool has_nothing_new = co_await is_redundant(slicer, seed, block, named, store);
+  if (has_nothing_new) {
+    co_return;
+  }
   has_latest_frame_ = co_await cancel_stored_reports(slicer, seed, block, named, store);
   if (!has_latest_frame_) {
     co_return;
@@ -98,44 +83,71 @@ Task<> ParityDecoder::add_frame(Slicer& slicer, ParitySeed seed, const ParityBlo
                                      std::span(frame.missing_offsets).first(frame.missing_count)});
 }
 
+/// Returns whether `store` has all named reports, and they match the checksum.
+Task<bool> ParityDecoder::is_redundant(Slicer& slicer, ParitySeed seed, const ParityBlock& block,
+                                       ReportSet named, const CodewordStore& store) {
+  std::uint32_t checksum = block.checksum;
+  // The newest reports are the most likely to be missing.
+  ReportBatch batch;
+  for (std::size_t end = named.offsets.size(); end > 0;) {
+    const std::size_t count = std::min(end, ReportBatch::capacity);
+    end -= count;
+    store.fill_batch({named.first_index, named.offsets.subspan(end, count)}, batch);
+    if (batch.missing_mask != 0) {
+      co_return false;
+    }
+    checksum ^= batch.sum_checksums(seed);
+    co_await slicer.check_slice();
+  }
+  co_return checksum == 0;
+}
+
 /// Fills `latest_frame_`. Returns false if the missing reports exceed its capacity.
 Task<bool> ParityDecoder::cancel_stored_reports(Slicer& slicer, ParitySeed seed,
                                                 const ParityBlock& block, ReportSet named,
                                                 const CodewordStore& store) {
   LatestFrame& frame = latest_frame_;
-  const ReportIndex first_index = named.first_index;
-  const int window_offset = std::max(0, named.offsets.back() - search_window_size + 1);
-  int missing_count = 0;
   frame.syndrome = {seed, block};
+  frame.first_index = named.first_index;
+  frame.missing_count = 0;
+  frame.window_offset = std::max(0, named.offsets.back() - search_window_size + 1);
   frame.cancelled_words = {};
-  // The last word of `cancelled_words`. Loading it for each bit would wait for the previous store.
-  unsigned word = 0;
-  std::uint32_t bits = 0;
   ReportBatch batch;
   for (std::span rest = named.offsets; !rest.empty();) {
     const std::span offsets = rest.first(std::min(rest.size(), ReportBatch::capacity));
     rest = rest.subspan(offsets.size());
-    store.fill_batch({first_index, offsets}, batch);
-    for (ReportBatch::Mask mask = batch.missing_mask; mask != 0; mask &= mask - 1) {
-      if (missing_count == std::ssize(frame.missing_offsets)) {
-        co_return false;
-      }
-      frame.missing_offsets[missing_count++] = offsets[std::countr_zero(mask)];
+    if (!cancel_batch(offsets, store, batch)) {
+      co_return false;
     }
-    batch.toggle_reports(seed, frame.syndrome.block);
     co_await slicer.check_slice();
-    for (ReportBatch::Mask mask = batch.held_mask; mask != 0; mask &= mask - 1) {
-      if (const int offset = offsets[std::countr_zero(mask)]; offset >= window_offset) {
-        const unsigned bit = offset - window_offset;
-        bits = (bit / 32 == word ? bits : 0) | 1U << bit % 32;
-        frame.cancelled_words[word = bit / 32] = bits;
-      }
+  }
+  co_return true;
+}
+
+/// A coroutine would keep the variables of these loops in memory.
+[[gnu::noinline]] bool ParityDecoder::cancel_batch(std::span<const std::uint16_t> offsets,
+                                                   const CodewordStore& store, ReportBatch& batch) {
+  LatestFrame& frame = latest_frame_;
+  store.fill_batch({frame.first_index, offsets}, batch);
+  for (ReportBatch::Mask mask = batch.missing_mask; mask != 0; mask &= mask - 1) {
+    if (frame.missing_count == std::ssize(frame.missing_offsets)) {
+      return false;
+    }
+    frame.missing_offsets[frame.missing_count++] = offsets[std::countr_zero(mask)];
+  }
+  batch.toggle_reports(frame.syndrome.seed, frame.syndrome.block);
+  // Loading a word of `cancelled_words` for each bit would wait for the previous store.
+  const int window_offset = frame.window_offset;
+  unsigned word = static_cast<unsigned>(std::max(0, offsets.front() - window_offset)) / 32;
+  std::uint32_t bits = frame.cancelled_words[word];
+  for (ReportBatch::Mask mask = batch.held_mask; mask != 0; mask &= mask - 1) {
+    if (const int offset = offsets[std::countr_zero(mask)]; offset >= window_offset) {
+      const unsigned bit = offset - window_offset;
+      bits = (bit / 32 == word ? bits : 0) | 1U << bit % 32;
+      frame.cancelled_words[word = bit / 32] = bits;
     }
   }
-  frame.first_index = first_index;
-  frame.missing_count = missing_count;
-  frame.window_offset = window_offset;
-  co_return true;
+  return true;
 }
 
 SliceResult ParityDecoder::run_slice(CodewordStore& store) {
