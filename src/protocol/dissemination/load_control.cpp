@@ -37,6 +37,8 @@ constexpr float other_report_bits = 2.8;
 constexpr float zero_width_level = 12;
 /// The slack on foot saves fewer bits for its error, so it is this many levels lower.
 constexpr float foot_level_offset = 8;
+/// A large roster's cold start would raise it too, and all radios would leave it in one round.
+constexpr float large_foot_level_offset = 12;
 /// The limit on the bits in flight, in seconds at the bit rate. It grows with a larger roster,
 /// whose radios wait longer to fill their frames.
 constexpr float window_s = 0.075;
@@ -141,7 +143,9 @@ float LoadControl::get_slack_level(bool is_aboard) const {
   // A low rate is not the cause of a high latency, as over ridges, so the slack would gain little.
   const float level = max_level * (1 - allowed_bps / std::max(allowed_bps, demand_bps)) *
                       std::min(1.0F, demand_bps / max_bps);
-  return std::max(0.0F, level - (is_aboard ? 0 : foot_level_offset));
+  return std::max(0.0F, level - (is_aboard ? 0
+                                           : std::lerp(foot_level_offset, large_foot_level_offset,
+                                                       context_.get_utility_share())));
 }
 
 }  // namespace ridgeline::core::gossip

@@ -19,6 +19,9 @@ constexpr double max_long_body_s = 0.1;
 constexpr std::size_t min_long_body_bytes = 110;
 /// Lanes keep the short slots within about this share of the round.
 constexpr double max_short_slot_share = 0.25;
+/// A larger roster needs more long slots to drain its cold start, so the share falls to this one.
+constexpr double max_full_share_radio_count = 2000;
+constexpr double min_short_slot_share = 0.19;
 /// An extra frame waits for an owner's frame with a body of this size.
 constexpr std::size_t usual_report_bytes = 2;
 /// Holds the sender, the tag and a digest with the largest anchor.
@@ -39,8 +42,11 @@ SlotLayout::SlotLayout(const Provisioning& provisioning, const Schedule& schedul
                           schedule.get_turnaround_us() + 2 * guard_us_) {
   select_group_size(provisioning.radio);
   if (group_size_ > 1) {
-    lane_count_ = static_cast<int>(std::ceil(static_cast<double>(short_slot_us_ * radio_count_) /
-                                             (max_short_slot_share * round_us_)));
+    const double share =
+        std::clamp(max_short_slot_share * max_full_share_radio_count / radio_count_,
+                   min_short_slot_share, max_short_slot_share);
+    lane_count_ = static_cast<int>(
+        std::ceil(static_cast<double>(short_slot_us_ * radio_count_) / (share * round_us_)));
     select_group_size(provisioning.radio);
   }
   group_divisor_ = Divisor(group_size_);
