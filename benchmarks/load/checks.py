@@ -126,7 +126,8 @@ def measure_host_delays(record: Record, tally: Tally) -> None:
     """Add the figures that tell a late host from a late protocol."""
     report_count = unsent_count = 0
     for radio, frames in enumerate(record.frames):
-        seconds = np.flatnonzero(record.reports["confirmed_time_s"][:record.duration_s, radio])
+        is_sample = (record.reports["confirmed_time_s"][:, radio] > 0) & record.are_media_running
+        seconds = np.flatnonzero(is_sample[:record.duration_s])
         begins, ends = np.searchsorted(frames.start_s, [seconds, seconds + REPORT_DELAY_S])
         report_count += len(seconds)
         unsent_count += np.count_nonzero(begins == ends)

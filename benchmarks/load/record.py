@@ -37,6 +37,8 @@ PROCESS_FAULTS = {
     "host_cut": (("host_cut",), "host_heal", "partition"),
     "medium_kill": (("medium_kill",), "medium_boot", "pause"),
     "medium_pause": (("medium_pause",), "medium_resume", "pause")}
+# A medium exchanges frames with its peers again this long after its fault.
+REJOIN_S = 5
 MEDIUM_FAULTS = ("medium_kill", "medium_pause")
 # A `HostSecond` ends with these counts, and then with four histograms of 14 counts.
 TRANSPORT_DROPS = """missed_local_deadline missed_peer_deadline missed_delivery_deadline
@@ -70,6 +72,10 @@ class Record:
         self.reports = np.zeros(self.positions.shape, REPORT_TYPE)
         self.has_gnss = np.zeros(self.positions.shape, bool)
         self.battery_shares = np.ones(self.positions.shape)
+        # By second. The drops after a medium's fault say nothing about the host's load.
+        self.are_media_running = np.array([not any(
+            self.has_fault(radio, (*MEDIUM_FAULTS, "host_cut"), second - REJOIN_S, second + 2)
+            for radio in range(run["host_count"])) for second in range(len(self.positions))])
         self.transport_drop_counts: Array = np.zeros(len(TRANSPORT_DROPS), np.uint64)
         self.frames = self.read_medium_records()
         # `replay_record` sets these. The pairs are indexed by second, observer and subject.
@@ -113,8 +119,9 @@ class Record:
                     radios = np.frombuffer(body, RADIO_SECOND_TYPE, radio_count, 28 + host_count)
                     self.has_gnss[second, radios["radio"]] = radios["has_gnss"]
                     self.battery_shares[second, radios["radio"]] = radios["battery_share"]
-                    self.transport_drop_counts += np.frombuffer(
-                        body[-COUNTERS_TYPE.itemsize:], COUNTERS_TYPE)["drops"][0]
+                    if self.are_media_running[second]:
+                        self.transport_drop_counts += np.frombuffer(
+                            body[-COUNTERS_TYPE.itemsize:], COUNTERS_TYPE)["drops"][0]
         return [Frames(rows[:, 0], rows[:, 2], rows[:, 3])
                 for rows in split_by_radio(np.array(list(frames)).reshape(-1, 4), self.radio_count)]
 
