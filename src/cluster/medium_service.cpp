@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <asio.hpp>
 #include <chrono>
@@ -11,6 +10,7 @@
 #include "cluster/peer_link.hpp"
 #include "cluster/radio_sender.hpp"
 #include "cluster/real_time_channel.hpp"
+#include "daemon/thread_priority.hpp"
 #include "link/datagram.hpp"
 #include "scenario/input_error.hpp"
 
@@ -26,8 +26,6 @@ constexpr int max_datagrams_per_wakeup = 4096;
 constexpr std::int64_t boot_delay_s = 3;
 /// Time for the other hosts to verify the timebase.
 constexpr std::int64_t join_delay_s = 4;
-/// Hundreds of radios wake at once, and each of their frames has to pass the medium in time.
-constexpr int medium_nice_value = -12;
 
 std::int64_t get_unix_time_us() {
   return std::chrono::duration_cast<std::chrono::microseconds>(
@@ -405,10 +403,7 @@ class MediumService final : public MediumIo {
 
 MediumCounters run_medium(const Scenario& scenario, const Deployment& deployment,
                           const MediumSettings& settings, const RecordSink& sink) {
-  if (setpriority(PRIO_PROCESS, 0, medium_nice_value) != 0) {
-    spdlog::info("no permission for nice value {}; a busy host will miss more deadlines",
-                 medium_nice_value);
-  }
+  raise_thread_priority(medium_nice_value);
   return MediumService(scenario, deployment, settings, sink).run();
 }
 

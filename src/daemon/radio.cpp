@@ -17,6 +17,7 @@
 #include "daemon/node_host.hpp"
 #include "daemon/radio_lock.hpp"
 #include "daemon/state_store.hpp"
+#include "daemon/thread_priority.hpp"
 #include "daemon/zone_endpoints.hpp"
 #include "scenario/input_error.hpp"
 
@@ -187,6 +188,8 @@ void run_radio(const RadioConfiguration& configuration) {
   if (!state.http_address) {
     announce_address(standard_output, server);
   }
+  // The threads for clients, zones and storage have started, and keep their priority.
+  raise_thread_priority(node_nice_value);
   io_context.run();
   cot_sender.reset();
   if (history_monitor) {

@@ -1,12 +1,24 @@
 """Radio processes that hear each other, under pauses, kills and disk faults."""
 
+import os
 import resource
 import signal
+import subprocess
 import time
 from xml.etree import ElementTree
 
 import pytest
 from conftest import MARKUP_NAME, open_udp_receiver, wait_until
+
+
+def test_protocol_thread_has_priority_if_permitted(incident):
+    own_nice_value = os.getpriority(os.PRIO_PROCESS, 0)
+    least_nice_value = int(subprocess.check_output(["nice", "-n", "-40", "nice"]))
+    expected = min(own_nice_value, -10) if least_nice_value <= -10 else own_nice_value
+    radio = incident.start_radio(0)
+    wait_until(lambda: os.getpriority(os.PRIO_PROCESS, radio.process.pid) == expected)
+    assert own_nice_value in [os.getpriority(os.PRIO_PROCESS, int(thread_id))
+                              for thread_id in os.listdir(f"/proc/{radio.process.pid}/task")]
 
 
 def test_age_counts_through_a_pause(incident):
