@@ -4,16 +4,8 @@ The scorer and the protocol come from one code base, so a shared mistake could p
 model that wrote neither of them listed the promises, and wrote `benchmarks/check_records.py` before
 it read either's source. This is not a human review.
 
-The seventh and [eighth rounds](#eighth-round-at-commit-00c4f83) cover `--protocol slotted`. In the eighth, three runs of 60
-real processes kept the five promises, but one map showed a cleared emergency for 147 s after a pause. **30 of 1,500 fuzz
-seeds fail, five of them on `ordering`,** against one seed for the default protocol. The other rounds cover the default protocol.
-
-**Result of the [sixth round](#sixth-round-at-commit-cbaff92):** 100 real processes under kills, pauses, storage faults
-and partitions had no violation, but lost two of 252 emergency requests together with the sender's storage. In the
-simulator, **7 of 36 seeds with overlapping faults violate `ordering`**. [Other findings](#findings-still-open) are open too.
-
-The fifth round is the latest at full scale. 400 real processes had no violation, also through host failures, and
-**2,000 violated `rebuild`**, and nothing else.
+The [ninth round](#ninth-round-on-coded-gossip) is the only one on coded gossip, and has the current results. The seventh and eighth cover the removed
+`--protocol slotted`, and the others the removed protocol with elected relays.
 
 ## Promises and checks
 
@@ -447,7 +439,86 @@ One of the 90 `slotted` runs failed: the third scenario with seed 8826 had 9 van
 - **A synced raise is lost with its sender's storage,** as in the sixth round: radio 29 on seed 8802 with `slotted`, and
   radio 21 on seed 8803 with the default protocol. Each was killed 0.5 s after the request, and restarted with old storage.
 
+## Ninth round, on coded gossip
+
+The tester is a model that had written none of the code. During the round it added the checks of orders and the comparison with the simulator to `benchmarks/check_load.py`,
+and changed one thing in the product: the [priority of a radio's thread](#skipped-slots). Each real run was made once, and all are listed.
+One more was void: other test processes held eight of its fixed HTTP ports, so the checker now reserves its ports.
+
+### What is promised now
+
+The [table above](#promises-and-checks) still holds. The manual adds these, which `check_load.py` checks from what HTTP and TAK clients send and get:
+
+| promise | checks |
+|---|---|
+| No flag is invented. An acknowledged request is on every connected map within 120 s, and no older one undoes it | `emergency.*_not_invented`, `*_within_120_s`, `*_kept`, `*_not_lost` |
+| The sender sees truthfully whether its request is pending, sent, echoed and acknowledged | `emergency.accepted_*`, `.sent_means_frame_on_air`, `.acknowledgement_needs_sync_or_echo`, `timing.echoed_*` |
+| A greater `emergency_version` is that of a later request, on all maps | `emergency.version_*`, `api.version_matches_binary_view` |
+| `confirmed` is the sender's own prediction for its last report | `authenticity.confirmed_position` |
+| No order, end, delivery or acknowledgment is invented, and no ended order returns | `orders.*not_invented`, `.only_addressees`, `.not_revived` |
+| An order, its end and each receipt reach a connected radio within 120 s | `orders.*_within_120_s` |
+| JSON, the event stream, GeoJSON, GPX and TAK show the same truthful map | `radius.*`, `api.*_matches_binary_view`, `tak.*` |
+| `/health` fails during a fault, and only then | `api.unhealthy_*`, `timing.healthy_while_scored` |
+| The key is in no response, log or state file | `security.*` |
+
+Not checked: zones, history, key changes, replaced orders, a second command radio, and command's acknowledgment of an emergency.
+
+### Questions for several machines
+
+These were written before the machines were borrowed. One machine can lose neither its power nor its disk, and this one is
+too busy to tell a late timer from a late protocol.
+
+1. Do 400 real radios at six hops keep every promise through a power loss, a partition and a destroyed host during the mass departure? Four hosts are the fewest
+   that give each fault its own host and spare one. At about 16 radios per core, they need 6 cores each.
+2. Do 2,000 real radios on the current protocol keep them through a departure of all and the loss of a host, do they match the simulator, and does the medium miss under 0.01% of the deadlines?
+   That takes 16 hosts of 8 cores, since 62 radios per core were [too many](real-time-medium.md#why-62-radios-per-core-are-too-many).
+
+### Why `rebuild` fails at six hops
+
+Earlier runs had left these violations untraced, and a loaded host was the suspect. **The cause is the protocol.** At commit 6108c66c the simulator, which has no late frame,
+gives the same result for the same faults: 63,602 violations against 68,119 on seed 7301. Four machines with 2 late frames still had 888.
+
+- **Recovery crowds out the reports.** In the worst minutes a radio sends 1,400 to 1,650 B per minute, of which under 200 B are deltas. Unslotted frames of the reconciler are
+  320 to 680 B, and anchors 170 to 280 B. Lost steps then ask for more anchors.
+- **A weak bridge starves.** On seed 7301, the ring's two halves hang on a few links of about 1,550 m from 480 s on. While both halves recover, the radios at those links hold only 20 to 45 of
+  the other half's entries live, for over two minutes. The pairs across are scored briefly from 570 s on, and that gives most of the violations.
+- **There is no single trigger.** I simulated subsets of the four machines' faults on seed 7311. The last column is the time from the end of the partition to a fully live map, whose limit is 45 s at p99.
+
+| faults | `rebuild` | merge, p50 / p99 (s) |
+|---|---|---|
+| The three host faults, without the departure | 0 | 42 / 74 |
+| Only the partition, in the departure | 0 | 59 / 69 |
+| The three host faults, in the departure | 0 | 67 / 72 |
+| Those and 25 flags | 0 | 66 / 78 |
+| Those and 16 restarts with old or empty storage | 0 | 79 / 101 |
+| Those and 4 radios that die | 0 | 104 / 115 |
+| All of these, 5 pauses and an order; three channel seeds | 65 to 2,588 | 125 to 144 / 146 to 160 |
+
+### Skipped slots
+
+The medium's deadlines do not show all of a host's lateness: a radio whose timer is late submits no frame at all. `check_load.py` now counts the reports without a frame.
+A radio's protocol thread had the priority of its HTTP threads and of every other program. It now takes a nice value of -10 if it may. Three pairs of simultaneous runs of 200 radios, at a load of 54 to 74:
+
+| slots skipped, of 1,200 | first pair | second | third |
+|---|---|---|---|
+| Before | 4.7% | 3.3% | 7.1% |
+| With the priority | 0.7% | 1.4% | 1.0% |
+
+### Earlier finds
+
+121 scripts reproduce earlier finds on real processes. At 6108c66c, 104 pass as they are. Seven more pass once they get a protocol that exists, or the GDAL tools. The other ten:
+
+| scripts | cause |
+|---|---|
+| 4 | [Known issues](../docs/known-issues.md): a raise lost with its only storage, an isolated radio's old flag, a TAK server's unread events, and the wait after a time correction |
+| 1 | It models a TAK Server that repeats every alert. The product's alert type is [not repeated](../docs/tak.md) |
+| 1 | It expects an acknowledgment for a clear without time, storage and neighbor, which is no longer given |
+| 1 | It tests the removed `slotted` protocol |
+| 3 | Not run: they need a build of commit fe364f0, whose stored state `tests/compatibility` opens |
+
 ## What the records cannot show
+
+This concerns `check_records.py`.
 
 - **GNSS samples and the subjects' logs.** An invented fix within 9 m of the truth passes if all
   observers agree on it. An estimate is compared between observers, not with the subject's own.
@@ -457,13 +528,3 @@ One of the 90 `slotted` runs failed: the third scenario with seed 8826 had 9 van
   after a storage loss cannot be classified, since that depends on what the neighbors held.
 - **Listening and storage syncs.** Energy is bounded, not measured, and no record covers a whole shift.
 - **Emergency flags,** and the maps of radios that are not observers.
-
-## Ninth round
-
-**Questions for several machines,** written before they were borrowed. One machine can lose neither its power nor its disk, and this one is
-too busy to tell a late timer from a late protocol.
-
-1. Do 400 real radios at six hops keep every promise through a power loss, a partition and a destroyed host during the mass departure? Four hosts are the fewest
-   that give each fault its own host and spare one. At about 16 radios per core, they need 6 cores each.
-2. Do 2,000 real radios on the current protocol keep them through a departure of all and the loss of a host, do they match the simulator, and does the medium miss under 0.01% of the deadlines?
-   That takes 16 hosts of 8 cores, since 62 radios per core were [too many](real-time-medium.md#why-62-radios-per-core-are-too-many).
