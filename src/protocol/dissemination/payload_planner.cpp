@@ -1,6 +1,7 @@
 #include "protocol/dissemination/payload_planner.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "protocol/dissemination/payload_counter.hpp"
@@ -31,7 +32,7 @@ constexpr int min_lagging_item_count = 32;
 
 /// Estimates the code length of a count or a gap.
 float estimate_number_bits(ReportIndex value) {
-  return 1.5F + 1.4F * estimate_log2(static_cast<std::uint32_t>(value) + 1);
+  return 1.5F + 1.4F * std::log2(static_cast<float>(static_cast<int>(value) + 1));
 }
 
 }  // namespace

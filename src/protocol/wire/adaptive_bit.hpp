@@ -1,9 +1,9 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
+#include <cmath>
 #include <cstdint>
-
-#include "protocol/wire/range_coder.hpp"
 
 namespace ridgeline::core {
 
@@ -49,9 +49,43 @@ class AdaptiveBit {
   std::uint32_t reciprocal_;
 };
 
-/// An encoder that only measures the length of its code.
-struct BitCounter : RangeEncoder {
-  BitCounter() : RangeEncoder({}) {}
+/// Stands in for a `RangeEncoder`, and only sums the code lengths.
+class BitCounter {
+ public:
+  static constexpr bool is_encoder = true;
+
+  void code_fraction(std::uint32_t zero_weight, std::uint32_t total_weight, const bool& bit) {
+    const std::uint32_t weight = bit ? total_weight - zero_weight : zero_weight;
+    // The firmware has no memory for the table.
+    if constexpr (sizeof(void*) == 8) {
+      if (total_weight == AdaptiveBit::total_weight) {
+        bit_count_ += get_length_table()[weight];
+        return;
+      }
+    }
+    bit_count_ += get_length(weight, total_weight);
+  }
+  [[nodiscard]] float get_bit_count() const { return bit_count_; }
+
+ private:
+  using LengthTable = std::array<float, AdaptiveBit::total_weight + 1>;
+
+  static float get_length(std::uint32_t weight, std::uint32_t total_weight) {
+    return std::log2(static_cast<float>(total_weight) / static_cast<float>(weight));
+  }
+  /// Returns `get_length` for each weight of an `AdaptiveBit`.
+  static const LengthTable& get_length_table() {
+    static const LengthTable table = [] {
+      LengthTable lengths{};
+      for (std::uint32_t weight = 1; weight < lengths.size(); ++weight) {
+        lengths[weight] = get_length(weight, AdaptiveBit::total_weight);
+      }
+      return lengths;
+    }();
+    return table;
+  }
+
+  float bit_count_ = 0;
 };
 
 }  // namespace ridgeline::core

@@ -1,11 +1,11 @@
 #pragma once
 
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
 #include <span>
 
 #include "protocol/node.hpp"
-#include "protocol/platform/logarithm.hpp"
 
 /// An adaptive range coder. Both directions have the same `code_` methods, which take the value by
 /// reference, so that each format is written once as a template. Trailing zero bytes are implicit:
@@ -59,7 +59,7 @@ class RangeEncoder : public RangeCoder<RangeEncoder> {
 
   /// Returns the length of the code so far, also beyond the buffer.
   [[nodiscard]] float get_bit_count() const {
-    return 8 * (static_cast<float>(size_) + 4) - estimate_log2(range_);
+    return 8 * (static_cast<float>(size_) + 4) - std::log2(static_cast<float>(range_));
   }
   /// Attributes the bits since the last call to `purpose`.
   void account(Purpose purpose) {
