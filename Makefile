@@ -13,6 +13,7 @@ PROTOCOL ?= ridgeline
 TIME_TABLE_FLAGS ?=
 REPLAY_RADIOS ?= 400
 REPLAY_S ?= 180
+REPLAY_LEAD_MS ?= 30
 
 CTEST := ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 1200 $(CTEST_FLAGS)
 QEMU := timeout 600 qemu-system-arm -machine mps2-an386 -nodefaults -nic none -display none \
@@ -103,7 +104,7 @@ firmware-replay: firmware ## Replay a busy relay's calls on the Cortex-M4 and co
 	cmake --build build --parallel $(JOBS) --target record_relay
 	build/benchmarks/record_relay scenarios/suite/ridges-a.toml --trace build-firmware/relay.trace \
 		--set generator.radio_count=$(REPLAY_RADIOS) --set duration_s=$(REPLAY_S) \
-		--set generator.departure_s=$$(($(REPLAY_S) / 2))
+		--set generator.departure_s=$$(($(REPLAY_S) / 2)) --transmit-lead-us $(REPLAY_LEAD_MS)000
 	$(QEMU) -append build-firmware/relay.trace
 
 clean: ## Remove all build directories

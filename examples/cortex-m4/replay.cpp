@@ -27,6 +27,8 @@ constexpr unsigned slice_instructions = instructions_per_second / 2000;
 constexpr unsigned load_limit_permille = 100;
 /// `ram_limit_bytes` holds up to this roster.
 constexpr unsigned max_limited_radio_count = 400;
+/// The assumed time to pass a frame to the transceiver.
+constexpr LocalTimeUs transfer_us = 1000;
 constexpr LocalTimeUs min_replay_us = 60 * microseconds_per_second;
 
 constexpr LocalTimeUs view_interval_us = 30 * microseconds_per_second;
@@ -42,7 +44,7 @@ struct ReplayPlatform final : ridgeline::Platform {
     transmission_hash = hash_transmission(transmission_hash, frame);
     const LocalTimeUs delay_us = call_delay_us + to_duration_us(slice_counter.get_count());
     ++frame_count;
-    late_frame_count += delay_us > transmit_lead_us ? 1 : 0;
+    late_frame_count += call_us + delay_us + min_lead_us > frame.start_us ? 1 : 0;
     max_frame_delay_us = std::max(max_frame_delay_us, delay_us);
   }
   bool is_slice_over() override {
@@ -73,12 +75,13 @@ struct ReplayPlatform final : ridgeline::Platform {
   std::uint64_t transmission_hash = 0;
   InstructionCounter slice_counter;
   bool is_suspended = false;
-  /// From the time of the recorded call to the start of this slice, on a processor that runs the
-  /// calls in turn.
+  /// The time of the recorded call, and from then to the start of this slice on a processor that
+  /// runs the calls in turn.
+  LocalTimeUs call_us = 0;
   LocalTimeUs call_delay_us = 0;
-  LocalTimeUs transmit_lead_us = 0;
+  /// A frame that is submitted with less lead misses its slot.
+  LocalTimeUs min_lead_us = 0;
   unsigned frame_count = 0;
-  /// The frames that were submitted over one transmit lead after their call was due.
   unsigned late_frame_count = 0;
   LocalTimeUs max_frame_delay_us = 0;
 };
@@ -178,7 +181,8 @@ bool replay_calls(std::FILE* file, ridgeline::Node& node, ReplayPlatform& platfo
     }
     platform.query_count = 0;
     platform.call_delay_us =
-        std::max<LocalTimeUs>(0, statistics.duration_us + platform.call_delay_us - call.now_us);
+        std::max<LocalTimeUs>(0, platform.call_us + platform.call_delay_us - call.now_us);
+    platform.call_us = call.now_us;
     run_slices(call, std::span(payload).first(call.payload_bytes), node, platform,
                statistics.calls[type]);
     if (platform.query_count != call.query_count ||
@@ -228,7 +232,8 @@ bool replay_trace(const char* trace_path) {
               static_cast<unsigned>(provisioning.radio_count));
   FlashModel flash(header.sector_count);
   ReplayPlatform platform;
-  platform.transmit_lead_us = provisioning.transmit_lead_us;
+  platform.min_lead_us =
+      static_cast<LocalTimeUs>(1000 * provisioning.radio.turnaround_ms) + transfer_us;
   ReplayStatistics statistics;
   std::vector<ridgeline::MapEntry> view(provisioning.radio_count);
 
@@ -249,7 +254,7 @@ bool replay_trace(const char* trace_path) {
   const unsigned load_permille = statistics.print_load_permille(flash.stall_us);
   std::printf("late_frames=%u of %u at transmit_lead_us=%u, max_frame_delay_us=%u\n",
               platform.late_frame_count, platform.frame_count,
-              static_cast<unsigned>(platform.transmit_lead_us),
+              static_cast<unsigned>(provisioning.transmit_lead_us),
               static_cast<unsigned>(platform.max_frame_delay_us));
   // A load of 0 means that the timer did not run.
   is_valid &= check_requirement(load_permille > 0 && load_permille < load_limit_permille,
@@ -257,6 +262,8 @@ bool replay_trace(const char* trace_path) {
   const bool is_large = provisioning.radio_count > max_limited_radio_count;
   is_valid &=
       check_requirement(is_large || ram_bytes <= ram_limit_bytes, "the RAM is within its limit");
+  is_valid &= check_requirement(20 * platform.late_frame_count <= platform.frame_count,
+                                "at most 5% of the frames miss their slot");
   // The first GNSS sample sets the clock.
   const unsigned start_count = statistics.get_slow_call_count(CallType::boot) +
                                std::min(1U, statistics.get_slow_call_count(CallType::gnss_sample));
