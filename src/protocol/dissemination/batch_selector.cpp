@@ -53,12 +53,7 @@ Task<> BatchSelector::update_units(Slicer& slicer) {
     unit.payload_bits +=
         std::min(width, min_parity_share * width + parity_bits_per_useful_bit * useful_bits);
   };
-  constexpr ReportIndex slice_size = 256;
-  for (ReportIndex begin = window_.get_begin(); begin < window_.get_end(); begin += slice_size) {
-    window_.visit_active_reports(begin, std::min(begin + slice_size, window_.get_end()),
-                                 add_report);
-    co_await slicer.check_slice();
-  }
+  co_await window_.visit_active_reports(slicer, add_report);
 }
 
 Task<BatchSelection> BatchSelector::select_batch(Slicer& slicer, float capacity_bits) {

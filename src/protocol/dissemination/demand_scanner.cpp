@@ -51,32 +51,34 @@ float square(float value) { return value * value; }
 
 }  // namespace
 
-float DemandScanner::scan_demand(TimeCs time_cs) {
+Task<float> DemandScanner::scan_demand(Slicer& slicer, TimeCs time_cs) {
   // A saturated backlog lasts for many scans, and weighing its reports takes most of their time.
   if (is_saturated_) {
-    if (const float urgency = get_urgency(collect_backlog(time_cs)); urgency >= saturated_urgency) {
-      return urgency;
+    const Backlog backlog = co_await collect_backlog(slicer, time_cs);
+    if (const float urgency = get_urgency(backlog); urgency >= saturated_urgency) {
+      co_return urgency;
     }
     is_saturated_ = false;
   }
-  Backlog backlog = collect_backlog(time_cs);
+  Backlog backlog = co_await collect_backlog(slicer, time_cs);
   const float urgency = get_urgency(backlog);
   backlog.weighted_wait = 0;
   is_saturated_ = urgency >= saturated_urgency && get_urgency(backlog) >= saturated_urgency;
-  return urgency;
+  co_return urgency;
 }
 
-Backlog DemandScanner::collect_backlog(TimeCs time_cs) {
+Task<Backlog> DemandScanner::collect_backlog(Slicer& slicer, TimeCs time_cs) {
   Backlog backlog;
   items_.clear();
   weighted_demand_ = 0;
-  window_.visit_active_reports(window_.get_end(), [&](ReportIndex index) {
+  const auto add_report = [&](ReportIndex index) {
     const ReportStatus status = window_.get_status(index);
     if (status == ReportStatus::held ? add_held_report(index, time_cs, backlog)
                                      : add_request(index, status, time_cs, backlog)) {
       items_.append(index);
     }
-  });
+  };
+  co_await window_.visit_active_reports(slicer, add_report);
   anchors_.add_backlog(time_cs, backlog);
   requester_.add_backlog(time_cs, backlog);
   startup_.add_backlog(time_cs, backlog);
@@ -84,7 +86,7 @@ Backlog DemandScanner::collect_backlog(TimeCs time_cs) {
   notices_.add_backlog(time_cs, backlog);
   orders_.add_backlog(time_cs, backlog);
   priority_ = select_priority(backlog);
-  return backlog;
+  co_return backlog;
 }
 
 Priority DemandScanner::select_priority(const Backlog& backlog) const {

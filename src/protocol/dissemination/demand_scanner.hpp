@@ -27,7 +27,7 @@ class DemandScanner {
   /// Returns the urgency that the present demand will have at `time_cs`: the sum of waiting time
   /// times population, in units of what justifies an extra frame. A result above 2 is only a lower
   /// bound.
-  float scan_demand(TimeCs time_cs);
+  Task<float> scan_demand(Slicer& slicer, TimeCs time_cs);
   /// Returns the items of the last scan, oldest first.
   [[nodiscard]] const BoundedList<ReportIndex>& get_items() const { return items_; }
   /// Returns the priority with which the demand of the last scan contends for extra frames.
@@ -35,7 +35,7 @@ class DemandScanner {
 
  private:
   /// Fills `items_` and `priority_` too. A repetition has the same result.
-  Backlog collect_backlog(TimeCs time_cs);
+  Task<Backlog> collect_backlog(Slicer& slicer, TimeCs time_cs);
   /// These return true if the report is an item.
   bool add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog);
   bool add_request(ReportIndex index, ReportStatus status, TimeCs time_cs, Backlog& backlog);

@@ -105,15 +105,15 @@ Task<> DigestBuilder::fill_digest(Slicer& slicer, Period period, float capacity_
     free_bits -= codec.fit_missing_set(digest_, get_limit(max_missing_share));
   }
   co_await slicer.check_slice();
-  const float anchor_bits = std::min(codec.fit_anchors(digest_, free_bits - min_payload_bits),
-                                     get_limit(max_anchor_share));
+  const float fitted_bits =
+      co_await codec.fit_anchors(slicer, digest_, free_bits - min_payload_bits);
+  const float anchor_bits = std::min(fitted_bits, get_limit(max_anchor_share));
   const PayloadPlan plan = co_await plan_payload(slicer, free_bits - anchor_bits);
   co_await fill_payload(slicer, period, plan);
   if (digest_.track_checksum) {
     digest_.track_checksum = co_await state_.comparator.make_checksum(slicer, digest_);
   }
-  co_await slicer.check_slice();
-  codec.fit_anchors(digest_, std::max(anchor_bits, free_bits - plan.bit_count));
+  co_await codec.fit_anchors(slicer, digest_, std::max(anchor_bits, free_bits - plan.bit_count));
 }
 
 bool DigestBuilder::is_for_lagging_radio(std::span<const ReportIndex> items) const {

@@ -217,12 +217,12 @@ void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, 
   unsent_index_ = state_.sites.get_sites() == 0 ? index : -1;
 }
 
-float Disseminator::get_urgency(TimeCs time_cs) {
+Task<float> Disseminator::get_urgency(Slicer& slicer, TimeCs time_cs) {
   state_.notices.queue_changes();
   state_.orders.queue_changes();
-  const float urgency = scanner_.scan_demand(time_cs);
+  const float urgency = co_await scanner_.scan_demand(slicer, time_cs);
   state_.priority = urgency >= 1 ? scanner_.get_priority() : 0;
-  return urgency;
+  co_return urgency;
 }
 
 Task<> Disseminator::build_report_frame(Slicer& slicer, ReportIndex index, Codeword codeword,
@@ -236,10 +236,9 @@ Task<> Disseminator::build_report_frame(Slicer& slicer, ReportIndex index, Codew
     const ColumnMask demand = std::exchange(state_.window[index].demand, 0);
     // Absent radios leave fewer own slots for digests, and make each bitmap longer.
     const float share = state_.context.get_active_share();
-    co_await slicer.check_slice();
-    bool has_digest = get_urgency(state_.context.now_cs) >=
-                          min_slot_urgency * share * share /
-                              std::sqrt(static_cast<float>(layout.get_group_size())) ||
+    const float urgency = co_await get_urgency(slicer, state_.context.now_cs);
+    bool has_digest = urgency >= min_slot_urgency * share * share /
+                                     std::sqrt(static_cast<float>(layout.get_group_size())) ||
                       (state_.comparator.is_due() && state_.sites.get_neighbor_count() > 0);
     if (has_digest) {
       has_digest = co_await builder_.build_body(slicer, period, codeword, digest_capacity_bytes,
@@ -253,10 +252,12 @@ Task<> Disseminator::build_report_frame(Slicer& slicer, ReportIndex index, Codew
   state_.codec.encode_bare_report(codeword, body, table_summary, capacity_bytes);
 }
 
-bool Disseminator::may_need_extra_frame(IncidentTimeUs time_us, std::int64_t horizon_us) {
+Task<bool> Disseminator::may_need_extra_frame(Slicer& slicer, IncidentTimeUs time_us,
+                                              std::int64_t horizon_us) {
   advance_time(time_us);
-  return get_urgency(to_time_cs(time_us + horizon_us)) >= min_projected_urgency &&
-         access_.draw_attempt(scanner_.get_priority(), horizon_us);
+  const float urgency = co_await get_urgency(slicer, to_time_cs(time_us + horizon_us));
+  co_return urgency >=
+      min_projected_urgency&& access_.draw_attempt(scanner_.get_priority(), horizon_us);
 }
 
 Task<std::optional<Slot>> Disseminator::build_extra_frame(Slicer& slicer, IncidentTimeUs time_us,
@@ -265,8 +266,11 @@ Task<std::optional<Slot>> Disseminator::build_extra_frame(Slicer& slicer, Incide
   const SlotLayout& layout = state_.context.layout;
   const Period period = layout.get_period(slot);
   advance_time(time_us, period);
-  if (layout.get_end_index(period) != state_.window.get_end() ||
-      get_urgency(state_.context.now_cs) < 1) {
+  if (layout.get_end_index(period) != state_.window.get_end()) {
+    co_return std::nullopt;
+  }
+  const float urgency = co_await get_urgency(slicer, state_.context.now_cs);
+  if (urgency < 1) {
     co_return std::nullopt;
   }
   const bool has_body =

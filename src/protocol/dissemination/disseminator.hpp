@@ -45,7 +45,7 @@ class Disseminator {
 
   /// True if an extra frame may become due within `horizon_us`, and the radio is to contend for it.
   /// Otherwise, call it again after that time.
-  bool may_need_extra_frame(IncidentTimeUs time_us, std::int64_t horizon_us);
+  Task<bool> may_need_extra_frame(Slicer& slicer, IncidentTimeUs time_us, std::int64_t horizon_us);
   /// Returns the next slot in which to call `build_extra_frame`, with its backoff.
   [[nodiscard]] Slot draw_extra_slot(IncidentTimeUs time_us) const {
     return access_.extend_slot(access_.draw_backoff(access_.draw_slot(time_us)));
@@ -86,7 +86,7 @@ class Disseminator {
                                     std::span<const std::uint8_t> bytes,
                                     std::optional<Codeword>& own_codeword);
   /// Returns `DemandScanner::scan_demand`, with the newest notices.
-  float get_urgency(TimeCs time_cs);
+  Task<float> get_urgency(Slicer& slicer, TimeCs time_cs);
   [[nodiscard]] ReportIndex get_report_index(const Slot& slot, RadioId owner) const {
     return ReportIndex{slot.round} * state_.context.radio_count + owner;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <numeric>
 
 #include "protocol/platform/prefetch.hpp"
@@ -55,13 +56,19 @@ std::span<const DigestEntry> get_current_entries(const Digest& digest, const Rep
 using RequestDeficits = std::array<int, column_count - site_count>;
 
 RIDGELINE_VECTOR_CLONES
-RequestDeficits sum_request_deficits(const Digest& digest, ReportWindow& window) {
+RequestDeficits sum_request_deficits(const Digest& digest, std::span<const DigestEntry> entries,
+                                     ReportWindow& window) {
   RequestDeficits deficits{};
   window.visit_entries(
-      digest, get_current_entries(digest, window),
-      [&](DigestEntry entry, const Report& report) __attribute__((always_inline)) {
+      digest, entries, [&](DigestEntry entry, const Report& report) __attribute__((always_inline)) {
         const auto columns = static_cast<std::uint32_t>(report.demand >> site_count);
         const int width = report.width & -static_cast<int>(entry.status == ReportStatus::held);
+        // A microcontroller has no vector instructions, and most columns are clear.
+        if constexpr (sizeof(void*) == 4) {
+          visit_columns(width != 0 ? columns : 0,
+                        [&](std::size_t column) { deficits[column] += width; });
+          return;
+        }
         for (std::uint32_t column = 0; column < RequestDeficits().size(); ++column) {
           deficits[column] += width & -static_cast<int>(columns >> column & 1U);
         }
@@ -164,7 +171,8 @@ Task<> FrameReceiver::receive_frame(Slicer& slicer, Period period, RadioId sende
   }
   if (state_.context.backlog_share > 0 && !digest->is_plain &&
       digest->bitmap_depth + digest->batch_round_count > 0) {
-    sender.unreached |= find_unserved(*digest) & ~(sender.column | sender.site);
+    const ColumnMask unserved = co_await find_unserved(slicer, *digest);
+    sender.unreached |= unserved & ~(sender.column | sender.site);
   }
   co_await read_entries(slicer, *digest, sender);
   co_await read_payload(slicer, period, *digest, sender_id);
@@ -185,8 +193,15 @@ Task<> FrameReceiver::receive_frame(Slicer& slicer, Period period, RadioId sende
   state_.startup.record_received(*digest, sender.column, sender.is_near);
 }
 
-ColumnMask FrameReceiver::find_unserved(const Digest& digest) const {
-  const RequestDeficits deficits = sum_request_deficits(digest, state_.window);
+Task<ColumnMask> FrameReceiver::find_unserved(Slicer& slicer, const Digest& digest) const {
+  RequestDeficits deficits{};
+  for (std::span rest = get_current_entries(digest, state_.window); !rest.empty();) {
+    const std::span entries = rest.first(std::min<std::size_t>(rest.size(), 256));
+    rest = rest.subspan(entries.size());
+    std::ranges::transform(deficits, sum_request_deficits(digest, entries, state_.window),
+                           deficits.begin(), std::plus());
+    co_await slicer.check_slice();
+  }
   const int row_count =
       std::reduce(digest.parity.row_counts.begin(), digest.parity.row_counts.end(), 0);
   ColumnMask columns = 0;
@@ -194,7 +209,7 @@ ColumnMask FrameReceiver::find_unserved(const Digest& digest) const {
     columns |= ColumnMask{deficits[column] > unserved_row_factor * row_count}
                << (site_count + column);
   }
-  return columns;
+  co_return columns;
 }
 
 void FrameReceiver::read_anchors(const Digest& digest, const Sender& sender) {

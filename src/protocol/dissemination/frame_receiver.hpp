@@ -55,7 +55,7 @@ class FrameReceiver final : private CodewordStore {
   void record_event(ReportIndex index, ReportEvent event) const;
 
   /// Returns the request columns that lack far more of the named reports than the parity covers.
-  [[nodiscard]] ColumnMask find_unserved(const Digest& digest) const;
+  Task<ColumnMask> find_unserved(Slicer& slicer, const Digest& digest) const;
   void read_anchors(const Digest& digest, const Sender& sender);
   void clear_omitted_demand(const Digest& digest);
   /// Returns the columns that may still lack a report which `digest` names as held.

@@ -7,6 +7,7 @@
 
 #include "protocol/dissemination/gossip_context.hpp"
 #include "protocol/platform/index_ring.hpp"
+#include "protocol/platform/task.hpp"
 #include "protocol/state/subject_table.hpp"
 #include "protocol/wire/conflict_quarantine.hpp"
 #include "protocol/wire/gossip_message.hpp"
@@ -156,6 +157,16 @@ class ReportWindow {
     end_index = std::min(end_index, end_index_);
     prefetch_active_reports(end_index);
     visit_active_reports(begin_index_, end_index, visit);
+  }
+  /// The same for the whole window, in slices.
+  template <typename Visit>
+  Task<> visit_active_reports(Slicer& slicer, Visit visit) {
+    constexpr ReportIndex slice_size = 256;
+    prefetch_active_reports(end_index_);
+    for (ReportIndex begin = begin_index_; begin < end_index_; begin += slice_size) {
+      visit_active_reports(begin, std::min(begin + slice_size, end_index_), visit);
+      co_await slicer.check_slice();
+    }
   }
   /// The same for a range within the window.
   template <typename Visit>

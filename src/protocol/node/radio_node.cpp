@@ -83,7 +83,7 @@ bool RadioNode::update_clock(LocalTimeUs now_us, const GnssSample& sample,
     if (!radio_.table.has_base(radio_.context.get_own_id())) {
       restart_own_chain();
     }
-    slots_.handle_clock_step(now_us);
+    slots_.handle_clock_step(get_slicer(), now_us).finish();
     run_tick(get_slicer(), now_us).finish();
   }
   slots_.update_report_time(now_us);
@@ -214,7 +214,7 @@ Task<> RadioNode::run_due_actions(Slicer& slicer, LocalTimeUs now_us) {
   }
   if (now_us >= reconciler_.get_next_timeout()) {
     co_await slicer.check_slice();
-    reconciler_.handle_timeout(now_us, get_verified_time_s(now_us));
+    co_await reconciler_.handle_timeout(slicer, now_us, get_verified_time_s(now_us));
   }
 }
 

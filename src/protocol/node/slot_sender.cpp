@@ -23,12 +23,12 @@ SlotSender::SlotSender(RadioState& radio, const SampleHistory& history, Reconcil
       disseminator_(context_, radio_.table, radio_.emergency),
       reconciler_(reconciler) {}
 
-void SlotSender::handle_clock_step(LocalTimeUs now_us) {
+Task<> SlotSender::handle_clock_step(Slicer& slicer, LocalTimeUs now_us) {
   disseminator_.handle_discontinuity(get_time_us(now_us));
   radio_.link.forget_conditional_frame();
   decoding_us_ = no_timeout;
   used_period_ = -1;
-  plan_extra_frame(now_us);
+  co_await plan_extra_frame(slicer, now_us);
   plan_report(now_us, 0);
   reconciler_.handle_discontinuity(now_us);
 }
@@ -77,7 +77,7 @@ Task<> SlotSender::run_due_actions(Slicer& slicer, LocalTimeUs now_us) {
   }
   if (now_us >= extra_us_ && !extra_slot_) {
     co_await slicer.check_slice();
-    plan_extra_frame(now_us);
+    co_await plan_extra_frame(slicer, now_us);
   }
   if (now_us >= extra_us_ && !extra_body_) {
     co_await slicer.check_slice();
@@ -180,20 +180,24 @@ Task<> SlotSender::send_report(Slicer& slicer, LocalTimeUs now_us) {
   }
 }
 
-void SlotSender::plan_extra_frame(LocalTimeUs now_us) {
+Task<> SlotSender::plan_extra_frame(Slicer& slicer, LocalTimeUs now_us) {
   const IncidentTimeUs time_us = get_time_us(now_us);
   extra_body_.reset();
   // Its frames would keep the neighbors from correcting the time that it has taken from them.
   const bool has_lost_time_source =
       radio_.clock.get_source(now_us) == TimeSource::mesh &&
       now_us - owner_frame_us_ > context_.schedule.get_round_s() * microseconds_per_second;
-  if (!radio_.clock.is_verified() || has_lost_time_source ||
-      !disseminator_.may_need_extra_frame(time_us, planning_interval_us)) {
+  bool is_contending = radio_.clock.is_verified() && !has_lost_time_source;
+  if (is_contending) {
+    is_contending =
+        co_await disseminator_.may_need_extra_frame(slicer, time_us, planning_interval_us);
+  }
+  if (!is_contending) {
     extra_slot_.reset();
     // The quarter keeps a clock correction from causing a second check at once.
     const std::int64_t phase_us = (time_us + planning_interval_us / 4) % planning_interval_us;
     extra_us_ = now_us + planning_interval_us + planning_interval_us / 4 - phase_us;
-    return;
+    co_return;
   }
   const std::int64_t lead_us =
       2 * context_.provisioning.transmit_lead_us + context_.schedule.get_turnaround_us();
@@ -221,7 +225,7 @@ Task<> SlotSender::build_extra_frame(Slicer& slicer, LocalTimeUs now_us) {
     extra_slot_ = slot;
     extra_us_ = radio_.link.get_submit_time_us(*extra_slot_);
   } else {
-    plan_extra_frame(now_us);
+    co_await plan_extra_frame(slicer, now_us);
   }
 }
 
@@ -233,7 +237,7 @@ Task<> SlotSender::send_extra_frame(Slicer& slicer, LocalTimeUs now_us) {
     co_await disseminator_.handle_sent_frame(slicer, *extra_slot_, body);
   }
   co_await slicer.check_slice();
-  plan_extra_frame(now_us);
+  co_await plan_extra_frame(slicer, now_us);
 }
 
 Task<> SlotSender::handle_transmit_result(Slicer& slicer, LocalTimeUs start_us, bool is_sent) {

@@ -16,7 +16,7 @@ class SlotSender {
   SlotSender(RadioState& radio, const SampleHistory& history, Reconciler& reconciler);
 
   /// The clock has been set for the first time, or has stepped.
-  void handle_clock_step(LocalTimeUs now_us);
+  Task<> handle_clock_step(Slicer& slicer, LocalTimeUs now_us);
   /// Follows each accepted GNSS time, which may have moved the slots on the local clock.
   void update_report_time(LocalTimeUs now_us);
   Task<> receive_frame(Slicer& slicer, LocalTimeUs now_us, const OpenedFrame& frame,
@@ -53,7 +53,7 @@ class SlotSender {
   std::size_t get_digest_capacity(LocalTimeUs now_us, const Slot& slot);
 
   /// Selects a slot to contend for if an extra frame may become due, or else the next check.
-  void plan_extra_frame(LocalTimeUs now_us);
+  Task<> plan_extra_frame(Slicer& slicer, LocalTimeUs now_us);
   Task<> build_extra_frame(Slicer& slicer, LocalTimeUs now_us);
   Task<> send_extra_frame(Slicer& slicer, LocalTimeUs now_us);
 

@@ -60,10 +60,12 @@ std::size_t FrameFitter::get_capacity(LocalTimeUs now_us, const ExchangeMessage&
   return allowed_bytes < min_bytes ? 0 : std::min(allowed_bytes, max_bytes);
 }
 
-std::size_t FrameFitter::seal_message(ExchangeMessage& message, std::span<std::uint8_t> buffer) {
+Task<std::size_t> FrameFitter::seal_message(Slicer& slicer, ExchangeMessage& message,
+                                            std::span<std::uint8_t> buffer) {
   std::size_t size = codec_.seal_message(message, buffer);
   while (size > buffer.size() &&
          message.bucket_hashes.size() + message.versions.size() + message.entries.size() > 1) {
+    co_await slicer.check_slice();
     const std::size_t version_count = message.versions.size();
     const std::size_t entry_count = message.entries.size();
     shorten_list(buffer.size(), size, message.entries);
@@ -84,9 +86,9 @@ std::size_t FrameFitter::seal_message(ExchangeMessage& message, std::span<std::u
         flag_codec_.seal_message({FlagMessageKind::echo, message.entries[0].index, *notice},
                                  message.nonce),
         buffer.begin());
-    return flag_frame_bytes;
+    co_return flag_frame_bytes;
   }
-  return size;
+  co_return size;
 }
 
 IncidentTimeUs FrameFitter::get_start_time_us(LocalTimeUs now_us) const {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 
+#include "protocol/platform/task.hpp"
 #include "protocol/reconciliation/replicated_table.hpp"
 #include "protocol/wire/scheduled_flag_codec.hpp"
 
@@ -22,7 +23,8 @@ class FrameFitter {
   /// Returns the largest payload that the budgets allow for `message`, or 0 to wait for more.
   std::size_t get_capacity(LocalTimeUs now_us, const ExchangeMessage& message);
   /// Shortens `message` until it fits `buffer`, and returns the size of its frame.
-  std::size_t seal_message(ExchangeMessage& message, std::span<std::uint8_t> buffer);
+  Task<std::size_t> seal_message(Slicer& slicer, ExchangeMessage& message,
+                                 std::span<std::uint8_t> buffer);
   /// Returns 0 if a frame that is sent now lies between two owners' reports, or with
   /// `needs_capture` starts together with a long slot.
   [[nodiscard]] LocalTimeUs draw_slot_wait_us(LocalTimeUs now_us, std::size_t payload_bytes,

@@ -392,7 +392,7 @@ void Reconciler::record_busy_channel(LocalTimeUs now_us) {
   }
 }
 
-void Reconciler::send_message(LocalTimeUs now_us) {
+Task<> Reconciler::send_message(Slicer& slicer, LocalTimeUs now_us) {
   std::array<std::uint8_t, max_frame_payload_bytes> buffer{};
   std::size_t size = flag_frame_bytes;
   std::uint8_t power_index = 0;
@@ -401,14 +401,14 @@ void Reconciler::send_message(LocalTimeUs now_us) {
     const std::size_t capacity = fitter_.get_capacity(now_us, *message);
     if (capacity == 0) {
       sender_.set_retry_time(now_us + min_reply_delay_us);
-      return;
+      co_return;
     }
-    size = fitter_.seal_message(*message, std::span(buffer).first(capacity));
+    size = co_await fitter_.seal_message(slicer, *message, std::span(buffer).first(capacity));
     power_index = message->power_index;
     is_fetch = message->step == ExchangeStep::query || message->is_answer();
     if (size > capacity) {
       record_sent(now_us, size);
-      return;
+      co_return;
     }
   } else {
     std::ranges::copy(flag_codec_.seal_message(*std::get_if<FlagMessage>(&message_),
@@ -427,7 +427,7 @@ void Reconciler::send_message(LocalTimeUs now_us) {
           needs_capture);
       wait_us > 0) {
     sender_.set_retry_time(now_us + wait_us);
-    return;
+    co_return;
   }
   const UnslottedSender::Outcome outcome =
       sender_.send_frame(now_us, std::span(buffer).first(size), power_index, max_deferral_count);
@@ -441,11 +441,14 @@ void Reconciler::send_message(LocalTimeUs now_us) {
   }
 }
 
-void Reconciler::handle_timeout(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s) {
+Task<> Reconciler::handle_timeout(Slicer& slicer, LocalTimeUs now_us,
+                                  std::optional<IncidentTimeS> now_s) {
   sender_.forget_pending_frame();
   table_.update_cutoff(now_us);
+  co_await slicer.check_slice();
   if (select_message(now_us, now_s)) {
-    send_message(now_us);
+    co_await slicer.check_slice();
+    co_await send_message(slicer, now_us);
   } else {
     sender_.reset_attempts();
   }

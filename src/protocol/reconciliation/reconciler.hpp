@@ -34,7 +34,7 @@ class Reconciler {
   /// those, and then reads no more of the payload.
   Task<bool> receive_frame(Slicer& slicer, LocalTimeUs now_us, const ReceivedFrame& frame);
   /// Call at or after `get_next_timeout`. `now_s` is the time of a verified clock.
-  void handle_timeout(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s);
+  Task<> handle_timeout(Slicer& slicer, LocalTimeUs now_us, std::optional<IncidentTimeS> now_s);
   void handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent);
   [[nodiscard]] LocalTimeUs get_next_timeout() const { return timeout_us_; }
   /// Returns the least time from a frame or a tick to a frame that it causes.
@@ -90,7 +90,7 @@ class Reconciler {
   }
   [[nodiscard]] bool should_send_summary(LocalTimeUs now_us) const;
   void record_busy_channel(LocalTimeUs now_us);
-  void send_message(LocalTimeUs now_us);
+  Task<> send_message(Slicer& slicer, LocalTimeUs now_us);
   void record_sent(LocalTimeUs now_us, std::size_t payload_bytes);
   void update_timeout();
 

@@ -56,11 +56,6 @@ Cell rotate_cell(Cell cell, int turn) {
                            (center.east_cm * sine + center.north_cm * cosine) / 1000);
 }
 
-std::uint32_t get_ring(Cell cell) {
-  return static_cast<std::uint32_t>(
-      std::max({std::abs(cell.column), std::abs(cell.row), std::abs(cell.column + cell.row)}));
-}
-
 std::uint32_t get_ring_index(Cell cell) {
   const std::uint32_t ring = get_ring(cell);
   // Rotates by -60 degrees until the cell lies on the first side of the ring.

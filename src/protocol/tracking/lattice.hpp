@@ -57,7 +57,10 @@ Cell scale_cell(Cell cell, std::int64_t numerator, std::int64_t denominator);
 Cell rotate_cell(Cell cell, int turn);
 
 /// Returns the number of lattice steps from the origin. Ring `k > 0` has `6 * k` cells.
-std::uint32_t get_ring(Cell cell);
+inline std::uint32_t get_ring(Cell cell) {
+  return static_cast<std::uint32_t>(
+      std::max({std::abs(cell.column), std::abs(cell.row), std::abs(cell.column + cell.row)}));
+}
 /// Returns the cell's counterclockwise index in its ring, which must not be 0.
 std::uint32_t get_ring_index(Cell cell);
 /// Returns the cell with the index `side * ring + offset` in its ring.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 #include <utility>
 
 #include "protocol/platform/byte_order.hpp"
@@ -67,8 +68,7 @@ class DigestCoder {
     coder_.account(Purpose::delta);
     code_notices(fits);
     coder_.account(Purpose::header);
-    co_await slicer.check_slice();
-    code_anchors(fits);
+    co_await code_anchors(slicer, fits);
     coder_.account(Purpose::anchor);
   }
 
@@ -176,9 +176,9 @@ class DigestCoder {
   }
 
   template <typename Fits>
-  void code_anchors(Fits fits) {
+  Task<> code_anchors(Slicer& slicer, Fits fits) {
     if (!code_continuation(8, digest_.anchors, 0)) {
-      return;
+      co_return;
     }
     ReportModel model;
     std::array<NumberModel, 3> number_models;
@@ -197,6 +197,7 @@ class DigestCoder {
       code_earlier_time(age_model, entry.track.confirmed_time_s, entry.track.fix_time_s);
       model.code_anchor(coder_, entry.track);
       require(coder_, entry.track.attributes.time_error_level == 0);
+      co_await slicer.check_slice();
     } while (fits(++count) && code_continuation(count < 4 ? 2 : 0, digest_.anchors, count));
   }
 
@@ -369,20 +370,32 @@ void code_table_summary(Coder& coder, std::uint32_t& summary) {
   }
 }
 
-/// Calls `code(coder, fits)` on a scratch encoder. Returns the number of elements that fit
-/// `capacity_bits`, and their bits.
-template <typename Code>
-std::pair<std::size_t, float> count_fitting(const Context& context, Digest& digest,
-                                            float capacity_bits, Code code) {
-  RangeEncoder encoder({});
-  DigestCoder coder(encoder, context, digest);
-  std::pair<std::size_t, float> result{0, 0.0F};
-  code(coder, [&](std::size_t count) {
+/// Counts the elements of a sequence that fit `capacity_bits`, on a scratch encoder.
+struct FitCounter {
+  FitCounter(const Context& context, Digest& digest, float capacity)
+      : coder(encoder, context, digest), capacity_bits(capacity) {}
+
+  /// The `fits` of `coder`.
+  bool operator()(std::size_t count) {
     const float bit_count = encoder.get_bit_count();
     result = bit_count <= capacity_bits ? std::pair(count, bit_count) : result;
     return bit_count <= capacity_bits;
-  });
-  return result;
+  }
+
+  RangeEncoder encoder{{}};
+  DigestCoder<RangeEncoder> coder;
+  float capacity_bits;
+  /// The number of elements that fit, and their bits.
+  std::pair<std::size_t, float> result{0, 0.0F};
+};
+
+/// Calls `code(coder, fits)`, and returns `FitCounter::result`.
+template <typename Code>
+std::pair<std::size_t, float> count_fitting(const Context& context, Digest& digest,
+                                            float capacity_bits, Code code) {
+  FitCounter counter(context, digest, capacity_bits);
+  code(counter.coder, std::ref(counter));
+  return counter.result;
 }
 
 }  // namespace
@@ -469,11 +482,11 @@ float MessageCodec::fit_missing_set(Digest& digest, float capacity_bits) const {
   return result.second;
 }
 
-float MessageCodec::fit_anchors(Digest& digest, float capacity_bits) const {
-  const auto [count, bit_count] = count_fitting(
-      context_, digest, capacity_bits, [](auto& coder, auto fits) { coder.code_anchors(fits); });
-  digest.anchors.truncate(count);
-  return bit_count;
+Task<float> MessageCodec::fit_anchors(Slicer& slicer, Digest& digest, float capacity_bits) const {
+  FitCounter counter(context_, digest, capacity_bits);
+  co_await counter.coder.code_anchors(slicer, std::ref(counter));
+  digest.anchors.truncate(counter.result.first);
+  co_return counter.result.second;
 }
 
 float MessageCodec::fit_notices(Digest& digest, float capacity_bits) const {

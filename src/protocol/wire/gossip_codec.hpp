@@ -56,7 +56,7 @@ class MessageCodec {
 
   /// These shorten one part of `digest` to at most `capacity_bits`, and return its bits.
   float fit_missing_set(Digest& digest, float capacity_bits) const;
-  float fit_anchors(Digest& digest, float capacity_bits) const;
+  Task<float> fit_anchors(Slicer& slicer, Digest& digest, float capacity_bits) const;
   float fit_notices(Digest& digest, float capacity_bits) const;
   float fit_orders(Digest& digest, float capacity_bits) const;
   /// Returns the bits of the fields that precede the missing set.

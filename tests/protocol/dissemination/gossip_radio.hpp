@@ -56,7 +56,7 @@ struct BasicGossipRadio {
   }
   ColumnMask update_sites() { return state.sites.update_sites(slicer).finish(); }
   float scan_demand(float delay_s = 0) {
-    return scanner.scan_demand(state.context.now_cs + to_centiseconds(delay_s));
+    return scanner.scan_demand(slicer, state.context.now_cs + to_centiseconds(delay_s)).finish();
   }
   /// Returns an extra frame with the present demand, and records it as sent.
   Body send_digest(std::size_t capacity_bytes = 240) {
