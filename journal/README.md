@@ -40,6 +40,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 ## Storage, settings and keys
 
 - [Storage that flash survives, and the processor's load](flash-log.md)
+- [No call over 5 ms on a Cortex-M4](processor-slices.md)
 - [Opening the state of the removed protocols](state-conversion.md)
 - [Binding what gives a position its meaning](position-parameters.md)
 - [Radios with one key and different settings](setting-mismatches.md)
