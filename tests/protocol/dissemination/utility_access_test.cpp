@@ -17,7 +17,7 @@ struct ForwardingRadio : BasicGossipRadio<RadioCount> {
     for (RadioId neighbor = 1; neighbor <= 8; ++neighbor) {
       this->add_neighbor(neighbor, 300 * neighbor);
     }
-    this->state.sites.update_sites();
+    this->update_sites();
     for (RadioId subject = RadioCount - report_count; subject < RadioCount; ++subject) {
       this->store_track(subject, 1);
       this->state.window.store_report(this->get_index(subject), 0b11);
