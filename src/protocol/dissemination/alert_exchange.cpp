@@ -14,6 +14,11 @@ constexpr std::int64_t interval_us = 600'000;
 constexpr std::uint8_t max_copy_count = 3;
 /// News is forwarded after a random delay, in which neighbors can hear each other's copies.
 constexpr int forwarding_window_us = 400'000;
+/// Collisions hide those copies if many radios break the limits at once. So after a burst, each
+/// frame postpones its sender's next one by this many airtimes per radio that may contend.
+constexpr std::int64_t burst_airtime_us = 100'000;
+constexpr int airtime_spacing = 6;
+constexpr RadioId max_contender_count = 100;
 
 std::uint64_t pack_alert(const LimitAlert& alert) {
   return alert.subject | std::uint64_t{alert.motion} << 16U |
@@ -96,7 +101,17 @@ bool AlertExchange::receive_frame(LocalTimeUs now_us, std::span<const std::uint8
   return true;
 }
 
+LocalTimeUs AlertExchange::get_repayment_us(std::int64_t airtime_us) const {
+  return airtime_us * airtime_spacing *
+         std::min<RadioId>(context_.provisioning.radio_count, max_contender_count);
+}
+
 void AlertExchange::handle_timeout(LocalTimeUs now_us) {
+  if (const LocalTimeUs earliest_us = repaid_us_ - get_repayment_us(burst_airtime_us);
+      now_us < earliest_us) {
+    send_us_ = earliest_us + context_.draw_index(forwarding_window_us);
+    return;
+  }
   if (const LocalTimeUs wait_us = link_.draw_unslotted_wait_us(now_us); wait_us > 0) {
     send_us_ = now_us + wait_us;
     return;
@@ -120,10 +135,13 @@ void AlertExchange::handle_timeout(LocalTimeUs now_us) {
   if (frame.body_bytes > 0) {
     frame.nonce = context_.platform.get_random();
     MarkedFrame::Buffer buffer;
-    if (!link_.send_unslotted(now_us, seal_marked_frame(link_.get_cipher(), frame, buffer), true)) {
+    const auto payload = seal_marked_frame(link_.get_cipher(), frame, buffer);
+    if (!link_.send_unslotted(now_us, payload, true)) {
       send_us_ = now_us + link_.draw_deferral_us();
       return;
     }
+    repaid_us_ = std::max(repaid_us_, now_us) +
+                 get_repayment_us(get_airtime_us(context_.provisioning.radio, payload.size()));
   }
   std::for_each(alerts_.begin(), end, [](HeldAlert& held) {
     held.remaining_count -= held.remaining_count > 0 ? 1 : 0;

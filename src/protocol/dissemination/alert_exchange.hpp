@@ -51,6 +51,7 @@ class AlertExchange {
     return view_.get_shown_sample_time_s(alert.subject) >= alert.time_s;
   }
   [[nodiscard]] bool is_expired(LocalTimeUs now_us, const LimitAlert& alert) const;
+  [[nodiscard]] LocalTimeUs get_repayment_us(std::int64_t airtime_us) const;
   /// Returns true if the alert is news, and is held.
   bool merge_alert(LocalTimeUs now_us, const LimitAlert& alert);
 
@@ -60,6 +61,8 @@ class AlertExchange {
   const MapView& view_;
   std::vector<HeldAlert> alerts_;
   LocalTimeUs send_us_ = no_timeout;
+  /// When the pauses for all frames so far have passed.
+  LocalTimeUs repaid_us_ = 0;
 };
 
 }  // namespace ridgeline::core

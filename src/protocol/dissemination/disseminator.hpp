@@ -60,6 +60,9 @@ class Disseminator {
   [[nodiscard]] bool has_backlog() const;
   [[nodiscard]] float get_price() const { return state_.load.get_price(); }
   [[nodiscard]] int get_neighbor_count() const { return state_.sites.get_neighbor_count(); }
+  [[nodiscard]] float get_contender_count() const {
+    return state_.contention.get_contender_count();
+  }
   [[nodiscard]] float get_reception_share() const {
     return state_.contention.get_reception_share();
   }

@@ -29,6 +29,8 @@ constexpr int min_lagging_report_count = 32;
 /// Batches can also leave a whole crew behind. Its strong neighbors serve it from this count.
 constexpr int min_remote_lagging_count = 400;
 constexpr float min_remote_margin_db = 12;
+/// A responder that is heard with this margin probably holds the same tracks.
+constexpr float min_responder_margin_db = 5;
 
 /// Returns the entries of `digest` whose reports have not left `window`.
 std::span<const DigestEntry> get_current_entries(const Digest& digest, const ReportWindow& window) {
@@ -233,7 +235,15 @@ void FrameReceiver::read_anchors(const Digest& digest, const Sender& sender) {
           subject, is_common_boot ? state_.sites.get_sites() : state_.sites.get_established_sites(),
           state_.context.now_cs, false);
     }
-    state_.anchors.record_overheard(subject, sender.unreached, is_new);
+    const bool is_outdated =
+        !is_new && state_.context.layout.get_group_size() == 1 &&
+        state_.table[subject].track.confirmed_time_s - track.confirmed_time_s >=
+            2 * state_.context.round_s;
+    if (is_outdated) {
+      state_.anchors.add_demand(subject, sender.column, state_.context.now_cs, false);
+    } else {
+      state_.anchors.record_overheard(subject, sender.unreached, is_new);
+    }
   }
 }
 
@@ -367,7 +377,13 @@ inline void FrameReceiver::read_request(const Digest& digest, const DigestEntry&
   const bool is_old = window.is_old(index);
   const bool is_named =
       digest.responder == context.own_id || (is_old && report.subject == context.own_id);
-  if ((is_named || !digest.responder) && !window.needs_anchor(report.subject)) {
+  // Across a weak link, the named neighbor lacks the base too. With grouped slots, requests are
+  // often that old without one.
+  const bool is_sole_source =
+      is_old && digest.responder && context.layout.get_group_size() == 1 &&
+      !(state_.sites.is_neighbor(*digest.responder) &&
+        state_.sites.get_margin_db(*digest.responder) >= min_responder_margin_db);
+  if ((is_named || is_sole_source || !digest.responder) && !window.needs_anchor(report.subject)) {
     state_.anchors.add_demand(report.subject, sender.column, context.now_cs, is_named && is_old);
   }
 }

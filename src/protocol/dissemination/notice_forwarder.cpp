@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 #include <utility>
 
 #include "protocol/platform/hash.hpp"
@@ -20,6 +21,10 @@ constexpr float copy_weight_gain = 1.1F;
 constexpr float jammed_forwarder_count = 4;
 /// A radio hears about two digests a second on a congested channel, and each repeats one range.
 constexpr float repetition_timeout_s = 15;
+/// Among more contenders, comparisons fail too often even for a few notices.
+constexpr float min_congested_contender_count = 100;
+/// The first reports of a start have spread after this many rounds.
+constexpr int report_round_count = 3;
 
 }  // namespace
 
@@ -40,9 +45,40 @@ void NoticeForwarder::clear() {
   table_hash_ = table_.get_notices_hash();
   pending_count_ = 0;
   repeated_ranges_ = 0;
+  unreported_cs_ = context_.start_cs + 100 * report_round_count * context_.round_s;
+}
+
+void NoticeForwarder::queue_unreported_notices() {
+  const auto is_unreported = [&](RadioId subject) {
+    return table_.get_notice(subject).notice.time_s != 0 && !table_.is_notice_deferrable(subject);
+  };
+  int count = 0;
+  for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
+    count += is_unreported(subject) ? 1 : 0;
+  }
+  if (!table_.has_many_deferrable_notices() || count > max_unweighted_count) {
+    return;
+  }
+  since_cs_ = has_demand() ? since_cs_ : context_.now_cs;
+  for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
+    if (is_unreported(subject)) {
+      add_demand(subject);
+    }
+  }
+}
+
+void NoticeForwarder::add_demand(RadioId subject) {
+  auto& demands = states_[subject].demands;
+  pending_count_ -= demands[0] != 0 ? 1 : 0;
+  demands.fill(static_cast<std::uint32_t>(sites_.get_sites()));
+  pending_count_ += demands[0] != 0 ? 1 : 0;
 }
 
 void NoticeForwarder::queue_changes() {
+  if (context_.now_cs >= unreported_cs_) {
+    unreported_cs_ = std::numeric_limits<TimeCs>::max();
+    queue_unreported_notices();
+  }
   if (std::exchange(table_hash_, table_.get_notices_hash()) == table_.get_notices_hash()) {
     return;
   }
@@ -61,9 +97,7 @@ void NoticeForwarder::queue_changes() {
     } else if (std::exchange(state.hash, hash) != hash &&
                table_.get_notice(subject).notice.time_s >= min_time_s &&
                (subject == context_.own_id || draw_forwarding())) {
-      pending_count_ -= state.demands[0] != 0 ? 1 : 0;
-      state.demands.fill(static_cast<std::uint32_t>(sites_.get_sites()));
-      pending_count_ += state.demands[0] != 0 ? 1 : 0;
+      add_demand(subject);
     }
   }
 }
@@ -136,7 +170,8 @@ void NoticeForwarder::repeat_notices(NoticeRangeMask ranges) {
   if (context_.now_cs >= repetition_end_cs_) {
     repeated_ranges_ = 0;
   }
-  if (ranges != 0 && table_.has_many_notices()) {
+  if (ranges != 0 && (table_.has_many_notices() ||
+                      contention_.get_contender_count() > min_congested_contender_count)) {
     repeated_ranges_ |= ranges;
     repetition_end_cs_ = context_.now_cs + to_centiseconds(repetition_timeout_s);
   }

@@ -23,10 +23,9 @@ class NoticeForwarder {
   /// The frame has reached all sites but `unreached`.
   void record_received(const Digest& digest, ColumnMask unreached);
   void record_sent(const Digest& digest);
-  /// A neighbor has other notices in `ranges`. If the table has many, each digest
-  /// repeats one of them for a while, but no frame is sent for that. A comparison of so many
-  /// notices takes several exchange frames, most of which a congested channel destroys. Call once a
-  /// second.
+  /// A neighbor has other notices in `ranges`. If the table has many, or the channel is congested,
+  /// each digest repeats one of them for a while, but no frame is sent for that. A comparison takes
+  /// several exchange frames, most of which a congested channel destroys. Call once a second.
   void repeat_notices(NoticeRangeMask ranges);
 
   [[nodiscard]] bool has_demand() const { return pending_count_ > 0; }
@@ -50,6 +49,11 @@ class NoticeForwarder {
   void list_repeated_range(Digest& digest) const;
   void record_copy(RadioId subject, ColumnMask unreached);
 
+  /// While reports spread most raises, comparisons are rare. So this floods the few notices that no
+  /// report states.
+  void queue_unreported_notices();
+  void add_demand(RadioId subject);
+
   const GossipContext& context_;
   SubjectTable& table_;
   OwnEmergency& own_;
@@ -63,6 +67,8 @@ class NoticeForwarder {
   TimeCs since_cs_ = 0;
   int next_subject_ = 0;
   NoticeRangeMask repeated_ranges_ = 0;
+  /// When `queue_unreported_notices` is due.
+  TimeCs unreported_cs_ = 0;
   TimeCs repetition_end_cs_ = 0;
 };
 

@@ -48,6 +48,7 @@ Task<> SlotSender::handle_tick(Slicer& slicer, LocalTimeUs now_us) {
   if (disseminator_.has_backlog()) {
     reconciler_.record_backlog(now_us);
   }
+  reconciler_.record_contention(disseminator_.get_contender_count());
   reconciler_.set_price(disseminator_.get_price());
   reconciler_.set_reception(disseminator_.get_neighbor_count(),
                             disseminator_.get_reception_share());

@@ -28,8 +28,8 @@ constexpr int max_skipped_count = 8;
 
 }  // namespace
 
-Announcer::Announcer(RadioState& radio, const Throttle& throttle)
-    : radio_(radio), own_(radio.emergency), throttle_(throttle) {
+Announcer::Announcer(RadioState& radio, const Throttle& throttle, AirtimeShare& airtime)
+    : radio_(radio), own_(radio.emergency), throttle_(throttle), airtime_(airtime) {
   echoes_.reserve(max_echo_count);
 }
 
@@ -100,6 +100,7 @@ void Announcer::receive_message(LocalTimeUs now_us, const FlagMessage& message) 
   }
   radio_.table.merge_notice(message.subject, message.notice);
   if (message.kind == FlagMessageKind::announcement) {
+    airtime_.record_sender(message.subject, TrafficClass::announcement);
     std::erase_if(echoes_, [&](const Echo& echo) { return echo.subject == message.subject; });
     if (echoes_.size() < max_echo_count &&
         throttle_.draw_participation(0, Throttle::Need::one_copy)) {
@@ -134,7 +135,9 @@ std::optional<FlagMessage> Announcer::find_announcement(LocalTimeUs now_us) {
     announcement_us_ = no_timeout;
     return std::nullopt;
   }
-  if (is_load_above(now_us, max_announcement_load) && skipped_count_ < max_skipped_count) {
+  if ((is_load_above(now_us, max_announcement_load) ||
+       !airtime_.has_airtime(TrafficClass::announcement)) &&
+      skipped_count_ < max_skipped_count) {
     ++skipped_count_;
     schedule_repetition(now_us);
     return std::nullopt;
@@ -168,6 +171,8 @@ void Announcer::record_sent(LocalTimeUs now_us, const FlagMessage& message) {
     cancel_echo(message);
   } else if (message.notice == own_.get_notice()) {
     own_.record_transmission();
+    airtime_.record_frame(TrafficClass::announcement,
+                          get_airtime_us(radio_.context.provisioning.radio, flag_frame_bytes));
     skipped_count_ = 0;
     sync_poll_us_ = own_.is_mark_pending() ? now_us + sync_wait_us : no_timeout;
     schedule_repetition(now_us);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/node/radio_state.hpp"
+#include "protocol/reconciliation/airtime_share.hpp"
 #include "protocol/reconciliation/throttle.hpp"
 #include "protocol/wire/flag_frame.hpp"
 
@@ -14,7 +15,7 @@ namespace ridgeline::core {
 /// announcements of its neighbors.
 class Announcer {
  public:
-  Announcer(RadioState& radio, const Throttle& throttle);
+  Announcer(RadioState& radio, const Throttle& throttle, AirtimeShare& airtime);
 
   /// Makes the announcement due at once. Call after a new request.
   void announce_request(LocalTimeUs now_us);
@@ -51,6 +52,7 @@ class Announcer {
   RadioState& radio_;
   OwnEmergency& own_;
   const Throttle& throttle_;
+  AirtimeShare& airtime_;
   /// When the leaky bucket of heard and sent flag frames is empty.
   LocalTimeUs drained_us_ = 0;
 

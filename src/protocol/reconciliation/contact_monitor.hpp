@@ -17,9 +17,14 @@ class ContactMonitor {
     contact_us_ = is_recent(frame_times_us_[0], now_us) ? contact_us_ : now_us;
     frame_times_us_ = {now_us, frame_times_us_[0], frame_times_us_[1]};
   }
-  /// Call once a second with the share of the neighbors' reports that arrive.
-  void record_reception_share(float share) {
-    reception_share_ += (share - reception_share_) / reception_filter_s;
+  /// Call for each frame that arrives in its owner's slot.
+  void record_report() { report_count_ += 1; }
+  /// Call once a second.
+  void record_neighbor_count(int count) {
+    report_count_ -= report_count_ / reception_filter_s;
+    expected_count_ +=
+        static_cast<float>(count) / static_cast<float>(context_.schedule.get_round_s()) -
+        expected_count_ / reception_filter_s;
   }
   /// `unanswered_count` is the number of queries since the last answer.
   [[nodiscard]] bool has_neighbor(LocalTimeUs now_us, int unanswered_count,
@@ -29,7 +34,8 @@ class ContactMonitor {
       return is_recent(frame_times_us_[0], now_us);
     }
     return is_recent(frame_times_us_.back(), now_us) && contact_us_ < now_us - min_contact_us &&
-           (reception_share_ >= (is_storage_recent ? min_recent_share : min_reception_share) ||
+           (report_count_ >=
+                expected_count_ * (is_storage_recent ? min_recent_share : min_reception_share) ||
             unanswered_count < max_unanswered_count);
   }
 
@@ -53,7 +59,9 @@ class ContactMonitor {
   std::array<LocalTimeUs, 3> frame_times_us_{-no_timeout, -no_timeout, -no_timeout};
   /// The first frame after a time without any.
   LocalTimeUs contact_us_ = 0;
-  float reception_share_ = 1;
+  /// Decaying counts of the reports that have arrived, and of those that the neighbors have sent.
+  float report_count_ = 0;
+  float expected_count_ = 0;
 };
 
 }  // namespace ridgeline::core

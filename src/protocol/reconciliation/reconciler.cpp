@@ -24,10 +24,28 @@ constexpr int frequent_summary_round_count = 4;
 constexpr float merge_price = 12;
 /// With scarce airtime, an answer takes seconds, and each repeated question delays it.
 constexpr float scarce_airtime_price = 12;
+/// The wait between the last queries of a radio that lacks few tracks.
+constexpr float max_final_wait_s = 8;
 constexpr LocalTimeUs cold_start_us = 120 * microseconds_per_second;
 
 std::uint64_t make_slot_salt(RadioId sender, const Slot& slot) {
   return static_cast<std::uint64_t>(slot.start_us) * max_radio_count + sender;
+}
+
+/// Returns no class for a reply, or for a query at a lower power, which the `QueryPacer` bounds.
+std::optional<TrafficClass> find_traffic_class(const ExchangeMessage& message,
+                                               bool is_volunteered) {
+  if (message.step == ExchangeStep::query) {
+    return message.power_index == 0 ? std::optional(TrafficClass::query) : std::nullopt;
+  }
+  if (message.step != ExchangeStep::summary && message.step != ExchangeStep::buckets &&
+      !is_volunteered) {
+    return std::nullopt;
+  }
+  if (message.kind == EntryKind::track) {
+    return TrafficClass::tracks;
+  }
+  return message.kind == EntryKind::order ? TrafficClass::orders : TrafficClass::notices;
 }
 
 }  // namespace
@@ -39,7 +57,7 @@ Reconciler::Reconciler(RadioState& radio)
       codec_(context_, radio.link.get_cipher()),
       table_(radio),
       throttle_(context_),
-      announcer_(radio, throttle_),
+      announcer_(radio, throttle_, airtime_),
       exchanges_{AntiEntropy(context_, table_, throttle_, EntryKind::notice),
                  AntiEntropy(context_, table_, throttle_, EntryKind::track),
                  AntiEntropy(context_, table_, throttle_, EntryKind::time_error),
@@ -82,6 +100,10 @@ Task<> Reconciler::update_timers(Slicer& slicer, LocalTimeUs now_us) {
   co_await slicer.check_slice();
   table_.update_track_hash();
   co_await slicer.check_slice();
+  airtime_.update_debts(now_us, release_.is_recovering() ? fetcher_.get_restarted_share() : 0);
+  if (fetcher_.lacks_few_tracks(now_us)) {
+    airtime_.limit_wait(TrafficClass::query, max_final_wait_s);
+  }
   announcer_.update_announcement(now_us);
   for (const EntryKind kind : entry_kinds) {
     if (!get_exchange(kind).detect_change(now_us, radio_.link.has_slots(now_us),
@@ -162,11 +184,13 @@ std::uint32_t Reconciler::make_slot_summary(LocalTimeUs now_us, const Slot& slot
 
 void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm,
                                       std::uint32_t summary) {
+  airtime_.record_sender(frame.sender);
   if (frame.slot.kind == SlotKind::owned) {
     throttle_.record_report();
+    release_.record_report();
   }
   if (!frame.is_beacon) {
-    release_.record_neighbor(now_us, rssi_dbm);
+    release_.record_neighbor(now_us, frame.sender, rssi_dbm);
   }
   const bool has_other_tracks =
       summary != 0 && compare_slot_summary(now_us, frame, rssi_dbm, summary);
@@ -242,6 +266,10 @@ Task<bool> Reconciler::receive_exchange_frame(Slicer& slicer, LocalTimeUs now_us
                                          frame.rssi_dbm + reduction_db,
                                          {frame_hash_count, message->hash},
                                          message->nonce};
+  // Volunteered tracks look like those of a comparison.
+  const bool may_be_volunteered =
+      message->kind == EntryKind::track && message->entries.size() > 0 && !message->is_answer();
+  airtime_.record_sender(message->sender, find_traffic_class(*message, may_be_volunteered));
   const std::int64_t airtime_us = get_airtime_us(radio, frame.payload.size());
   throttle_.record_heard_frame();
   AntiEntropy& exchange = get_exchange(message->kind);
@@ -345,8 +373,11 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
   const auto is_allowed = [&](bool is_filled) {
     const ExchangeMessage& message = *std::get_if<ExchangeMessage>(&message_);
     const bool is_exempt = message.step == ExchangeStep::query;
-    const bool is_early = is_filled && !is_exempt &&
-                          now_us < throttle_.get_earliest_us(message.kind, message.power_index);
+    const std::optional<TrafficClass> traffic_class = find_traffic_class(message, is_volunteered_);
+    const bool is_early =
+        is_filled &&
+        ((!is_exempt && now_us < throttle_.get_earliest_us(message.kind, message.power_index)) ||
+         (traffic_class && !airtime_.has_airtime(*traffic_class)));
     is_throttled |= is_early;
     return is_filled && !is_early;
   };
@@ -364,7 +395,8 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
     }
   }
   if (is_throttled || (now_us >= summary_timer_.get_due_us() &&
-                       now_us < throttle_.get_earliest_us(EntryKind::notice, 0))) {
+                       (now_us < throttle_.get_earliest_us(EntryKind::notice, 0) ||
+                        !airtime_.has_airtime(TrafficClass::notices)))) {
     throttled_until_us_ = now_us + context_.draw_delay_us(min_reply_delay_us);
     return false;
   }
@@ -479,6 +511,10 @@ void Reconciler::record_sent(LocalTimeUs now_us, std::size_t payload_bytes) {
   }
   const std::int64_t airtime_us = get_airtime_us(context_.provisioning.radio, payload_bytes);
   throttle_.record_frame(now_us, *message, airtime_us);
+  if (const auto traffic_class = find_traffic_class(*message, is_volunteered_)) {
+    // Along a perimeter, each lower power disturbs about half as many radios.
+    airtime_.record_frame(*traffic_class, airtime_us >> message->power_index);
+  }
   fitter_.record_sent(now_us, *message, airtime_us);
   if (message->step == ExchangeStep::summary) {
     summary_timer_.start_next_interval(now_us);

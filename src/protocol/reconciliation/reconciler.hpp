@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "protocol/platform/task.hpp"
+#include "protocol/reconciliation/airtime_share.hpp"
 #include "protocol/reconciliation/announcer.hpp"
 #include "protocol/reconciliation/anti_entropy.hpp"
 #include "protocol/reconciliation/frame_fitter.hpp"
@@ -48,12 +49,14 @@ class Reconciler {
   NoticeRangeMask take_lacked_ranges() { return std::exchange(lacked_ranges_, 0); }
   /// During a backlog of gossip, comparisons of tracks would find only late reports, and jam them.
   void record_backlog(LocalTimeUs now_us) { get_exchange(EntryKind::track).suspend(now_us); }
+  /// See `AirtimeShare::record_contention`.
+  void record_contention(float count) { airtime_.record_contention(count); }
   /// See `AntiEntropy::set_price`.
   void set_price(float price);
   /// See `Throttle::set_reception`.
   void set_reception(int neighbor_count, float reception_share) {
     throttle_.set_reception(neighbor_count, reception_share);
-    release_.record_reception_share(reception_share);
+    release_.record_neighbor_count(neighbor_count);
     order_timer_.set_neighbor_count(neighbor_count);
   }
   /// Returns the summary for the frame in the own `slot`, or 0 if none is due.
@@ -100,6 +103,7 @@ class Reconciler {
   ExchangeCodec codec_;
   ReplicatedTable table_;
   Throttle throttle_;
+  AirtimeShare airtime_{context_};
   Announcer announcer_;
   std::array<AntiEntropy, entry_kinds.size()> exchanges_;
   SummaryTimer summary_timer_;

@@ -65,6 +65,10 @@ void ReleasePolicy::restart_timers(LocalTimeUs now_us) {
   }
 }
 
+bool ReleasePolicy::is_strong(float rssi_dbm) const {
+  return rssi_dbm >= radio_.context.provisioning.radio.sensitivity_dbm + strong_margin_db;
+}
+
 bool ReleasePolicy::is_withheld(RadioId subject) const {
   const Track& track = radio_.table[subject].track;
   return !radio_.view.is_recovered(subject) && track.confirmed_time_s != no_time &&
@@ -106,7 +110,10 @@ void ReleasePolicy::record_offer(LocalTimeUs now_us, RadioId subject, Version ve
       std::max(offered_times_s_[subject], std::min(version - 1, table_.get_cutoff_s()));
 }
 
-void ReleasePolicy::record_neighbor(LocalTimeUs now_us, float rssi_dbm) {
+void ReleasePolicy::record_neighbor(LocalTimeUs now_us, RadioId sender, float rssi_dbm) {
+  if (sender == demand_.holder && is_strong(rssi_dbm)) {
+    holder_us_ = now_us;
+  }
   const float margin_db =
       radio_.view.may_have_lost_positions() ? cautious_margin_db : strong_margin_db;
   if (rssi_dbm >= radio_.context.provisioning.radio.sensitivity_dbm + margin_db) {
@@ -125,10 +132,13 @@ void ReleasePolicy::record_summary(LocalTimeUs now_us, bool is_equal, std::uint3
   }
 }
 
-void ReleasePolicy::record_answer(const ExchangeMessage& answer, Evidence evidence) {
-  // A holder in range would have added its track to one of the queries.
-  const bool ends_disputes =
-      ++answer_count_ >= max_answer_count && !has_scarce_airtime(radio_.context.provisioning);
+void ReleasePolicy::record_answer(LocalTimeUs now_us, const ExchangeMessage& answer,
+                                  Evidence evidence) {
+  // A holder in range would have added its track to one of the queries, unless it is throttled or
+  // loses most frames. So the dispute lasts while a holder is heard well.
+  const bool ends_disputes = ++answer_count_ >= max_answer_count &&
+                             holder_us_ < now_us - get_rounds_us(agreement_round_count) &&
+                             !has_scarce_airtime(radio_.context.provisioning);
   for (RadioId subject = answer.begin_index; subject < answer.end_index; ++subject) {
     if (fetcher_.is_queried(subject)) {
       evidence_[subject] = std::max(evidence_[subject], evidence);
@@ -139,7 +149,7 @@ void ReleasePolicy::record_answer(const ExchangeMessage& answer, Evidence eviden
 
 void ReleasePolicy::record_message(LocalTimeUs now_us, const ExchangeMessage& message,
                                    float rssi_dbm, bool is_equal) {
-  record_neighbor(now_us, rssi_dbm);
+  record_neighbor(now_us, message.sender, rssi_dbm);
   const bool is_near =
       rssi_dbm >= radio_.context.provisioning.radio.sensitivity_dbm + cautious_margin_db;
   record_summary(now_us, is_equal, frame_hash_count);
@@ -148,11 +158,15 @@ void ReleasePolicy::record_message(LocalTimeUs now_us, const ExchangeMessage& me
     add_evidence(0, radio_.table.get_size(), evidence);
   }
   if (message.is_answer() && message.peer == radio_.context.get_own_id()) {
-    record_answer(message, evidence);
+    record_answer(now_us, message, evidence);
   }
   for (const auto [subject, version] : message.versions) {
     if (version > table_.get_version(EntryKind::track, subject, 0)) {
       record_offer(now_us, subject, version, is_near);
+      if (is_strong(rssi_dbm) && has_newer_offer(subject) && version != live_version) {
+        demand_.holder = message.sender;
+        holder_us_ = now_us;
+      }
     } else if (version != absent_version && version <= table_.get_held_version(subject)) {
       add_evidence(subject, subject + 1, evidence);
     }
@@ -216,7 +230,7 @@ void ReleasePolicy::update_demand(LocalTimeUs now_us) {
   demand_.is_recovering = is_recovering();
   demand_.deadline_us = release_us_;
   demand_.has_dispute = false;
-  demand_.lacking_count = 0;
+  demand_.lacking_count = demand_.absent_count = 0;
   demand_.is_lacking.assign(demand_.is_lacking.size(), false);
   // This spares a cold start the access to each subject's track in each second.
   const bool requires_offer = radio_.view.is_each_recovered() && !may_be_outdated;
@@ -225,8 +239,10 @@ void ReleasePolicy::update_demand(LocalTimeUs now_us) {
     if (requires_offer && offered_times_s_[subject] == no_time) {
       continue;
     }
-    const bool is_absent = table_.get_held_version(subject) == absent_version &&
-                           subject != radio_.context.get_own_id() && now_us < release_us_;
+    const bool has_no_track = table_.get_held_version(subject) == absent_version &&
+                              subject != radio_.context.get_own_id();
+    const bool is_absent = has_no_track && now_us < release_us_;
+    demand_.absent_count += has_no_track ? 1 : 0;
     const bool is_awaited = is_absent || is_withheld(subject);
     const bool is_offered =
         is_awaited && has_newer_offer(subject) && (may_be_outdated || is_absent);

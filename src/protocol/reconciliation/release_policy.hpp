@@ -22,7 +22,7 @@ class ReleasePolicy {
   void restart_timers(LocalTimeUs now_us);
   /// Call for each slotted frame that needs a verified clock, with its signal strength at full
   /// power.
-  void record_neighbor(LocalTimeUs now_us, float rssi_dbm);
+  void record_neighbor(LocalTimeUs now_us, RadioId sender, float rssi_dbm);
   /// A neighbor has stated a summary of its tracks, which is one of `hash_count`.
   void record_summary(LocalTimeUs now_us, bool is_equal, std::uint32_t hash_count);
   /// Call after the merge of a message about tracks. `is_equal` compares its summary.
@@ -30,8 +30,9 @@ class ReleasePolicy {
                       bool is_equal);
   /// The tracks of the silent subjects have changed.
   void record_change() { has_change_ = true; }
-  /// See `ContactMonitor::record_reception_share`.
-  void record_reception_share(float share) { contact_.record_reception_share(share); }
+  /// See `ContactMonitor`.
+  void record_report() { contact_.record_report(); }
+  void record_neighbor_count(int count) { contact_.record_neighbor_count(count); }
   /// Call once a second while the clock has a time.
   Task<> update_view(Slicer& slicer, LocalTimeUs now_us);
 
@@ -48,6 +49,7 @@ class ReleasePolicy {
     confirmed
   };
 
+  [[nodiscard]] bool is_strong(float rssi_dbm) const;
   /// True if the subject's track is from before the boot, and is not shown.
   [[nodiscard]] bool is_withheld(RadioId subject) const;
   /// True if a neighbor's hash says something about the subject's track.
@@ -66,7 +68,7 @@ class ReleasePolicy {
   [[nodiscard]] LocalTimeUs get_rounds_us(std::int64_t round_count) const {
     return round_count * radio_.context.schedule.get_round_s() * microseconds_per_second;
   }
-  void record_answer(const ExchangeMessage& answer, Evidence evidence);
+  void record_answer(LocalTimeUs now_us, const ExchangeMessage& answer, Evidence evidence);
   void update_demand(LocalTimeUs now_us);
   /// True if each neighbor has had the time to state a different summary.
   [[nodiscard]] bool is_undisputed(LocalTimeUs now_us) const;
@@ -90,6 +92,8 @@ class ReleasePolicy {
   LocalTimeUs release_us_ = no_timeout;
   /// The deadline, counted from the first fix or the end of a pause, for tracks that arrive later.
   LocalTimeUs late_release_us_ = 0;
+  /// When `TrackDemand::holder` was last heard over a strong link.
+  LocalTimeUs holder_us_ = -no_timeout;
   /// The number of answers since the last new offer.
   int answer_count_ = 0;
   /// The time of the last different summary, and the bits of the equal ones since.

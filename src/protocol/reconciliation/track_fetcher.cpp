@@ -19,9 +19,12 @@ constexpr LocalTimeUs final_pass_us = 26 * microseconds_per_second;
 constexpr LocalTimeUs recent_difference_us = 30 * microseconds_per_second;
 /// The map is due this long after the deadline.
 constexpr LocalTimeUs deadline_margin_us = 3 * microseconds_per_second;
+/// The last check starts in this time after it, so that its result can reach a further neighbor.
+constexpr LocalTimeUs last_check_us = 1'500'000;
 /// The most subjects of a short query, also as a share of the roster.
 constexpr int max_short_count = 48;
 constexpr int short_roster_divisor = 8;
+constexpr int max_few_count = 12;
 /// A radio that withholds nothing tries to complete its first pass for this long after the
 /// deadline.
 constexpr LocalTimeUs max_overdue_us = 120 * microseconds_per_second;
@@ -87,9 +90,19 @@ bool TrackFetcher::is_deadline_near(LocalTimeUs now_us) const {
          now_us + final_pass_us > demand_.deadline_us;
 }
 
+bool TrackFetcher::is_last_check_due(LocalTimeUs now_us) const {
+  return demand_.absent_count > 0 && now_us >= demand_.deadline_us &&
+         now_us - last_check_us < demand_.deadline_us && !radio_.view.is_first_run();
+}
+
 bool TrackFetcher::is_final_remainder(LocalTimeUs now_us, int subject_count) const {
   return subject_count > 0 && is_deadline_near(now_us) &&
          subject_count <= std::min(max_short_count, radio_.table.get_size() / short_roster_divisor);
+}
+
+bool TrackFetcher::lacks_few_tracks(LocalTimeUs now_us) const {
+  return is_deadline_near(now_us) && demand_.lacking_count > 0 &&
+         demand_.lacking_count <= max_few_count;
 }
 
 bool TrackFetcher::has_final_remainder(LocalTimeUs now_us) const {
@@ -100,7 +113,8 @@ bool TrackFetcher::has_final_remainder(LocalTimeUs now_us) const {
 void TrackFetcher::update_timers(LocalTimeUs now_us) {
   const bool is_overdue = !has_completed_pass() && !radio_.view.is_first_run() &&
                           now_us - max_overdue_us < demand_.deadline_us;
-  if (!(demand_.is_recovering || is_overdue) || !table_.is_comparable(EntryKind::track)) {
+  if (!(demand_.is_recovering || is_overdue || is_last_check_due(now_us)) ||
+      !table_.is_comparable(EntryKind::track)) {
     due_us_ = no_timeout;
     return;
   }
@@ -148,6 +162,7 @@ bool TrackFetcher::record_answer(LocalTimeUs now_us, const ExchangeMessage& answ
   }
   pass_.has_several_responders |= pass_.responder.value_or(answer.sender) != answer.sender;
   pass_.responder = answer.sender;
+  pass_.may_be_outdated = answer.may_be_outdated;
   for (RadioId subject = answer.begin_index; subject < answer.end_index; ++subject) {
     is_due_[subject] = is_due_[subject] && !is_queried_[subject];
   }
@@ -190,11 +205,13 @@ void TrackFetcher::start_pass_if_due(LocalTimeUs now_us, const PeerTable::Peer& 
   // The second pass is the first one that all neighbors in range may add to.
   const bool is_second = completed_pass_count_ == 1 && (is_due || (has_ended && is_urgent()));
   // A peer that is catching up itself, or is in a merge, may get newer tracks until the deadline.
-  const bool is_repeated = (peer.may_be_outdated || is_different) && is_deadline_near(now_us) &&
-                           radio_.view.may_have_lost_positions() &&
+  const bool is_repeated = (peer.may_be_outdated || pass_.may_be_outdated || is_different) &&
+                           is_deadline_near(now_us) && radio_.view.may_have_lost_positions() &&
                            pass_.end_us < now_us - repeated_pass_interval_us;
+  const bool is_last =
+      is_last_check_due(now_us) && pass_.end_us < now_us - repeated_pass_interval_us;
   if (pass_.start_us == -no_timeout || is_second || (is_due && difference_us_ > pass_.end_us) ||
-      is_final || is_broadcast || is_repeated) {
+      is_final || is_broadcast || is_repeated || is_last) {
     pass_ = {now_us, no_timeout, is_broadcast};
     broadcast_us_ = is_broadcast ? now_us : broadcast_us_;
     is_due_.assign(is_due_.size(), true);
@@ -202,6 +219,11 @@ void TrackFetcher::start_pass_if_due(LocalTimeUs now_us, const PeerTable::Peer& 
 }
 
 const PeerTable::Peer* TrackFetcher::select_peer(LocalTimeUs now_us) {
+  // Every other query goes to a neighbor that has stated a newer track.
+  if (const PeerTable::Peer* holder = demand_.holder ? peers_.find_peer(*demand_.holder) : nullptr;
+      holder != nullptr && demand_.has_dispute && holder->id != query_.peer) {
+    return holder;
+  }
   const PeerTable::Peer* peer =
       pass_.responder && pass_.end_us == no_timeout ? peers_.find_peer(*pass_.responder) : nullptr;
   return peer != nullptr && peer->failure_count <= 1 && !peer->may_be_outdated
@@ -216,9 +238,9 @@ std::uint8_t TrackFetcher::find_query_power_index(const PeerTable::Peer& peer,
       margin_db_per_failure * static_cast<float>(std::max<int>(failure_level_, peer.failure_count));
   const RadioParameters& radio = radio_.context.provisioning.radio;
   // Where long slots are scarce, a frame at full power would wait for an idle one.
+  const bool is_broadcast = includes_due ? pass_.is_broadcast : demand_.has_dispute;
   const bool avoids_full_power =
       radio_.context.layout.get_group_size() > 1 && find_power_index(radio, peer.rssi_dbm) > 0;
-  const bool is_broadcast = includes_due ? pass_.is_broadcast : demand_.has_dispute;
   return std::max<std::uint8_t>(
       avoids_full_power ? 1 : 0,
       is_broadcast ? 0 : find_power_index(radio, peer.rssi_dbm - margin_db));
@@ -246,7 +268,8 @@ void TrackFetcher::fill_versions(bool includes_due, ExchangeMessage& message) co
 
 bool TrackFetcher::fill_message(LocalTimeUs now_us, ExchangeMessage& message) {
   record_result(false);
-  const LocalTimeUs earliest_us = pacer_.get_earliest_us(is_urgent() && is_deadline_near(now_us));
+  const LocalTimeUs earliest_us = pacer_.get_earliest_us(
+      (is_urgent() && is_deadline_near(now_us)) || is_last_check_due(now_us));
   if (now_us < earliest_us && !has_final_remainder(now_us)) {
     due_us_ = earliest_us + pacer_.draw_jitter_us();
     return false;

@@ -16,10 +16,14 @@ struct TrackDemand {
   bool is_recovering = false;
   /// A radio has stated a newer track, which has yet to arrive.
   bool has_dispute = false;
+  /// The last neighbor that has stated such a track over a strong link.
+  std::optional<RadioId> holder;
   LocalTimeUs deadline_us = no_timeout;
   /// By subject: each query is to state it, since it lacks evidence or a newer track.
   std::vector<bool> is_lacking;
   int lacking_count = 0;
+  /// The subjects without any track.
+  int absent_count = 0;
 };
 
 /// Fetches the tracks that a restarted radio lacks from its neighbors.
@@ -52,8 +56,11 @@ class TrackFetcher {
   /// True once a pass that all neighbors may add to has ended.
   [[nodiscard]] bool has_completed_open_pass() const { return completed_pass_count_ > 1; }
   [[nodiscard]] bool has_completed_pass() const { return completed_pass_count_ > 0; }
+  /// True if the deadline is near, and a short query would settle all that is lacking.
+  [[nodiscard]] bool lacks_few_tracks(LocalTimeUs now_us) const;
   /// True if so many neighbors have restarted too that few have anything better.
   [[nodiscard]] bool is_common_restart() const;
+  [[nodiscard]] float get_restarted_share() const { return pacer_.get_restarted_share(); }
 
   [[nodiscard]] LocalTimeUs get_due_us() const { return due_us_; }
   /// Returns false, and postpones `get_due_us`, if there is nothing to send now. It obeys the
@@ -73,6 +80,8 @@ class TrackFetcher {
     /// The peer that has answered last. It is queried until it fails.
     std::optional<RadioId> responder{};
     bool has_several_responders = false;
+    /// The last answer is from a radio whose storage may be old.
+    bool may_be_outdated = false;
   };
   struct Query {
     RadioId peer = 0;
@@ -85,6 +94,8 @@ class TrackFetcher {
   void update_due_subjects(LocalTimeUs now_us);
   [[nodiscard]] bool is_urgent() const;
   [[nodiscard]] bool is_deadline_near(LocalTimeUs now_us) const;
+  /// A neighbor may have got an absent subject's track since its last answer.
+  [[nodiscard]] bool is_last_check_due(LocalTimeUs now_us) const;
   /// True if `subject_count` is a few, and the deadline is near. Congestion would have left many,
   /// so their queries are exempt from the bounds against it.
   [[nodiscard]] bool is_final_remainder(LocalTimeUs now_us, int subject_count) const;

@@ -8,14 +8,15 @@
 
 namespace ridgeline::core {
 
-/// The lineages of the last few clears that other notices have replaced. A notice has only one
-/// lineage, so a restored copy of a provisional raise wins against a clear with another one. A
-/// radio that has held the raise's own clear knows that this is wrong, and reissues the clear.
+/// The lineages of the last few raises that are known to be cleared, and that the held notice does
+/// not state. A notice has only one lineage, so a restored copy of a provisional raise wins against
+/// a clear with another one. A radio that has seen the raise end knows that this is wrong, and
+/// reissues the clear.
 class ClearedLineages {
  public:
   /// Returns the notice that is to replace `held`, given the result of its merge with another one.
   Notice resolve_merge(RadioId subject, const Notice& held, Notice merged) {
-    if (held.is_raised || merged == held) {
+    if (merged == held || (held.is_raised && !is_superseded(held, merged))) {
       return merged;
     }
     // All raises of the last generation have one lineage.
@@ -32,7 +33,7 @@ class ClearedLineages {
       merged.lineage = raise.lineage;
       merged.lineage_root = raise.lineage_root;
     }
-    if (held_entry.lineage != 0 && !merged.is_descendant_of(held)) {
+    if (held_entry.lineage != 0 && (held.is_raised || !merged.is_descendant_of(held))) {
       entries_.at(next_index_) = held_entry;
       next_index_ = (next_index_ + 1) % entries_.size();
     }
@@ -40,6 +41,14 @@ class ClearedLineages {
   }
 
  private:
+  /// True if `merged` is the provisional raise `held` with its verified time, or a clear after its
+  /// bound. Any clear that follows `merged` then ends all copies of `held`.
+  static bool is_superseded(const Notice& held, const Notice& merged) {
+    return held.is_provisional_raise && !merged.is_provisional_raise &&
+           (merged.is_raised ? merged.is_descendant_of(held)
+                             : held.latest_time_s > 0 && merged.time_s > held.latest_time_s);
+  }
+
   struct Entry {
     std::uint32_t lineage = 0;
     std::uint16_t lineage_root = 0;

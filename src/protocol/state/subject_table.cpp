@@ -77,7 +77,7 @@ bool SubjectTable::has_many_deferrable_notices() const {
   // Tracks that state a raise are probably outdated if many others have been cleared.
   constexpr int min_count_per_clear = 16;
   // The notices of a smaller roster do not fill the channel.
-  constexpr RadioId min_radio_count = 200;
+  constexpr RadioId min_radio_count = 100;
   if (get_size() < min_radio_count) {
     return false;
   }
