@@ -26,6 +26,8 @@ constexpr float merge_price = 12;
 constexpr float scarce_airtime_price = 12;
 /// The wait between the last queries of a radio that lacks few tracks.
 constexpr float max_final_wait_s = 8;
+/// So few volunteered tracks cost less than the query that has caused them.
+constexpr std::size_t max_free_track_count = 3;
 constexpr LocalTimeUs cold_start_us = 120 * microseconds_per_second;
 
 std::uint64_t make_slot_salt(RadioId sender, const Slot& slot) {
@@ -39,7 +41,7 @@ std::optional<TrafficClass> find_traffic_class(const ExchangeMessage& message,
     return message.power_index == 0 ? std::optional(TrafficClass::query) : std::nullopt;
   }
   if (message.step != ExchangeStep::summary && message.step != ExchangeStep::buckets &&
-      !is_volunteered) {
+      !(is_volunteered && message.entries.size() > max_free_track_count)) {
     return std::nullopt;
   }
   if (message.kind == EntryKind::track) {

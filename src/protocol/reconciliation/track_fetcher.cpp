@@ -198,9 +198,13 @@ void TrackFetcher::start_pass_if_due(LocalTimeUs now_us, const PeerTable::Peer& 
   const bool is_different = difference_us_ > now_us - recent_difference_us;
   const bool has_ended = pass_.end_us != no_timeout;
   const bool is_final = has_ended && now_us >= final_us && pass_.start_us < final_us;
-  const bool is_broadcast = has_ended && pass_.end_us >= final_us && broadcast_us_ < final_us &&
-                            is_deadline_near(now_us) && is_different &&
-                            radio_.context.layout.get_group_size() == 1;
+  // The channel may be congested later, so old storage is checked from the first pass on.
+  const bool is_broadcast_due = is_deadline_near(now_us)
+                                    ? pass_.end_us >= final_us && broadcast_us_ < final_us
+                                    : now_us < final_us && radio_.view.may_have_lost_positions() &&
+                                          broadcast_us_ < now_us - routine_pass_interval_us;
+  const bool is_broadcast =
+      has_ended && is_broadcast_due && is_different && radio_.context.layout.get_group_size() == 1;
   const bool is_due = peer.is_due && pass_.end_us < now_us - routine_pass_interval_us;
   // The second pass is the first one that all neighbors in range may add to.
   const bool is_second = completed_pass_count_ == 1 && (is_due || (has_ended && is_urgent()));
