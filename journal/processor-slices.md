@@ -28,7 +28,7 @@ that the step chooses. So no two steps share a prefix, and a cumulative pass wou
 | `-O2` for the whole image | Longest build 2,609,000 to 1,999,000; load 2.1 to 1.7%. Flash 374 kB | no |
 | `-O2 -flto` | 1,964,000; 366 kB | no |
 | `-O2` for the 21 files with the long loops | Measured only together with the slices: the longest build is about that of the whole image at `-O2`, with 355 kB for both | yes |
-| Parity only for the words that a layer has, one multiply-accumulate for each bit, 32-bit division in the lattice, 32-bit window positions | Measured together: one report's parity 430 to 400 in the longest build; load 1.9 to 1.8%, and 7.0 to 6.2% | yes |
+| Parity only for the words that a layer has, one multiply-accumulate for each bit, 32-bit division in the lattice, 32-bit window positions | Not separated from each other, nor from a shortcut in the reconciler's tick: load 1.9 to 1.8%, and 7.0 to 6.2% | yes |
 | Code lengths from a `RangeEncoder` and a series in place of `log2f` (commit 6fe18d72) | Longest delay of a frame 49.5 to 37.2 ms, and 223 to 175 ms. It changes some frames | no |
 
 After that the profile is flat: elimination 12%, reading entries 8%, AES 4%, and no other function above 4%. A full digest of keyframes takes 340,000 to encode alone,
