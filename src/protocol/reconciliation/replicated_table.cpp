@@ -90,7 +90,7 @@ std::uint64_t ReplicatedTable::hash_entry(EntryKind kind, RadioId index) const {
   return hash_version(get_version(kind, index, 0), index);
 }
 
-Version ReplicatedTable::get_track_version(RadioId subject) const {
+inline Version ReplicatedTable::get_track_version(RadioId subject) const {
   const Version version =
       std::max(get_held_version(subject),
                subject == radio_.context.get_own_id() ? own_version_ : absent_version);
