@@ -103,6 +103,16 @@ describe("real radios", { concurrency: 3 }, () => {
     assert.doesNotMatch(await page.innerText("#emergencies .row-status"), /^\d s/);
   });
 
+  test("a sender without an echo does not deny that its emergency has arrived", async (context) => {
+    const { mesh, page } = await openMeshPage(context, browser, {
+      radioCount: 2,
+      tables: '[[fault]]\nkind = "deaf"\nat_s = 0\nradios = [0]\n',
+    });
+    await raiseEmergency(page);
+    await mesh.waitForEntry(1, 0, (entry) => entry.emergency);
+    await waitForText(page, "#delivery-notice", "is sent, but may have reached nobody");
+  });
+
   test("a raise without GNSS has no position on another radio's card", async (context) => {
     const { mesh, page } = await openMeshPage(context, browser, {
       radioCount: 2,

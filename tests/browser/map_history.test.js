@@ -149,7 +149,7 @@ describe("history on the page of radio processes", { concurrency: 3 }, () => {
     });
 
     await page.click(".history-button");
-    await waitForText(page, ".replay-order", "0 not yet delivered, 1 delivered, 1 acknowledged");
+    await waitForText(page, ".replay-order", "0 without a receipt, 1 delivered, 1 acknowledged");
     await page.click(".replay-order summary");
     await waitForText(page, ".replay-order p", `Then delivered: \u2068${MARKUP_PERSON.name}`);
     await giveOrder("evacuate");

@@ -47,16 +47,11 @@ test("each visibility fault names its cause", async (context) => {
 test("a raise and a clear are shown as pending, sent or echoed", async (context) => {
   const map = await openMap(context);
   const cases = [
-    [true, "pending", false, /^Your emergency has reached nobody: it is not sent.* Not saved/],
-    [
-      true,
-      "sent",
-      true,
-      /^Your emergency is sent, but has reached nobody so far\. Call by voice\.$/,
-    ],
+    [true, "pending", false, /^Your emergency is waiting to be sent, and may .* Not saved/],
+    [true, "sent", true, /^Your emergency is sent, but may have reached nobody\. Call by voice\.$/],
     [true, "echoed", true, /^Another radio has received your emergency\.$/],
-    [false, "pending", false, /^Your clear is not sent yet.* Not saved/],
-    [false, "sent", true, /^Your clear is sent, but has reached nobody/],
+    [false, "pending", false, /^Your clear is waiting to be sent.* Not saved/],
+    [false, "sent", true, /^Your clear is sent, but may have reached nobody/],
     [false, "echoed", true, /^Another radio has received your clear\.$/],
   ];
   for (const [isRequested, delivery, isAcknowledged, expectedText] of cases) {
@@ -153,9 +148,9 @@ async function openRaisedRadio(context) {
   return { ownRadio, page };
 }
 
-test("a real radio without GNSS or neighbors says that its emergency reached nobody", async (context) => {
+test("a real radio without GNSS or neighbors says that its emergency may have reached nobody", async (context) => {
   const { page } = await openRaisedRadio(context);
-  await waitForText(page, "#delivery-notice", "has reached nobody");
+  await waitForText(page, "#delivery-notice", "may have reached nobody");
   await waitForText(page, "#visibility-notice", "No GNSS fix");
 });
 

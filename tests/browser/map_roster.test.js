@@ -1,10 +1,10 @@
 import assert from "node:assert/strict";
-import { copyFileSync, mkdirSync, writeFileSync } from "node:fs";
+import { copyFileSync, mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { createPage, launchBrowser, waitForText } from "./support/browser.js";
 import { MapFixture, createEntry } from "./support/map_fixture.js";
-import { DELIVERY_TIMEOUT_MS, startMedium } from "./support/mesh.js";
+import { DELIVERY_TIMEOUT_MS, startMedium, waitUntil } from "./support/mesh.js";
 import { createDirectory, runRidgeline, startServer } from "./support/ridgeline.js";
 
 const UNKNOWN = { status: "unknown", emergency: false };
@@ -39,19 +39,22 @@ class Incident {
     return incident;
   }
 
-  /** `statuses` has the status of each one-person crew. Returns the line with the fingerprint. */
-  provisionCrews(statuses) {
+  /** `statuses` has the status of each crew. Returns the line with the fingerprint. */
+  provisionCrews(statuses, { headCount = 1, options = [] } = {}) {
     const rows = Object.entries(statuses).map(
-      ([name, status]) => `${name},A,1,N39 30.060 W121 00.000,${status}\n`,
+      ([name, status]) => `${name},A,${headCount},N39 30.060 W121 00.000,${status}\n`,
     );
     writeFileSync(
       join(this.directory, "crews.csv"),
       `Crew,Division,Head count,Location,Status\n${rows.join("")}`,
     );
     const command = `provision incident.toml --output fire --force --spares 4 ${this.#options}`;
-    const { status, stdout, stderr } = runRidgeline(this.directory, command);
+    const { status, stdout, stderr } = runRidgeline(
+      this.directory,
+      [command, ...options].join(" "),
+    );
     assert.equal(status, 0, stderr);
-    return stdout.trim().split("\n").at(-1);
+    return /^Fingerprint .*/m.exec(stdout)[0];
   }
 
   copyToDevice(path, radio, name) {
@@ -99,6 +102,41 @@ test("a crew that joins appears on an open page, by number and then by name", as
   incident.copyToDevice("sheet.html", 0, "incident.roster");
   await waitForText(page, "#roster-notice", "expected a roster file");
   assert.equal(await page.evaluate(() => window.isFirstLoad), true);
+});
+
+test("a bundle with a scheduled key change does not reload an open page", async (context) => {
+  const incident = await Incident.start(context, { Alpha: "" });
+  const post = await incident.startRadio(0);
+  const page = await createPage(context, browser, post.url);
+  await page.goto(post.url);
+  await waitForText(page, "#fingerprint", "Fingerprint");
+  await page.evaluate(() => (window.isFirstLoad = true));
+  const options = ["--key-change-at", Math.floor(Date.now() / 1000) + 3600];
+  const fingerprintLine = incident.provisionCrews({ Alpha: "" }, { options });
+  incident.copyToDevice("bundles/radio-0000.bundle", 0, "radio.bundle");
+  await waitForText(page, "#fingerprint", fingerprintLine);
+  assert.equal(await page.evaluate(() => window.isFirstLoad), true);
+});
+
+test("a roll call counts a crew's new member, but not its retired number", async (context) => {
+  const incident = await Incident.start(context, { Alpha: "" });
+  incident.provisionCrews({ Alpha: "" }, { options: ["--retire", 1] });
+  const [post] = await Promise.all([0, 2].map((radio) => incident.startRadio(radio)));
+  const secret = readFileSync(join(incident.directory, "fire/command/radio-0000.secret"), "utf8");
+  const { revision } = await (await fetch(`${post.url}/api/orders`)).json();
+  const url = `${post.url}/api/orders?kind=evacuate&audience=crew&name=Alpha&revision=${revision}`;
+  const headers = { Authorization: `Bearer ${secret.trim()}` };
+  await waitUntil(async () => (await fetch(url, { method: "POST", headers })).ok);
+  const page = await createPage(context, browser, post.url);
+  await page.goto(post.url);
+  await page.click("#order-progress");
+  await waitForText(page, "#order-people summary", "1 of 1");
+  assert.doesNotMatch(await page.textContent("#order-warning"), /does not address/);
+
+  incident.provisionCrews({ Alpha: "" }, { headCount: 2 });
+  incident.copyToDevice("incident.roster", 0, "incident.roster");
+  await waitForText(page, "#order-warning", "does not address 1 person in the crew now");
+  await waitForText(page, "#order-people summary", "1 of 2");
 });
 
 test("crews off duty and spares are not silent, but their emergencies show", async (context) => {

@@ -68,7 +68,7 @@ function createOrderRow(order, { entries }) {
   const [acknowledged, delivered] = [new Set(order.acknowledged), new Set(order.delivered)];
   const getState = (/** @type {number} */ radio) =>
     acknowledged.has(radio) ? 2 : delivered.has(radio) ? 1 : 0;
-  const groups = ["not yet delivered", "delivered", "acknowledged"].map((label, state) => ({
+  const groups = ["without a receipt", "delivered", "acknowledged"].map((label, state) => ({
     label,
     names: order.addressees
       .filter((radio) => getState(radio) === state)

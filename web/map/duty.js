@@ -18,6 +18,15 @@ export function isActive(entry) {
 }
 
 /**
+ * True if the entry counts toward its crew and division. A released, retired or spare number does so
+ * only while it is active.
+ * @param {Entry} entry
+ */
+export function isCrewMember(entry) {
+  return entry.person.duty === "off_shift" || isActive(entry);
+}
+
+/**
  * False for a spare number that this radio has not heard, which no list or export shows.
  * @param {Entry} entry
  */

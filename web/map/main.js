@@ -40,29 +40,34 @@ function showConnection() {
 
 /**
  * Returns a text that differs if the page cannot keep its entries. In a bundle's roster, a number
- * never passes to another person.
+ * never passes to another person, and a scheduled key change keeps the first key.
  * @param {import("./api.js").Incident} incident
+ * @param {string} keyId
  */
-function getIdentity(incident) {
-  const reloadable = { roster: null, roster_id: null, command_post: null };
+function getIdentity(incident, keyId) {
+  const reloadable = { roster: null, roster_id: null, command_post: null, fingerprint: keyId };
   return JSON.stringify({ ...incident, ...(incident.fingerprint && reloadable) });
 }
 
 /**
  * Passes each view to `handleView`, and keeps the roster of `incident` current. If the radio
- * restarted with another incident, radio number or roster file, it reloads the page instead.
+ * restarted with another incident, radio number or roster file, it reloads the page instead, which
+ * can mute the alarm until the next tap.
  * @param {import("./api.js").Incident} incident
  * @param {(view: import("./api.js").View, requestTimeMs: number) => void} handleView
  */
 async function pollViews(incident, handleView) {
   let bootId = "";
+  /** @type {string | undefined} */
+  let keyId;
   for (;;) {
     await retryUntilSuccess(async () => {
       const requestTimeMs = stopwatch.getElapsedMs();
       const view = await fetchDocument("view");
       if (view.boot_id !== bootId || view.roster_id !== incident.roster_id) {
         const next = await fetchDocument("incident");
-        if (getIdentity(next) !== getIdentity(incident)) {
+        keyId ??= view.key_id;
+        if (getIdentity(next, view.key_id) !== getIdentity(incident, keyId)) {
           location.reload();
           return;
         }

@@ -6,16 +6,20 @@ const CLEAR_NOTICE_DURATION_MS = 30_000;
 /** A raise that no view shows after this time is unconfirmed. */
 const SENDING_TIMEOUT_MS = 5000;
 
+/**
+ * Without an echo, others may still hold a request: the echo can be lost, a group with other settings
+ * can lack it, and a restart makes a delivered request `pending` again.
+ */
 const RAISE_NOTICES = {
   none: "Your emergency may have reached nobody. Call by voice.",
-  pending: "Your emergency has reached nobody: it is not sent yet. Call by voice.",
-  sent: "Your emergency is sent, but has reached nobody so far. Call by voice.",
+  pending: "Your emergency is waiting to be sent, and may have reached nobody. Call by voice.",
+  sent: "Your emergency is sent, but may have reached nobody. Call by voice.",
 };
 
 const CLEAR_NOTICES = {
   none: "",
-  pending: "Your clear is not sent yet. Others may still see your emergency.",
-  sent: "Your clear is sent, but has reached nobody so far. Others may still see your emergency.",
+  pending: "Your clear is waiting to be sent. Others may still see your emergency.",
+  sent: "Your clear is sent, but may have reached nobody. Others may still see your emergency.",
   echoed: "Another radio has received your clear.",
 };
 

@@ -2,6 +2,7 @@ import { createElement, getElement, showText } from "../common/dom.js";
 import { formatLabelName } from "../common/entry_marker.js";
 import { formatDuration } from "../common/format.js";
 import { fetchDocument } from "../map/api.js";
+import { isCrewMember } from "../map/duty.js";
 import { Poller } from "../map/poller.js";
 import { stopwatch } from "../map/stopwatch.js";
 import { hasSecret, setSecret } from "./command_secret.js";
@@ -132,7 +133,7 @@ export class OrderPage {
   #showPanel(entries) {
     const selected = this.#getSelectedOrder();
     this.#panel.showOrders(this.#list, selected, entries);
-    showText("order-warning", selected ? this.#listWarnings(selected).join(" ") : "");
+    showText("order-warning", selected ? this.#listWarnings(selected, entries).join(" ") : "");
     if (selected && selected.id === this.#pendingFitId) {
       this.#pendingFitId = undefined;
       const positions = listMissing(selected).flatMap((radio) => entries[radio]?.position ?? []);
@@ -142,8 +143,11 @@ export class OrderPage {
     }
   }
 
-  /** @param {Order} order */
-  #listWarnings(order) {
+  /**
+   * @param {Order} order
+   * @param {MapEntry[]} entries
+   */
+  #listWarnings(order, entries) {
     const saveWarning = !order.is_saved && "Not saved on this radio yet.";
     if (!order.is_active) {
       const warning = "Withdrawn. The roll call has stopped, and does not show who knows of that.";
@@ -151,7 +155,7 @@ export class OrderPage {
     }
     const { issuer, acknowledged, off_duty: offDuty } = order;
     const addressed = new Set([issuer, ...listMissing(order), ...acknowledged, ...offDuty]);
-    const newcomers = this.#listMembers(order).filter(
+    const newcomers = this.#listMembers(order, entries).filter(
       (radio) => !addressed.has(radio) && !this.#incident.roster[radio].is_repeater,
     );
     const relation =
@@ -166,12 +170,13 @@ export class OrderPage {
   /**
    * Returns the radios that are now in the zone, the division or the crew of `order`.
    * @param {Order} order
+   * @param {MapEntry[]} entries
    */
-  #listMembers({ audience, audience_name: name }) {
+  #listMembers({ audience, audience_name: name }, entries) {
     if (audience === "everyone" || name === undefined) return [];
     if (audience !== "zone") {
-      return this.#incident.roster.flatMap((person) =>
-        person[audience] === name ? person.radio : [],
+      return entries.flatMap((entry) =>
+        entry.person[audience] === name && isCrewMember(entry) ? entry.person.radio : [],
       );
     }
     const zones = this.#zones.getZones().filter((zone) => zone.name === name);

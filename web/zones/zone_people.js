@@ -1,5 +1,6 @@
 import { createElement, setText, updateChildren } from "../common/dom.js";
 import { sortRoster } from "../common/roster.js";
+import { isCrewMember } from "../map/duty.js";
 import { PersonList } from "../map/person_list.js";
 
 /** @typedef {import("../map/view_store.js").MapEntry} MapEntry */
@@ -107,7 +108,10 @@ export class ZonePeople {
         count += shown.length;
         const group = this.#groups.get(members) ?? new CrewGroup(crew, this.#handlers);
         this.#groups.set(members, group);
-        group.showEntries(shown, members.length, listed.size <= MAX_EXPANDED_COUNT);
+        const counted = members.filter(
+          (radio) => listed.has(radio) || isCrewMember(entries[radio]),
+        );
+        group.showEntries(shown, counted.length, listed.size <= MAX_EXPANDED_COUNT);
         return [group.element];
       });
       const hasHeading = count > 0 && (division !== "" || this.#divisions.size > 1);
