@@ -6,14 +6,10 @@
 #include <tuple>
 #include <vector>
 
+#include "daemon/zlib_stream.hpp"
 #include "link/field_codec.hpp"
 
 namespace ridgeline {
-
-/// `level` is zlib's: 1 is the fastest.
-std::vector<std::uint8_t> deflate_bytes(std::span<const std::byte> bytes, int level);
-/// Returns false unless `compressed_bytes` inflate to exactly the size of `output`.
-bool inflate_bytes(std::span<const std::uint8_t> compressed_bytes, std::span<std::byte> output);
 
 /// The deflated fields of a value with `get_fields`.
 struct CompressedFields {

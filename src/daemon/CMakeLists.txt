@@ -1,6 +1,7 @@
 find_package(nlohmann_json REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(Threads REQUIRED)
+find_package(ZLIB REQUIRED)
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 pkg_check_modules(libgps REQUIRED IMPORTED_TARGET GLOBAL libgps)
@@ -12,4 +13,4 @@ target_link_libraries(
   PUBLIC ridgeline_baselines ridgeline_history ridgeline_link ridgeline_scenario ridgeline_zones
          Threads::Threads
   PRIVATE ridgeline_web_assets nlohmann_json::nlohmann_json ridgeline_xml
-          mbedcrypto spdlog::spdlog PkgConfig::httplib PkgConfig::libgps)
+          mbedcrypto spdlog::spdlog PkgConfig::httplib PkgConfig::libgps ZLIB::ZLIB)

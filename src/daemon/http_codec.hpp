@@ -12,6 +12,11 @@ class HttpCodec : public httplib::Server {
  public:
   /// Returns the response to the request line and headers in `head`. It is empty if `head` is.
   std::string create_response(std::string_view head);
+  /// Deflates a large body, if the current request accepts that. Call it from a handler.
+  void compress_body(httplib::Response& response) const;
+
+ private:
+  bool accepts_deflate_ = false;
 };
 
 /// A body of unknown length is chunked, except in HTTP/1.0.

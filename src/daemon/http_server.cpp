@@ -178,6 +178,7 @@ HttpServer::HttpServer(HttpOptions options, IncidentInfo incident, RadioService&
   // This hook runs before a request body is read, so the library buffers none.
   codec_->set_pre_routing_handler([this](const auto& request, auto& response) {
     handle_request(request, response);
+    codec_->compress_body(response);
     return httplib::Server::HandlerResponse::Handled;
   });
   bind_socket();

@@ -87,6 +87,17 @@ TEST_F(HttpServerTest, SendsTheWholeViewUncompressed) {
   EXPECT_EQ(response.body, format_view_json(incident, radio.view));
 }
 
+TEST_F(HttpServerTest, DeflatesALargeBodyOnlyForAClientThatAcceptsIt) {
+  const char* path = "/vendor/leaflet.min.js";
+  const httplib::Response plain = send_request("GET", path, {{"Accept-Encoding", "deflate;q=0"}});
+  const httplib::Response deflated =
+      send_request("GET", path, {{"accept-encoding", "gzip, deflate, br"}});
+  EXPECT_FALSE(plain.has_header("Content-Encoding"));
+  EXPECT_EQ(deflated.get_header_value("Content-Encoding"), "deflate");
+  EXPECT_LT(deflated.get_header_value<std::uint64_t>("Content-Length"), plain.body.size() / 2);
+  EXPECT_EQ(deflated.body, plain.body);
+}
+
 TEST_F(HttpServerTest, ServesTerrainOnlyIfPresent) {
   EXPECT_EQ(send_request("GET", "/api/terrain").status, 404);
   incident.terrain =

@@ -1,4 +1,4 @@
-#include "cluster/compression.hpp"
+#include "daemon/zlib_stream.hpp"
 
 #include <fmt/format.h>
 #include <zlib.h>
