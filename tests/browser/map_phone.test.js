@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { after, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import {
+  DESKTOP,
   PHONE,
   countVisible,
   createPage,
@@ -226,7 +227,7 @@ test("no control covers the label of an emergency", async (context) => {
   }
 });
 
-test("long names in the banner keep their ends", async (context) => {
+test("long names in the banner keep their ends, and are whole on a desktop", async (context) => {
   const names = ["#11", "#12", "112 #13", "E-41 #14", "A Squad #1", "B Squad #1"].map(
     (suffix) => `Sugar Pine Interagency Hotshot Crew ${suffix}`,
   );
@@ -245,6 +246,19 @@ test("long names in the banner keep their ends", async (context) => {
     '"uad #1 (radio 4)"',
     '"uad #1 (radio 5)"',
   ]);
+  await map.page.setViewportSize(DESKTOP.viewport);
+  const overflows = await map.page
+    .locator("#emergencies .row-name")
+    .evaluateAll((elements) => elements.map((name) => name.scrollWidth - name.clientWidth));
+  assert.deepEqual(overflows, Array(names.length).fill(0));
+});
+
+test("many emergencies leave an open panel the height for its rows", async (context) => {
+  const entries = createCrewEntries().map((entry, index) => ({ ...entry, emergency: index < 9 }));
+  const map = await openMap(context, entries, { width: 375, height: 480 });
+  await map.page.tap("text=Zones");
+  assert.equal(await countVisible(map.page, "#zone-draw, #no-zones"), 2);
+  assert.ok((await countVisible(map.page, "#emergencies li")) >= 1);
 });
 
 test("a phone shows seven emergencies of a real mesh in order, distinct and beside a card", async (context) => {

@@ -42,7 +42,7 @@ function showConnection() {
  * Returns a text that differs if the page cannot keep its entries. In a bundle's roster, a number
  * never passes to another person, and a scheduled key change keeps the first key.
  * @param {import("./api.js").Incident} incident
- * @param {string} keyId
+ * @param {string | undefined} keyId
  */
 function getIdentity(incident, keyId) {
   const reloadable = { roster: null, roster_id: null, command_post: null, fingerprint: keyId };
@@ -58,7 +58,7 @@ function getIdentity(incident, keyId) {
  */
 async function pollViews(incident, handleView) {
   let bootId = "";
-  /** @type {string | undefined} */
+  /** @type {string | undefined} Of the first view. */
   let keyId;
   for (;;) {
     await retryUntilSuccess(async () => {

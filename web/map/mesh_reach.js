@@ -14,9 +14,12 @@ const ECHO = "Another radio has received your emergency";
 export function describeEchoedRaise(entries, { observer, command_post: post }, raiseAgeS) {
   const others = entries.filter((entry) => entry.person.radio !== observer && isActive(entry));
   const hasOtherPost = post !== null && post !== observer;
+  // A post without a fix sends no report, and so is never live.
+  const mayPostLackFix =
+    hasOtherPost && entries[post].status !== "live" && !!entries[post].person.surveyed;
   const listMissing = (/** @type {(entry: MapEntry) => boolean} */ isHeard) =>
     [
-      hasOtherPost && !isHeard(entries[post]) && "the command post",
+      hasOtherPost && !mayPostLackFix && !isHeard(entries[post]) && "the command post",
       2 * others.filter(isHeard).length < others.length && "most radios",
     ].filter(Boolean);
   const isLive = (/** @type {MapEntry} */ entry) => entry.status === "live";
@@ -32,6 +35,9 @@ export function describeEchoedRaise(entries, { observer, command_post: post }, r
   if (silent.length > 0) {
     const verb = silent.includes("most radios") ? "seem" : "seems";
     return createWarning(`, but ${silent.join(" and ")} ${verb} out of reach. Call by voice.`);
+  }
+  if (mayPostLackFix) {
+    return createWarning(", but it may not have reached the command post. Call by voice.");
   }
   // A radio stays live for 60 s after the last contact.
   const unconfirmed = listMissing((entry) => isLive(entry) && entry.ageS <= raiseAgeS);
