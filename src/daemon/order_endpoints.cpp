@@ -49,6 +49,10 @@ OrderId parse_order_id(std::string_view path) {
   return parse_identifier("ID", get_path_segment(path, order_prefix));
 }
 
+std::size_t compute_quorum_count(const IncidentInfo& incident) {
+  return std::ranges::count(incident.roster, Duty::on_shift, &RosterEntry::duty) / 2 + 1;
+}
+
 bool has_same_addressees(const Node& node, OrderId id, const OrderDraft& draft) {
   std::vector<Receipt> receipts(draft.receipts.size());
   const auto is_addressed = [](Receipt receipt) { return receipt != Receipt::not_addressed; };
@@ -184,7 +188,8 @@ JsonResponse OrderEndpoints::give_order(const Query& query, const IncidentInfo& 
   const bool has_run = call_node_([&](Node& node, LocalTimeUs now_us) {
     if (revision == compute_order_revision(list_orders(node), incident.observer)) {
       result = draft.has_audience
-                   ? node.give_order(now_us, {draft.content, addressees, draft.superseded_id})
+                   ? node.give_order(now_us, {draft.content, addressees, draft.superseded_id,
+                                              compute_quorum_count(incident)})
                    : OrderResult{OrderError::unknown_order};
     } else {
       earlier_id = find_earlier_attempt(node, now_us, incident.observer, draft);

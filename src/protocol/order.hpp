@@ -66,6 +66,10 @@ struct OrderRequest {
   std::span<const RadioId> addressees{};
   /// An active order that ends with this one. An order of the same post needs no free slot.
   OrderId superseded_id = no_order;
+  /// More than half of the radios that should be running, or 0 if the host does not know them. A
+  /// post prefers one half of its slots while it is in contact with that many, and else the other.
+  /// So if it has lost its storage in a partition, it avoids the slots that the majority holds.
+  std::size_t quorum_count = 0;
 };
 
 /// Why a node has refused a call that concerns orders. `none` means that it has accepted it.
@@ -93,7 +97,7 @@ inline constexpr std::array<std::string_view, order_error_names.size()> order_er
     "this radio does not have the command role",
     "this radio has no time from GNSS or from the mesh yet",
     "this radio has started with new or restored storage, and must first fetch its earlier orders; "
-    "retry about a minute after it hears another radio",
+    "retry one to three minutes after it hears another radio",
     "this command post already has 6 active orders; cancel or supersede one",
     "the list of addressees is empty, or has a radio number outside the roster",
     "the order needs a point within 100 km of the origin along each axis",

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <functional>
+#include <utility>
 
 #include "protocol/platform/hash.hpp"
 #include "protocol/reconciliation/delays.hpp"
@@ -54,6 +55,27 @@ void OrderService::update_timers(LocalTimeUs now_us) {
   if (radio_.clock.has_time() && catch_up_end_us_ == no_timeout) {
     catch_up_end_us_ = now_us + boot_wait_us + catch_up_round_count * get_round_us(radio_.context);
   }
+  if (radio_.clock.has_time() && radio_.context.provisioning.command_post_index) {
+    update_contact_counts(now_us);
+  }
+}
+
+void OrderService::update_contact_counts(LocalTimeUs now_us) {
+  const LocalTimeUs window_us = contact_round_count * get_round_us(radio_.context);
+  const std::int64_t min_time_s =
+      (radio_.clock.get_time_us(now_us) - window_us) / microseconds_per_second;
+  RadioId count = 0;
+  for (RadioId subject = 0; subject < radio_.table.get_size(); ++subject) {
+    const Track& track = radio_.table[subject].track;
+    const bool is_in_contact =
+        radio_.view.is_confirmed_since_boot(track) && track.confirmed_time_s >= min_time_s;
+    count += is_in_contact || subject == radio_.context.get_own_id() ? 1 : 0;
+  }
+  if (now_us >= contact_window_end_us_) {
+    contact_window_end_us_ = now_us + window_us;
+    min_contact_counts_ = {min_contact_counts_.back(), count};
+  }
+  min_contact_counts_.back() = std::min(min_contact_counts_.back(), count);
 }
 
 void OrderService::record_contact(LocalTimeUs now_us) {
@@ -119,22 +141,28 @@ OrderError OrderService::check_request(LocalTimeUs now_us, const OrderRequest& r
   return table_.get_header(*slot).is_ended ? OrderError::order_ended : OrderError::none;
 }
 
-/// Ended orders remain visible for as long as possible. The draw among unused slots limits the harm
-/// that a post does which has lost its storage and hears only radios that lack its orders.
-std::optional<OrderIndex> OrderService::draw_free_slot() const {
+/// A slot that looks free to a post without its storage can hold an order on the other side of a
+/// partition. At most one side has a quorum, and so the two prefer different slots. Among those,
+/// ended orders remain visible for as long as possible, and an unused slot is drawn.
+std::optional<OrderIndex> OrderService::draw_free_slot(std::size_t quorum_count) const {
+  const bool has_quorum = std::ranges::min(min_contact_counts_) >= quorum_count;
+  const auto get_rank = [&](OrderIndex slot) {
+    const bool is_quorum_slot = slot % max_orders_per_post < max_orders_per_post / 2;
+    return std::pair(quorum_count > 0 && is_quorum_slot != has_quorum, table_.get_header(slot).key);
+  };
   const std::size_t first_slot =
       radio_.context.provisioning.command_post_index.value_or(0) * max_orders_per_post;
   const int offset = radio_.context.draw_index(max_orders_per_post);
-  std::optional<OrderIndex> oldest;
+  std::optional<OrderIndex> best_slot;
   for (OrderIndex index = 0; index < max_orders_per_post; ++index) {
     const auto slot = static_cast<OrderIndex>(first_slot + (offset + index) % max_orders_per_post);
     const OrderHeader& header = table_.get_header(slot);
     if ((header.key.time_s == 0 || header.is_ended) &&
-        (!oldest || header.key < table_.get_header(*oldest).key)) {
-      oldest = slot;
+        (!best_slot || get_rank(slot) < get_rank(*best_slot))) {
+      best_slot = slot;
     }
   }
-  return oldest;
+  return best_slot;
 }
 
 IncidentTimeS OrderService::get_next_time_s(LocalTimeUs now_us, IncidentTimeS held_time_s) const {
@@ -152,8 +180,9 @@ OrderResult OrderService::give_order(LocalTimeUs now_us, const OrderRequest& req
     return {error};
   }
   const std::optional<OrderIndex> superseded_slot = find_slot(request.superseded_id);
-  const std::optional<OrderIndex> slot =
-      superseded_slot && is_own_slot(*superseded_slot) ? superseded_slot : draw_free_slot();
+  const std::optional<OrderIndex> slot = superseded_slot && is_own_slot(*superseded_slot)
+                                             ? superseded_slot
+                                             : draw_free_slot(request.quorum_count);
   // Only a forged order has the last time.
   if (!slot || table_.get_header(*slot).key.time_s == max_order_time_s) {
     return {OrderError::too_many_orders};

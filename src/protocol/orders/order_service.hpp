@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -35,7 +36,8 @@ class OrderService {
   [[nodiscard]] OrderError check_request(LocalTimeUs now_us, const OrderRequest& request) const;
   [[nodiscard]] bool is_catching_up(LocalTimeUs now_us) const;
   [[nodiscard]] bool is_own_slot(OrderIndex slot) const;
-  [[nodiscard]] std::optional<OrderIndex> draw_free_slot() const;
+  [[nodiscard]] std::optional<OrderIndex> draw_free_slot(std::size_t quorum_count) const;
+  void update_contact_counts(LocalTimeUs now_us);
   /// Returns the current time, or the one after `held_time_s` if that is later.
   [[nodiscard]] IncidentTimeS get_next_time_s(LocalTimeUs now_us, IncidentTimeS held_time_s) const;
   void end_order(OrderIndex slot);
@@ -46,6 +48,10 @@ class OrderService {
   /// After both, neighbors have returned the orders that this radio's storage may have lost.
   LocalTimeUs catch_up_end_us_ = no_timeout;
   LocalTimeUs contact_wait_end_us_ = no_timeout;
+  /// The least number of radios in contact, with this one, in the previous and the current window.
+  /// A window is long enough to fetch their orders.
+  std::array<RadioId, 2> min_contact_counts_{};
+  LocalTimeUs contact_window_end_us_ = 0;
 };
 
 }  // namespace ridgeline::core

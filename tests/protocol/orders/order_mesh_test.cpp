@@ -274,11 +274,14 @@ TEST_F(OrderMeshTest, IsolatedPostWithEmptyStorageReplacesNoActiveOrder) {
 
 class IsolatedPostTest : public OrderMeshTest {
  protected:
-  /// Fills all slots, and restarts the post and the radios up to `last_radio` without storage, out
-  /// of contact with the rest. Then expects that no attempt at another order ends an earlier one.
-  void expect_orders_survive(RadioId last_radio) {
-    std::vector<OrderId> ids(max_orders_per_post);
-    std::ranges::generate(ids, [&] { return give_order(); });
+  /// Gives `order_count` orders, and restarts the post and the radios up to `last_radio` without
+  /// storage, out of contact with the rest. Then tries each second to give as many again, and
+  /// expects that all accepted orders are shown after the merge.
+  void expect_orders_survive(RadioId last_radio, std::size_t order_count = max_orders_per_post) {
+    const OrderRequest request{.content = {}, .quorum_count = mesh.get_radio_count() / 2U + 1};
+    run_for(100);
+    std::vector<OrderId> ids(order_count);
+    std::ranges::generate(ids, [&] { return give_order(request); });
     run_for(400);
     for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
       mesh.crash_radio(radio);
@@ -292,7 +295,11 @@ class IsolatedPostTest : public OrderMeshTest {
         mesh.boot_radio(radio);
       }
       run_for(1);
-      request_order(post);
+      if (ids.size() < 2 * order_count) {
+        if (const OrderResult result = request_order(post, request); result.id != no_order) {
+          ids.push_back(result.id);
+        }
+      }
     }
     EXPECT_TRUE(std::ranges::all_of(ids, [&](OrderId id) { return shows_order(subject, id); }));
   }
@@ -303,9 +310,30 @@ TEST_F(IsolatedPostTest, EndsNoEarlierOrderAfterALossOfItsStorage) {
   EXPECT_EQ(request_order(post).error, OrderError::too_many_orders);
 }
 
+TEST_F(IsolatedPostTest, KeepsThreeOrdersFromEachSideOfAPartition) {
+  expect_orders_survive(post + 1, max_orders_per_post / 2);
+  EXPECT_EQ(request_order(post).error, OrderError::too_many_orders);
+}
+
+TEST_F(IsolatedPostTest, HasNoQuorumUntilItHasHadTimeToFetchOrdersAfterAMerge) {
+  const auto gives_order_in_quorum_slot = [&] {
+    return give_order({.content = {}, .quorum_count = 4}) % order_id_stride <
+           max_orders_per_post / 2;
+  };
+  mesh.get_radio(post).is_isolated = true;
+  run_for(200);
+  EXPECT_FALSE(gives_order_in_quorum_slot());
+  mesh.get_radio(post).is_isolated = false;
+  run_for(40);
+  ASSERT_EQ(mesh.count_entries_not_live(), 0);
+  EXPECT_FALSE(gives_order_in_quorum_slot());
+  run_for(100);
+  EXPECT_TRUE(gives_order_in_quorum_slot());
+}
+
 using ExpectedFailureIsolatedPostTest = IsolatedPostTest;
 
-TEST_F(ExpectedFailureIsolatedPostTest, EndsNoEarlierOrderAmongRadiosThatLostTheirStorageToo) {
+TEST_F(ExpectedFailureIsolatedPostTest, EndsNoneOfSixOrdersAmongRadiosThatLostTheirStorageToo) {
   EXPECT_NONFATAL_FAILURE(expect_orders_survive(post + 1), "shows_order");
 }
 
