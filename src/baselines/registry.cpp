@@ -89,6 +89,10 @@ SettingValue validate_setting(const ProtocolSpec& protocol, std::string_view key
                                  setting.location, setting.name, setting.value, spec->minimum,
                                  spec->maximum));
   }
+  if (spec->is_integer && setting.value != std::floor(setting.value)) {
+    throw InputError(fmt::format("{}: protocol.{} = {} must be an integer", setting.location,
+                                 setting.name, setting.value));
+  }
   return {spec->name, setting.value};
 }
 

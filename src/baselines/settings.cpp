@@ -24,13 +24,15 @@ struct Binding {
   SettingSpec spec;
 };
 
+constexpr bool integer = true;
+
 constexpr std::array bindings = {
     Binding{flood | meshtastic | dead_reckoning,
             &Settings::period_s,
             {"period_s", 1, 3600, "Longest time between a radio's own reports."}},
     Binding{meshtastic,
             &Settings::is_poisson,
-            {"poisson", 0, 1, "1 draws each period from an exponential distribution."}},
+            {"poisson", 0, 1, "1 draws each period from an exponential distribution.", integer}},
     Binding{meshtastic | dead_reckoning,
             &Settings::threshold_m,
             {"threshold_m", 1, unreachable_threshold,
@@ -51,41 +53,47 @@ constexpr std::array bindings = {
     Binding{meshtastic,
             &Settings::payload_bytes,
             {"payload_bytes", max_message_bytes, max_frame_payload_bytes,
-             "Size of a position packet, without the frame overhead."}},
+             "Size of a position packet, without the frame overhead.", integer}},
     Binding{flood | dead_reckoning,
             &Settings::slot_ms,
             {"slot_ms", 0.1, 100, "Duration of a backoff slot."}},
     Binding{flood | dead_reckoning,
             &Settings::min_window_exponent,
-            {"min_window_exponent", 1, 16, "Base 2 logarithm of the smallest backoff window."}},
-    Binding{flood | dead_reckoning,
-            &Settings::max_window_exponent,
-            {"max_window_exponent", 1, 16, "Base 2 logarithm of the largest backoff window."}},
-    Binding{dead_reckoning,
-            &Settings::relay_offset_slots,
-            {"relay_offset_slots", 0, 1000, "Slots that a relay waits before its backoff."}},
+            {"min_window_exponent", 1, 16, "Base 2 logarithm of the smallest backoff window.",
+             integer}},
+    Binding{
+        flood | dead_reckoning,
+        &Settings::max_window_exponent,
+        {"max_window_exponent", 1, 16, "Base 2 logarithm of the largest backoff window.", integer}},
+    Binding{
+        dead_reckoning,
+        &Settings::relay_offset_slots,
+        {"relay_offset_slots", 0, 1000, "Slots that a relay waits before its backoff.", integer}},
     Binding{dead_reckoning,
             &Settings::cancel_count,
-            {"cancel_count", 0, 16, "Overheard duplicates that cancel a relay; 0 never cancels."}},
+            {"cancel_count", 0, 16, "Overheard duplicates that cancel a relay; 0 never cancels.",
+             integer}},
     Binding{flood | dead_reckoning,
             &Settings::queue_capacity,
-            {"queue_capacity", 1, 8192, "Frames that the transmit queue holds."}},
+            {"queue_capacity", 1, 8192, "Frames that the transmit queue holds.", integer}},
     Binding{meshtastic,
             &Settings::hop_limit,
-            {"hop_limit", 1, max_hop_limit, "Relays along one path."}},
+            {"hop_limit", 1, max_hop_limit, "Relays along one path.", integer}},
     Binding{dead_reckoning,
             &Settings::hop_limit,
-            {"hop_limit", 0, max_hop_limit, "Relays along one path; 0 sets no limit."}},
-    Binding{flood | meshtastic | dead_reckoning,
-            &Settings::power_index,
-            {"power_index", 0, max_power_level_count - 1, "Index into radio.tx_power_dbm."}},
+            {"hop_limit", 0, max_hop_limit, "Relays along one path; 0 sets no limit.", integer}},
+    Binding{
+        flood | meshtastic | dead_reckoning,
+        &Settings::power_index,
+        {"power_index", 0, max_power_level_count - 1, "Index into radio.tx_power_dbm.", integer}},
     Binding{dead_reckoning,
             &Settings::timeout_s,
             {"timeout_s", 1, 3600, "Silence after which an entry is no longer live."}},
-    Binding{dead_reckoning,
-            &Settings::is_threshold_radius,
-            {"threshold_radius", 0, 1,
-             "1 shows threshold_m plus the GNSS error in place of the reachability radius."}},
+    Binding{
+        dead_reckoning,
+        &Settings::is_threshold_radius,
+        {"threshold_radius", 0, 1,
+         "1 shows threshold_m plus the GNSS error in place of the reachability radius.", integer}},
 };
 
 /// journal/baselines.md records how the values that the protocols leave open were tuned.
@@ -130,10 +138,6 @@ std::vector<SettingSpec> select_specs(unsigned kind_mask) {
   return specs;
 }
 
-bool are_integers(std::initializer_list<double> values) {
-  return std::ranges::all_of(values, [](double value) { return value == std::floor(value); });
-}
-
 }  // namespace
 
 std::span<const SettingSpec> get_setting_specs(Kind kind) {
@@ -156,14 +160,6 @@ Settings resolve_settings(Kind kind, std::span<const SettingValue> values) {
 
 std::string_view find_configuration_error(const Provisioning& provisioning,
                                           const Settings& settings) {
-  if (!are_integers({settings.is_poisson, settings.is_threshold_radius, settings.payload_bytes,
-                     settings.min_window_exponent, settings.max_window_exponent,
-                     settings.relay_offset_slots, settings.cancel_count, settings.queue_capacity,
-                     settings.hop_limit, settings.power_index})) {
-    return "poisson, threshold_radius, payload_bytes, min_window_exponent, max_window_exponent, "
-           "relay_offset_slots, cancel_count, queue_capacity, hop_limit and power_index must be "
-           "integers";
-  }
   if (settings.min_window_exponent > settings.max_window_exponent) {
     return "min_window_exponent exceeds max_window_exponent";
   }

@@ -16,6 +16,7 @@ struct SettingSpec {
   double minimum = 0;
   double maximum = 0;
   std::string_view description;
+  bool is_integer = false;
 };
 
 /// Replaces a setting's default. All radios of an incident need the same values.

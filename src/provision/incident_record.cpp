@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 #include <numeric>
 #include <utility>
 
+#include "daemon/gpsd_conversion.hpp"
 #include "link/datagram.hpp"
+#include "protocol/core.hpp"
 #include "provision/map_features.hpp"
 #include "scenario/utc_time.hpp"
 
@@ -110,8 +113,23 @@ std::size_t IncidentRecord::count_spares() const {
   return std::ranges::count(assignments, HolderType::none, &Assignment::holder_type);
 }
 
-Scenario make_scenario(const IncidentRecord& record, const std::filesystem::path& path) {
+Scenario parse_record_settings(const IncidentRecord& record, const std::filesystem::path& path) {
   Scenario scenario = parse_scenario_settings(record.scenario_text, path);
+  scenario.gnss = widen_gnss_limits(scenario.gnss, GnssTimeSource::pps);
+  for (ProtocolSetting& setting : scenario.protocol_settings) {
+    const std::size_t key_offset = setting.name.find('.') + 1;
+    for (const SettingSpec& spec : get_setting_specs()) {
+      if (spec.is_integer && spec.name == setting.name.substr(key_offset)) {
+        // A switch was on unless it was 0.
+        setting.value = spec.maximum == 1 ? std::ceil(setting.value) : std::floor(setting.value);
+      }
+    }
+  }
+  return scenario;
+}
+
+Scenario make_scenario(const IncidentRecord& record, const std::filesystem::path& path) {
+  Scenario scenario = parse_record_settings(record, path);
   const std::vector<Repeater> repeaters = std::exchange(scenario.repeaters, {});
   scenario.tracks = std::make_shared<Tracks>(record.assignments.size() - repeaters.size());
   append_repeaters(scenario, repeaters);

@@ -62,6 +62,10 @@ struct IncidentRecord {
   [[nodiscard]] std::size_t count_spares() const;
 };
 
+/// Parses `scenario_text`. The GNSS limits allow for gpsd, so that radios with and without it
+/// agree. A record of commit 6108c66 can have a fraction in an integer setting of the protocol,
+/// which gets the value that it had in effect. Error messages name `path`.
+Scenario parse_record_settings(const IncidentRecord& record, const std::filesystem::path& path);
 /// Returns what `load_scenario_without_tracks` would. Error messages name `path`.
 Scenario make_scenario(const IncidentRecord& record, const std::filesystem::path& path);
 /// Returns eight digits that are equal on radios that can exchange positions. With a key change,

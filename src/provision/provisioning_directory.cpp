@@ -36,7 +36,7 @@ bool has_content(const fs::path& path, const std::string& expected) {
 /// The medium drains every battery from the incident's start on, and nobody can change one there.
 std::string format_medium_scenario(const IncidentRecord& record) {
   constexpr double inexhaustible_battery_wh = 1e6;
-  Scenario scenario = parse_scenario_settings(record.scenario_text, {});
+  Scenario scenario = parse_record_settings(record, {});
   scenario.budget.battery_wh = inexhaustible_battery_wh;
   for (Repeater& repeater : scenario.repeaters) {
     repeater.battery_wh = inexhaustible_battery_wh;

@@ -181,8 +181,7 @@ void update_key_changes(const ProvisionRequest& request, IncidentTimeS duration_
 Revision make_revision(const ProvisionRequest& request,
                        const std::optional<IncidentRecord>& previous) {
   const Scenario previous_scenario =
-      previous ? parse_scenario_settings(previous->scenario_text, "the previous revision")
-               : Scenario{};
+      previous ? parse_record_settings(*previous, "the previous revision") : Scenario{};
   std::vector<std::string> overrides = request.overrides;
   overrides.push_back(fmt::format(
       "duration_s={}",

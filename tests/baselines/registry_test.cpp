@@ -52,6 +52,11 @@ TEST(Registry, NamesLocationKeyAndValueOfInvalidSetting) {
               HasSubstr("a.toml:4: protocol.period_s = 0.5 is outside the range 1 to 3600"));
 }
 
+TEST(Registry, RefusesAFractionOfAnIntegerSetting) {
+  EXPECT_THAT(get_error("ridgeline", {{"cycle_s", 5.5, "a.toml:4"}}),
+              HasSubstr("a.toml:4: protocol.cycle_s = 5.5 must be an integer"));
+}
+
 TEST(Registry, ValidatesSettingsOfProtocolsThatAreNotSelected) {
   EXPECT_THAT(get_error("flood", {{"meshtastic.hop_limit", 8, "a.toml:9"}}), HasSubstr("a.toml:9"));
 }
@@ -81,7 +86,7 @@ TEST(Registry, RefusesAShiftThatTheBatteryCannotLast) {
 TEST(Registry, RefusesSettingsThatCannotRun) {
   EXPECT_THAT(get_error("flood", {{"power_index", 4, ""}}), HasSubstr("radio.tx_power_dbm"));
   EXPECT_THAT(get_error("flood", {{"min_window_exponent", 13, ""}}), HasSubstr("exceeds"));
-  EXPECT_THAT(get_error("flood", {{"queue_capacity", 2.5, ""}}), HasSubstr("must be integers"));
+  EXPECT_THAT(get_error("flood", {{"queue_capacity", 2.5, ""}}), HasSubstr("must be an integer"));
 }
 
 }  // namespace

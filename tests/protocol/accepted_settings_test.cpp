@@ -1,21 +1,11 @@
 // Settings and conditions that the core accepts, but under which it breaks a promise.
 #include <gtest/gtest-spi.h>
 
-#include <array>
-
 #include "protocol/emergency_fixture.hpp"
-#include "protocol/platform/settings.hpp"
 #include "protocol/sole_holder.hpp"
 
 namespace ridgeline::harness {
 namespace {
-
-TEST(ExpectedFailureSettingTest, FractionOfAnIntegerSettingIsRefused) {
-  ASSERT_TRUE(core::find_setting_error(std::array{SettingValue{"cycle_s", 5}}).empty());
-  const bool is_accepted =
-      core::find_setting_error(std::array{SettingValue{"cycle_s", 5.5}}).empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_accepted), "is_accepted");
-}
 
 /// Returns how many of 10 runs deliver a missed flag late, to a radio that returns to its holder.
 int count_late_flags(IncidentTimeS shift_s) {

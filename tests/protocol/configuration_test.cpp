@@ -82,6 +82,15 @@ TEST(ConfigurationTest, UnknownOrOutOfRangeSettingIsRefused) {
   }
 }
 
+TEST(ConfigurationTest, FractionIsRefusedUnlessTheSettingIsContinuous) {
+  for (const SettingSpec& spec : get_setting_specs()) {
+    const SettingValue setting{spec.name, spec.minimum + 0.5};
+    EXPECT_EQ(find_configuration_error(make_provisioning(400), {&setting, 1}).empty(),
+              spec.name == "error_bound_m" || spec.name == "velocity_gain")
+        << spec.name;
+  }
+}
+
 RC_GTEST_PROP(ConfigurationTest, AnyAcceptedSettingsGiveNoWrongEntry, ()) {
   Provisioning provisioning = make_provisioning(*rc::gen::element(8U, 8U, 8U, 2U, 1U));
   if (draw_flag()) {
@@ -93,9 +102,10 @@ RC_GTEST_PROP(ConfigurationTest, AnyAcceptedSettingsGiveNoWrongEntry, ()) {
   TestMesh mesh(provisioning);
   for (const SettingSpec& spec : get_setting_specs()) {
     if (draw_flag(4)) {
-      // The fourth power favors small values, and gives fractions for settings that are counts.
+      // The fourth power favors small values.
       const double share = std::pow(draw_integer(0, 10) / 10.0, 4);
-      mesh.settings.push_back({spec.name, std::lerp(spec.minimum, spec.maximum, share)});
+      const double value = std::lerp(spec.minimum, spec.maximum, share);
+      mesh.settings.push_back({spec.name, spec.is_integer ? std::floor(value) : value});
       RC_LOG() << spec.name << "=" << mesh.settings.back().value << "\n";
     }
   }

@@ -9,6 +9,7 @@ from conftest import LOCATION, Incident, Radio, wait_until
 
 ALPHA = f"Alpha,A,2,{LOCATION}"
 BRAVO = f"Bravo,B,1,{LOCATION}"
+FIXTURES = Path(__file__).parents[1] / "compatibility/fixtures"
 
 
 def start_mesh(incident: Incident) -> None:
@@ -55,6 +56,16 @@ def test_late_crew_appears_by_number_and_then_by_name(incident: Incident) -> Non
     assert post.get_json("/api/view")["boot_id"] == boot_id
     for field in ["fingerprint", "roster_id"]:
         assert post.get_json("/api/incident")[field] == late.get_json("/api/incident")[field]
+
+
+def test_radios_with_and_without_gpsd_have_the_same_settings(incident: Incident) -> None:
+    start_mesh(incident)
+    incident.start_radio(1)
+    incident.start_radio(2)
+    with socket.socket() as absent_gpsd:
+        absent_gpsd.bind(("127.0.0.1", 0))
+        post = incident.start_radio(0, f"--gpsd=127.0.0.1:{absent_gpsd.getsockname()[1]}")
+        wait_until(lambda: post.get_entry(1)["status"] == "live", 240)
 
 
 def test_reissued_device_leaves_position_and_flag_with_its_old_holder(incident: Incident) -> None:
@@ -141,8 +152,7 @@ def test_new_bundle_changes_the_kind_of_a_running_radio(incident: Incident) -> N
 
 
 def test_files_of_version_1_still_open(incident: Incident) -> None:
-    fixture_path = Path(__file__).parents[1] / "compatibility/fixtures/provisioning-version-1"
-    shutil.copytree(fixture_path, incident.output)
+    shutil.copytree(FIXTURES / "provisioning-version-1", incident.output)
     radio = incident.start_radio(1)
     document = radio.get_json("/api/incident")
     assert (document["fingerprint"], document["roster_id"]) == ("8935 5485", "3-491")
@@ -158,6 +168,14 @@ def test_files_of_version_1_still_open(incident: Incident) -> None:
     incident.run_provision("--force")
     assert [radio_id for radio_id, (_, status) in incident.read_sheet().items()
             if status == "on shift"] == [0, 1, 2, 4]
+
+
+def test_files_with_a_fraction_in_an_integer_setting_still_open(incident: Incident) -> None:
+    shutil.copytree(FIXTURES / "provisioning-6108c66-fraction", incident.output)
+    assert incident.start_radio(1).get_json("/api/incident")["fingerprint"] == "8721 0912"
+    assert "protocol.cycle_s = 2.5 must be an integer" in incident.run_provision(
+        "--set", "protocol.cycle_s=2.5", "--force", status=2)
+    assert "Fingerprint 8721 0912" in incident.run_provision("--force")
 
 
 def test_another_key_keeps_the_state_and_changes_the_fingerprint(incident: Incident) -> None:
