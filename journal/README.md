@@ -36,6 +36,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [Catch-up after a restart, and a bound on the reconciler's traffic](track-fetcher.md)
 - [Orders and the roll call](orders.md)
 - [Orders and history under faults](orders-and-history-under-faults.md)
+- [Acceptance runs of a deployment and of an evacuation](acceptance-runs.md)
 
 ## Storage, settings and keys
 

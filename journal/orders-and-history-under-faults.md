@@ -34,7 +34,7 @@ Any radio that was off can have missed a cancellation, so every start now shows 
 | Migration | A state of commit f511c51, 16 times: with and without a key change, after up to six kills at random times, and under file size limits. Each kept its flags. One uninterrupted copy ran until its positions showed, and they were unchanged. The old program refuses the new state. |
 | Scheduled key change | A replacement in the last second before it, with a paused radio, a killed one, one with only the roster file, and a retired one. Orders, receipts and acknowledgments stayed. The late radio was warned, and was back within 45 s of getting its bundle. |
 
-One statement errs on the safe side, and stays. A radio that has missed a key change says that its emergency "has reached nobody so far", although another such radio shows it: an echo counts only once each group with other settings has it.
+One statement erred on the safe side, and was [corrected later](acceptance-runs.md#what-was-wrong). A radio that has missed a key change says that its emergency "has reached nobody so far", although another such radio shows it: an echo counts only once each group with other settings has it.
 
 Of ten variants of a secret's file, as editors save it, nine gave the same secret, and the empty one was refused with its cause.
 Before these fixes, 110 tests of orders, history, zones and the state file passed under the sanitizers.

@@ -5,7 +5,7 @@
 
 | symptom | cause | expected failure |
 |---|---|---|
-| `cycle_s = 5.5` runs as 5 | Settings are checked only for their range. A stored state lists the value, so a refusal would stop its radio | `FractionOfAnIntegerSettingIsRefused` |
+| `cycle_s = 5.5` runs as 5 | Settings are checked only for their range. A stored state lists the value, so a refusal would stop its radio. [Since fixed](../acceptance-runs.md#what-was-wrong) | `FractionOfAnIntegerSettingIsRefused` |
 | `slotted` violates `rebuild` among six radios with `first_fix_s = 104.5` | The limit leaves only one round, with no time for a lost frame | `SlottedFloodRebuildsAfterTheLatestAcceptedFirstFix` |
 | A missed flag takes over 120 s with `shift_s = 59760` | Table frames use only spare power | `MissedFlagArrivesWithin120Seconds` |
 | A restarted radio without GNSS time shows no stored position | It cannot bound the position's age | `RestartWithoutGnssShowsTheStoredPositions` |

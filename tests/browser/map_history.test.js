@@ -44,12 +44,12 @@ function waitForEvent(mesh, kind) {
   );
 }
 
-/** Waits until the last segment of `radio` is a line that starts after `startS`, and returns all. */
+/** Waits until the last segment of `radio` is a line that starts at `startS` or later, and returns all. */
 function waitForLine(mesh, radio, startS = 0) {
   return waitUntil(async () => {
     const segments = (await fetchHistory(mesh, `trails?radio=${radio}`)).trails?.[0]?.segments;
     const last = segments?.at(-1);
-    return last?.length > 1 && last[0][0] > startS && segments;
+    return last?.length > 1 && last[0][0] >= startS && segments;
   });
 }
 
