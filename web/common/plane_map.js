@@ -11,6 +11,8 @@ import { renderHillshade } from "./terrain.js";
 
 /** The scale bar is at the top, the buttons are on the right, and the coordinates at the bottom. */
 const FIT_PADDING = { left: 24, top: 54, right: 76, bottom: 38 };
+/** A lower map, such as a replay on a small phone, gets less vertical padding. */
+const MIN_PADDED_HEIGHT_PX = 150;
 /** A marker that moves farther into the padding causes another fit. */
 const FIT_TOLERANCE_PX = 10;
 /** The share of the map's shorter side that a circle takes, which leaves it room to grow. */
@@ -166,10 +168,15 @@ export class PlaneMap {
       .map((marker) => convertToPoint(marker.position));
   }
 
+  #getFitPadding() {
+    const scale = Math.min(1, this.#map.getSize().y / MIN_PADDED_HEIGHT_PX);
+    return { ...FIT_PADDING, top: scale * FIT_PADDING.top, bottom: scale * FIT_PADDING.bottom };
+  }
+
   /** @param {Set<number>} [radios] */
   #areMarkersInView(radios) {
     const { x: width, y: height } = this.#map.getSize();
-    const { left, top, right, bottom } = FIT_PADDING;
+    const { left, top, right, bottom } = this.#getFitPadding();
     return this.#listPoints(radios).every((point) => {
       const { x, y } = this.#map.latLngToContainerPoint(point);
       return (
@@ -212,9 +219,10 @@ export class PlaneMap {
   #fitPoints(points) {
     if (points.length === 0) return;
     this.#map.invalidateSize({ animate: false });
+    const { left, top, right, bottom } = this.#getFitPadding();
     this.#map.fitBounds(L.latLngBounds(points), {
-      paddingTopLeft: [FIT_PADDING.left, FIT_PADDING.top],
-      paddingBottomRight: [FIT_PADDING.right, FIT_PADDING.bottom],
+      paddingTopLeft: [left, top],
+      paddingBottomRight: [right, bottom],
       maxZoom: 0,
       animate: false,
     });
