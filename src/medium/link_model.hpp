@@ -10,8 +10,8 @@
 #include "medium/foreign_links.hpp"
 #include "medium/frame.hpp"
 #include "medium/shadowing.hpp"
-#include "medium/task_runner.hpp"
 #include "medium/terrain_loss.hpp"
+#include "parallel/task_runner.hpp"
 #include "scenario/scenario.hpp"
 
 namespace ridgeline {

@@ -4,7 +4,7 @@
 #include <span>
 #include <vector>
 
-#include "medium/task_runner.hpp"
+#include "parallel/task_runner.hpp"
 #include "scenario/scenario.hpp"
 
 namespace ridgeline {

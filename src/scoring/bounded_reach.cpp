@@ -71,13 +71,19 @@ class JointSearch {
     }
   }
 
-  void add_link() {
-    nodes_.clear();
-    radios_.clear();
-    intersect_range(order_);
-    list_nodes(order_, RadioSet(word_count_), 0);
-    for (std::size_t index = 0; index < stripes_.size(); ++index) {
-      add_neighbors(nodes_, radios_, stripes_[index], index * Stripe().size());
+  void add_link(const TaskRunner& run_parts) {
+    const std::size_t max_tree_count = order_.size() / min_parallel_leaf_count;
+    if (max_tree_count < 2) {
+      add_link(order_, trees_.front());
+    } else {
+      run_parts([&](std::size_t index, std::size_t part_count) {
+        const std::size_t count = std::min({part_count, max_tree_count, trees_.size()});
+        if (index < count) {
+          const std::size_t begin = order_.size() * index / count;
+          const std::size_t end = order_.size() * (index + 1) / count;
+          add_link(Range(order_).subspan(begin, end - begin), trees_[index]);
+        }
+      });
     }
     merge_equal_sets();
   }
@@ -97,6 +103,23 @@ class JointSearch {
 
  private:
   using Range = std::span<const std::size_t>;
+  /// Each thread has its own tree, over a range of the sets.
+  struct alignas(64) Tree {
+    std::vector<TreeNode> nodes;
+    std::vector<RadioId> radios;
+  };
+  /// The root of each further tree reads the links of its whole intersection again.
+  static constexpr std::size_t min_parallel_leaf_count = 128;
+
+  void add_link(Range range, Tree& tree) {
+    tree.nodes.clear();
+    tree.radios.clear();
+    intersect_range(range);
+    list_nodes(range, RadioSet(word_count_), 0, tree);
+    for (std::size_t index = 0; index < stripes_.size(); ++index) {
+      add_neighbors(tree.nodes, tree.radios, stripes_[index], index * Stripe().size());
+    }
+  }
 
   Words get_set(std::size_t index) {
     return std::span(words_).subspan(index * word_count_, word_count_);
@@ -121,17 +144,17 @@ class JointSearch {
     return common;
   }
 
-  void list_nodes(Range range, ConstWords parent, std::size_t depth) {
+  void list_nodes(Range range, ConstWords parent, std::size_t depth, Tree& tree) {
     const Words common = get_intersection(range);
     for (std::size_t index = 0; index < word_count_; ++index) {
       for (std::uint64_t word = common[index] & ~parent[index]; word != 0; word &= word - 1) {
-        radios_.push_back(static_cast<RadioId>(index * bits_per_word + std::countr_zero(word)));
+        tree.radios.push_back(static_cast<RadioId>(index * bits_per_word + std::countr_zero(word)));
       }
     }
-    nodes_.push_back({depth, radios_.size(), range.size() == 1 ? common : Words()});
+    tree.nodes.push_back({depth, tree.radios.size(), range.size() == 1 ? common : Words()});
     if (range.size() > 1) {
-      list_nodes(range.first(range.size() / 2), common, depth + 1);
-      list_nodes(range.subspan(range.size() / 2), common, depth + 1);
+      list_nodes(range.first(range.size() / 2), common, depth + 1, tree);
+      list_nodes(range.subspan(range.size() / 2), common, depth + 1, tree);
     }
   }
 
@@ -155,8 +178,7 @@ class JointSearch {
   std::vector<std::vector<Stripe>> stripes_;
   /// One set per source, then the intersections.
   std::vector<std::uint64_t> words_;
-  std::vector<TreeNode> nodes_;
-  std::vector<RadioId> radios_;
+  std::vector<Tree> trees_{32};
   /// The distinct sets.
   std::vector<std::size_t> order_;
   /// By source.
@@ -166,13 +188,14 @@ class JointSearch {
 }  // namespace
 
 JoinedPairs find_bounded_reach(const BitMatrix& links, const RadioSet& members,
-                               std::span<const std::size_t> sources, std::size_t max_link_count) {
+                               std::span<const std::size_t> sources, std::size_t max_link_count,
+                               const TaskRunner& run_parts) {
   if (sources.empty()) {
     return {};
   }
   JointSearch search(links, members, sources);
   for (std::size_t link_count = 0; link_count < max_link_count; ++link_count) {
-    search.add_link();
+    search.add_link(run_parts);
   }
   return search.get_pairs();
 }

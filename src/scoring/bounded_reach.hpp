@@ -12,6 +12,7 @@ namespace ridgeline {
 /// members. `row_indices` is indexed like `sources`, and the rows are distinct. The result equals
 /// one breadth-first search per source.
 JoinedPairs find_bounded_reach(const BitMatrix& links, const RadioSet& members,
-                               std::span<const std::size_t> sources, std::size_t max_link_count);
+                               std::span<const std::size_t> sources, std::size_t max_link_count,
+                               const TaskRunner& run_parts);
 
 }  // namespace ridgeline

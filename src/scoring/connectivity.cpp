@@ -91,7 +91,8 @@ void add_one_way_subjects(const BitMatrix& one_way_links, const RadioSet& member
 }  // namespace
 
 JoinedPairs find_joined_pairs(const BitMatrix& links, const RadioSet& members,
-                              std::size_t radio_count, std::size_t max_link_count) {
+                              std::size_t radio_count, std::size_t max_link_count,
+                              const TaskRunner& run_parts) {
   // Row 0 is empty. It belongs to the radios that are not members.
   JoinedPairs pairs{std::vector<std::uint16_t>(radio_count), {RadioSet(members.size())}};
   LinkSearch component(links, members, radio_count);
@@ -103,18 +104,25 @@ JoinedPairs find_joined_pairs(const BitMatrix& links, const RadioSet& members,
       add_component(component, scratch, max_link_count, pairs, remote_radios);
     }
   });
-  restrict_rows(remote_radios, find_bounded_reach(links, members, remote_radios, max_link_count),
+  restrict_rows(remote_radios,
+                find_bounded_reach(links, members, remote_radios, max_link_count, run_parts),
                 pairs);
   return pairs;
 }
 
-void Connectivity::append_run(const Links& links) {
-  JoinedPairs pairs = find_joined_pairs(links.two_way, settled_, radio_count_);
+JoinedPairs Connectivity::find_scored_pairs(const Links& links, const TaskRunner& run_parts) const {
+  JoinedPairs pairs =
+      find_joined_pairs(links.two_way, settled_, radio_count_, max_path_link_count, run_parts);
   if (links.one_way) {
-    add_one_way_subjects(
-        *links.one_way, settled_,
-        find_joined_pairs(links.two_way, settled_, radio_count_, max_path_link_count - 1), pairs);
+    add_one_way_subjects(*links.one_way, settled_,
+                         find_joined_pairs(links.two_way, settled_, radio_count_,
+                                           max_path_link_count - 1, run_parts),
+                         pairs);
   }
+  return pairs;
+}
+
+void Connectivity::append_run(JoinedPairs pairs) {
   if (runs_.empty() || runs_.back().pairs != pairs) {
     runs_.push_back({std::move(pairs), 0});
   }
@@ -122,7 +130,7 @@ void Connectivity::append_run(const Links& links) {
 }
 
 void Connectivity::add_second(BitMatrix links, RadioSet settled,
-                              std::optional<BitMatrix> one_way_links) {
+                              std::optional<BitMatrix> one_way_links, const TaskRunner& run_parts) {
   if (link_history_.size() == window_second_count) {
     link_history_.pop_front();
     if (--runs_.front().second_count == 0) {
@@ -134,12 +142,16 @@ void Connectivity::add_second(BitMatrix links, RadioSet settled,
     settled_ = std::move(settled);
     first_run_number_ += std::ssize(runs_);
     runs_.clear();
-    for (const Links& earlier_links : link_history_) {
-      append_run(earlier_links);
+    std::vector<JoinedPairs> earlier_pairs(link_history_.size());
+    visit_indices(run_parts, earlier_pairs.size(), [&](std::size_t index) {
+      earlier_pairs[index] = find_scored_pairs(link_history_[index], run_serially);
+    });
+    for (JoinedPairs& pairs : earlier_pairs) {
+      append_run(std::move(pairs));
     }
   }
   link_history_.push_back({std::move(links), std::move(one_way_links)});
-  append_run(link_history_.back());
+  append_run(find_scored_pairs(link_history_.back(), run_parts));
 }
 
 RadioSet Connectivity::get_scored_subjects(RadioId observer) const {

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "parallel/task_runner.hpp"
 #include "protocol/types.hpp"
 #include "scoring/bit_matrix.hpp"
 
@@ -27,7 +28,8 @@ struct JoinedPairs {
 /// Returns the pairs joined by at most `max_link_count` links between `members`.
 JoinedPairs find_joined_pairs(const BitMatrix& links, const RadioSet& members,
                               std::size_t radio_count,
-                              std::size_t max_link_count = max_path_link_count);
+                              std::size_t max_link_count = max_path_link_count,
+                              const TaskRunner& run_parts = run_serially);
 
 /// Decides which pairs are scored. A path may use only radios that are settled now, so the links
 /// of the whole window are kept, and evaluated again whenever the settled set changes.
@@ -38,7 +40,8 @@ class Connectivity {
 
   /// Called once per second, in order. One of `one_way_links` may be the first link of a path from
   /// a subject, so a radio that sends but cannot hear is still scored as a subject.
-  void add_second(BitMatrix links, RadioSet settled, std::optional<BitMatrix> one_way_links = {});
+  void add_second(BitMatrix links, RadioSet settled, std::optional<BitMatrix> one_way_links = {},
+                  const TaskRunner& run_parts = run_serially);
   /// Returns the subjects that were joined to `observer` in each second of the window, which has
   /// `settling_s + 1` seconds. The result excludes `observer`. Calls may run in parallel for
   /// distinct observers.
@@ -68,7 +71,9 @@ class Connectivity {
     RadioSet subjects;
   };
 
-  void append_run(const Links& links);
+  [[nodiscard]] JoinedPairs find_scored_pairs(const Links& links,
+                                              const TaskRunner& run_parts) const;
+  void append_run(JoinedPairs pairs);
 
   std::size_t radio_count_;
   RadioSet settled_;

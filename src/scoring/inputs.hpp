@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "parallel/task_runner.hpp"
 #include "protocol/node.hpp"
 #include "protocol/provisioning.hpp"
 #include "protocol/types.hpp"
@@ -115,6 +116,8 @@ struct GroundTruth {
   /// For each radio a with a fault of its receiver, cell (a, b) is set if the link would be in
   /// `links` without that fault. So b still hears a. Empty without such faults.
   std::optional<BitMatrix> one_way_links{};
+  /// Runs the parts of the search for scored paths.
+  TaskRunner run_parts = run_serially;
 };
 
 /// Computes the entries of a view on demand.

@@ -144,7 +144,7 @@ void World::begin_second(GroundTruth truth) {
                                build_expected_entry(*this, radio, previous)};
   }
   connectivity.add_second(std::move(truth.links), std::move(settled),
-                          std::move(truth.one_way_links));
+                          std::move(truth.one_way_links), truth.run_parts);
   update_lasting_neighbors(*this);
 }
 

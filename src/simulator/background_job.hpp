@@ -4,7 +4,7 @@
 #include <cstddef>
 #include <vector>
 
-#include "medium/task_runner.hpp"
+#include "parallel/task_runner.hpp"
 
 namespace ridgeline {
 

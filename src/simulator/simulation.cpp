@@ -69,6 +69,7 @@ class Simulation {
       : scenario_(scenario),
         observers_(options.observers),
         radio_count_(scenario.get_radio_count()),
+        boots_in_parallel_(protocol.is_thread_safe),
         setup_(make_setup(scenario, protocol, options)),
         scorer_(setup_),
         faults_(scenario),
@@ -89,11 +90,7 @@ class Simulation {
   }
 
   Report run() {
-    for (RadioId radio = 0; radio < radio_count_; ++radio) {
-      scorer_.record_event(0, radio, RadioEvent::boot);
-      event_loop_.get_radio(radio).boot(0);
-    }
-    event_loop_.refresh_radios();
+    boot_radios();
     for (IncidentTimeS time_s = 0; time_s <= scenario_.duration_s; ++time_s) {
       const TrueTimeUs time_us = time_s * microseconds_per_second;
       start_geometry_job(time_s);
@@ -116,6 +113,23 @@ class Simulation {
   }
 
  private:
+  void boot_radios() {
+    for (RadioId radio = 0; radio < radio_count_; ++radio) {
+      scorer_.record_event(0, radio, RadioEvent::boot);
+      if (!boots_in_parallel_) {
+        event_loop_.get_radio(radio).boot(0);
+      }
+    }
+    if (boots_in_parallel_) {
+      event_loop_.run_on_shards([](Shard& shard) {
+        for (SimulatedRadio& radio : shard.get_radios()) {
+          radio.boot(0);
+        }
+      });
+    }
+    event_loop_.refresh_radios();
+  }
+
   /// The event loop also scores the views of `scored_time_s_`. Its frames are recorded after that
   /// second has ended, so the scorer and the observers get all calls in time order.
   void run_until(TrueTimeUs time_us) {
@@ -249,7 +263,8 @@ class Simulation {
     }
     scorer_.begin_second({time_s, geometry_.scored_positions, geometry_.aboard_flags,
                           battery_shares_, std::move(scored_links_), std::move(links_in_range),
-                          find_one_way_links(geometry_.links, radio_count_)});
+                          find_one_way_links(geometry_.links, radio_count_),
+                          event_loop_.get_task_runner()});
     if (order_driver_) {
       order_driver_->run_second(time_s);
     }
@@ -285,6 +300,7 @@ class Simulation {
   const Scenario& scenario_;
   std::span<SimulationObserver* const> observers_;
   RadioId radio_count_;
+  bool boots_in_parallel_;
   ScoringSetup setup_;
   Scorer scorer_;
   FaultTracker faults_;
@@ -322,10 +338,10 @@ Report run_simulation(const Scenario& scenario, const Protocol& protocol,
   const auto create_node = [&protocol](const Provisioning& provisioning, Platform& platform) {
     return protocol.create_node(provisioning, platform);
   };
-  return run_simulation(
-      scenario,
-      SimulatedProtocol{std::string(protocol.get_name()), create_node, protocol.get_predictor()},
-      options);
+  return run_simulation(scenario,
+                        SimulatedProtocol{std::string(protocol.get_name()), create_node,
+                                          protocol.get_predictor(), true},
+                        options);
 }
 
 }  // namespace ridgeline

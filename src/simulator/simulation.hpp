@@ -35,6 +35,8 @@ struct SimulatedProtocol {
   std::string name;
   NodeFactory create_node;
   Predictor predictor = nullptr;
+  /// True if several threads may call `create_node` at once.
+  bool is_thread_safe = false;
 };
 
 /// The state of all radios at one whole second. Spans are indexed by radio.

@@ -159,6 +159,16 @@ TEST(JoinedPairsTest, MatchesOneSearchPerRadioOnALongLine) {
   }
   const JoinedPairs pairs = find_joined_pairs(links, members, radio_count);
   EXPECT_GT(pairs.rows.size(), 100);
+  std::size_t parallel_level_count = 0;
+  const TaskRunner run_three_parts = [&](const PartTask& task) {
+    ++parallel_level_count;
+    for (const std::size_t index : {2, 0, 1}) {
+      task(index, 3);
+    }
+  };
+  EXPECT_TRUE(pairs ==
+              find_joined_pairs(links, members, radio_count, max_path_link_count, run_three_parts));
+  EXPECT_GT(parallel_level_count, 0U);
   LinkSearch search(links, members, radio_count);
   visit_set_bits(members, [&](std::size_t radio) {
     search.search_from(radio, max_path_link_count);

@@ -71,12 +71,13 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
 void Disseminator::update_active_count() {
   GossipContext& context = state_.context;
   const IncidentTimeS min_time_s = std::max<TimeCs>(0, context.now_cs / 100 - max_active_age_s);
-  float count = 0;
+  int active_count = 0;
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
     const bool is_active =
         subject == context.own_id || state_.table[subject].track.confirmed_time_s >= min_time_s;
-    count += is_active ? 1 : 0;
+    active_count += is_active ? 1 : 0;
   }
+  const auto count = static_cast<float>(active_count);
   // Before the first keyframes have spread, the count omits most radios that report.
   const float share =
       state_.startup.is_in_first_round() ? 1 : count / static_cast<float>(context.radio_count);
