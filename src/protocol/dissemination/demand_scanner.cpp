@@ -68,9 +68,6 @@ constexpr float priority_exponent = 2;
 constexpr float requester_share = 0.08;
 constexpr int min_utility_site_count = 4;
 
-/// An older report would be stale when it arrives.
-constexpr float max_forward_round_count = 1.5;
-
 float square(float value) { return value * value; }
 
 }  // namespace
@@ -159,9 +156,6 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
   if (report.is_requested || has_substitute) [[unlikely]] {
     report.is_requested = false;
     report.demand &= has_substitute ? ~site_columns : ~ColumnMask{0};
-  }
-  if (static_cast<float>(window_.get_end() - index) > max_forward_round_count * static_cast<float>(context_.radio_count)) {
-    report.demand = 0;
   }
   // A single request may have been served by a frame that was lost here.
   if (report.demand == 0 || (has_substitute && !report.has_repeated_request)) {
