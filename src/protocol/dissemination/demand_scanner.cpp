@@ -62,6 +62,10 @@ constexpr float unit_utility_latency_s = 15;
 constexpr float utility_age_s = 16;
 /// For each overdue own request, unless all radios have a backlog.
 constexpr float request_utility_bits = 2;
+/// An own report without an echo has probably collided in its shared slot, or did not fit there. It
+/// gains this utility per second after the next constant, since no other radio can forward it.
+constexpr float unechoed_utility_bps = 120;
+constexpr float max_echo_wait_s = 5;
 /// The weight of a priority is raised to this power, since nobody else makes this radio's requests.
 constexpr float priority_exponent = 2;
 /// A requester counts as this share of all sites, and fewer sites count as this many.
@@ -172,6 +176,10 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
                         static_cast<float>(context_.radio_count);
     backlog.utility_bits +=
         get_demand_share(report.demand) * width * (1 + std::min(1.0F, age_s / utility_age_s));
+  }
+  if (report.subject == context_.own_id && index > echoed_index_) [[unlikely]] {
+    backlog.utility_bits += unechoed_utility_bps * std::max(0.0F, wait_s - max_echo_wait_s) *
+                            (1 - context_.backlog_share);
   }
   if (is_saturated_) {
     return true;

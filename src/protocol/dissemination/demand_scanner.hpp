@@ -22,7 +22,8 @@ class DemandScanner {
         startup_(state.startup),
         notices_(state.notices),
         orders_(state.orders),
-        conflicts_(state.conflicts) {}
+        conflicts_(state.conflicts),
+        echoed_index_(state.echoed_index) {}
 
   /// Returns the urgency that the present demand will have at `time_cs`: the sum of waiting time
   /// times population, in units of what justifies an extra frame. A result above 2 is only a lower
@@ -57,6 +58,7 @@ class DemandScanner {
   const NoticeForwarder& notices_;
   const OrderForwarder& orders_;
   const ConflictForwarder& conflicts_;
+  const ReportIndex& echoed_index_;
   BoundedList<ReportIndex> items_{get_max_item_count(context_.radio_count)};
   /// The last demand that this scan has weighed, which consecutive reports mostly share.
   ColumnMask weighted_demand_ = 0;

@@ -52,6 +52,33 @@ TEST(UtilityAccessTest, AppliesOnlyWhileOverAThousandRadiosReport) {
   EXPECT_EQ(radio.measure_weight(8), 1);
 }
 
+TEST(UtilityAccessTest, OwnReportGainsWeightUntilANeighborEchoesIt) {
+  ForwardingRadio<2000> radio;
+  ASSERT_EQ(radio.measure_weight(0), 1);
+  const ReportIndex index = radio.get_index(0);
+  radio.state.window.store_own_report(index, 0, radio.state.sites.get_sites());
+  radio.scan_demand(4);
+  EXPECT_EQ(radio.scanner.get_access_weight(), 1);
+  radio.scan_demand(15);
+  EXPECT_EQ(radio.scanner.get_priority(), max_priority);
+  radio.state.echoed_index = index;
+  radio.scan_demand(15);
+  EXPECT_EQ(radio.scanner.get_access_weight(), 1);
+}
+
+TEST(UtilityAccessTest, OverdueOwnRequestsRaiseTheWeight) {
+  ForwardingRadio<2000> radio;
+  ASSERT_EQ(radio.measure_weight(0), 1);
+  for (RadioId subject = 100; subject < 500; ++subject) {
+    radio.store_track(subject, 1);
+    radio.state.window.request_report(radio.get_index(subject));
+  }
+  radio.scan_demand(2);
+  EXPECT_EQ(radio.scanner.get_access_weight(), 1);
+  radio.scan_demand(4);
+  EXPECT_EQ(radio.scanner.get_priority(), max_priority);
+}
+
 TEST(UtilityAccessTest, AttemptIsWithdrawnAsFarAsItsWeightHasFallen) {
   ForwardingRadio<2000> radio;
   GossipState& state = radio.state;
