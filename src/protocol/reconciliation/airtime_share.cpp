@@ -94,6 +94,11 @@ void AirtimeShare::limit_wait(TrafficClass traffic_class, float wait_s) {
   account.debt_s = std::min(account.debt_s, account.share * (burst_s + wait_s));
 }
 
+bool AirtimeShare::is_congested() const {
+  return gossip_count_ >
+         class_limits.at(static_cast<std::size_t>(TrafficClass::query)).contender_count;
+}
+
 bool AirtimeShare::has_airtime(TrafficClass traffic_class) const {
   const Account& account = accounts_.at(static_cast<std::size_t>(traffic_class));
   return account.debt_s <= account.share * burst_s;

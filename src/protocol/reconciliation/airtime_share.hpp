@@ -33,6 +33,8 @@ class AirtimeShare {
   /// Forgives the debt that would delay the next frame by more than `wait_s`.
   void limit_wait(TrafficClass traffic_class, float wait_s);
   [[nodiscard]] bool has_airtime(TrafficClass traffic_class) const;
+  /// True if gossip has recently had so many contenders that queries have half of their share.
+  [[nodiscard]] bool is_congested() const;
 
  private:
   /// One of the radios that are heard, with the remaining times for which it counts as present and

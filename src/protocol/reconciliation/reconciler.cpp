@@ -24,8 +24,6 @@ constexpr int frequent_summary_round_count = 4;
 constexpr float merge_price = 12;
 /// With scarce airtime, an answer takes seconds, and each repeated question delays it.
 constexpr float scarce_airtime_price = 12;
-/// The wait between the last queries of a radio that lacks few tracks.
-constexpr float max_final_wait_s = 8;
 /// So few volunteered tracks cost less than the query that has caused them.
 constexpr std::size_t max_free_track_count = 3;
 constexpr LocalTimeUs cold_start_us = 120 * microseconds_per_second;
@@ -67,7 +65,7 @@ Reconciler::Reconciler(RadioState& radio)
       summary_timer_(context_),
       responder_(context_, table_, throttle_),
       volunteer_(context_, table_, throttle_),
-      fetcher_(radio, table_, throttle_, demand_),
+      fetcher_(radio, table_, throttle_, airtime_, demand_),
       release_(radio, table_, fetcher_, demand_) {}
 
 void Reconciler::handle_discontinuity(LocalTimeUs now_us) {
@@ -103,8 +101,8 @@ Task<> Reconciler::update_timers(Slicer& slicer, LocalTimeUs now_us) {
   table_.update_track_hash();
   co_await slicer.check_slice();
   airtime_.update_debts(now_us, release_.is_recovering() ? fetcher_.get_restarted_share() : 0);
-  if (fetcher_.lacks_few_tracks(now_us)) {
-    airtime_.limit_wait(TrafficClass::query, max_final_wait_s);
+  if (const std::optional<float> wait_s = fetcher_.find_max_wait_s(now_us)) {
+    airtime_.limit_wait(TrafficClass::query, *wait_s);
   }
   announcer_.update_announcement(now_us);
   for (const EntryKind kind : entry_kinds) {

@@ -135,9 +135,10 @@ void ReleasePolicy::record_summary(LocalTimeUs now_us, bool is_equal, std::uint3
 void ReleasePolicy::record_answer(LocalTimeUs now_us, const ExchangeMessage& answer,
                                   Evidence evidence) {
   // A holder in range would have added its track to one of the queries, unless it is throttled or
-  // loses most frames. So the dispute lasts while a holder is heard well.
+  // loses most frames. So the dispute lasts while a holder is heard well, and has not answered.
   const bool ends_disputes = ++answer_count_ >= max_answer_count &&
-                             holder_us_ < now_us - get_rounds_us(agreement_round_count) &&
+                             (answer.sender == demand_.holder ||
+                              holder_us_ < now_us - get_rounds_us(agreement_round_count)) &&
                              !has_scarce_airtime(radio_.context.provisioning);
   for (RadioId subject = answer.begin_index; subject < answer.end_index; ++subject) {
     if (fetcher_.is_queried(subject)) {

@@ -24,6 +24,10 @@ constexpr LocalTimeUs last_check_us = 1'500'000;
 /// The most subjects of a short query, also as a share of the roster.
 constexpr int max_short_count = 48;
 constexpr int short_roster_divisor = 8;
+/// Near the deadline, a query at full power waits at most the first time, and the second if all
+/// neighbors have restarted too, unless it lacks only a few tracks.
+constexpr float lone_wait_s = 3;
+constexpr float common_wait_s = 40;
 constexpr int max_few_count = 12;
 /// A radio that withholds nothing tries to complete its first pass for this long after the
 /// deadline.
@@ -38,10 +42,12 @@ constexpr int max_failure_count = 12;
 }  // namespace
 
 TrackFetcher::TrackFetcher(const RadioState& radio, const ReplicatedTable& table,
-                           const Throttle& throttle, const TrackDemand& demand)
+                           const Throttle& throttle, const AirtimeShare& airtime,
+                           const TrackDemand& demand)
     : radio_(radio),
       table_(table),
       throttle_(throttle),
+      airtime_(airtime),
       demand_(demand),
       peers_(radio.context),
       pacer_(radio),
@@ -100,9 +106,13 @@ bool TrackFetcher::is_final_remainder(LocalTimeUs now_us, int subject_count) con
          subject_count <= std::min(max_short_count, radio_.table.get_size() / short_roster_divisor);
 }
 
-bool TrackFetcher::lacks_few_tracks(LocalTimeUs now_us) const {
-  return is_deadline_near(now_us) && demand_.lacking_count > 0 &&
-         demand_.lacking_count <= max_few_count;
+std::optional<float> TrackFetcher::find_max_wait_s(LocalTimeUs now_us) const {
+  if (!is_deadline_near(now_us) || demand_.lacking_count == 0) {
+    return std::nullopt;
+  }
+  const float share = get_restarted_share();
+  const float wait_s = lone_wait_s + common_wait_s * share * share;
+  return demand_.lacking_count <= max_few_count ? std::min(wait_s, 2 * lone_wait_s) : wait_s;
 }
 
 bool TrackFetcher::has_final_remainder(LocalTimeUs now_us) const {
@@ -199,12 +209,13 @@ void TrackFetcher::start_pass_if_due(LocalTimeUs now_us, const PeerTable::Peer& 
   const bool has_ended = pass_.end_us != no_timeout;
   const bool is_final = has_ended && now_us >= final_us && pass_.start_us < final_us;
   // The channel may be congested later, so old storage is checked from the first pass on.
-  const bool is_broadcast_due = is_deadline_near(now_us)
-                                    ? pass_.end_us >= final_us && broadcast_us_ < final_us
-                                    : now_us < final_us && radio_.view.may_have_lost_positions() &&
-                                          broadcast_us_ < now_us - routine_pass_interval_us;
-  const bool is_broadcast =
-      has_ended && is_broadcast_due && is_different && radio_.context.layout.get_group_size() == 1;
+  const bool is_broadcast_due =
+      (is_deadline_near(now_us) && pass_.end_us >= final_us && broadcast_us_ < final_us) ||
+      (radio_.view.may_have_lost_positions() && !airtime_.is_congested() && now_us < final_us &&
+       broadcast_us_ < now_us - routine_pass_interval_us);
+  const bool is_broadcast = has_ended && is_broadcast_due &&
+                            airtime_.has_airtime(TrafficClass::query) && is_different &&
+                            radio_.context.layout.get_group_size() == 1;
   const bool is_due = peer.is_due && pass_.end_us < now_us - routine_pass_interval_us;
   // The second pass is the first one that all neighbors in range may add to.
   const bool is_second = completed_pass_count_ == 1 && (is_due || (has_ended && is_urgent()));
@@ -242,9 +253,11 @@ std::uint8_t TrackFetcher::find_query_power_index(const PeerTable::Peer& peer,
       margin_db_per_failure * static_cast<float>(std::max<int>(failure_level_, peer.failure_count));
   const RadioParameters& radio = radio_.context.provisioning.radio;
   // Where long slots are scarce, a frame at full power would wait for an idle one.
-  const bool is_broadcast = includes_due ? pass_.is_broadcast : demand_.has_dispute;
+  const bool is_broadcast =
+      includes_due ? pass_.is_broadcast : demand_.has_dispute && query_.power_index > 0;
   const bool avoids_full_power =
-      radio_.context.layout.get_group_size() > 1 && find_power_index(radio, peer.rssi_dbm) > 0;
+      (radio_.context.layout.get_group_size() > 1 || !airtime_.has_airtime(TrafficClass::query)) &&
+      find_power_index(radio, peer.rssi_dbm) > 0;
   return std::max<std::uint8_t>(
       avoids_full_power ? 1 : 0,
       is_broadcast ? 0 : find_power_index(radio, peer.rssi_dbm - margin_db));
@@ -316,13 +329,18 @@ void TrackFetcher::record_sent(LocalTimeUs now_us, const ExchangeMessage& messag
   pacer_.record_frame(now_us, airtime_us, is_urgent());
   std::fill(is_queried_.begin() + message.begin_index, is_queried_.begin() + message.end_index,
             false);
+  // Any holder adds its newer tracks to a broadcast. Retries of a long one would delay the queries
+  // for the lacking subjects.
+  const bool needs_answer = !pass_.is_broadcast || message.power_index > 0 ||
+                            (demand_.lacking_count == 0 && is_deadline_near(now_us));
   for (const IndexedVersion& entry : message.versions) {
     is_queried_[entry.index] = true;
+    is_due_[entry.index] = is_due_[entry.index] && needs_answer;
   }
   const bool is_whole = message.begin_index == 0 && message.end_index == is_queried_.size();
   next_index_ = is_whole ? next_index_ : message.end_index;
   query_ = {message.peer, message.end_index, true,
-            is_whole && message.versions.size() <= max_short_count};
+            is_whole && message.versions.size() <= max_short_count, message.power_index};
   ++unanswered_count_;
   // Little time is left, and on an idle channel a short query costs little.
   const bool is_hurried = query_.is_short && is_urgent() && is_deadline_near(now_us) &&

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/reconciliation/airtime_share.hpp"
 #include "protocol/reconciliation/peer_table.hpp"
 #include "protocol/reconciliation/query_pacer.hpp"
 #include "protocol/reconciliation/replicated_table.hpp"
@@ -35,7 +36,7 @@ struct TrackDemand {
 class TrackFetcher {
  public:
   TrackFetcher(const RadioState& radio, const ReplicatedTable& table, const Throttle& throttle,
-               const TrackDemand& demand);
+               const AirtimeShare& airtime, const TrackDemand& demand);
 
   /// The clock has been set or has stepped, or a pause has ended.
   void restart(LocalTimeUs now_us);
@@ -56,8 +57,8 @@ class TrackFetcher {
   /// True once a pass that all neighbors may add to has ended.
   [[nodiscard]] bool has_completed_open_pass() const { return completed_pass_count_ > 1; }
   [[nodiscard]] bool has_completed_pass() const { return completed_pass_count_ > 0; }
-  /// True if the deadline is near, and a short query would settle all that is lacking.
-  [[nodiscard]] bool lacks_few_tracks(LocalTimeUs now_us) const;
+  /// Returns the longest time for which the `AirtimeShare` may delay the next query.
+  [[nodiscard]] std::optional<float> find_max_wait_s(LocalTimeUs now_us) const;
   /// True if so many neighbors have restarted too that few have anything better.
   [[nodiscard]] bool is_common_restart() const;
   [[nodiscard]] float get_restarted_share() const { return pacer_.get_restarted_share(); }
@@ -88,6 +89,7 @@ class TrackFetcher {
     RadioId end_index = 0;
     bool is_awaiting_answer = false;
     bool is_short = false;
+    std::uint8_t power_index = 0;
   };
 
   /// Updates `was_live_`, and `is_due_` and `due_count_` with it.
@@ -112,6 +114,7 @@ class TrackFetcher {
   const RadioState& radio_;
   const ReplicatedTable& table_;
   const Throttle& throttle_;
+  const AirtimeShare& airtime_;
   const TrackDemand& demand_;
   PeerTable peers_;
   QueryPacer pacer_;
