@@ -16,7 +16,7 @@ struct Capacity {
   double radio_count;
 };
 constexpr Capacity short_fire{10, 3000};
-constexpr Capacity long_fire{40, 1500};
+constexpr Capacity long_fire{40, 2000};
 constexpr double measured_bitrate_bps = 20'000;
 
 /// A slower channel has a longer round, which `check_feasibility` limits.

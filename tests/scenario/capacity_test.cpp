@@ -27,7 +27,7 @@ Scenario make_line(std::size_t radio_count, double length_m) {
 
 TEST(CapacityTest, WarningDependsOnTheLengthOfTheFire) {
   EXPECT_THAT(list_capacity_warnings(make_line(3000, 10'000)), IsEmpty());
-  EXPECT_THAT(list_capacity_warnings(make_line(1500, 40'000)), IsEmpty());
+  EXPECT_THAT(list_capacity_warnings(make_line(2000, 40'000)), IsEmpty());
   EXPECT_THAT(list_capacity_warnings(make_line(3000, 40'000)),
               ElementsAre(HasSubstr("3000 radios run over 40 km")));
   EXPECT_THAT(list_capacity_warnings(make_line(6000, 100)), ElementsAre(HasSubstr("stale")));

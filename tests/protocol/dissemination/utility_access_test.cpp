@@ -69,7 +69,7 @@ TEST(UtilityAccessTest, OwnReportGainsWeightUntilANeighborEchoesIt) {
 TEST(UtilityAccessTest, OverdueOwnRequestsRaiseTheWeight) {
   ForwardingRadio<2000> radio;
   ASSERT_EQ(radio.measure_weight(0), 1);
-  for (RadioId subject = 100; subject < 500; ++subject) {
+  for (RadioId subject = 100; subject < 1500; ++subject) {
     radio.store_track(subject, 1);
     radio.state.window.request_report(radio.get_index(subject));
   }
