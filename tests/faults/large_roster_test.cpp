@@ -79,6 +79,21 @@ TEST(LargeRosterTest, TwoThousandRadiosStayLiveThroughAnEvacuation) {
   EXPECT_GE(report.minutes.back().live_share, 0.99);
 }
 
+/// Cuts `radios`, a selection in the syntax of a fault, off from 90 to 250 s.
+Report simulate_long_partition(const std::string& radios, int duration_s) {
+  const std::string end_s = std::to_string(duration_s);
+  return simulate_two_thousand_radios(
+      {"duration_s=" + end_s, "generator.departure_s=" + end_s,
+       "fault=[{at_s=90, duration_s=160, kind='partition', " + radios + "}]"});
+}
+
+// The halves are scored from 370 s on. With anchors in place of a keyframe round, 40% are live.
+TEST(LargeRosterTest, TwoThousandRadiosAreLiveAfterAMergeOfTwoHalves) {
+  const Report report = simulate_long_partition("random=1000", 420);
+  EXPECT_EQ(report.violations.get_total_count(), 0) << format_summary(report);
+  EXPECT_GE(report.minutes.back().live_share, 0.99);
+}
+
 Report simulate_area(int duration_s) {
   const std::string end_s = std::to_string(duration_s);
   return simulate_two_thousand_radios({"duration_s=" + end_s, "generator.departure_s=" + end_s,

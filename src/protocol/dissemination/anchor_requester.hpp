@@ -4,6 +4,7 @@
 
 #include "protocol/dissemination/anchor_exchange.hpp"
 #include "protocol/dissemination/contention_estimator.hpp"
+#include "protocol/dissemination/merge_detector.hpp"
 
 namespace ridgeline::core::gossip {
 
@@ -13,8 +14,8 @@ namespace ridgeline::core::gossip {
 class AnchorRequester {
  public:
   AnchorRequester(const GossipContext& context, const ReportWindow& window, const SiteTable& sites,
-                  const ContentionEstimator& contention)
-      : context_(context), window_(window), sites_(sites), contention_(contention) {}
+                  const ContentionEstimator& contention, const MergeDetector& merges)
+      : context_(context), window_(window), sites_(sites), contention_(contention), merges_(merges) {}
 
   void clear();
   /// The sender holds an anchor that this radio needs.
@@ -48,6 +49,7 @@ class AnchorRequester {
   const ReportWindow& window_;
   const SiteTable& sites_;
   const ContentionEstimator& contention_;
+  const MergeDetector& merges_;
   std::optional<RadioId> responder_;
   float responder_margin_db_ = 0;
   TimeCs responder_cs_ = long_ago_cs;

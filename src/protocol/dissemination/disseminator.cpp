@@ -69,13 +69,15 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.comparator.postpone_checksum();
 }
 
-void Disseminator::start_keyframe_round(ReportIndex start_index) {
+void Disseminator::restart_reports(ReportIndex start_index) {
   state_.context.start_cs = state_.context.now_cs;
   state_.window.drop_reports(start_index);
   state_.anchors.clear();
   state_.requester.clear();
   state_.startup.clear();
-  state_.load.expect_keyframes();
+  if (!state_.merges.is_rejoining()) {
+    state_.load.expect_keyframes();
+  }
   state_.lagging_columns = 0;
   receiver_.clear();
 }
@@ -118,9 +120,8 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
   advance_time(time_us);
   state_.context.is_battery_low = is_battery_low;
   ReportWindow& window = state_.window;
-  state_.merges.detect_merge();
-  if (const std::optional<ReportIndex> index = state_.merges.take_start_index()) {
-    start_keyframe_round(*index);
+  if (const std::optional<ReportIndex> index = state_.merges.detect_merge()) {
+    restart_reports(*index);
   }
   // The first site in a direction has no other source for the keyframes from before its discovery.
   if (const ColumnMask first_sites = state_.sites.update_sites(); first_sites != 0) {

@@ -33,8 +33,8 @@ struct GossipState {
   LoadControl load;
   ContentionEstimator contention{context, sites};
   AnchorExchange anchors;
-  AnchorRequester requester{context, window, sites, contention};
   MergeDetector merges{context, window};
+  AnchorRequester requester{context, window, sites, contention, merges};
   StartupExchange startup;
   NoticeForwarder notices;
   OrderForwarder orders{context, table.get_orders(), sites};

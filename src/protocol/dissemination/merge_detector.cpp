@@ -1,99 +1,115 @@
 #include "protocol/dissemination/merge_detector.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace ridgeline::core::gossip {
 namespace {
 
-/// The steps of a shorter gap spread faster than keyframes.
-constexpr int gap_round_count = 4;
-/// Both the current subjects and those with a gap must be this many.
-constexpr int min_part_count = 300;
-/// A radio that is catching up alone has both kinds of subjects too. In a merge, the current ones
-/// have been so for this long, and the gaps have appeared within a round.
-constexpr float min_current_round_count = 3;
-constexpr int max_gapless_count = 50;
-/// The start is a multiple of a *tick*, this part of a round. The announcement has one to two ticks
-/// to spread.
+/// The steps of a shorter partition spread faster than keyframes.
+constexpr int min_silent_round_count = 4;
+/// A radio's *part* is the subjects whose tracks lack at most two reports. A large part has this many, and so
+/// has the other side of a merge.
+constexpr int large_part_size = 80;
+constexpr int small_part_size = 3;
+/// A radio that catches up alone has current and resumed subjects too. In a merge, its part has
+/// existed for this long, and the resumed subjects were at most the next count a round ago.
+constexpr float min_part_round_count = 3;
+constexpr int max_quiet_count = 20;
+/// A keyframe round starts at a multiple of a *tick*, which is this part of a round. Its
+/// announcement starts `lead_tick_count` ticks earlier, and lasts for `keyframe_tick_count`.
 constexpr int ticks_per_round = 4;
-/// A keyframe round follows another one at the earliest after this many rounds.
+constexpr int lead_tick_count = 2;
+/// The keyframes of one round must have spread before the next one.
 constexpr int min_interval_round_count = 8;
+constexpr float rejoin_s = 250;
 
 }  // namespace
 
 void MergeDetector::clear() {
-  start_index_.reset();
+  start_tick_.reset();
   keyframe_index_.reset();
-  is_pending_ = false;
-  isolated_cs_ = context_.now_cs;
+  is_round_pending_ = false;
+  alone_cs_ = small_part_cs_ = context_.now_cs;
+  quiet_cs_ = rejoin_end_cs_ = long_ago_cs;
 }
 
-int MergeDetector::get_tick_size() const { return context_.radio_count / ticks_per_round; }
+ReportIndex MergeDetector::get_tick_size() const { return context_.radio_count / ticks_per_round; }
 
-bool MergeDetector::has_gap(ReportIndex index) const {
-  const Report& report = window_[index];
-  const ReportIndex next_index = window_.get_next_index(report.subject);
-  return report.is_offered &&
-         (next_index < 0 || index - next_index >= gap_round_count * context_.radio_count);
+bool MergeDetector::ends_silence(ReportIndex index) const {
+  const ReportIndex round_size = context_.radio_count;
+  const auto is_offered = [&](ReportIndex earlier) {
+    return window_.contains(earlier) && window_[earlier].is_offered;
+  };
+  const ReportIndex next_index = window_.get_next_index(window_[index].subject);
+  return (next_index < 0 || index - next_index >= min_silent_round_count * round_size) &&
+         window_[index].has_codeword && !is_offered(index - round_size) &&
+         !is_offered(index - 2 * round_size);
 }
 
-void MergeDetector::detect_merge() {
+std::optional<ReportIndex> MergeDetector::detect_merge() {
   if (!allows_batches(context_.radio_count)) {
-    return;
-  }
-  int current_count = 0;
-  gap_count = 0;
-  const ReportIndex end_index = window_.get_end();
-  for (ReportIndex index = std::max(window_.get_begin(), end_index - context_.radio_count);
-       index < end_index; ++index) {
-    current_count += window_.get_next_index(window_[index].subject) >= index ? 1 : 0;
-    gap_count += has_gap(index) ? 1 : 0;
-  }
-  isolated_cs_ = current_count < min_part_count ? context_.now_cs : isolated_cs_;
-  gapless_cs_ = gap_count <= max_gapless_count ? context_.now_cs : gapless_cs_;
-  const auto round_s = static_cast<float>(context_.round_s);
-  if (gap_count >= min_part_count && !is_pending_ &&
-      context_.get_elapsed_s(isolated_cs_) >= min_current_round_count * round_s &&
-      context_.get_elapsed_s(gapless_cs_) <= round_s) {
-    schedule_round((end_index / get_tick_size() + 2) * get_tick_size());
-  }
-}
-
-void MergeDetector::schedule_round(ReportIndex start_index) {
-  // Of several announcements for one merge, the earliest start applies.
-  if (!start_index_ ||
-      (is_pending_ ? start_index < *start_index_
-                   : start_index >=
-                         *start_index_ + min_interval_round_count * context_.radio_count)) {
-    start_index_ = start_index;
-    keyframe_index_ = std::max(start_index, window_.get_end());
-    is_pending_ = true;
-  }
-}
-
-std::optional<ReportIndex> MergeDetector::take_start_index() {
-  if (!is_pending_ || window_.get_end() < start_index_) {
     return std::nullopt;
   }
-  is_pending_ = false;
-  return start_index_;
+  const ReportIndex end_index = window_.get_end();
+  if (is_round_pending_ && end_index / get_tick_size() >= start_tick_) {
+    is_round_pending_ = false;
+    rejoin_end_cs_ = long_ago_cs;
+    return start_tick_.value_or(0) * get_tick_size();
+  }
+  int part_size = 0;
+  int resumed_count = 0;
+  for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
+    const ReportIndex index = window_.get_last_index(subject);
+    if (window_.get_next_index(subject) >= std::max<ReportIndex>(0, index - context_.radio_count)) {
+      ++part_size;
+    } else if (window_.contains(index) && ends_silence(index)) {
+      ++resumed_count;
+    }
+  }
+  alone_cs_ = part_size < small_part_size ? context_.now_cs : alone_cs_;
+  small_part_cs_ = part_size < large_part_size ? context_.now_cs : small_part_cs_;
+  quiet_cs_ = resumed_count <= max_quiet_count ? context_.now_cs : quiet_cs_;
+  const auto count_rounds = [&](TimeCs since_cs) {
+    return context_.get_elapsed_s(since_cs) / static_cast<float>(context_.round_s);
+  };
+  if (resumed_count < large_part_size || is_round_pending_ || count_rounds(quiet_cs_) > 1 ||
+      count_rounds(alone_cs_) < min_part_round_count) {
+    return std::nullopt;
+  }
+  if (count_rounds(small_part_cs_) >= min_part_round_count) {
+    schedule_round(end_index / get_tick_size() + lead_tick_count);
+  } else if (count_rounds(context_.start_cs) > min_silent_round_count) {
+    rejoin_end_cs_ = context_.now_cs + to_centiseconds(rejoin_s);
+    return keyframe_index_ = end_index;
+  }
+  return std::nullopt;
+}
+
+void MergeDetector::schedule_round(ReportIndex start_tick) {
+  // Of several announcements for one merge, the earliest start applies.
+  if (!start_tick_ ||
+      (is_round_pending_
+           ? start_tick < *start_tick_
+           : start_tick >= *start_tick_ + ReportIndex{min_interval_round_count} * ticks_per_round)) {
+    start_tick_ = start_tick;
+    keyframe_index_ = std::max(start_tick * get_tick_size(), window_.get_end());
+    is_round_pending_ = true;
+  }
 }
 
 void MergeDetector::fill_digest(Digest& digest) const {
-  if (!start_index_) {
+  if (!start_tick_) {
     return;
   }
-  const ReportIndex offset = (digest.end_index / get_tick_size()) - *start_index_ / get_tick_size() + 2;
-  if (offset >= 0 && offset < keyframe_tick_count) {
-    digest.keyframe_tick = static_cast<std::uint8_t>(offset);
+  const ReportIndex tick = digest.end_index / get_tick_size() - *start_tick_ + lead_tick_count;
+  if (tick >= 0 && tick < keyframe_tick_count) {
+    digest.keyframe_tick = static_cast<std::uint8_t>(tick);
   }
 }
 
 void MergeDetector::record_received(const Digest& digest) {
   if (digest.keyframe_tick) {
-    schedule_round((digest.end_index / get_tick_size() + 2 - *digest.keyframe_tick) *
-                   get_tick_size());
+    schedule_round(digest.end_index / get_tick_size() + lead_tick_count - *digest.keyframe_tick);
   }
 }
 

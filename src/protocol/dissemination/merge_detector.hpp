@@ -6,48 +6,53 @@
 
 namespace ridgeline::core::gossip {
 
-/// Schedules a *keyframe round* when two large parts of a large roster meet after a long partition.
-/// From an agreed index on, each radio's next report is a keyframe, and all earlier reports are
-/// dropped, as in a cold start. Hundreds of anchors per radio would take several times as long,
-/// since parity cannot carry them. See journal/large-merges.md.
+/// Detects the end of a long partition in a roster that allows batches. Single requests for
+/// hundreds of anchors would saturate the channel for minutes; see journal/large-merges.md.
+///
+/// Two large parts schedule a *keyframe round*: from an agreed index on, each radio's next report is
+/// a keyframe, and all earlier reports are dropped, as in a cold start. A small part *rejoins*: only
+/// its own radios do that, and they request the other tracks with missing sets.
 class MergeDetector {
  public:
   MergeDetector(const GossipContext& context, const ReportWindow& window)
       : context_(context), window_(window) {}
 
   void clear();
-  /// Call once a second.
-  void detect_merge();
-  /// Announces the keyframe round, from when it is scheduled until half of it has passed.
+  /// Call once a second. Returns the first index to keep, if the earlier reports are to be dropped
+  /// now.
+  std::optional<ReportIndex> detect_merge();
   void fill_digest(Digest& digest) const;
   void record_received(const Digest& digest);
 
   /// True if a keyframe round is scheduled, but has not started.
-  [[nodiscard]] bool is_pending() const { return is_pending_; }
-  /// Returns the first index of the keyframe round, once, when the window has reached it.
-  std::optional<ReportIndex> take_start_index();
-  /// True if the own report `index` is the first one in the keyframe round.
+  [[nodiscard]] bool is_round_pending() const { return is_round_pending_; }
+  /// True for a few minutes after a merge without a keyframe round.
+  [[nodiscard]] bool is_rejoining() const { return context_.now_cs < rejoin_end_cs_; }
+  /// True if the own report `index` is the first one after a merge.
   [[nodiscard]] bool requires_keyframe(ReportIndex index) const {
     return keyframe_index_ && index >= *keyframe_index_ &&
            index - context_.radio_count < *keyframe_index_;
   }
-  int gap_count = 0;
 
  private:
-  /// True if a neighbor has offered a recent report of `subject` that is far ahead of its track.
-  [[nodiscard]] bool has_gap(ReportIndex index) const;
-  [[nodiscard]] int get_tick_size() const;
-  void schedule_round(ReportIndex start_index);
+  /// True if report `index` has arrived, after several of its subject that no neighbor has offered.
+  [[nodiscard]] bool ends_silence(ReportIndex index) const;
+  [[nodiscard]] ReportIndex get_tick_size() const;
+  void schedule_round(ReportIndex start_tick);
 
   const GossipContext& context_;
   const ReportWindow& window_;
-  std::optional<ReportIndex> start_index_;
-  /// `start_index_`, or the window's end when this radio learned of it, if that is later.
+  /// The first index of the last keyframe round, divided by the tick size.
+  std::optional<ReportIndex> start_tick_;
+  /// The first index from which this radio sends its keyframe.
   std::optional<ReportIndex> keyframe_index_;
-  bool is_pending_ = false;
-  /// The last times at which few subjects were current, and at which few had a gap.
-  TimeCs isolated_cs_ = 0;
-  TimeCs gapless_cs_ = long_ago_cs;
+  bool is_round_pending_ = false;
+  TimeCs rejoin_end_cs_ = long_ago_cs;
+  /// The last times at which the radio was in no part, and in no large part.
+  TimeCs alone_cs_ = 0;
+  TimeCs small_part_cs_ = 0;
+  /// The last time at which few subjects had ended a silence.
+  TimeCs quiet_cs_ = long_ago_cs;
 };
 
 }  // namespace ridgeline::core::gossip

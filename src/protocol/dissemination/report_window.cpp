@@ -161,7 +161,7 @@ bool ReportWindow::merge_track(RadioId subject, const Track& track, bool is_keyf
     return false;
   }
   const int radio_count = context_.radio_count;
-  for (ReportIndex index = end_index_ - 1 - (end_index_ - 1 + radio_count - subject) % radio_count;
+  for (ReportIndex index = get_last_index(subject);
        index >= begin_index_; index -= radio_count) {
     Report& report = (*this)[index];
     // The neighbors need a keyframe and the steps after it, but no earlier report.

@@ -60,6 +60,11 @@ class ReportWindow {
   [[nodiscard]] bool contains(ReportIndex index) const {
     return index >= begin_index_ && index < end_index_;
   }
+  /// Returns the last report of `subject` before the end, which can precede the window.
+  [[nodiscard]] ReportIndex get_last_index(RadioId subject) const {
+    const int radio_count = context_.radio_count;
+    return end_index_ - 1 - (end_index_ - 1 + radio_count - subject) % radio_count;
+  }
   /// True if the subject's next report is in the window too.
   [[nodiscard]] bool is_old(ReportIndex index) const {
     return index + context_.radio_count < end_index_;
