@@ -315,6 +315,7 @@ inline void FrameReceiver::read_offer(const Digest& digest, const DigestEntry& e
     state_.sites.record_supply(sender.id);
   }
   report.is_offered = true;
+  report.was_offered_in_time = report.was_offered_in_time || !state_.window.is_old(index);
   state_.window.request_report(index);
 }
 

@@ -33,7 +33,7 @@ struct GossipState {
   LoadControl load;
   ContentionEstimator contention{context, sites};
   AnchorExchange anchors;
-  MergeDetector merges{context, window};
+  MergeDetector merges{context, window, sites};
   AnchorRequester requester{context, window, sites, contention, merges};
   StartupExchange startup;
   NoticeForwarder notices;

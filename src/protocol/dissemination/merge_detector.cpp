@@ -7,9 +7,9 @@ namespace {
 
 /// The steps of a shorter partition spread faster than keyframes.
 constexpr int min_silent_round_count = 4;
-/// A radio's *part* is the subjects whose tracks lack at most two reports. A large part has this many, and so
+/// A radio's *part* is the subjects whose tracks are current. A large part has this many, and so
 /// has the other side of a merge.
-constexpr int large_part_size = 80;
+constexpr int large_part_size = 150;
 constexpr int small_part_size = 3;
 /// A radio that catches up alone has current and resumed subjects too. In a merge, its part has
 /// existed for this long, and the resumed subjects were at most the next count a round ago.
@@ -21,6 +21,7 @@ constexpr int ticks_per_round = 4;
 constexpr int lead_tick_count = 2;
 /// The keyframes of one round must have spread before the next one.
 constexpr int min_interval_round_count = 8;
+constexpr float near_distance_m = 300;
 constexpr float rejoin_s = 250;
 
 }  // namespace
@@ -35,15 +36,35 @@ void MergeDetector::clear() {
 
 ReportIndex MergeDetector::get_tick_size() const { return context_.radio_count / ticks_per_round; }
 
-bool MergeDetector::ends_silence(ReportIndex index) const {
+bool MergeDetector::has_resumed(RadioId subject) const {
   const ReportIndex round_size = context_.radio_count;
-  const auto is_offered = [&](ReportIndex earlier) {
-    return window_.contains(earlier) && window_[earlier].is_offered;
+  const ReportIndex index = window_.get_last_index(subject);
+  const ReportIndex next_index = window_.get_next_index(subject);
+  if (next_index >= 0 && index - next_index < min_silent_round_count * round_size) {
+    return false;
+  }
+  // A radio that has only failed to decode the earlier reports was offered them in time.
+  const auto was_offered = [&](ReportIndex earlier) {
+    return window_.contains(earlier) && window_[earlier].was_offered_in_time;
   };
-  const ReportIndex next_index = window_.get_next_index(window_[index].subject);
-  return (next_index < 0 || index - next_index >= min_silent_round_count * round_size) &&
-         window_[index].has_codeword && !is_offered(index - round_size) &&
-         !is_offered(index - 2 * round_size);
+  return (window_.find_codeword(index) != nullptr ||
+          window_.find_codeword(index - round_size) != nullptr) &&
+         !was_offered(index - 2 * round_size) && !was_offered(index - 3 * round_size);
+}
+
+bool MergeDetector::is_current(RadioId subject) const {
+  return window_.get_next_index(subject) >=
+         std::max<ReportIndex>(0, window_.get_last_index(subject) - context_.radio_count);
+}
+
+bool MergeDetector::is_part_together() const {
+  int balance = 0;
+  for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
+    if (sites_.find_distance_m(subject).value_or(near_distance_m) < near_distance_m) {
+      balance += is_current(subject) ? 1 : -1;
+    }
+  }
+  return balance >= small_part_size;
 }
 
 std::optional<ReportIndex> MergeDetector::detect_merge() {
@@ -59,10 +80,9 @@ std::optional<ReportIndex> MergeDetector::detect_merge() {
   int part_size = 0;
   int resumed_count = 0;
   for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
-    const ReportIndex index = window_.get_last_index(subject);
-    if (window_.get_next_index(subject) >= std::max<ReportIndex>(0, index - context_.radio_count)) {
+    if (is_current(subject)) {
       ++part_size;
-    } else if (window_.contains(index) && ends_silence(index)) {
+    } else if (has_resumed(subject)) {
       ++resumed_count;
     }
   }
@@ -72,13 +92,15 @@ std::optional<ReportIndex> MergeDetector::detect_merge() {
   const auto count_rounds = [&](TimeCs since_cs) {
     return context_.get_elapsed_s(since_cs) / static_cast<float>(context_.round_s);
   };
+  // In a backlog, resumed subjects are only late, and keyframes would add to it.
   if (resumed_count < large_part_size || is_round_pending_ || count_rounds(quiet_cs_) > 1 ||
-      count_rounds(alone_cs_) < min_part_round_count) {
+      count_rounds(alone_cs_) < min_part_round_count ||
+      count_rounds(context_.start_cs) < min_silent_round_count || context_.backlog_share >= 1) {
     return std::nullopt;
   }
   if (count_rounds(small_part_cs_) >= min_part_round_count) {
     schedule_round(end_index / get_tick_size() + lead_tick_count);
-  } else if (count_rounds(context_.start_cs) > min_silent_round_count) {
+  } else if (part_size < large_part_size && is_part_together()) {
     rejoin_end_cs_ = context_.now_cs + to_centiseconds(rejoin_s);
     return keyframe_index_ = end_index;
   }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "protocol/dissemination/report_window.hpp"
+#include "protocol/dissemination/site_table.hpp"
 
 namespace ridgeline::core::gossip {
 
@@ -14,8 +15,8 @@ namespace ridgeline::core::gossip {
 /// its own radios do that, and they request the other tracks with missing sets.
 class MergeDetector {
  public:
-  MergeDetector(const GossipContext& context, const ReportWindow& window)
-      : context_(context), window_(window) {}
+  MergeDetector(const GossipContext& context, const ReportWindow& window, const SiteTable& sites)
+      : context_(context), window_(window), sites_(sites) {}
 
   void clear();
   /// Call once a second. Returns the first index to keep, if the earlier reports are to be dropped
@@ -35,13 +36,18 @@ class MergeDetector {
   }
 
  private:
-  /// True if report `index` has arrived, after several of its subject that no neighbor has offered.
-  [[nodiscard]] bool ends_silence(ReportIndex index) const;
+  /// True if a recent report of `subject` has arrived, after several that no neighbor has offered.
+  [[nodiscard]] bool has_resumed(RadioId subject) const;
+  /// True if the track of `subject` lacks at most two reports.
+  [[nodiscard]] bool is_current(RadioId subject) const;
+  /// True if the nearby subjects are mostly in this radio's part, so that one answer serves all.
+  [[nodiscard]] bool is_part_together() const;
   [[nodiscard]] ReportIndex get_tick_size() const;
   void schedule_round(ReportIndex start_tick);
 
   const GossipContext& context_;
   const ReportWindow& window_;
+  const SiteTable& sites_;
   /// The first index of the last keyframe round, divided by the tick size.
   std::optional<ReportIndex> start_tick_;
   /// The first index from which this radio sends its keyframe.

@@ -26,6 +26,8 @@ struct Report {
   bool is_keyframe : 1 = false;
   /// A neighbor has named it as held.
   bool is_offered : 1 = false;
+  /// That was before the next report of its subject.
+  bool was_offered_in_time : 1 = false;
   /// This radio lacks it or its base, and asks for that.
   bool is_requested : 1 = false;
   /// It was excluded. Unlike the quarantine, this cannot overflow, so a flood of conflicts ends.
