@@ -180,7 +180,8 @@ class Platform {
   /// True if the host calls `Node::fill_view_keys`, which takes 8 bytes per subject.
   virtual bool needs_view_keys() { return false; }
   /// A simulator returns a cache of received frames that its nodes share, valid until the node's
-  /// handler returns. It changes no result. A host of one node gains nothing from it.
+  /// handler returns. It must do so in all calls or in none. It changes no result. A host of one
+  /// node gains nothing from it.
   virtual core::gossip::DecodingCache* get_decoding_cache() { return nullptr; }
 };
 
@@ -316,7 +317,8 @@ class Node {
                                             std::span<ViewKey> /*keys*/) const {
     return false;
   }
-  /// Returns one entry of `get_view`. Requires that `fill_view_keys(now_us)` returns true.
+  /// Returns one entry of `get_view`. The core always has it, and another protocol if
+  /// `fill_view_keys(now_us)` returns true.
   [[nodiscard]] virtual MapEntry get_entry(LocalTimeUs /*now_us*/, RadioId /*subject*/) const {
     return {};
   }

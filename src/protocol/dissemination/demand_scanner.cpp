@@ -1,6 +1,7 @@
 #include "protocol/dissemination/demand_scanner.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <utility>
 
@@ -47,6 +48,26 @@ constexpr float priority_report_count = 15;
 /// A radio with more requests probably shares them with its neighbors.
 constexpr float max_urgent_request_count = 4;
 
+/// A frame with this utility contends with `unit_utility_weight`. The exponent makes the radios
+/// that have just received from one direction win over the many that have little to add.
+constexpr float unit_utility_bits = 380;
+constexpr float unit_utility_weight = 16;
+constexpr float utility_exponent = 4;
+constexpr float max_utility_weight = 128;
+/// The utility counts the oldest demand, up to about one frame of it.
+constexpr float utility_backlog_bits = 2000;
+/// Beyond this latency on the reference path, all radios have much demand, and the unit grows.
+constexpr float unit_utility_latency_s = 15;
+/// A report's utility doubles up to this age.
+constexpr float utility_age_s = 16;
+/// For each overdue own request, unless all radios have a backlog.
+constexpr float request_utility_bits = 2;
+/// The weight of a priority is raised to this power, since nobody else makes this radio's requests.
+constexpr float priority_exponent = 2;
+/// A requester counts as this share of all sites, and fewer sites count as this many.
+constexpr float requester_share = 0.08;
+constexpr int min_utility_site_count = 4;
+
 float square(float value) { return value * value; }
 
 }  // namespace
@@ -83,8 +104,30 @@ Backlog DemandScanner::collect_backlog(TimeCs time_cs) {
   conflicts_.add_backlog(backlog);
   notices_.add_backlog(time_cs, backlog);
   orders_.add_backlog(time_cs, backlog);
-  priority_ = select_priority(backlog);
+  utility_weight_ = get_utility_weight(backlog);
+  const float exponent = std::lerp(1.0F, priority_exponent,
+                                   context_.get_utility_share() * (1 - context_.backlog_share));
+  const float priority_weight =
+      std::pow(gossip::get_access_weight(select_priority(backlog)), exponent);
+  access_weight_ = std::max(std::min(priority_weight, max_utility_weight), utility_weight_);
   return backlog;
+}
+
+float DemandScanner::get_utility_weight(const Backlog& backlog) const {
+  const float unit_bits =
+      unit_utility_bits *
+      std::max(1.0F, load_.get_latency_s() / load_.get_path_factor() / unit_utility_latency_s);
+  return context_.get_utility_share() *
+         std::min(
+             max_utility_weight,
+             unit_utility_weight * std::pow(backlog.utility_bits / unit_bits, utility_exponent));
+}
+
+float DemandScanner::get_demand_share(ColumnMask demand) const {
+  const ColumnMask sites = sites_.get_sites();
+  return static_cast<float>(std::popcount(demand & sites)) /
+             static_cast<float>(std::max(min_utility_site_count, std::popcount(sites))) +
+         requester_share * static_cast<float>(std::popcount(demand & ~site_columns));
 }
 
 Priority DemandScanner::select_priority(const Backlog& backlog) const {
@@ -122,6 +165,12 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
   backlog.max_site_wait_s =
       std::max(backlog.max_site_wait_s, (report.demand & site_columns) != 0 ? wait_s : 0);
   backlog.bit_count += width * (report.is_keyframe ? 1 : step_backlog_share);
+  if (backlog.bit_count < utility_backlog_bits && context_.large_roster_share > 0) {
+    const float age_s = static_cast<float>((window_.get_end() - index) * context_.round_s) /
+                        static_cast<float>(context_.radio_count);
+    backlog.utility_bits +=
+        get_demand_share(report.demand) * width * (1 + std::min(1.0F, age_s / utility_age_s));
+  }
   if (is_saturated_) {
     return true;
   }
@@ -174,6 +223,9 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
   } else {
     backlog.weighted_wait += wait_s * request_weight / context_.active_scale;
     backlog.bit_count += wait_s > min_backlog_request_wait_s ? request_backlog_bits : 0;
+    backlog.utility_bits += wait_s > min_backlog_request_wait_s
+                                ? request_utility_bits * (1 - context_.backlog_share)
+                                : 0;
     backlog.max_request_wait_s = std::max(backlog.max_request_wait_s, wait_s);
   }
   return true;
@@ -193,7 +245,7 @@ float DemandScanner::get_urgency(const Backlog& backlog) const {
   const float sparse_factor =
       1 + sparse_neighbor_count / static_cast<float>(sites_.get_neighbor_count() + 1);
   // Waiting and the price serve to fill frames. Beyond a full frame they only limit throughput.
-  return (weighted_share + wait_share) * sparse_factor + backlog.due_share +
+  return (weighted_share + wait_share) * sparse_factor + backlog.due_share + utility_weight_ +
          square(square(backlog.bit_count / full_backlog_bits));
 }
 

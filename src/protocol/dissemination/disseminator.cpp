@@ -23,6 +23,8 @@ constexpr IncidentTimeS max_active_age_s = 600;
 constexpr IncidentTimeS active_count_interval_s = 4;
 /// Most neighbors then contend, and some have waited long for their own requests.
 constexpr float backlog_contender_count = 1000;
+/// Utility gives the contenders about this many times the weight.
+constexpr float utility_backlog_weight = 10;
 /// A report is lost if this many bitmaps have covered it, and none has named it as held.
 constexpr int min_feedback_count = 6;
 /// Few radios send few bitmaps, so a lost report is requested once it is this late.
@@ -104,8 +106,9 @@ void Disseminator::update_active_count() {
   }
 }
 
-void Disseminator::refresh_tracks() {
+Task<> Disseminator::refresh_tracks(Slicer& slicer) {
   for (RadioId subject = 0; subject < state_.table.get_size(); ++subject) {
+    co_await slicer.check_slice(subject);
     if (state_.window.merge_anchor(subject, state_.table[subject].track)) {
       state_.startup.record_track(subject);
       // A starting radio has fetched what its neighbors hold already.
@@ -116,7 +119,7 @@ void Disseminator::refresh_tracks() {
   }
 }
 
-void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
+Task<> Disseminator::handle_second(Slicer& slicer, IncidentTimeUs time_us, bool is_battery_low) {
   advance_time(time_us);
   state_.context.is_battery_low = is_battery_low;
   ReportWindow& window = state_.window;
@@ -124,8 +127,10 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
     restart_reports(*index);
   }
   // The first site in a direction has no other source for the keyframes from before its discovery.
-  if (const ColumnMask first_sites = state_.sites.update_sites(); first_sites != 0) {
+  const ColumnMask first_sites = co_await state_.sites.update_sites(slicer);
+  if (first_sites != 0) {
     for (ReportIndex index = window.get_begin(); index < window.get_end(); ++index) {
+      co_await slicer.check_slice(index);
       if (window[index].is_keyframe &&
           index + state_.context.radio_count >= window.get_next_index(window[index].subject)) {
         window.add_demand(index, first_sites);
@@ -137,6 +142,7 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
     window.add_demand(std::exchange(unsent_index_, -1), state_.sites.get_sites());
   }
   if (time_us / microseconds_per_second % active_count_interval_s == 0) {
+    co_await slicer.check_slice();
     update_active_count();
   }
   state_.load.update_means();
@@ -202,7 +208,8 @@ Task<const Digest*> Disseminator::decode_digest(Slicer& slicer, Period period,
 }
 
 bool Disseminator::has_backlog() const {
-  return state_.contention.get_contender_count() > backlog_contender_count ||
+  const float weight = std::lerp(1.0F, utility_backlog_weight, state_.context.get_utility_share());
+  return state_.contention.get_contender_count() > weight * backlog_contender_count ||
          state_.load.is_draining();
 }
 
@@ -269,7 +276,7 @@ Task<> Disseminator::build_report_frame(Slicer& slicer, ReportIndex index, Codew
 bool Disseminator::may_need_extra_frame(IncidentTimeUs time_us, std::int64_t horizon_us) {
   advance_time(time_us);
   return get_urgency(to_time_cs(time_us + horizon_us)) >= min_projected_urgency &&
-         access_.draw_attempt(scanner_.get_priority(), horizon_us);
+         access_.draw_attempt(scanner_.get_access_weight(), horizon_us);
 }
 
 Task<std::optional<Slot>> Disseminator::build_extra_frame(Slicer& slicer, IncidentTimeUs time_us,
@@ -279,7 +286,8 @@ Task<std::optional<Slot>> Disseminator::build_extra_frame(Slicer& slicer, Incide
   const Period period = layout.get_period(slot);
   advance_time(time_us, period);
   if (layout.get_end_index(period) != state_.window.get_end() ||
-      get_urgency(state_.context.now_cs) < 1) {
+      get_urgency(state_.context.now_cs) < 1 ||
+      !access_.confirm_attempt(scanner_.get_access_weight())) {
     co_return std::nullopt;
   }
   const bool has_body =

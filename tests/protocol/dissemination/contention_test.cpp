@@ -14,7 +14,7 @@ class ContentionTest : public testing::Test {
     for (RadioId neighbor = 1; neighbor <= neighbor_count; ++neighbor) {
       radio.add_neighbor(neighbor, neighbor);
     }
-    radio.state.sites.update_sites();
+    radio.update_sites();
   }
   /// For a minute, each `step`-th of the neighbors' frames arrives, and states `priority`.
   void receive_frames(Priority priority, int step = 1) {
@@ -26,12 +26,14 @@ class ContentionTest : public testing::Test {
     }
   }
   /// Returns the share of the draws with an interval of `period_count` that lead to an attempt.
-  [[nodiscard]] double measure_attempt_share(Priority priority, int period_count = 1) const {
+  [[nodiscard]] double measure_attempt_share(Priority priority, int period_count = 1) {
     constexpr int draw_count = 50'000;
     int attempt_count = 0;
     for (int count = 0; count < draw_count; ++count) {
-      attempt_count +=
-          access.draw_attempt(priority, period_count * radio.node.layout.get_period_us()) ? 1 : 0;
+      attempt_count += access.draw_attempt(get_access_weight(priority),
+                                           period_count * radio.node.layout.get_period_us())
+                           ? 1
+                           : 0;
     }
     return static_cast<double>(attempt_count) / draw_count;
   }
