@@ -77,7 +77,7 @@ void Disseminator::restart_reports(ReportIndex start_index) {
   state_.anchors.clear();
   state_.requester.clear();
   state_.startup.clear();
-  if (!state_.merges.is_rejoining()) {
+  if (state_.merges.get_supply() == Supply::none) {
     state_.load.expect_keyframes();
   }
   state_.lagging_columns = 0;

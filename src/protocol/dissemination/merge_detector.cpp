@@ -5,16 +5,20 @@
 namespace ridgeline::core::gossip {
 namespace {
 
-/// The steps of a shorter partition spread faster than keyframes.
-constexpr int min_silent_round_count = 4;
+/// A subject has a *gap* if its track lacks this many rounds. The steps of a shorter partition
+/// spread faster than keyframes.
+constexpr int min_gap_round_count = 4;
 /// A radio's *part* is the subjects whose tracks are current. A large part has this many, and so
 /// has the other side of a merge.
 constexpr int large_part_size = 150;
-constexpr int small_part_size = 3;
 /// A radio that catches up alone has current and resumed subjects too. In a merge, its part has
-/// existed for this long, and the resumed subjects were at most the next count a round ago.
+/// been large for this long, and the gaps were at most the next count a round ago.
 constexpr float min_part_round_count = 3;
-constexpr int max_quiet_count = 20;
+constexpr int max_quiet_count = 30;
+constexpr int min_rejoin_gap_count = 300;
+constexpr float min_start_round_count = 6;
+constexpr float min_rejoin_round_count = 2;
+constexpr float near_holder_round_count = 2;
 /// A keyframe round starts at a multiple of a *tick*, which is this part of a round. Its
 /// announcement starts `lead_tick_count` ticks earlier, and lasts for `keyframe_tick_count`.
 constexpr int ticks_per_round = 4;
@@ -22,7 +26,6 @@ constexpr int lead_tick_count = 2;
 /// The keyframes of one round must have spread before the next one.
 constexpr int min_interval_round_count = 8;
 constexpr float near_distance_m = 300;
-constexpr float rejoin_s = 250;
 
 }  // namespace
 
@@ -30,41 +33,57 @@ void MergeDetector::clear() {
   start_tick_.reset();
   keyframe_index_.reset();
   is_round_pending_ = false;
-  alone_cs_ = small_part_cs_ = context_.now_cs;
-  quiet_cs_ = rejoin_end_cs_ = long_ago_cs;
+  small_part_cs_ = context_.now_cs;
+  quiet_cs_ = near_holder_cs_ = long_ago_cs;
+  supply_ = Supply::none;
 }
 
 ReportIndex MergeDetector::get_tick_size() const { return context_.radio_count / ticks_per_round; }
-
-bool MergeDetector::has_resumed(RadioId subject) const {
-  const ReportIndex round_size = context_.radio_count;
-  const ReportIndex index = window_.get_last_index(subject);
-  const ReportIndex next_index = window_.get_next_index(subject);
-  if (next_index >= 0 && index - next_index < min_silent_round_count * round_size) {
-    return false;
-  }
-  // A radio that has only failed to decode the earlier reports was offered them in time.
-  const auto was_offered = [&](ReportIndex earlier) {
-    return window_.contains(earlier) && window_[earlier].was_offered_in_time;
-  };
-  return (window_.find_codeword(index) != nullptr ||
-          window_.find_codeword(index - round_size) != nullptr) &&
-         !was_offered(index - 2 * round_size) && !was_offered(index - 3 * round_size);
-}
 
 bool MergeDetector::is_current(RadioId subject) const {
   return window_.get_next_index(subject) >=
          std::max<ReportIndex>(0, window_.get_last_index(subject) - context_.radio_count);
 }
 
-bool MergeDetector::is_part_together() const {
+MergeDetector::SubjectCounts MergeDetector::count_subjects() const {
+  const ReportIndex round_size = context_.radio_count;
+  const Report absent;
+  const auto get_report = [&](ReportIndex index) -> const Report& {
+    return window_.contains(index) ? window_[index] : absent;
+  };
+  SubjectCounts counts;
+  for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
+    const ReportIndex index = window_.get_last_index(subject);
+    const ReportIndex next_index = window_.get_next_index(subject);
+    if (next_index >= 0 && index - next_index < min_gap_round_count * round_size) {
+      counts.current_count += is_current(subject) ? 1 : 0;
+      continue;
+    }
+    const Report& last = get_report(index);
+    const Report& previous = get_report(index - round_size);
+    const bool has_arrived = last.has_codeword || previous.has_codeword;
+    counts.gap_count += has_arrived || last.is_offered || previous.is_offered ? 1 : 0;
+    // A radio that has only failed to decode the earlier reports was offered them in time.
+    const bool was_silent = !get_report(index - 2 * round_size).was_offered_in_time &&
+                            !get_report(index - 3 * round_size).was_offered_in_time;
+    counts.resumed_count += has_arrived && was_silent ? 1 : 0;
+  }
+  return counts;
+}
+
+float MergeDetector::count_rounds(TimeCs since_cs) const {
+  return context_.get_elapsed_s(since_cs) / static_cast<float>(context_.round_s);
+}
+
+bool MergeDetector::has_near_holder() const {
+  // A nearby subject from the other part holds that part's tracks.
   int balance = 0;
   for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
     if (sites_.find_distance_m(subject).value_or(near_distance_m) < near_distance_m) {
       balance += is_current(subject) ? 1 : -1;
     }
   }
-  return balance >= small_part_size;
+  return balance < 0 || count_rounds(near_holder_cs_) < near_holder_round_count;
 }
 
 std::optional<ReportIndex> MergeDetector::detect_merge() {
@@ -72,39 +91,35 @@ std::optional<ReportIndex> MergeDetector::detect_merge() {
     return std::nullopt;
   }
   const ReportIndex end_index = window_.get_end();
-  if (is_round_pending_ && end_index / get_tick_size() >= start_tick_) {
-    is_round_pending_ = false;
-    rejoin_end_cs_ = long_ago_cs;
-    return start_tick_.value_or(0) * get_tick_size();
+  if (is_round_pending_) {
+    is_round_pending_ = end_index / get_tick_size() < start_tick_;
+    return is_round_pending_ ? std::nullopt
+                             : std::optional(start_tick_.value_or(0) * get_tick_size());
   }
-  int part_size = 0;
-  int resumed_count = 0;
-  for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
-    if (is_current(subject)) {
-      ++part_size;
-    } else if (has_resumed(subject)) {
-      ++resumed_count;
-    }
-  }
-  alone_cs_ = part_size < small_part_size ? context_.now_cs : alone_cs_;
-  small_part_cs_ = part_size < large_part_size ? context_.now_cs : small_part_cs_;
-  quiet_cs_ = resumed_count <= max_quiet_count ? context_.now_cs : quiet_cs_;
-  const auto count_rounds = [&](TimeCs since_cs) {
-    return context_.get_elapsed_s(since_cs) / static_cast<float>(context_.round_s);
-  };
-  // In a backlog, resumed subjects are only late, and keyframes would add to it.
-  if (resumed_count < large_part_size || is_round_pending_ || count_rounds(quiet_cs_) > 1 ||
-      count_rounds(alone_cs_) < min_part_round_count ||
-      count_rounds(context_.start_cs) < min_silent_round_count || context_.backlog_share >= 1) {
+  const SubjectCounts counts = count_subjects();
+  small_part_cs_ = counts.current_count < large_part_size ? context_.now_cs : small_part_cs_;
+  quiet_cs_ = counts.gap_count <= max_quiet_count ? context_.now_cs : quiet_cs_;
+  // Until then, the keyframes since the start are in the window.
+  if (count_rounds(context_.start_cs) < min_start_round_count) {
+    const bool is_complete = counts.gap_count <= max_quiet_count &&
+                             count_rounds(context_.start_cs) > min_rejoin_round_count;
+    supply_ = is_complete ? Supply::none : supply_;
     return std::nullopt;
   }
-  if (count_rounds(small_part_cs_) >= min_part_round_count) {
-    schedule_round(end_index / get_tick_size() + lead_tick_count);
-  } else if (part_size < large_part_size && is_part_together()) {
-    rejoin_end_cs_ = context_.now_cs + to_centiseconds(rejoin_s);
-    return keyframe_index_ = end_index;
+  supply_ = Supply::none;
+  // In a backlog, resumed subjects are only late, and keyframes would add to it.
+  if (count_rounds(small_part_cs_) >= min_part_round_count && count_rounds(quiet_cs_) <= 1 &&
+      context_.backlog_share < 1) {
+    if (counts.resumed_count >= large_part_size) {
+      schedule_round(end_index / get_tick_size() + lead_tick_count);
+    }
+    return std::nullopt;
   }
-  return std::nullopt;
+  if (counts.gap_count < min_rejoin_gap_count) {
+    return std::nullopt;
+  }
+  supply_ = has_near_holder() ? Supply::near : Supply::remote;
+  return keyframe_index_ = end_index;
 }
 
 void MergeDetector::schedule_round(ReportIndex start_tick) {
@@ -116,6 +131,7 @@ void MergeDetector::schedule_round(ReportIndex start_tick) {
     start_tick_ = start_tick;
     keyframe_index_ = std::max(start_tick * get_tick_size(), window_.get_end());
     is_round_pending_ = true;
+    supply_ = Supply::none;
   }
 }
 

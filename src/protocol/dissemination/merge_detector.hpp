@@ -7,12 +7,22 @@
 
 namespace ridgeline::core::gossip {
 
-/// Detects the end of a long partition in a roster that allows batches. Single requests for
-/// hundreds of anchors would saturate the channel for minutes; see journal/large-merges.md.
+/// Where a radio that rejoins gets its tracks.
+enum class Supply : std::uint8_t {
+  /// It is not rejoining.
+  none,
+  /// From a nearby radio at low power, by the `TrackFetcher`.
+  near,
+  /// By the missing sets of the `AnchorRequester`, whose answers serve the whole crew.
+  remote
+};
+
+/// Detects that a radio lacks hundreds of tracks, in a roster that allows batches. Single requests
+/// for their anchors would saturate the channel for minutes; see journal/large-merges.md.
 ///
 /// Two large parts schedule a *keyframe round*: from an agreed index on, each radio's next report is
-/// a keyframe, and all earlier reports are dropped, as in a cold start. A small part *rejoins*: only
-/// its own radios do that, and they request the other tracks with missing sets.
+/// a keyframe, and all earlier reports are dropped, as in a cold start. A radio of a small part, or one
+/// that a backlog has left behind, *rejoins*: it does so alone, and fetches the other tracks.
 class MergeDetector {
  public:
   MergeDetector(const GossipContext& context, const ReportWindow& window, const SiteTable& sites)
@@ -22,13 +32,14 @@ class MergeDetector {
   /// Call once a second. Returns the first index to keep, if the earlier reports are to be dropped
   /// now.
   std::optional<ReportIndex> detect_merge();
+  /// A nearby radio has offered many reports whose bases this radio lacks.
+  void record_near_holder() { near_holder_cs_ = context_.now_cs; }
   void fill_digest(Digest& digest) const;
   void record_received(const Digest& digest);
 
   /// True if a keyframe round is scheduled, but has not started.
   [[nodiscard]] bool is_round_pending() const { return is_round_pending_; }
-  /// True for a few minutes after a merge without a keyframe round.
-  [[nodiscard]] bool is_rejoining() const { return context_.now_cs < rejoin_end_cs_; }
+  [[nodiscard]] Supply get_supply() const { return supply_; }
   /// True if the own report `index` is the first one after a merge.
   [[nodiscard]] bool requires_keyframe(ReportIndex index) const {
     return keyframe_index_ && index >= *keyframe_index_ &&
@@ -36,12 +47,19 @@ class MergeDetector {
   }
 
  private:
-  /// True if a recent report of `subject` has arrived, after several that no neighbor has offered.
-  [[nodiscard]] bool has_resumed(RadioId subject) const;
+  struct SubjectCounts {
+    int current_count = 0;
+    /// Neighbors offer a recent report, which is rounds ahead of the track.
+    int gap_count = 0;
+    /// Such a report has arrived, and the neighbors have lacked the earlier ones too.
+    int resumed_count = 0;
+  };
+
   /// True if the track of `subject` lacks at most two reports.
   [[nodiscard]] bool is_current(RadioId subject) const;
-  /// True if the nearby subjects are mostly in this radio's part, so that one answer serves all.
-  [[nodiscard]] bool is_part_together() const;
+  [[nodiscard]] SubjectCounts count_subjects() const;
+  [[nodiscard]] float count_rounds(TimeCs since_cs) const;
+  [[nodiscard]] bool has_near_holder() const;
   [[nodiscard]] ReportIndex get_tick_size() const;
   void schedule_round(ReportIndex start_tick);
 
@@ -53,12 +71,11 @@ class MergeDetector {
   /// The first index from which this radio sends its keyframe.
   std::optional<ReportIndex> keyframe_index_;
   bool is_round_pending_ = false;
-  TimeCs rejoin_end_cs_ = long_ago_cs;
-  /// The last times at which the radio was in no part, and in no large part.
-  TimeCs alone_cs_ = 0;
+  Supply supply_ = Supply::none;
+  /// The last times at which the radio's part was small, and at which few subjects had a gap.
   TimeCs small_part_cs_ = 0;
-  /// The last time at which few subjects had ended a silence.
   TimeCs quiet_cs_ = long_ago_cs;
+  TimeCs near_holder_cs_ = long_ago_cs;
 };
 
 }  // namespace ridgeline::core::gossip

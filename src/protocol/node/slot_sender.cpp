@@ -45,6 +45,7 @@ Task<> SlotSender::handle_tick(Slicer& slicer, LocalTimeUs now_us) {
   co_await disseminator_.handle_second(slicer, get_time_us(now_us),
                                        radio_.budget.get_energy().is_low());
   disseminator_.repeat_notices(reconciler_.take_lacked_ranges());
+  reconciler_.set_catching_up(now_us, disseminator_.is_catching_up());
   if (disseminator_.has_backlog()) {
     reconciler_.record_backlog(now_us);
   }
