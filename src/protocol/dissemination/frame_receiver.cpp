@@ -28,8 +28,6 @@ constexpr int min_lagging_report_count = 32;
 /// Batches can also leave a whole crew behind. Its strong neighbors serve it from this count.
 constexpr int min_remote_lagging_count = 400;
 constexpr float min_remote_margin_db = 12;
-/// A crew mate that lags too offers fewer reports whose bases this radio lacks.
-constexpr int min_near_holder_count = 150;
 
 /// Returns the entries of `digest` whose reports have not left `window`.
 std::span<const DigestEntry> get_current_entries(const Digest& digest, const ReportWindow& window) {
@@ -299,7 +297,7 @@ void FrameReceiver::read_entry_group(const Digest& digest, std::span<const Diges
       state_.anchors.restrict_demand(window[index].subject, ~holders);
     } else if (entry.status == ReportStatus::held) {
       read_offer(digest, entry, sender);
-      totals.missing_base_count += window.is_baseless(index) ? 1 : 0;
+      totals.offers_missing_base = totals.offers_missing_base || window.is_baseless(index);
     } else {
       read_request(digest, entry, sender);
       totals.lagging_count += static_cast<int>(entry.status == ReportStatus::lacking &&
@@ -325,11 +323,8 @@ Task<> FrameReceiver::read_entries(Slicer& slicer, const Digest& digest, const S
   if ((sender.is_near && lagging_count >= min_lagging_report_count) || is_remote_lagging) {
     state_.lagging_columns |= sender.column;
   }
-  if (totals.missing_base_count > 0) {
+  if (totals.offers_missing_base) {
     state_.requester.record_holder(sender.id);
-  }
-  if (sender.is_near && totals.missing_base_count >= min_near_holder_count) {
-    state_.merges.record_near_holder();
   }
 }
 

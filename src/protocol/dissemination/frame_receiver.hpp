@@ -39,7 +39,7 @@ class FrameReceiver final : private CodewordStore {
   struct EntryTotals {
     /// The old reports that this radio holds and the sender lacks.
     int lagging_count = 0;
-    int missing_base_count = 0;
+    bool offers_missing_base = false;
   };
 
   [[nodiscard]] const Codeword* find_codeword(ReportIndex index) const override {

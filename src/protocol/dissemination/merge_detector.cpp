@@ -11,21 +11,25 @@ constexpr int min_gap_round_count = 4;
 /// A radio's *part* is the subjects whose tracks are current. A large part has this many, and so
 /// has the other side of a merge.
 constexpr int large_part_size = 150;
-/// A radio that catches up alone has current and resumed subjects too. In a merge, its part has
-/// been large for this long, and the gaps were at most the next count a round ago.
+/// A radio that lags or catches up has current subjects and gaps too. In a merge, its part has been
+/// large for this long, and the gaps were at most the next count a round ago.
 constexpr float min_part_round_count = 3;
 constexpr int max_quiet_count = 30;
+/// A radio of a small part rejoins from this many gaps. That lasts until they are few, and at least
+/// for the next constant.
 constexpr int min_rejoin_gap_count = 300;
-constexpr float min_start_round_count = 6;
 constexpr float min_rejoin_round_count = 2;
-constexpr float near_holder_round_count = 2;
+/// For this long after a start, the window has the keyframes that close the gaps.
+constexpr float min_start_round_count = 6;
+/// This many nearby radios of one part share the answers to their missing sets.
+constexpr int min_crew_size = 8;
+constexpr float near_distance_m = 300;
 /// A keyframe round starts at a multiple of a *tick*, which is this part of a round. Its
 /// announcement starts `lead_tick_count` ticks earlier, and lasts for `keyframe_tick_count`.
 constexpr int ticks_per_round = 4;
 constexpr int lead_tick_count = 2;
 /// The keyframes of one round must have spread before the next one.
 constexpr int min_interval_round_count = 8;
-constexpr float near_distance_m = 300;
 
 }  // namespace
 
@@ -34,7 +38,7 @@ void MergeDetector::clear() {
   keyframe_index_.reset();
   is_round_pending_ = false;
   small_part_cs_ = context_.now_cs;
-  quiet_cs_ = near_holder_cs_ = long_ago_cs;
+  quiet_cs_ = long_ago_cs;
   supply_ = Supply::none;
 }
 
@@ -75,15 +79,16 @@ float MergeDetector::count_rounds(TimeCs since_cs) const {
   return context_.get_elapsed_s(since_cs) / static_cast<float>(context_.round_s);
 }
 
-bool MergeDetector::has_near_holder() const {
-  // A nearby subject from the other part holds that part's tracks.
-  int balance = 0;
+Supply MergeDetector::select_supply() const {
+  int current_count = 0;
+  int other_count = 0;
   for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
     if (sites_.find_distance_m(subject).value_or(near_distance_m) < near_distance_m) {
-      balance += is_current(subject) ? 1 : -1;
+      ++(is_current(subject) ? current_count : other_count);
     }
   }
-  return balance < 0 || count_rounds(near_holder_cs_) < near_holder_round_count;
+  // A nearby subject from the other part holds that part's tracks.
+  return current_count < std::min(other_count, min_crew_size) ? Supply::near : Supply::remote;
 }
 
 std::optional<ReportIndex> MergeDetector::detect_merge() {
@@ -99,7 +104,6 @@ std::optional<ReportIndex> MergeDetector::detect_merge() {
   const SubjectCounts counts = count_subjects();
   small_part_cs_ = counts.current_count < large_part_size ? context_.now_cs : small_part_cs_;
   quiet_cs_ = counts.gap_count <= max_quiet_count ? context_.now_cs : quiet_cs_;
-  // Until then, the keyframes since the start are in the window.
   if (count_rounds(context_.start_cs) < min_start_round_count) {
     const bool is_complete = counts.gap_count <= max_quiet_count &&
                              count_rounds(context_.start_cs) > min_rejoin_round_count;
@@ -107,19 +111,19 @@ std::optional<ReportIndex> MergeDetector::detect_merge() {
     return std::nullopt;
   }
   supply_ = Supply::none;
+  if (count_rounds(quiet_cs_) > 1) {
+    return std::nullopt;
+  }
+  if (counts.current_count < large_part_size && counts.gap_count >= min_rejoin_gap_count) {
+    supply_ = select_supply();
+    return keyframe_index_ = end_index;
+  }
   // In a backlog, resumed subjects are only late, and keyframes would add to it.
-  if (count_rounds(small_part_cs_) >= min_part_round_count && count_rounds(quiet_cs_) <= 1 &&
-      context_.backlog_share < 1) {
-    if (counts.resumed_count >= large_part_size) {
-      schedule_round(end_index / get_tick_size() + lead_tick_count);
-    }
-    return std::nullopt;
+  if (count_rounds(small_part_cs_) >= min_part_round_count &&
+      counts.resumed_count >= large_part_size && context_.backlog_share < 1) {
+    schedule_round(end_index / get_tick_size() + lead_tick_count);
   }
-  if (counts.gap_count < min_rejoin_gap_count) {
-    return std::nullopt;
-  }
-  supply_ = has_near_holder() ? Supply::near : Supply::remote;
-  return keyframe_index_ = end_index;
+  return std::nullopt;
 }
 
 void MergeDetector::schedule_round(ReportIndex start_tick) {

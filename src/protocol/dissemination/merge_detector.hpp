@@ -17,12 +17,11 @@ enum class Supply : std::uint8_t {
   remote
 };
 
-/// Detects that a radio lacks hundreds of tracks, in a roster that allows batches. Single requests
-/// for their anchors would saturate the channel for minutes; see journal/large-merges.md.
+/// Detects the end of a long partition or pause, in a roster that allows batches. Single requests
+/// for hundreds of anchors would saturate the channel for minutes; see journal/large-merges.md.
 ///
 /// Two large parts schedule a *keyframe round*: from an agreed index on, each radio's next report is
-/// a keyframe, and all earlier reports are dropped, as in a cold start. A radio of a small part, or one
-/// that a backlog has left behind, *rejoins*: it does so alone, and fetches the other tracks.
+/// a keyframe, and all earlier reports are dropped, as in a cold start. A radio of a small part *rejoins*: it does so alone, and fetches the other tracks.
 class MergeDetector {
  public:
   MergeDetector(const GossipContext& context, const ReportWindow& window, const SiteTable& sites)
@@ -32,8 +31,6 @@ class MergeDetector {
   /// Call once a second. Returns the first index to keep, if the earlier reports are to be dropped
   /// now.
   std::optional<ReportIndex> detect_merge();
-  /// A nearby radio has offered many reports whose bases this radio lacks.
-  void record_near_holder() { near_holder_cs_ = context_.now_cs; }
   void fill_digest(Digest& digest) const;
   void record_received(const Digest& digest);
 
@@ -59,7 +56,7 @@ class MergeDetector {
   [[nodiscard]] bool is_current(RadioId subject) const;
   [[nodiscard]] SubjectCounts count_subjects() const;
   [[nodiscard]] float count_rounds(TimeCs since_cs) const;
-  [[nodiscard]] bool has_near_holder() const;
+  [[nodiscard]] Supply select_supply() const;
   [[nodiscard]] ReportIndex get_tick_size() const;
   void schedule_round(ReportIndex start_tick);
 
@@ -75,7 +72,6 @@ class MergeDetector {
   /// The last times at which the radio's part was small, and at which few subjects had a gap.
   TimeCs small_part_cs_ = 0;
   TimeCs quiet_cs_ = long_ago_cs;
-  TimeCs near_holder_cs_ = long_ago_cs;
 };
 
 }  // namespace ridgeline::core::gossip
