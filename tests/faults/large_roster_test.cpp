@@ -79,17 +79,23 @@ TEST(LargeRosterTest, TwoThousandRadiosStayLiveThroughAnEvacuation) {
   EXPECT_GE(report.minutes.back().live_share, 0.99);
 }
 
-/// Cuts `radios`, a selection in the syntax of a fault, off from 90 to 250 s.
-Report simulate_long_partition(const std::string& radios, int duration_s) {
-  const std::string end_s = std::to_string(duration_s);
-  return simulate_two_thousand_radios(
-      {"duration_s=" + end_s, "generator.departure_s=" + end_s,
-       "fault=[{at_s=90, duration_s=160, kind='partition', " + radios + "}]"});
+/// Applies a fault from 90 to 250 s. Its pairs are scored in the last minute, from 370 s on.
+Report simulate_long_fault(const std::string& kind, int radio_count) {
+  return simulate_two_thousand_radios({"duration_s=420", "generator.departure_s=420",
+                                       "fault=[{at_s=90, duration_s=160, kind='" + kind +
+                                           "', random=" + std::to_string(radio_count) + "}]"});
 }
 
-// The halves are scored from 370 s on. With anchors in place of a keyframe round, 40% are live.
+// With anchors in place of a keyframe round, 40% of the entries are live in that minute.
 TEST(LargeRosterTest, TwoThousandRadiosAreLiveAfterAMergeOfTwoHalves) {
-  const Report report = simulate_long_partition("random=1000", 420);
+  const Report report = simulate_long_fault("partition", 1000);
+  EXPECT_EQ(report.violations.get_total_count(), 0) << format_summary(report);
+  EXPECT_GE(report.minutes.back().live_share, 0.99);
+}
+
+// With single requests for anchors, their maps are then half full.
+TEST(LargeRosterTest, HundredPausedRadiosAmongTwoThousandRefillTheirMaps) {
+  const Report report = simulate_long_fault("pause", 100);
   EXPECT_EQ(report.violations.get_total_count(), 0) << format_summary(report);
   EXPECT_GE(report.minutes.back().live_share, 0.99);
 }

@@ -45,7 +45,7 @@ class Disseminator {
 
   /// True if an extra frame may become due within `horizon_us`, and the radio is to contend for it.
   /// Otherwise, call it again after that time.
-  bool may_need_extra_frame(IncidentTimeUs time_us, std::int64_t horizon_us);
+  Task<bool> may_need_extra_frame(Slicer& slicer, IncidentTimeUs time_us, std::int64_t horizon_us);
   /// Returns the next slot in which to call `build_extra_frame`, with its backoff.
   [[nodiscard]] Slot draw_extra_slot(IncidentTimeUs time_us) const {
     return access_.extend_slot(access_.draw_backoff(access_.draw_slot(time_us)));
@@ -62,6 +62,9 @@ class Disseminator {
   [[nodiscard]] bool is_catching_up() const { return state_.merges.get_supply() == Supply::near; }
   [[nodiscard]] float get_price() const { return state_.load.get_price(); }
   [[nodiscard]] int get_neighbor_count() const { return state_.sites.get_neighbor_count(); }
+  [[nodiscard]] float get_contender_count() const {
+    return state_.contention.get_contender_count();
+  }
   [[nodiscard]] float get_reception_share() const {
     return state_.contention.get_reception_share();
   }
@@ -90,7 +93,7 @@ class Disseminator {
                                     std::span<const std::uint8_t> bytes,
                                     std::optional<Codeword>& own_codeword);
   /// Returns `DemandScanner::scan_demand`, with the newest notices.
-  float get_urgency(TimeCs time_cs);
+  Task<float> get_urgency(Slicer& slicer, TimeCs time_cs);
   [[nodiscard]] ReportIndex get_report_index(const Slot& slot, RadioId owner) const {
     return ReportIndex{slot.round} * state_.context.radio_count + owner;
   }

@@ -24,10 +24,30 @@ constexpr int frequent_summary_round_count = 4;
 constexpr float merge_price = 12;
 /// With scarce airtime, an answer takes seconds, and each repeated question delays it.
 constexpr float scarce_airtime_price = 12;
+/// The wait between the last queries of a radio that lacks few tracks.
+constexpr float max_final_wait_s = 8;
+/// So few volunteered tracks cost less than the query that has caused them.
+constexpr std::size_t max_free_track_count = 3;
 constexpr LocalTimeUs cold_start_us = 120 * microseconds_per_second;
 
 std::uint64_t make_slot_salt(RadioId sender, const Slot& slot) {
   return static_cast<std::uint64_t>(slot.start_us) * max_radio_count + sender;
+}
+
+/// Returns no class for a reply, or for a query at a lower power, which the `QueryPacer` bounds.
+std::optional<TrafficClass> find_traffic_class(const ExchangeMessage& message,
+                                               bool is_volunteered) {
+  if (message.step == ExchangeStep::query) {
+    return message.power_index == 0 ? std::optional(TrafficClass::query) : std::nullopt;
+  }
+  if (message.step != ExchangeStep::summary && message.step != ExchangeStep::buckets &&
+      !(is_volunteered && message.entries.size() > max_free_track_count)) {
+    return std::nullopt;
+  }
+  if (message.kind == EntryKind::track) {
+    return TrafficClass::tracks;
+  }
+  return message.kind == EntryKind::order ? TrafficClass::orders : TrafficClass::notices;
 }
 
 }  // namespace
@@ -39,7 +59,7 @@ Reconciler::Reconciler(RadioState& radio)
       codec_(context_, radio.link.get_cipher()),
       table_(radio),
       throttle_(context_),
-      announcer_(radio, throttle_),
+      announcer_(radio, throttle_, airtime_),
       exchanges_{AntiEntropy(context_, table_, throttle_, EntryKind::notice),
                  AntiEntropy(context_, table_, throttle_, EntryKind::track),
                  AntiEntropy(context_, table_, throttle_, EntryKind::time_error),
@@ -82,6 +102,10 @@ Task<> Reconciler::update_timers(Slicer& slicer, LocalTimeUs now_us) {
   co_await slicer.check_slice();
   table_.update_track_hash();
   co_await slicer.check_slice();
+  airtime_.update_debts(now_us, release_.is_recovering() ? fetcher_.get_restarted_share() : 0);
+  if (fetcher_.lacks_few_tracks(now_us)) {
+    airtime_.limit_wait(TrafficClass::query, max_final_wait_s);
+  }
   announcer_.update_announcement(now_us);
   for (const EntryKind kind : entry_kinds) {
     if (!get_exchange(kind).detect_change(now_us, radio_.link.has_slots(now_us),
@@ -162,11 +186,13 @@ std::uint32_t Reconciler::make_slot_summary(LocalTimeUs now_us, const Slot& slot
 
 void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& frame, float rssi_dbm,
                                       std::uint32_t summary) {
+  airtime_.record_sender(frame.sender);
   if (frame.slot.kind == SlotKind::owned) {
     throttle_.record_report();
+    release_.record_report();
   }
   if (!frame.is_beacon) {
-    release_.record_neighbor(now_us, rssi_dbm);
+    release_.record_neighbor(now_us, frame.sender, rssi_dbm);
   }
   const bool has_other_tracks =
       summary != 0 && compare_slot_summary(now_us, frame, rssi_dbm, summary);
@@ -242,6 +268,10 @@ Task<bool> Reconciler::receive_exchange_frame(Slicer& slicer, LocalTimeUs now_us
                                          frame.rssi_dbm + reduction_db,
                                          {frame_hash_count, message->hash},
                                          message->nonce};
+  // Volunteered tracks look like those of a comparison.
+  const bool may_be_volunteered =
+      message->kind == EntryKind::track && message->entries.size() > 0 && !message->is_answer();
+  airtime_.record_sender(message->sender, find_traffic_class(*message, may_be_volunteered));
   const std::int64_t airtime_us = get_airtime_us(radio, frame.payload.size());
   throttle_.record_heard_frame();
   AntiEntropy& exchange = get_exchange(message->kind);
@@ -345,8 +375,11 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
   const auto is_allowed = [&](bool is_filled) {
     const ExchangeMessage& message = *std::get_if<ExchangeMessage>(&message_);
     const bool is_exempt = message.step == ExchangeStep::query;
-    const bool is_early = is_filled && !is_exempt &&
-                          now_us < throttle_.get_earliest_us(message.kind, message.power_index);
+    const std::optional<TrafficClass> traffic_class = find_traffic_class(message, is_volunteered_);
+    const bool is_early =
+        is_filled &&
+        ((!is_exempt && now_us < throttle_.get_earliest_us(message.kind, message.power_index)) ||
+         (traffic_class && !airtime_.has_airtime(*traffic_class)));
     is_throttled |= is_early;
     return is_filled && !is_early;
   };
@@ -364,7 +397,8 @@ bool Reconciler::select_message(LocalTimeUs now_us, std::optional<IncidentTimeS>
     }
   }
   if (is_throttled || (now_us >= summary_timer_.get_due_us() &&
-                       now_us < throttle_.get_earliest_us(EntryKind::notice, 0))) {
+                       (now_us < throttle_.get_earliest_us(EntryKind::notice, 0) ||
+                        !airtime_.has_airtime(TrafficClass::notices)))) {
     throttled_until_us_ = now_us + context_.draw_delay_us(min_reply_delay_us);
     return false;
   }
@@ -392,7 +426,7 @@ void Reconciler::record_busy_channel(LocalTimeUs now_us) {
   }
 }
 
-void Reconciler::send_message(LocalTimeUs now_us) {
+Task<> Reconciler::send_message(Slicer& slicer, LocalTimeUs now_us) {
   std::array<std::uint8_t, max_frame_payload_bytes> buffer{};
   std::size_t size = flag_frame_bytes;
   std::uint8_t power_index = 0;
@@ -401,14 +435,14 @@ void Reconciler::send_message(LocalTimeUs now_us) {
     const std::size_t capacity = fitter_.get_capacity(now_us, *message);
     if (capacity == 0) {
       sender_.set_retry_time(now_us + min_reply_delay_us);
-      return;
+      co_return;
     }
-    size = fitter_.seal_message(*message, std::span(buffer).first(capacity));
+    size = co_await fitter_.seal_message(slicer, *message, std::span(buffer).first(capacity));
     power_index = message->power_index;
     is_fetch = message->step == ExchangeStep::query || message->is_answer();
     if (size > capacity) {
       record_sent(now_us, size);
-      return;
+      co_return;
     }
   } else {
     std::ranges::copy(flag_codec_.seal_message(*std::get_if<FlagMessage>(&message_),
@@ -427,7 +461,7 @@ void Reconciler::send_message(LocalTimeUs now_us) {
           needs_capture);
       wait_us > 0) {
     sender_.set_retry_time(now_us + wait_us);
-    return;
+    co_return;
   }
   const UnslottedSender::Outcome outcome =
       sender_.send_frame(now_us, std::span(buffer).first(size), power_index, max_deferral_count);
@@ -441,11 +475,14 @@ void Reconciler::send_message(LocalTimeUs now_us) {
   }
 }
 
-void Reconciler::handle_timeout(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s) {
+Task<> Reconciler::handle_timeout(Slicer& slicer, LocalTimeUs now_us,
+                                  std::optional<IncidentTimeS> now_s) {
   sender_.forget_pending_frame();
   table_.update_cutoff(now_us);
+  co_await slicer.check_slice();
   if (select_message(now_us, now_s)) {
-    send_message(now_us);
+    co_await slicer.check_slice();
+    co_await send_message(slicer, now_us);
   } else {
     sender_.reset_attempts();
   }
@@ -476,6 +513,10 @@ void Reconciler::record_sent(LocalTimeUs now_us, std::size_t payload_bytes) {
   }
   const std::int64_t airtime_us = get_airtime_us(context_.provisioning.radio, payload_bytes);
   throttle_.record_frame(now_us, *message, airtime_us);
+  if (const auto traffic_class = find_traffic_class(*message, is_volunteered_)) {
+    // Along a perimeter, each lower power disturbs about half as many radios.
+    airtime_.record_frame(*traffic_class, airtime_us >> message->power_index);
+  }
   fitter_.record_sent(now_us, *message, airtime_us);
   if (message->step == ExchangeStep::summary) {
     summary_timer_.start_next_interval(now_us);

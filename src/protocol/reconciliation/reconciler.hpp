@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "protocol/platform/task.hpp"
+#include "protocol/reconciliation/airtime_share.hpp"
 #include "protocol/reconciliation/announcer.hpp"
 #include "protocol/reconciliation/anti_entropy.hpp"
 #include "protocol/reconciliation/frame_fitter.hpp"
@@ -34,7 +35,7 @@ class Reconciler {
   /// those, and then reads no more of the payload.
   Task<bool> receive_frame(Slicer& slicer, LocalTimeUs now_us, const ReceivedFrame& frame);
   /// Call at or after `get_next_timeout`. `now_s` is the time of a verified clock.
-  void handle_timeout(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s);
+  Task<> handle_timeout(Slicer& slicer, LocalTimeUs now_us, std::optional<IncidentTimeS> now_s);
   void handle_transmit_result(LocalTimeUs now_us, LocalTimeUs start_us, bool is_sent);
   [[nodiscard]] LocalTimeUs get_next_timeout() const { return timeout_us_; }
   /// Returns the least time from a frame or a tick to a frame that it causes.
@@ -48,6 +49,8 @@ class Reconciler {
   NoticeRangeMask take_lacked_ranges() { return std::exchange(lacked_ranges_, 0); }
   /// During a backlog of gossip, comparisons of tracks would find only late reports, and jam them.
   void record_backlog(LocalTimeUs now_us) { get_exchange(EntryKind::track).suspend(now_us); }
+  /// See `AirtimeShare::record_contention`.
+  void record_contention(float count) { airtime_.record_contention(count); }
   /// See `AntiEntropy::set_price`.
   void set_price(float price);
   /// See `TrackDemand::is_catching_up`.
@@ -59,7 +62,7 @@ class Reconciler {
   /// See `Throttle::set_reception`.
   void set_reception(int neighbor_count, float reception_share) {
     throttle_.set_reception(neighbor_count, reception_share);
-    release_.record_reception_share(reception_share);
+    release_.record_neighbor_count(neighbor_count);
     order_timer_.set_neighbor_count(neighbor_count);
   }
   /// Returns the summary for the frame in the own `slot`, or 0 if none is due.
@@ -96,7 +99,7 @@ class Reconciler {
   }
   [[nodiscard]] bool should_send_summary(LocalTimeUs now_us) const;
   void record_busy_channel(LocalTimeUs now_us);
-  void send_message(LocalTimeUs now_us);
+  Task<> send_message(Slicer& slicer, LocalTimeUs now_us);
   void record_sent(LocalTimeUs now_us, std::size_t payload_bytes);
   void update_timeout();
 
@@ -106,6 +109,7 @@ class Reconciler {
   ExchangeCodec codec_;
   ReplicatedTable table_;
   Throttle throttle_;
+  AirtimeShare airtime_{context_};
   Announcer announcer_;
   std::array<AntiEntropy, entry_kinds.size()> exchanges_;
   SummaryTimer summary_timer_;
