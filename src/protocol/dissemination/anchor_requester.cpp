@@ -74,7 +74,8 @@ int AnchorRequester::count_due_subjects(TimeCs time_cs) const {
   // With scarce airtime, answers take longer than a round, and repeated sets delay them. With
   // grouped slots, sets repeat keyframes that are only late, and `TrackFetcher` serves restarts.
   if (!responder_ || evidence_count < min_evidence_count || time_cs < transfer_end_cs_ ||
-      has_scarce_airtime(context_.node.provisioning) || (context_.layout.get_group_size() > 1 && merges_.get_supply() != Supply::remote)) {
+      has_scarce_airtime(context_.node.provisioning) ||
+      (context_.layout.get_group_size() > 1 && merges_.get_supply() != Supply::remote)) {
     return 0;
   }
   int count = 0;
@@ -82,7 +83,8 @@ int AnchorRequester::count_due_subjects(TimeCs time_cs) const {
     count += is_missing(subject) ? 1 : 0;
   }
   // `TrackFetcher` has longer frames for more subjects.
-  if (count == 0 || (static_cast<float>(count) > reference_radio_count && merges_.get_supply() != Supply::remote)) {
+  if (count == 0 || (static_cast<float>(count) > reference_radio_count &&
+                     merges_.get_supply() != Supply::remote)) {
     return 0;
   }
   const auto radio_count = static_cast<float>(context_.radio_count);

@@ -15,7 +15,11 @@ class AnchorRequester {
  public:
   AnchorRequester(const GossipContext& context, const ReportWindow& window, const SiteTable& sites,
                   const ContentionEstimator& contention, const MergeDetector& merges)
-      : context_(context), window_(window), sites_(sites), contention_(contention), merges_(merges) {}
+      : context_(context),
+        window_(window),
+        sites_(sites),
+        contention_(contention),
+        merges_(merges) {}
 
   void clear();
   /// The sender holds an anchor that this radio needs.

@@ -226,7 +226,8 @@ ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {
           ? state_.echoed_index
           : std::max(state_.echoed_index, audible_index_);
   return {state_.load.get_slack_level(false), state_.load.get_slack_level(true),
-          delivered_index < previous_index || state_.merges.requires_keyframe(index) || state_.window.has_own_conflict(index)};
+          delivered_index < previous_index || state_.merges.requires_keyframe(index) ||
+              state_.window.has_own_conflict(index)};
 }
 
 void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, Codeword codeword) {

@@ -50,10 +50,7 @@ constexpr float min_driving_speed_cmps = 300;
 
 }  // namespace
 
-LoadControl::LoadControl(const GossipContext& context)
-    : context_(context) {
-  expect_keyframes();
-}
+LoadControl::LoadControl(const GossipContext& context) : context_(context) { expect_keyframes(); }
 
 void LoadControl::expect_keyframes() {
   latency_s_ = initial_latency_factor * keyframe_bits * static_cast<float>(context_.radio_count) /

@@ -129,9 +129,9 @@ std::optional<ReportIndex> MergeDetector::detect_merge() {
 void MergeDetector::schedule_round(ReportIndex start_tick) {
   // Of several announcements for one merge, the earliest start applies.
   if (!start_tick_ ||
-      (is_round_pending_
-           ? start_tick < *start_tick_
-           : start_tick >= *start_tick_ + ReportIndex{min_interval_round_count} * ticks_per_round)) {
+      (is_round_pending_ ? start_tick < *start_tick_
+                         : start_tick >= *start_tick_ + ReportIndex{min_interval_round_count} *
+                                                            ticks_per_round)) {
     start_tick_ = start_tick;
     keyframe_index_ = std::max(start_tick * get_tick_size(), window_.get_end());
     is_round_pending_ = true;

@@ -20,8 +20,9 @@ enum class Supply : std::uint8_t {
 /// Detects the end of a long partition or pause, in a roster that allows batches. Single requests
 /// for hundreds of anchors would saturate the channel for minutes; see journal/large-merges.md.
 ///
-/// Two large parts schedule a *keyframe round*: from an agreed index on, each radio's next report is
-/// a keyframe, and all earlier reports are dropped, as in a cold start. A radio of a small part *rejoins*: it does so alone, and fetches the other tracks.
+/// Two large parts schedule a *keyframe round*: from an agreed index on, each radio's next report
+/// is a keyframe, and all earlier reports are dropped, as in a cold start. A radio of a small part
+/// *rejoins*: it does so alone, and fetches the other tracks.
 class MergeDetector {
  public:
   MergeDetector(const GossipContext& context, const ReportWindow& window, const SiteTable& sites)

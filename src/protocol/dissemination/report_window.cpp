@@ -123,7 +123,8 @@ ReportIndex ReportWindow::find_next_index(RadioId subject) const {
 
 template <typename Visit>
 void ReportWindow::visit_subject_reports(RadioId subject, Visit visit) {
-  for (ReportIndex index = get_last_index(subject); index >= begin_index_; index -= context_.radio_count) {
+  for (ReportIndex index = get_last_index(subject); index >= begin_index_;
+       index -= context_.radio_count) {
     visit(index);
   }
 }
@@ -220,7 +221,8 @@ bool ReportWindow::exclude_report(ReportIndex index) {
 }
 
 bool ReportWindow::store_report(ReportIndex index, Codeword codeword) {
-  if (!contains(index) || index < dropped_end_index_ || (*this)[index].has_codeword || quarantine_.is_excluded(index)) {
+  if (!contains(index) || index < dropped_end_index_ || (*this)[index].has_codeword ||
+      quarantine_.is_excluded(index)) {
     return false;
   }
   set_codeword(index, codeword);

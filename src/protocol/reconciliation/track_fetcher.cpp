@@ -116,7 +116,8 @@ bool TrackFetcher::has_final_remainder(LocalTimeUs now_us) const {
 void TrackFetcher::update_timers(LocalTimeUs now_us) {
   const bool is_overdue = !has_completed_pass() && !radio_.view.is_first_run() &&
                           now_us - max_overdue_us < demand_.deadline_us;
-  if (!(demand_.is_recovering || is_overdue || is_last_check_due(now_us) || demand_.is_catching_up) ||
+  if (!(demand_.is_recovering || is_overdue || is_last_check_due(now_us) ||
+        demand_.is_catching_up) ||
       !table_.is_comparable(EntryKind::track)) {
     due_us_ = no_timeout;
     return;
