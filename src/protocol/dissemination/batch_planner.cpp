@@ -22,13 +22,19 @@ bool fits_lists(const PayloadPlan& plan, std::size_t codeword_count, int radio_c
 
 }  // namespace
 
-DigestEntry BatchPlanner::make_entry(ReportIndex index, bool is_plain) const {
-  const ReportStatus status = window_.get_status(index);
-  return {static_cast<std::uint16_t>(window_.get_end() - 1 - index), status,
-          is_plain && status == ReportStatus::held && window_[index].demand != 0};
+bool BatchPlanner::is_served(ReportIndex index, BatchKind kind) const {
+  const Report& report = window_[index];
+  return kind == BatchKind::broadcast ? report.demand != 0
+                                      : kind == BatchKind::answer && report.is_queried;
 }
 
-BatchPlanner::Batch BatchPlanner::fill_batch(BatchSelection selection, bool is_plain,
+DigestEntry BatchPlanner::make_entry(ReportIndex index, const PayloadPlan& plan) const {
+  const ReportStatus status = window_.get_status(index);
+  return {static_cast<std::uint16_t>(window_.get_end() - 1 - index), status,
+          plan.is_plain && status == ReportStatus::held && is_served(index, plan.batch_kind)};
+}
+
+BatchPlanner::Batch BatchPlanner::fill_batch(BatchSelection selection, BatchKind kind, bool is_plain,
                                              float capacity_bits, bool has_baseless) const {
   const int radio_count = context_.radio_count;
   const ReportIndex end = window_.get_end();
@@ -39,16 +45,17 @@ BatchPlanner::Batch BatchPlanner::fill_batch(BatchSelection selection, bool is_p
   Batch batch{{.is_plain = is_plain,
                .begin = end - selection.begin_depth,
                .end = end - selection.begin_depth,
-               .batch_round_count = selection.round_count}};
+               .batch_round_count = selection.round_count,
+ .batch_kind = kind}};
   const auto add_subject = [&](ReportIndex last_index) {
     model.start_subject();
     const auto window_round = static_cast<int>((last_index - window_.get_begin()) / radio_count);
     for (int round = std::min(selection.round_count - 1, window_round); round >= 0; --round) {
       const ReportIndex index = last_index - ReportIndex{round} * radio_count;
-      DigestEntry entry = make_entry(index, is_plain);
+      DigestEntry entry = make_entry(index, batch.plan);
       model.code_entry(naming, round, entry);
       if (const Report& report = window_[index];
-          entry.status == ReportStatus::held && report.demand != 0) {
+          entry.status == ReportStatus::held && is_served(index, kind)) {
         is_plain ? payload.add_plain_report(report) : payload.add_parity_report(report);
         batch.useful_bits += selector_.get_useful_bits(report);
         ++codeword_count;
@@ -88,7 +95,7 @@ std::optional<PayloadPlan> BatchPlanner::plan_batch(float capacity_bits, const D
   }
   std::optional<PayloadPlan> best;
   for (const bool is_plain : {false, true}) {
-    if (const Batch batch = fill_batch(selection, is_plain, capacity_bits, digest.has_baseless);
+    if (const Batch batch = fill_batch(selection, BatchKind::broadcast, is_plain, capacity_bits, digest.has_baseless);
         batch.useful_bits > best_bits) {
       best = batch.plan;
       best_bits = batch.useful_bits;

@@ -19,8 +19,13 @@ class BatchPlanner {
   /// header.
   [[nodiscard]] std::optional<PayloadPlan> plan_batch(float capacity_bits, const Digest& digest,
                                                       std::span<const ReportIndex> rival);
-  /// Returns the entry of a batch. A plain one carries the held reports that are in demand.
-  [[nodiscard]] DigestEntry make_entry(ReportIndex index, bool is_plain) const;
+  /// Returns a query or an answer.
+  [[nodiscard]] PayloadPlan plan_transfer(BatchSelection selection, BatchKind kind,
+                                          float capacity_bits, const Digest& digest) const {
+    return fill_batch(selection, kind, true, capacity_bits, digest.has_baseless).plan;
+  }
+  /// Returns the entry of a batch. A plain one carries the held reports that it serves.
+  [[nodiscard]] DigestEntry make_entry(ReportIndex index, const PayloadPlan& plan) const;
 
  private:
   struct Batch {
@@ -29,9 +34,10 @@ class BatchPlanner {
     float useful_bits = 0;
   };
 
+  [[nodiscard]] bool is_served(ReportIndex index, BatchKind kind) const;
   /// Adds subjects until `capacity_bits` are used.
-  [[nodiscard]] Batch fill_batch(BatchSelection selection, bool is_plain, float capacity_bits,
-                                 bool has_baseless) const;
+  [[nodiscard]] Batch fill_batch(BatchSelection selection, BatchKind kind, bool is_plain, float capacity_bits,
+ bool has_baseless) const;
 
   const GossipContext& context_;
   const ReportWindow& window_;

@@ -7,6 +7,14 @@
 
 namespace ridgeline::core::gossip {
 
+enum class BatchKind : std::uint8_t {
+  /// Serves the demand of all neighbors.
+  broadcast,
+  /// See `BacklogTransfer`.
+  query,
+  answer
+};
+
 struct BatchSelection {
   /// The depth of the first subject's last report.
   int begin_depth = 0;

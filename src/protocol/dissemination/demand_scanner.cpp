@@ -134,7 +134,7 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
       100 * (context_.layout.get_report_time_s(index) + 1) < context_.start_cs;
   report.is_requested = report.is_requested && !is_obsolete && !is_before_start;
   const float wait_s = to_seconds(time_cs - report.since_cs);
-  if (!report.is_requested || wait_s < 0 ||
+  if (!report.is_requested || wait_s < 0 || transfer_.is_lagging() ||
       (status == ReportStatus::baseless && startup_.is_far_behind())) {
     return false;
   }

@@ -76,6 +76,13 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits, bool is_owne
   digest_.has_baseless = !state_.startup.is_far_behind() && has_baseless_report();
   state_.startup.fill_digest(digest_);
   state_.requester.fill_digest(digest_);
+  const std::optional<BatchKind> transfer_kind =
+      is_owned ? std::nullopt : state_.transfer.find_due_kind();
+  if (transfer_kind) {
+    digest_.missing_span = 0;
+    digest_.has_baseless = transfer_kind == BatchKind::query;
+    digest_.responder = digest_.has_baseless ? state_.transfer.get_responder() : std::nullopt;
+  }
   state_.conflicts.list_conflicts(digest_);
   // The checksum depends on the payload, so this only reserves its bits.
   if (state_.comparator.is_due() && capacity_bits >= min_checksum_capacity_bits) {
@@ -87,7 +94,9 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits, bool is_owne
   if (is_owned) {
     state_.anchors.list_silent_anchor(digest_);
   }
-  state_.anchors.list_anchors(digest_);
+  if (transfer_kind != BatchKind::query) {
+    state_.anchors.list_anchors(digest_);
+  }
 
   float free_bits = capacity_bits - codec.count_header_bits(digest_) - 1;
   const auto get_limit = [&](float share) {
@@ -100,7 +109,7 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits, bool is_owne
   }
   const float anchor_bits = std::min(codec.fit_anchors(digest_, free_bits - min_payload_bits),
                                      get_limit(max_anchor_share));
-  const PayloadPlan plan = plan_payload(free_bits - anchor_bits);
+  const PayloadPlan plan = plan_payload(free_bits - anchor_bits, transfer_kind);
   fill_payload(period, plan);
   if (digest_.track_checksum) {
     digest_.track_checksum = state_.comparator.make_checksum(digest_);
@@ -117,7 +126,11 @@ bool DigestBuilder::is_for_lagging_radio(std::span<const ReportIndex> items) con
          planner_.has_lagging_demand(items, state_.lagging_columns);
 }
 
-PayloadPlan DigestBuilder::plan_payload(float capacity_bits) {
+PayloadPlan DigestBuilder::plan_payload(float capacity_bits, std::optional<BatchKind> transfer_kind) {
+  if (transfer_kind) {
+    return batch_planner_.plan_transfer(state_.transfer.select_batch(*transfer_kind),
+                                        *transfer_kind, capacity_bits, digest_);
+  }
   const PayloadPlan plan = planner_.plan_payload(capacity_bits, digest_, state_.lagging_columns,
                                                  state_.contention.get_contender_count());
   const std::span items = std::span(items_).first(plan.item_count);
@@ -136,7 +149,7 @@ void DigestBuilder::fill_payload(Period period, const PayloadPlan& plan) {
   digest_.parity = {.row_counts = plan.row_counts};
   const ParitySeed seed = make_parity_seed(period, state_.context.own_id);
   const auto add_entry = [&](ReportIndex index) {
-    DigestEntry entry = plan.batch_round_count > 0 ? batch_planner_.make_entry(index, plan.is_plain)
+    DigestEntry entry = plan.batch_round_count > 0 ? batch_planner_.make_entry(index, plan)
                                                    : planner_.make_entry(index, plan.is_plain);
     entry.status = make_status(entry.status == ReportStatus::held,
                                entry.status == ReportStatus::baseless && digest_.has_baseless);
@@ -171,7 +184,10 @@ void DigestBuilder::record_sent(const Digest& digest) {
       continue;
     }
     if (entry.status == ReportStatus::held) {
-      window[index].demand = 0;
+      // A transfer names reports that it does not serve.
+      window[index].demand = digest.batch_round_count > 0 && digest.is_plain && !entry.is_carried
+                                 ? window[index].demand
+                                 : 0;
     } else if (window[index].is_requested && window.get_status(index) != ReportStatus::held) {
       const float age_s = static_cast<float>(entry.depth * context.round_s) /
                           static_cast<float>(context.radio_count);
@@ -186,6 +202,7 @@ void DigestBuilder::record_sent(const Digest& digest) {
     state_.anchors.restrict_demand(anchor.subject, 0);
   }
   state_.requester.record_sent(digest);
+  state_.transfer.record_sent(digest);
   state_.startup.record_sent(digest);
   state_.conflicts.record_sent(digest);
   // A digest that had no room for a checksum counts too, or each own slot would get one.

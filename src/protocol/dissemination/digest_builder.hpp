@@ -25,7 +25,7 @@ class DigestBuilder {
 
  private:
   void fill_digest(Period period, float capacity_bits, bool is_owned);
-  [[nodiscard]] PayloadPlan plan_payload(float capacity_bits);
+  [[nodiscard]] PayloadPlan plan_payload(float capacity_bits, std::optional<BatchKind> transfer_kind);
   /// True if `items` are mostly requests of this radio or of a neighbor that decodes no batch.
   [[nodiscard]] bool is_for_lagging_radio(std::span<const ReportIndex> items) const;
   void fill_payload(Period period, const PayloadPlan& plan);

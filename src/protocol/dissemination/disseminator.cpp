@@ -29,6 +29,9 @@ constexpr int min_feedback_count = 6;
 constexpr float min_overdue_s = 6;
 constexpr float overdue_s_per_radio = 0.15;
 
+constexpr int query_priority = 5;
+constexpr int answer_priority = 6;
+
 constexpr TimeCs to_time_cs(IncidentTimeUs time_us) {
   return static_cast<TimeCs>(time_us / 10'000);
 }
@@ -56,6 +59,7 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.sites.clear();
   state_.anchors.clear();
   state_.requester.clear();
+  state_.transfer.clear();
   state_.startup.clear();
   state_.notices.clear();
   state_.conflicts.clear();
@@ -125,6 +129,7 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
   state_.load.update_means();
   state_.context.backlog_share = state_.load.get_backlog_share();
   state_.contention.decay_counts();
+  state_.transfer.update_deficit();
   // Among the many silent subjects of a large roster, a random one is rarely of use.
   if (has_backlog() && state_.context.layout.get_group_size() == 1) {
     state_.anchors.record_backlog();
@@ -213,7 +218,7 @@ float Disseminator::get_urgency(TimeCs time_cs) {
   state_.orders.queue_changes();
   const float urgency = scanner_.scan_demand(time_cs);
   state_.priority = urgency >= 1 ? scanner_.get_priority() : 0;
-  return urgency;
+  return state_.transfer.find_due_kind() ? std::max(1.0F, urgency) : urgency;
 }
 
 void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,
@@ -241,10 +246,18 @@ void Disseminator::build_report_frame(ReportIndex index, Codeword codeword,
   state_.codec.encode_bare_report(codeword, body, table_summary, capacity_bytes);
 }
 
+Priority Disseminator::get_access_priority() const {
+  const std::optional<BatchKind> kind = state_.transfer.find_due_kind();
+  if (!kind) {
+    return scanner_.get_priority();
+  }
+  return kind == BatchKind::query ? query_priority : answer_priority;
+}
+
 bool Disseminator::may_need_extra_frame(IncidentTimeUs time_us, std::int64_t horizon_us) {
   advance_time(time_us);
   return get_urgency(to_time_cs(time_us + horizon_us)) >= min_projected_urgency &&
-         access_.draw_attempt(scanner_.get_priority(), horizon_us);
+         access_.draw_attempt(get_access_priority(), horizon_us);
 }
 
 std::optional<Slot> Disseminator::build_extra_frame(IncidentTimeUs time_us, const Slot& slot,

@@ -74,6 +74,7 @@ class Disseminator {
   }
 
  private:
+  [[nodiscard]] Priority get_access_priority() const;
   /// Adapts the rules to the number of radios that report.
   void update_active_count();
   /// Advances the window to `time_us`, and at least to the end of `period`.

@@ -97,6 +97,11 @@ void FrameReceiver::receive_frame(Period period, RadioId sender_id,
   state_.notices.record_received(*digest, sender.unreached);
   state_.orders.record_received(*digest, sender.site, sender.unreached);
   read_anchors(*digest, sender);
+  if (BacklogTransfer::is_query(*digest)) {
+    state_.transfer.record_query(*digest, sender.column, sender.is_near);
+    return;
+  }
+  state_.transfer.record_offers(*digest, sender_id);
   if (sender.is_near && digest->batch_round_count == 0) {
     clear_omitted_demand(*digest);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/dissemination/anchor_requester.hpp"
+#include "protocol/dissemination/backlog_transfer.hpp"
 #include "protocol/dissemination/conflict_forwarder.hpp"
 #include "protocol/dissemination/load_control.hpp"
 #include "protocol/dissemination/notice_forwarder.hpp"
@@ -33,6 +34,7 @@ struct GossipState {
   ContentionEstimator contention{context, sites};
   AnchorExchange anchors;
   AnchorRequester requester{context, window, sites, contention};
+  BacklogTransfer transfer{context, window, sites, anchors};
   StartupExchange startup;
   NoticeForwarder notices;
   OrderForwarder orders{context, table.get_orders(), sites};

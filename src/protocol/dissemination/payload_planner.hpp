@@ -16,6 +16,7 @@ struct PayloadPlan {
   ReportIndex end = 0;
   /// See `Digest::batch_round_count`.
   int batch_round_count = 0;
+  BatchKind batch_kind = BatchKind::broadcast;
   std::size_t item_count = 0;
   RowCounts row_counts{};
   /// An estimate.

@@ -29,6 +29,8 @@ struct Report {
   bool has_conflict : 1 = false;
   /// A neighbor has asked for it again while its first request was unserved.
   bool has_repeated_request : 1 = false;
+  /// A query has named this radio as its responder; see `BacklogTransfer`.
+  bool is_queried : 1 = false;
   /// Of its codeword.
   std::uint8_t width = 0;
 };
