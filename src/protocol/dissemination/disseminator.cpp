@@ -29,6 +29,9 @@ constexpr int min_feedback_count = 6;
 constexpr float min_overdue_s = 6;
 constexpr float overdue_s_per_radio = 0.15;
 
+constexpr int min_merge_count = 200;
+constexpr float min_restart_round_count = 6;
+constexpr int merge_round_count = 2;
 constexpr int query_priority = 5;
 constexpr int answer_priority = 6;
 
@@ -72,6 +75,35 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.comparator.postpone_checksum();
 }
 
+bool Disseminator::has_merged() const {
+  const GossipContext& context = state_.context;
+  const ReportWindow& window = state_.window;
+  if (!allows_batches(context.radio_count) ||
+      context.get_elapsed_s(context.start_cs) < min_restart_round_count * context.round_s) {
+    return false;
+  }
+  int count = 0;
+  for (ReportIndex index = window.get_end() - context.radio_count; index < window.get_end();
+       ++index) {
+    const ReportIndex next_index = window.get_next_index(window[index].subject);
+    count += window[index].is_offered && index - next_index >= merge_round_count * context.radio_count ? 1 : 0;
+  }
+  return count > min_merge_count;
+}
+
+void Disseminator::restart_reports(IncidentTimeUs time_us) {
+  state_.context.start_cs = to_time_cs(time_us);
+  state_.window.clear();
+  state_.anchors.clear();
+  state_.requester.clear();
+  state_.transfer.clear();
+  state_.startup.clear();
+  state_.load.expect_keyframes();
+  state_.lagging_columns = 0;
+  receiver_.clear();
+  advance_time(time_us);
+}
+
 void Disseminator::update_active_count() {
   GossipContext& context = state_.context;
   const IncidentTimeS min_time_s = std::max<TimeCs>(0, context.now_cs / 100 - max_active_age_s);
@@ -110,6 +142,9 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
   advance_time(time_us);
   state_.context.is_battery_low = is_battery_low;
   ReportWindow& window = state_.window;
+  if (has_merged()) {
+    restart_reports(time_us);
+  }
   // The first site in a direction has no other source for the keyframes from before its discovery.
   if (const ColumnMask first_sites = state_.sites.update_sites(); first_sites != 0) {
     for (ReportIndex index = window.get_begin(); index < window.get_end(); ++index) {
@@ -202,7 +237,8 @@ ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {
           ? state_.echoed_index
           : std::max(state_.echoed_index, audible_index_);
   return {state_.load.get_slack_level(false), state_.load.get_slack_level(true),
-          delivered_index < previous_index || state_.window.has_own_conflict(index)};
+          delivered_index < previous_index ||
+ 100 * state_.context.layout.get_report_time_s(std::max<ReportIndex>(0,previous_index)) < state_.context.start_cs || state_.window.has_own_conflict(index)};
 }
 
 void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, Codeword codeword) {

@@ -74,6 +74,8 @@ class Disseminator {
   }
 
  private:
+  [[nodiscard]] bool has_merged() const;
+  void restart_reports(IncidentTimeUs time_us);
   [[nodiscard]] Priority get_access_priority() const;
   /// Adapts the rules to the number of radios that report.
   void update_active_count();

@@ -16,6 +16,8 @@ class LoadControl {
 
   /// Call once a second.
   void update_means();
+  /// Assumes the latency that a keyframe of each radio causes.
+  void expect_keyframes();
   /// Counts the moving vehicles among the subjects that have reported since `min_time_s`.
   void update_driver_share(const SubjectTable& table, IncidentTimeS min_time_s);
   /// A frame with a digest and this body was sent or received.
