@@ -56,6 +56,7 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.sites.clear();
   state_.anchors.clear();
   state_.requester.clear();
+  state_.gaps.clear();
   state_.startup.clear();
   state_.notices.clear();
   state_.conflicts.clear();
@@ -125,6 +126,7 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
   state_.load.update_means();
   state_.context.backlog_share = state_.load.get_backlog_share();
   state_.contention.decay_counts();
+  state_.gaps.update_state();
   // Among the many silent subjects of a large roster, a random one is rarely of use.
   if (has_backlog() && state_.context.layout.get_group_size() == 1) {
     state_.anchors.record_backlog();
@@ -181,7 +183,7 @@ const Digest* Disseminator::decode_digest(Period period, std::span<const std::ui
 
 bool Disseminator::has_backlog() const {
   return state_.contention.get_contender_count() > backlog_contender_count ||
-         state_.load.is_draining();
+         state_.load.is_draining() || is_catching_up();
 }
 
 ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {

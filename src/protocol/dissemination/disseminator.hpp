@@ -57,6 +57,8 @@ class Disseminator {
   [[nodiscard]] const ReportWindow& get_window() const { return state_.window; }
   /// True if reports are so late that each radio finds other subjects silent.
   [[nodiscard]] bool has_backlog() const;
+  /// See `GapMonitor`.
+  [[nodiscard]] bool is_catching_up() const { return state_.gaps.is_catching_up(); }
   [[nodiscard]] float get_price() const { return state_.load.get_price(); }
   [[nodiscard]] int get_neighbor_count() const { return state_.sites.get_neighbor_count(); }
   [[nodiscard]] float get_reception_share() const {

@@ -41,6 +41,10 @@ struct Pacing {
 constexpr Pacing urgent_pacing{5, 5'000'000};
 constexpr Pacing routine_pacing{20, 8'000'000};
 
+constexpr int catch_up_spacing = 5;
+constexpr int max_quiet_s = 3;
+constexpr int catch_up_jitter_s = 8;
+
 constexpr LocalTimeUs answer_timeout_us = 1'200'000;
 /// With scarce airtime an answer takes seconds, and each repeated query delays it.
 constexpr int scarce_airtime_factor = 8;
@@ -112,6 +116,10 @@ LocalTimeUs QueryPacer::get_fair_interval_us(std::int64_t airtime_us) const {
 }
 
 void QueryPacer::record_frame(LocalTimeUs now_us, std::int64_t airtime_us, bool is_urgent) {
+  if (is_catching_up_) {
+    quiet_until_us_ = std::min(std::max(quiet_until_us_, now_us) + catch_up_spacing * airtime_us, now_us + microseconds_per_second*max_quiet_s);
+    return;
+  }
   const Pacing& pacing = is_urgent ? urgent_pacing : routine_pacing;
   quiet_until_us_ = std::min(std::max(quiet_until_us_, now_us) + pacing.spacing * airtime_us,
                              query_us_ + std::max(pacing.max_interval_us, fair_interval_us_));
@@ -140,6 +148,9 @@ LocalTimeUs QueryPacer::get_earliest_us(bool is_deadline_near) const {
 
 LocalTimeUs QueryPacer::draw_jitter_us() const {
   const Context& context = radio_.context;
+  if (is_catching_up_) {
+    return context.draw_index(catch_up_jitter_s * 1000000);
+  }
   const LocalTimeUs interval_us =
       get_fair_interval_us(get_airtime_us(context.provisioning.radio, short_query_bytes));
   return context.draw_index(static_cast<int>(min_reply_delay_us + interval_us / 4));

@@ -16,6 +16,7 @@ class QueryPacer {
   void restart(LocalTimeUs now_us);
   /// Call once a second. Returns true once digests have had their time to deliver the live tracks.
   bool update_start(LocalTimeUs now_us);
+  void set_catching_up(bool is_catching_up) { is_catching_up_ = is_catching_up; }
   /// A neighbor's frame in its own slot has arrived. `is_first` means a keyframe or a beacon.
   void record_report(bool is_first);
   /// A peer with current storage has sent tracks, so waiting for digests gains nothing.
@@ -45,6 +46,7 @@ class QueryPacer {
   LocalTimeUs progress_us_ = 0;
   int lacking_count_ = 0;
   bool has_supply_ = false;
+  bool is_catching_up_ = false;
   /// The neighbors' frames in their own slots since the restart, and the first ones among them.
   float report_count_ = 0;
   float first_report_count_ = 0;

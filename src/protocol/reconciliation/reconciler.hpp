@@ -48,6 +48,8 @@ class Reconciler {
   void record_backlog(LocalTimeUs now_us) { get_exchange(EntryKind::track).suspend(now_us); }
   /// See `AntiEntropy::set_price`.
   void set_price(float price);
+  /// See `TrackDemand::is_catching_up`.
+  void set_catching_up(bool is_catching_up) { demand_.is_catching_up = is_catching_up; }
   /// See `Throttle::set_reception`.
   void set_reception(int neighbor_count, float reception_share) {
     throttle_.set_reception(neighbor_count, reception_share);

@@ -78,7 +78,7 @@ bool TrackFetcher::is_common_restart() const {
 }
 
 bool TrackFetcher::is_urgent() const {
-  return demand_.lacking_count > 0 ||
+  return demand_.lacking_count > 0 || is_catching_up() ||
          (!has_completed_pass() && radio_.view.may_have_lost_positions());
 }
 
@@ -100,11 +100,12 @@ bool TrackFetcher::has_final_remainder(LocalTimeUs now_us) const {
 void TrackFetcher::update_timers(LocalTimeUs now_us) {
   const bool is_overdue = !has_completed_pass() && !radio_.view.is_first_run() &&
                           now_us - max_overdue_us < demand_.deadline_us;
-  if (!(demand_.is_recovering || is_overdue) || !table_.is_comparable(EntryKind::track)) {
+  if (!(demand_.is_recovering || is_overdue || demand_.is_catching_up) || !table_.is_comparable(EntryKind::track)) {
     due_us_ = no_timeout;
     return;
   }
   update_due_subjects(now_us);
+  pacer_.set_catching_up(is_catching_up());
   if (!pacer_.update_start(now_us)) {
     due_us_ = no_timeout;
   } else if (has_final_remainder(now_us) && !query_.is_awaiting_answer) {
@@ -193,7 +194,11 @@ void TrackFetcher::start_pass_if_due(LocalTimeUs now_us, const PeerTable::Peer& 
   const bool is_repeated = (peer.may_be_outdated || is_different) && is_deadline_near(now_us) &&
                            radio_.view.may_have_lost_positions() &&
                            pass_.end_us < now_us - repeated_pass_interval_us;
-  if (pass_.start_us == -no_timeout || is_second || (is_due && difference_us_ > pass_.end_us) ||
+  const bool is_catch_up = is_catching_up() && has_ended;
+  if (is_catch_up) {
+    was_live_.assign(was_live_.size(), false);
+  }
+  if (pass_.start_us == -no_timeout || is_catch_up || is_second || (is_due && difference_us_ > pass_.end_us) ||
       is_final || is_broadcast || is_repeated) {
     pass_ = {now_us, no_timeout, is_broadcast};
     broadcast_us_ = is_broadcast ? now_us : broadcast_us_;

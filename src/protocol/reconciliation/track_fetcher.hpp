@@ -14,6 +14,8 @@ namespace ridgeline::core {
 /// What `ReleasePolicy` needs of the `TrackFetcher`.
 struct TrackDemand {
   bool is_recovering = false;
+  /// Neighbors have the live tracks of hundreds of subjects that are stale here, as after a merge.
+  bool is_catching_up = false;
   /// A radio has stated a newer track, which has yet to arrive.
   bool has_dispute = false;
   LocalTimeUs deadline_us = no_timeout;
@@ -83,6 +85,8 @@ class TrackFetcher {
 
   /// Updates `was_live_`, and `is_due_` and `due_count_` with it.
   void update_due_subjects(LocalTimeUs now_us);
+  /// True if the fetcher runs only to catch up.
+  [[nodiscard]] bool is_catching_up() const { return demand_.is_catching_up && !demand_.is_recovering; }
   [[nodiscard]] bool is_urgent() const;
   [[nodiscard]] bool is_deadline_near(LocalTimeUs now_us) const;
   /// True if `subject_count` is a few, and the deadline is near. Congestion would have left many,
