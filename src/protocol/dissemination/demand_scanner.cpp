@@ -95,6 +95,7 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
   // An unconditional store would make each cache line of a backlog dirty.
   if (report.is_requested || has_substitute) [[unlikely]] {
     report.is_requested = false;
+  report.demand = gaps_.is_obsolete(index) ? 0 : report.demand;
     report.demand &= has_substitute ? ~site_columns : ~ColumnMask{0};
   }
   // A single request may have been served by a frame that was lost here.
@@ -148,7 +149,7 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
     return false;
   }
   const float wait_s = to_seconds(time_cs - report.since_cs);
-  if (wait_s < 0 || gaps_.is_fetched(report.subject) || (status == ReportStatus::baseless && startup_.is_far_behind())) {
+  if (wait_s < 0 || gaps_.is_obsolete(index) || (status == ReportStatus::baseless && (startup_.is_far_behind() || gaps_.is_merging() || gaps_.is_catching_up()))) {
     return false;
   }
   backlog.own_request_count += 1;

@@ -73,7 +73,7 @@ void DigestBuilder::fill_digest(Period period, float capacity_bits, bool is_owne
   digest_.reach_levels = state_.sites.get_reach_levels();
   digest_.is_hub = state_.sites.is_hub();
   digest_.is_battery_low = state_.context.is_battery_low;
-  digest_.has_baseless = !state_.startup.is_far_behind() && !state_.gaps.is_catching_up() && has_baseless_report();
+  digest_.has_baseless = !state_.startup.is_far_behind() && !state_.gaps.is_catching_up() && !state_.gaps.is_merging() && has_baseless_report();
   state_.startup.fill_digest(digest_);
   state_.requester.fill_digest(digest_);
   state_.conflicts.list_conflicts(digest_);

@@ -183,7 +183,7 @@ const Digest* Disseminator::decode_digest(Period period, std::span<const std::ui
 
 bool Disseminator::has_backlog() const {
   return state_.contention.get_contender_count() > backlog_contender_count ||
-         state_.load.is_draining() || is_catching_up();
+         state_.load.is_draining() || is_catching_up() || state_.gaps.is_merging();
 }
 
 ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {
@@ -199,7 +199,7 @@ ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {
           ? state_.echoed_index
           : std::max(state_.echoed_index, audible_index_);
   return {state_.load.get_slack_level(false), state_.load.get_slack_level(true),
-          delivered_index < previous_index || state_.window.has_own_conflict(index)};
+          delivered_index < previous_index || state_.gaps.requires_keyframe(index) || state_.window.has_own_conflict(index)};
 }
 
 void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, Codeword codeword) {

@@ -6,24 +6,27 @@ namespace ridgeline::core::gossip {
 namespace {
 
 constexpr int gap_round_count = 2;
-/// A radio catches up from this many subjects with a gap, down to the next count.
-constexpr int start_gap_count = 200;
-constexpr int end_gap_count = 30;
+/// A merge starts with this many subjects with a gap, and ends at the next count.
+constexpr int start_gap_count = 40;
+constexpr int end_gap_count = 15;
+constexpr float keyframe_gap_share = 0.15;
+constexpr float cutoff_round_count = 0.7;
+constexpr float max_merge_round_count = 5;
+constexpr float min_interval_round_count = 7;
+constexpr float catch_up_gap_share = 0.75;
 
 }  // namespace
 
-ReportIndex GapMonitor::get_gap_end(RadioId subject) const {
-  const ReportIndex next_index = window_.get_next_index(subject);
-  return next_index < 0 ? subject : next_index + ReportIndex{gap_round_count} * context_.radio_count;
-}
-
 bool GapMonitor::has_gap(RadioId subject) const {
   const int radio_count = context_.radio_count;
-  const ReportIndex min_index = std::max(get_gap_end(subject), window_.get_end() - 3 * radio_count);
-  if (min_index >= window_.get_end()) {
+  const ReportIndex last_index = window_.get_end() - 1;
+  const ReportIndex next_index = window_.get_next_index(subject);
+  const ReportIndex min_index =
+      std::max(next_index < 0 ? 0 : next_index + ReportIndex{gap_round_count} * radio_count,
+               window_.get_end() - (is_merging_ ? 3 : 1) * radio_count);
+  if (min_index > last_index) {
     return false;
   }
-  const ReportIndex last_index = window_.get_end() - 1;
   for (ReportIndex index = last_index - (last_index + radio_count - subject) % radio_count;
        index >= min_index; index -= radio_count) {
     if (window_[index].is_offered) {
@@ -43,7 +46,19 @@ void GapMonitor::update_state() {
     count += (!has_keyframes || window_.get_next_index(subject) >= 0) && has_gap(subject) ? 1 : 0;
   }
   gap_count = count;
-  is_catching_up_ = count > (is_catching_up_ ? end_gap_count : start_gap_count);
+  const float round_count = context_.get_elapsed_s(merge_cs_) / context_.round_s;
+  if (count > start_gap_count && round_count > min_interval_round_count) {
+    is_merging_ = true;
+    merge_cs_ = context_.now_cs;
+    cutoff_index_ = window_.get_end() - static_cast<int>(cutoff_round_count * context_.radio_count);
+  } else if (count <= end_gap_count || round_count > max_merge_round_count) {
+    is_merging_ = false;
+  }
+  const float share = count / (context_.active_scale * reference_radio_count);
+  if (is_merging_ && share > keyframe_gap_share && keyframe_index_ < cutoff_index_) {
+    keyframe_index_ = window_.get_end() + 1;
+  }
+  is_catching_up_ = is_catching_up_ ? count > end_gap_count : share > catch_up_gap_share;
 }
 
 }  // namespace ridgeline::core::gossip
