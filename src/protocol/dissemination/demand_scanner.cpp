@@ -148,7 +148,7 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
     return false;
   }
   const float wait_s = to_seconds(time_cs - report.since_cs);
-  if (wait_s < 0 || (status == ReportStatus::baseless && startup_.is_far_behind())) {
+  if (wait_s < 0 || merges_.is_pending() || (status == ReportStatus::baseless && startup_.is_far_behind())) {
     return false;
   }
   backlog.own_request_count += 1;

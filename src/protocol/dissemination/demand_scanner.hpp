@@ -19,6 +19,7 @@ class DemandScanner {
         load_(state.load),
         anchors_(state.anchors),
         requester_(state.requester),
+        merges_(state.merges),
         startup_(state.startup),
         notices_(state.notices),
         orders_(state.orders),
@@ -46,6 +47,7 @@ class DemandScanner {
   const LoadControl& load_;
   AnchorExchange& anchors_;
   const AnchorRequester& requester_;
+  const MergeDetector& merges_;
   const StartupExchange& startup_;
   const NoticeForwarder& notices_;
   const OrderForwarder& orders_;

@@ -77,10 +77,11 @@ Task<> DigestBuilder::fill_digest(Slicer& slicer, Period period, float capacity_
   digest_.reach_levels = state_.sites.get_reach_levels();
   digest_.is_hub = state_.sites.is_hub();
   digest_.is_battery_low = state_.context.is_battery_low;
-  digest_.has_baseless = !state_.startup.is_far_behind() && has_baseless_report();
+  digest_.has_baseless = !state_.startup.is_far_behind() && !state_.merges.is_pending() && has_baseless_report();
   co_await slicer.check_slice();
   state_.startup.fill_digest(digest_);
   state_.requester.fill_digest(digest_);
+  state_.merges.fill_digest(digest_);
   state_.conflicts.list_conflicts(digest_);
   // The checksum depends on the payload, so this only reserves its bits.
   if (state_.comparator.is_due() && capacity_bits >= min_checksum_capacity_bits) {

@@ -56,6 +56,7 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.sites.clear();
   state_.anchors.clear();
   state_.requester.clear();
+  state_.merges.clear();
   state_.startup.clear();
   state_.notices.clear();
   state_.conflicts.clear();
@@ -66,6 +67,17 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   receiver_.clear();
   advance_time(time_us);
   state_.comparator.postpone_checksum();
+}
+
+void Disseminator::start_keyframe_round(ReportIndex start_index) {
+  state_.context.start_cs = state_.context.now_cs;
+  state_.window.drop_reports(start_index);
+  state_.anchors.clear();
+  state_.requester.clear();
+  state_.startup.clear();
+  state_.load.expect_keyframes();
+  state_.lagging_columns = 0;
+  receiver_.clear();
 }
 
 void Disseminator::update_active_count() {
@@ -106,6 +118,10 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
   advance_time(time_us);
   state_.context.is_battery_low = is_battery_low;
   ReportWindow& window = state_.window;
+  state_.merges.detect_merge();
+  if (const std::optional<ReportIndex> index = state_.merges.take_start_index()) {
+    start_keyframe_round(*index);
+  }
   // The first site in a direction has no other source for the keyframes from before its discovery.
   if (const ColumnMask first_sites = state_.sites.update_sites(); first_sites != 0) {
     for (ReportIndex index = window.get_begin(); index < window.get_end(); ++index) {
@@ -202,7 +218,7 @@ ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {
           ? state_.echoed_index
           : std::max(state_.echoed_index, audible_index_);
   return {state_.load.get_slack_level(false), state_.load.get_slack_level(true),
-          delivered_index < previous_index || state_.window.has_own_conflict(index)};
+          delivered_index < previous_index || state_.merges.requires_keyframe(index) || state_.window.has_own_conflict(index)};
 }
 
 void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, Codeword codeword) {

@@ -75,6 +75,8 @@ class Disseminator {
   }
 
  private:
+  /// Continues as after a common boot; see `MergeDetector`.
+  void start_keyframe_round(ReportIndex start_index);
   /// Adapts the rules to the number of radios that report.
   void update_active_count();
   /// Advances the window to `time_us`, and at least to the end of `period`.

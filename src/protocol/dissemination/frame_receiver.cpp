@@ -94,6 +94,7 @@ Task<> FrameReceiver::receive_frame(Slicer& slicer, Period period, RadioId sende
   }
   sender.is_near = sites.find_distance_m(sender_id).value_or(near_distance_m) < near_distance_m;
   state_.conflicts.record_received(*digest);
+  state_.merges.record_received(*digest);
   state_.notices.record_received(*digest, sender.unreached);
   state_.orders.record_received(*digest, sender.site, sender.unreached);
   co_await slicer.check_slice();

@@ -3,6 +3,7 @@
 #include "protocol/dissemination/anchor_requester.hpp"
 #include "protocol/dissemination/conflict_forwarder.hpp"
 #include "protocol/dissemination/load_control.hpp"
+#include "protocol/dissemination/merge_detector.hpp"
 #include "protocol/dissemination/notice_forwarder.hpp"
 #include "protocol/dissemination/order_forwarder.hpp"
 #include "protocol/dissemination/startup_exchange.hpp"
@@ -33,6 +34,7 @@ struct GossipState {
   ContentionEstimator contention{context, sites};
   AnchorExchange anchors;
   AnchorRequester requester{context, window, sites, contention};
+  MergeDetector merges{context, window};
   StartupExchange startup;
   NoticeForwarder notices;
   OrderForwarder orders{context, table.get_orders(), sites};

@@ -51,9 +51,14 @@ constexpr float min_driving_speed_cmps = 300;
 }  // namespace
 
 LoadControl::LoadControl(const GossipContext& context)
-    : context_(context),
-      latency_s_(initial_latency_factor * keyframe_bits * static_cast<float>(context.radio_count) /
-                 static_cast<float>(context.node.provisioning.radio.bitrate_bps)) {}
+    : context_(context) {
+  expect_keyframes();
+}
+
+void LoadControl::expect_keyframes() {
+  latency_s_ = initial_latency_factor * keyframe_bits * static_cast<float>(context_.radio_count) /
+               static_cast<float>(context_.node.provisioning.radio.bitrate_bps);
+}
 
 void LoadControl::update_means() {
   const SlotLayout& layout = context_.layout;

@@ -16,6 +16,8 @@ class LoadControl {
 
   /// Call once a second.
   void update_means();
+  /// Assumes the latency that a keyframe of each radio causes.
+  void expect_keyframes();
   /// Counts the moving vehicles among the subjects that have reported since `min_time_s`.
   void update_driver_share(const SubjectTable& table, IncidentTimeS min_time_s);
   /// A frame with a digest and this body was sent or received.
@@ -42,7 +44,7 @@ class LoadControl {
   std::int64_t digest_airtime_us_ = 0;
   float busy_share_ = 0;
   float price_ = 1;
-  float latency_s_;
+  float latency_s_ = 0;
   float distance_sum_m_ = 0;
   float driver_share_ = 0;
   float sample_count_ = 0;

@@ -36,11 +36,18 @@ ReportWindow::ReportWindow(const GossipContext& context, SubjectTable& table)
       quarantine_(context.radio_count) {}
 
 void ReportWindow::clear() {
-  lap_begin_ = begin_index_ = end_index_ = 0;
+  lap_begin_ = begin_index_ = end_index_ = dropped_end_index_ = 0;
   quarantine_.clear();
   own_conflict_end_index_ = -1;
   for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
     next_indexes_[subject] = find_next_index(subject);
+  }
+}
+
+void ReportWindow::drop_reports(ReportIndex end_index) {
+  dropped_end_index_ = end_index;
+  for (ReportIndex index = begin_index_; index < std::min(end_index, end_index_); ++index) {
+    (*this)[index] = {.subject = (*this)[index].subject};
   }
 }
 
@@ -186,7 +193,7 @@ bool ReportWindow::exclude_report(ReportIndex index) {
 }
 
 bool ReportWindow::store_report(ReportIndex index, Codeword codeword) {
-  if (!contains(index) || (*this)[index].has_codeword || quarantine_.is_excluded(index)) {
+  if (!contains(index) || index < dropped_end_index_ || (*this)[index].has_codeword || quarantine_.is_excluded(index)) {
     return false;
   }
   set_codeword(index, codeword);
@@ -232,7 +239,7 @@ void ReportWindow::request_gaps(ReportIndex index) {
 
 void ReportWindow::request_report(ReportIndex index) {
   Report& report = (*this)[index];
-  if (!report.is_requested && !quarantine_.is_excluded(index)) {
+  if (!report.is_requested && index >= dropped_end_index_ && !quarantine_.is_excluded(index)) {
     report.is_requested = true;
     report.since_cs = context_.now_cs;
   }

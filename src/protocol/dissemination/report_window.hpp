@@ -41,6 +41,8 @@ class ReportWindow {
 
   /// Forgets all reports. After a clock step, an index may stand for another report than before.
   void clear();
+  /// Forgets the reports before `end_index`, and takes none of them again.
+  void drop_reports(ReportIndex end_index);
   /// Makes room for the reports before `end_index`, with the given initial demand.
   void advance(ReportIndex end_index, ColumnMask demand);
   /// Follows the changes that other components have made to the subject's track.
@@ -50,6 +52,8 @@ class ReportWindow {
   [[nodiscard]] int get_size() const { return size_; }
   [[nodiscard]] ReportIndex get_begin() const { return begin_index_; }
   [[nodiscard]] ReportIndex get_end() const { return end_index_; }
+  /// Returns the last argument of `drop_reports`, or 0.
+  [[nodiscard]] ReportIndex get_dropped_end() const { return dropped_end_index_; }
   [[nodiscard]] bool contains(ReportIndex index) const {
     return index >= begin_index_ && index < end_index_;
   }
@@ -73,7 +77,7 @@ class ReportWindow {
   /// True if no report that can still arrive applies to the subject's track.
   [[nodiscard]] bool needs_anchor(RadioId subject) const {
     const ReportIndex next_index = next_indexes_[subject];
-    return next_index < begin_index_ ||
+    return next_index < std::max(begin_index_, dropped_end_index_) ||
            (next_index < end_index_ && (*this)[next_index].has_codeword);
   }
   /// True if the report takes an anchor. A gap that has lasted for two rounds may never close: the
@@ -163,6 +167,7 @@ class ReportWindow {
   ConflictQuarantine quarantine_;
   /// The window's end when this radio last learned of a conflict in an own report.
   ReportIndex own_conflict_end_index_ = -1;
+  ReportIndex dropped_end_index_ = 0;
   ReportIndex lap_begin_ = 0;
   ReportIndex begin_index_ = 0;
   ReportIndex end_index_ = 0;

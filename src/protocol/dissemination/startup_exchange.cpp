@@ -71,7 +71,7 @@ bool StartupExchange::is_in_first_round() const {
 bool StartupExchange::is_comparing() const { return is_starting() && !is_in_first_round(); }
 
 bool StartupExchange::is_live(RadioId subject) const {
-  return window_.get_next_index(subject) >= 0 &&
+  return window_.get_next_index(subject) >= window_.get_dropped_end() &&
          context_.now_cs / 100 - table_[subject].track.confirmed_time_s < max_live_age_s;
 }
 

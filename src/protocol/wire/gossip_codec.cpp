@@ -110,6 +110,9 @@ class DigestCoder {
       code_index(coder_, TrackChecksum::modulus, digest_.track_checksum->sum);
       code_index(coder_, TrackChecksum::modulus, digest_.track_checksum->weighted_sum);
     }
+    if (allows_batches(radio_count_) && code_presence(coder_, 64, digest_.keyframe_tick)) {
+      code_index(coder_, keyframe_tick_count, *digest_.keyframe_tick);
+    }
     if (code_presence(coder_, 16, digest_.seen_count)) {
       code_index(coder_, radio_count_ + 1, *digest_.seen_count);
     }

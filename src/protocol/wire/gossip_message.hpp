@@ -68,6 +68,7 @@ inline constexpr Priority max_priority = 4;
 inline constexpr int max_unbatched_radio_count = 1000;
 constexpr bool allows_batches(int radio_count) { return radio_count > max_unbatched_radio_count; }
 inline constexpr int max_batch_round_count = 8;
+inline constexpr int keyframe_tick_count = 8;
 
 /// A bitmap has a multiple of this many entries.
 inline constexpr int bitmap_unit = 8;
@@ -91,6 +92,7 @@ struct Digest {
     reach_levels.reset();
     seen_count.reset();
     responder.reset();
+    keyframe_tick.reset();
     track_checksum.reset();
     missing_begin = missing_span = bitmap_depth = bitmap_size = batch_round_count = 0;
     is_hub = is_battery_low = has_baseless = is_plain = false;
@@ -135,6 +137,9 @@ struct Digest {
   int missing_begin = 0;
   int missing_span = 0;
   std::vector<bool> is_missing;
+
+  /// Announces a keyframe round, in a roster that allows batches; see `MergeDetector`.
+  std::optional<std::uint8_t> keyframe_tick;
 
   /// False if no entry is `baseless`.
   bool has_baseless = false;
