@@ -75,7 +75,9 @@ void Disseminator::start_keyframe_round(ReportIndex start_index) {
   state_.anchors.clear();
   state_.requester.clear();
   state_.startup.clear();
-  state_.load.expect_keyframes();
+  if (!state_.merges.has_rejoined()) {
+    state_.load.expect_keyframes();
+  }
   state_.lagging_columns = 0;
   receiver_.clear();
 }

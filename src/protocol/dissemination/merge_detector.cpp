@@ -13,6 +13,7 @@ constexpr int min_part_count = 300;
 /// A radio that is catching up alone has both kinds of subjects too. In a merge, the current ones
 /// have been so for this long, and the gaps have appeared within a round.
 constexpr float min_current_round_count = 3;
+constexpr float rejoin_round_count = 6;
 constexpr int max_gapless_count = 50;
 /// The start is a multiple of a *tick*, this part of a round. The announcement has one to two ticks
 /// to spread.
@@ -25,7 +26,7 @@ constexpr int min_interval_round_count = 8;
 void MergeDetector::clear() {
   start_index_.reset();
   keyframe_index_.reset();
-  is_pending_ = false;
+  is_pending_ = has_rejoined_ = false;
   isolated_cs_ = context_.now_cs;
 }
 
@@ -57,6 +58,10 @@ void MergeDetector::detect_merge() {
       context_.get_elapsed_s(isolated_cs_) >= min_current_round_count * round_s &&
       context_.get_elapsed_s(gapless_cs_) <= round_s) {
     schedule_round((end_index / get_tick_size() + 2) * get_tick_size());
+  } else if (gap_count >= min_part_count && !is_pending_ && current_count < min_part_count &&
+             context_.get_elapsed_s(context_.start_cs) >= rejoin_round_count * round_s) {
+    rejoin_index_ = keyframe_index_ = end_index;
+    has_rejoined_ = true;
   }
 }
 
@@ -73,10 +78,13 @@ void MergeDetector::schedule_round(ReportIndex start_index) {
 }
 
 std::optional<ReportIndex> MergeDetector::take_start_index() {
+  if (rejoin_index_) {
+    return std::exchange(rejoin_index_, std::nullopt);
+  }
   if (!is_pending_ || window_.get_end() < start_index_) {
     return std::nullopt;
   }
-  is_pending_ = false;
+  is_pending_ = has_rejoined_ = false;
   return start_index_;
 }
 

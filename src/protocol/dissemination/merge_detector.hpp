@@ -31,6 +31,8 @@ class MergeDetector {
     return keyframe_index_ && index >= *keyframe_index_ &&
            index - context_.radio_count < *keyframe_index_;
   }
+  /// True while a radio of a small part lacks hundreds of tracks, which the `TrackFetcher` supplies.
+  [[nodiscard]] bool has_rejoined() const { return has_rejoined_; }
   int gap_count = 0;
 
  private:
@@ -45,6 +47,8 @@ class MergeDetector {
   /// `start_index_`, or the window's end when this radio learned of it, if that is later.
   std::optional<ReportIndex> keyframe_index_;
   bool is_pending_ = false;
+  bool has_rejoined_ = false;
+  std::optional<ReportIndex> rejoin_index_;
   /// The last times at which few subjects were current, and at which few had a gap.
   TimeCs isolated_cs_ = 0;
   TimeCs gapless_cs_ = long_ago_cs;

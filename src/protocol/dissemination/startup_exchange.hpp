@@ -38,6 +38,7 @@ class StartupExchange {
     return static_cast<float>(context_.radio_count - seen_count_) > reference_radio_count &&
            is_starting();
   }
+  [[nodiscard]] int get_unseen_count() const { return context_.radio_count - seen_count_; }
   void add_backlog(TimeCs time_cs, Backlog& backlog) const;
   /// Sets the count, and the whole missing set if at least half of its interval has passed.
   void fill_digest(Digest& digest) const;
