@@ -60,6 +60,7 @@ void AnchorExchange::record_overheard(RadioId subject, ColumnMask unreached, boo
 
 void AnchorExchange::add_backlog(TimeCs time_cs, Backlog& backlog) {
   bool is_answer_due = false;
+  urgent_count = 0;
   std::erase_if(subjects_, [&](RadioId subject) {
     Demand& demand = demands_[subject];
     // A track that another clock has timed is no base for its receiver.
@@ -72,6 +73,7 @@ void AnchorExchange::add_backlog(TimeCs time_cs, Backlog& backlog) {
       backlog.weighted_wait += wait_s * (anchor_demand_weight + sites_.get_weight(demand.columns));
       backlog.max_anchor_wait_s = std::max(backlog.max_anchor_wait_s, wait_s);
       backlog.bit_count += anchor_backlog_bits;
+      urgent_count += demand.is_urgent;
       is_answer_due |= demand.is_urgent;
     }
     return false;

@@ -31,6 +31,7 @@ class AnchorExchange {
                  const ReportWindow& window, const SiteTable& sites);
 
   void clear();
+  int urgent_count = 0;
   /// `columns` lack the subject's anchor, which starts to gain urgency at `due_cs`, or is due at
   /// once from then on if `is_urgent`.
   void add_demand(RadioId subject, ColumnMask columns, TimeCs due_cs, bool is_urgent);

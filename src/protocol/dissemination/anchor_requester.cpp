@@ -28,6 +28,7 @@ constexpr int anchor_bits = 32;
 /// Among more contenders, most own slots have a digest.
 constexpr float min_busy_contender_count = 30;
 /// Steps are late if this share of the subjects lacks two rounds.
+constexpr float set_contenders = 3000;
 constexpr float min_late_share = 0.04;
 
 }  // namespace
@@ -74,7 +75,7 @@ int AnchorRequester::count_due_subjects(TimeCs time_cs) const {
   // With scarce airtime, answers take longer than a round, and repeated sets delay them. With
   // grouped slots, sets repeat keyframes that are only late, and `TrackFetcher` serves restarts.
   if (!responder_ || evidence_count < min_evidence_count || time_cs < transfer_end_cs_ ||
-      has_scarce_airtime(context_.node.provisioning) || context_.layout.get_group_size() > 1) {
+      has_scarce_airtime(context_.node.provisioning) || (context_.layout.get_group_size() > 1 && !has_rejoined)) {
     return 0;
   }
   int count = 0;
@@ -82,11 +83,12 @@ int AnchorRequester::count_due_subjects(TimeCs time_cs) const {
     count += is_missing(subject) ? 1 : 0;
   }
   // `TrackFetcher` has longer frames for more subjects.
-  if (count == 0 || static_cast<float>(count) > reference_radio_count) {
+  if (count == 0 || (static_cast<float>(count) > reference_radio_count && !has_rejoined)) {
     return 0;
   }
   const auto radio_count = static_cast<float>(context_.radio_count);
   const float share = static_cast<float>(count) / radio_count;
+  if (has_rejoined) return count > 20 && contention_.get_contender_count() < set_contenders ? count : 0;
   const float bit_count =
       -radio_count * (share * std::log2(share) + (1 - share) * std::log2(1 - share));
   return bit_count <= bits_per_evidence * evidence_count ? count : 0;

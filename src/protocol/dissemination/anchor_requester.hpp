@@ -17,6 +17,7 @@ class AnchorRequester {
       : context_(context), window_(window), sites_(sites), contention_(contention) {}
 
   void clear();
+  bool has_rejoined = false;
   /// The sender holds an anchor that this radio needs.
   void record_holder(RadioId sender);
   /// A step has arrived whose subject needs an anchor.

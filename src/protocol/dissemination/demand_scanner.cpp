@@ -45,6 +45,7 @@ constexpr float priority_wait_s = 4;
 /// It also rises with the logarithm of the reports that neighbors ask for, in this unit.
 constexpr float priority_report_count = 15;
 /// A radio with more requests probably shares them with its neighbors.
+constexpr float answer_level = 3;
 constexpr float max_urgent_request_count = 4;
 
 float square(float value) { return value * value; }
@@ -84,6 +85,7 @@ Priority DemandScanner::select_priority(const Backlog& backlog) const {
   // Requesters would otherwise starve their supplier. Among more radios, each holds more reports
   // that someone asks for, and its own request is harder to get out.
   const float report_count = priority_report_count * square(std::max(1.0F, context_.active_scale));
+  if (context_.layout.get_group_size() > 1 && anchors_.urgent_count > 30) level = std::max<float>(level, answer_level);
   level = std::max(level, std::log2(1 + backlog.requested_count / report_count));
   return static_cast<Priority>(std::min<float>(1 + level, max_priority));
 }

@@ -121,6 +121,7 @@ void Disseminator::handle_second(IncidentTimeUs time_us, bool is_battery_low) {
   state_.context.is_battery_low = is_battery_low;
   ReportWindow& window = state_.window;
   state_.merges.detect_merge();
+  state_.requester.has_rejoined = state_.merges.has_rejoined() && state_.startup.is_starting();
   if (const std::optional<ReportIndex> index = state_.merges.take_start_index()) {
     start_keyframe_round(*index);
   }

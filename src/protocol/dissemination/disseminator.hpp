@@ -58,8 +58,6 @@ class Disseminator {
   [[nodiscard]] const ReportWindow& get_window() const { return state_.window; }
   /// True if reports are so late that each radio finds other subjects silent.
   [[nodiscard]] bool has_backlog() const;
-  /// See `MergeDetector::has_rejoined`.
-  [[nodiscard]] bool is_catching_up() const { return state_.merges.has_rejoined() && state_.startup.get_unseen_count() > 100 && state_.startup.is_starting(); }
   [[nodiscard]] float get_price() const { return state_.load.get_price(); }
   [[nodiscard]] int get_neighbor_count() const { return state_.sites.get_neighbor_count(); }
   [[nodiscard]] float get_reception_share() const {

@@ -9,12 +9,12 @@ namespace {
 /// The steps of a shorter gap spread faster than keyframes.
 constexpr int gap_round_count = 4;
 /// Both the current subjects and those with a gap must be this many.
-constexpr int min_part_count = 300;
+constexpr int min_part_count = 150;
 /// A radio that is catching up alone has both kinds of subjects too. In a merge, the current ones
 /// have been so for this long, and the gaps have appeared within a round.
 constexpr float min_current_round_count = 3;
 constexpr float rejoin_round_count = 6;
-constexpr int max_gapless_count = 50;
+constexpr int max_gapless_count = 30;
 /// The start is a multiple of a *tick*, this part of a round. The announcement has one to two ticks
 /// to spread.
 constexpr int ticks_per_round = 4;
@@ -35,7 +35,12 @@ int MergeDetector::get_tick_size() const { return context_.radio_count / ticks_p
 bool MergeDetector::has_gap(ReportIndex index) const {
   const Report& report = window_[index];
   const ReportIndex next_index = window_.get_next_index(report.subject);
-  return report.is_offered &&
+  // A radio that has only failed to decode was offered the earlier reports.
+  const auto was_offered = [&](int round_count) {
+    const ReportIndex earlier = index - round_count * context_.radio_count;
+    return window_.contains(earlier) && window_[earlier].is_offered;
+  };
+  return report.has_codeword && !was_offered(1) && !was_offered(2) &&
          (next_index < 0 || index - next_index >= gap_round_count * context_.radio_count);
 }
 

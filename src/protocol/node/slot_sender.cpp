@@ -44,7 +44,6 @@ void SlotSender::handle_tick(LocalTimeUs now_us) {
   }
   disseminator_.handle_second(get_time_us(now_us), radio_.budget.get_energy().is_low());
   disseminator_.repeat_notices(reconciler_.take_lacked_ranges());
-  reconciler_.set_catching_up(now_us, disseminator_.is_catching_up());
   if (disseminator_.has_backlog()) {
     reconciler_.record_backlog(now_us);
   }

@@ -167,7 +167,7 @@ void Reconciler::receive_slot_summary(LocalTimeUs now_us, const OpenedFrame& fra
   }
   const bool has_other_tracks =
       summary != 0 && compare_slot_summary(now_us, frame, rssi_dbm, summary);
-  if (!radio_.view.is_first_run() || demand_.is_catching_up) {
+  if (!radio_.view.is_first_run()) {
     fetcher_.record_slotted_frame(now_us, frame, rssi_dbm, has_other_tracks);
   }
 }

@@ -50,12 +50,6 @@ class Reconciler {
   void record_backlog(LocalTimeUs now_us) { get_exchange(EntryKind::track).suspend(now_us); }
   /// See `AntiEntropy::set_price`.
   void set_price(float price);
-  /// See `TrackDemand::is_catching_up`.
-  void set_catching_up(LocalTimeUs now_us, bool is_catching_up) {
-    if (!std::exchange(demand_.is_catching_up, is_catching_up) && is_catching_up) {
-      fetcher_.restart(now_us);
-    }
-  }
   /// See `Throttle::set_reception`.
   void set_reception(int neighbor_count, float reception_share) {
     throttle_.set_reception(neighbor_count, reception_share);

@@ -51,10 +51,7 @@ void TrackFetcher::restart(LocalTimeUs now_us) {
   pacer_.restart(now_us);
   is_queried_.assign(is_queried_.size(), false);
   // A radio that has recovered leaves later gaps to the comparisons.
-  if (demand_.is_catching_up) {
-    was_live_.assign(was_live_.size(), false);
-    pass_ = {};
-  } else if (demand_.is_recovering) {
+  if (demand_.is_recovering) {
     pass_ = {};
     completed_pass_count_ = 0;
   }
@@ -81,7 +78,7 @@ bool TrackFetcher::is_common_restart() const {
 }
 
 bool TrackFetcher::is_urgent() const {
-  return demand_.lacking_count > 0 || demand_.is_catching_up ||
+  return demand_.lacking_count > 0 ||
          (!has_completed_pass() && radio_.view.may_have_lost_positions());
 }
 
@@ -103,7 +100,7 @@ bool TrackFetcher::has_final_remainder(LocalTimeUs now_us) const {
 void TrackFetcher::update_timers(LocalTimeUs now_us) {
   const bool is_overdue = !has_completed_pass() && !radio_.view.is_first_run() &&
                           now_us - max_overdue_us < demand_.deadline_us;
-  if (!(demand_.is_recovering || is_overdue || demand_.is_catching_up) || !table_.is_comparable(EntryKind::track)) {
+  if (!(demand_.is_recovering || is_overdue) || !table_.is_comparable(EntryKind::track)) {
     due_us_ = no_timeout;
     return;
   }
@@ -196,7 +193,7 @@ void TrackFetcher::start_pass_if_due(LocalTimeUs now_us, const PeerTable::Peer& 
   const bool is_repeated = (peer.may_be_outdated || is_different) && is_deadline_near(now_us) &&
                            radio_.view.may_have_lost_positions() &&
                            pass_.end_us < now_us - repeated_pass_interval_us;
-  if (pass_.start_us == -no_timeout || (demand_.is_catching_up && has_ended) || is_second || (is_due && difference_us_ > pass_.end_us) ||
+  if (pass_.start_us == -no_timeout || is_second || (is_due && difference_us_ > pass_.end_us) ||
       is_final || is_broadcast || is_repeated) {
     pass_ = {now_us, no_timeout, is_broadcast};
     broadcast_us_ = is_broadcast ? now_us : broadcast_us_;

@@ -14,8 +14,6 @@ namespace ridgeline::core {
 /// What `ReleasePolicy` needs of the `TrackFetcher`.
 struct TrackDemand {
   bool is_recovering = false;
-  /// The radio has rejoined the mesh, and hundreds of its tracks are stale.
-  bool is_catching_up = false;
   /// A radio has stated a newer track, which has yet to arrive.
   bool has_dispute = false;
   LocalTimeUs deadline_us = no_timeout;
