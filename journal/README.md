@@ -19,6 +19,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [Overload without a cliff](overload.md)
 - [Coded gossip among 2,000 radios](large-roster-gossip.md)
 - [Draining the backlog of 2,000 spread radios](backlog-batches.md)
+- [Merges and long pauses among 2,000 radios](large-merges.md)
 - [Coded gossip with a mostly absent roster](absent-radios.md)
 - [The cost of restarts, merges and ridges](cheap-recovery.md)
 - [Energy budget from the measured charge](energy-budget.md)

@@ -50,8 +50,8 @@ void check_ranges(const Digest& digest, const core::Context& context) {
 bool has_same_content(const Digest& left, const Digest& right) {
   const auto list_fields = [](const Digest& digest) {
     return std::tie(digest.reach_levels, digest.seen_count, digest.missing_span, digest.is_missing,
-                    digest.responder, digest.entries, digest.codewords, digest.parity,
-                    digest.anchors, digest.notices, digest.orders);
+                    digest.responder, digest.keyframe_tick, digest.entries, digest.codewords,
+                    digest.parity, digest.anchors, digest.notices, digest.orders);
   };
   return list_fields(left) == list_fields(right);
 }
