@@ -21,8 +21,9 @@ constexpr int min_rejoin_gap_count = 300;
 constexpr float min_rejoin_round_count = 2;
 /// For this long after a start, the window has the keyframes that close the gaps.
 constexpr float min_start_round_count = 6;
-/// This many nearby radios of one part share the answers to their missing sets.
-constexpr int min_crew_size = 8;
+/// Nearby radios of one part share the answers to their missing sets, unless those of the other
+/// part outnumber them by this.
+constexpr int max_remote_ratio = 4;
 constexpr float near_distance_m = 300;
 /// A keyframe round starts at a multiple of a *tick*, which is this part of a round. Its
 /// announcement starts `lead_tick_count` ticks earlier, and lasts for `keyframe_tick_count`.
@@ -88,7 +89,7 @@ Supply MergeDetector::select_supply() const {
     }
   }
   // A nearby subject from the other part holds that part's tracks.
-  return current_count < std::min(other_count, min_crew_size) ? Supply::near : Supply::remote;
+  return other_count > max_remote_ratio * current_count ? Supply::near : Supply::remote;
 }
 
 std::optional<ReportIndex> MergeDetector::detect_merge() {
