@@ -20,7 +20,7 @@ and no promise showed it, since `rebuild` applies only after a boot. A cold star
 | East and west | The same | 85%, 0.60 | 99.8%, 0.99 |
 | 200 neighboring radios | The same | 98.1%, 0.44 | 99.6%, 0.97 |
 | 100 random radios pause | They *rejoin* with the track fetcher | 99.7%, 0.58 (seed 2) | 99.95%, 0.96 |
-| A crew of 20 | It rejoins with missing sets | 99.9%, 0.63 | CREW |
+| A crew of 20 | It rejoins with missing sets | 99.9%, 0.63 | 99.99%, 0.98 |
 
 In a keyframe round, all radios drop the reports before an agreed index, send a keyframe, and continue as in a cold start. The maps are full 75 s after the merge.
 The price is that each half's own entries are late too, for a minute: the worst minute is 96% to 99% live. The round costs about 70 B per radio.
@@ -42,6 +42,6 @@ a sudden onset, decoded reports of 150 subjects whose earlier ones no neighbor h
 
 ## What stands in the way
 
-- 100 scattered radios that stay connected to each other in a partition have their maps after 100 to 130 s, so their worst observer misses the limit.
+- 100 scattered radios that stay connected to each other in a partition have a worst observer of 0.91, from 0.59. Their fetches cost 630 B for a minute.
 - The edge of `area-2000` still falls behind in the cold start. A rescue costs about 40 frames per group, and that mesh has no frames to spare.
 - Between 500 and 1,000 radios none of this applies. Two halves of 1,000 radios recover by anchors in 70 s, at 423 B in that minute.
