@@ -1,6 +1,7 @@
 #include "protocol/dissemination/site_table.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <utility>
@@ -39,6 +40,9 @@ constexpr float supply_weight = 12;
 constexpr float roster_weight = 37.3;
 constexpr std::array<float, reach_level_count> level_reaches_m = {
     400, 600, 900, 1350, 2025, 3040, 4560, 6830, std::numeric_limits<float>::max()};
+/// The radios that one step of an update takes.
+constexpr std::size_t batch_size = 32;
+constexpr std::uint64_t no_nearest_key = UINT64_MAX;
 
 float get_distance_m(Point from, Point to) {
   const float east_m = to.east_m - from.east_m;
@@ -168,6 +172,36 @@ inline void SiteTable::add_member(RadioId radio, Point point, SiteSums& sums) {
   }
 }
 
+/// The neighbors' distances and margins are unpredictable, so the first loop has no branch on them.
+[[gnu::noinline]] void SiteTable::add_neighbors(std::span<const RadioId> radios,
+                                                float site_margin_db, NearestKeys& nearest,
+                                                SiteSums& sums) {
+  std::array<std::pair<RadioId, Point>, batch_size> members;
+  std::size_t member_count = 0;
+  const Point own_point = *own_point_;
+  for (const RadioId radio : radios) {
+    const std::optional<Point> point = find_point(radio);
+    if (!point) {
+      continue;
+    }
+    const float distance_m = get_distance_m(own_point, *point);
+    const std::size_t quadrant = get_quadrant(own_point, *point);
+    const std::uint64_t key =
+        std::uint64_t{std::bit_cast<std::uint32_t>(distance_m)} << 32U | radio;
+    nearest[quadrant] = std::min(
+        nearest[quadrant], key | -static_cast<std::uint64_t>(distance_m <= level_reaches_m[0]));
+    const float margin_db = neighbors_[radio].margin_db;
+    const std::uint32_t reach_bits = std::bit_cast<std::uint32_t>(distance_m) &
+                                     -static_cast<std::uint32_t>(margin_db >= min_reach_margin_db);
+    reach_m_[quadrant] = std::max(reach_m_[quadrant], std::bit_cast<float>(reach_bits));
+    members[member_count] = {radio, *point};
+    member_count += margin_db >= site_margin_db ? 1 : 0;
+  }
+  for (const auto& [radio, point] : std::span(members).first(member_count)) {
+    add_member(radio, point, sums);
+  }
+}
+
 Task<ColumnMask> SiteTable::update_sites(Slicer& slicer) {
   const float elapsed_s = context_.get_elapsed_s(update_cs_);
   if (elapsed_s < update_interval_s && !has_new_neighbor_ && own_point_) {
@@ -192,37 +226,27 @@ Task<ColumnMask> SiteTable::update_sites(Slicer& slicer) {
     co_return 0;
   }
   SiteSums sums{};
-  std::array<std::optional<std::pair<float, RadioId>>, quadrant_count> nearest{};
+  NearestKeys nearest;
+  nearest.fill(no_nearest_key);
   reach_m_ = {};
   established_sites_ = 0;
   const float site_margin_db = get_site_margin_db();
-  for (std::size_t index = 0; index < neighbor_ids_.size(); ++index) {
-    co_await slicer.check_slice(index);
-    const RadioId radio = neighbor_ids_[index];
-    const std::optional<Point> point = find_point(radio);
-    if (!point) {
-      continue;
-    }
-    const std::pair candidate(get_distance_m(*own_point_, *point), radio);
-    const std::size_t quadrant = get_quadrant(*own_point_, *point);
-    if (candidate.first > level_reaches_m[0]) {
-      nearest[quadrant] = std::min(nearest[quadrant].value_or(candidate), candidate);
-    }
-    const float margin_db = neighbors_[radio].margin_db;
-    reach_m_[quadrant] = std::max(
-        reach_m_[quadrant], candidate.first * static_cast<float>(margin_db >= min_reach_margin_db));
-    if (margin_db >= site_margin_db) {
-      add_member(radio, *point, sums);
-    }
+  for (std::size_t first = 0; first < neighbor_ids_.size(); first += batch_size) {
+    co_await slicer.check_slice();
+    add_neighbors(
+        std::span(neighbor_ids_).subspan(first, std::min(batch_size, neighbor_ids_.size() - first)),
+        site_margin_db, nearest, sums);
   }
   ColumnMask first_sites = 0;
   for (std::size_t quadrant = 0; quadrant < quadrant_count; ++quadrant) {
     const bool had_neighbor =
-        std::exchange(has_distant_neighbor_[quadrant], nearest[quadrant].has_value());
-    if (!nearest[quadrant]) {
+        std::exchange(has_distant_neighbor_[quadrant], nearest[quadrant] != no_nearest_key);
+    if (nearest[quadrant] == no_nearest_key) {
       continue;
     }
-    const auto [distance_m, radio] = *nearest[quadrant];
+    const auto distance_m =
+        std::bit_cast<float>(static_cast<std::uint32_t>(nearest[quadrant] >> 32U));
+    const auto radio = static_cast<RadioId>(nearest[quadrant]);
     if (neighbors_[radio].margin_db < site_margin_db) {
       add_member(radio, *find_point(radio), sums);
     }
@@ -243,28 +267,43 @@ Task<ColumnMask> SiteTable::update_sites(Slicer& slicer) {
   co_return first_sites;
 }
 
+[[gnu::noinline]] void SiteTable::add_silent_radios(RadioId first_radio, float reach_m,
+                                                    SilentCounts& counts) {
+  const IncidentTimeS oldest_live_s =
+      std::max<IncidentTimeS>(0, context_.now_cs / 100 - stale_age_ms / 1000);
+  const auto end = static_cast<RadioId>(std::min(first_radio + batch_size, neighbors_.size()));
+  std::array<RadioId, batch_size> radios;
+  std::size_t count = 0;
+  for (RadioId radio = first_radio; radio < end; ++radio) {
+    radios[count] = radio;
+    count += static_cast<std::size_t>(!neighbors_[radio].is_listed) &
+             static_cast<std::size_t>(radio != context_.own_id) &
+             static_cast<std::size_t>(table_[radio].track.confirmed_time_s >= oldest_live_s);
+  }
+  const Point own_point = *own_point_;
+  for (const RadioId radio : std::span(radios).first(count)) {
+    // Only the distances that can limit the range are kept, which shortens the selection.
+    const float distance_m = range_factor * get_distance_m(own_point, *find_point(radio));
+    silent_distances_m_[counts.near_count] = distance_m;
+    counts.near_count += distance_m < reach_m ? 1 : 0;
+  }
+  counts.total_count += count;
+}
+
 Task<> SiteTable::update_range(Slicer& slicer) {
   if (context_.get_elapsed_s(range_cs_) < range_interval_s * context_.time_scale) {
     co_return;
   }
   range_cs_ = context_.now_cs;
-  const IncidentTimeS oldest_live_s =
-      std::max<IncidentTimeS>(0, context_.now_cs / 100 - stale_age_ms / 1000);
   const float reach_m = get_reach_m();
-  std::ptrdiff_t silent_count = 0;
-  // Only the distances that can limit the range are kept, which shortens the selection.
-  auto end = silent_distances_m_.begin();
-  for (RadioId radio = 0; radio < context_.radio_count; ++radio) {
-    co_await slicer.check_slice(radio);
-    if (!neighbors_[radio].is_listed && radio != context_.own_id &&
-        table_[radio].track.confirmed_time_s >= oldest_live_s) {
-      *end = range_factor * get_distance_m(*own_point_, *find_point(radio));
-      end += *end < reach_m ? 1 : 0;
-      ++silent_count;
-    }
+  SilentCounts counts;
+  for (std::size_t first = 0; first < neighbors_.size(); first += batch_size) {
+    co_await slicer.check_slice();
+    add_silent_radios(static_cast<RadioId>(first), reach_m, counts);
   }
+  const auto end = silent_distances_m_.begin() + static_cast<std::ptrdiff_t>(counts.near_count);
   const auto rank = static_cast<std::ptrdiff_t>(range_quantile * get_neighbor_count());
-  range_m_ = rank < silent_count ? reach_m : 0;
+  range_m_ = std::cmp_less(rank, counts.total_count) ? reach_m : 0;
   if (rank < end - silent_distances_m_.begin()) {
     const auto quantile = silent_distances_m_.begin() + rank;
     std::nth_element(silent_distances_m_.begin(), quantile, end);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "protocol/dissemination/gossip_context.hpp"
@@ -95,6 +96,13 @@ class SiteTable {
     int member_count = 0;
   };
   using SiteSums = std::array<SiteSum, site_count>;
+  /// By quadrant: the bits of the nearest distant neighbor's distance, above its number.
+  using NearestKeys = std::array<std::uint64_t, quadrant_count>;
+  /// The live radios that are no neighbors, and those of them in `silent_distances_m_`.
+  struct SilentCounts {
+    std::size_t total_count = 0;
+    std::size_t near_count = 0;
+  };
 
   [[nodiscard]] std::optional<Point> find_point(RadioId radio) const;
   /// Returns -1 for no distance. A `std::optional<float>` is returned through memory, which stalls.
@@ -103,6 +111,10 @@ class SiteTable {
   [[nodiscard]] float get_site_margin_db() const;
   void set_column(std::size_t column, Point point, float population);
   void add_member(RadioId radio, Point point, SiteSums& sums);
+  /// Each of these two takes one batch of radios.
+  void add_neighbors(std::span<const RadioId> radios, float site_margin_db, NearestKeys& nearest,
+                     SiteSums& sums);
+  void add_silent_radios(RadioId first_radio, float reach_m, SilentCounts& counts);
   /// Returns the nearest site, or a free one if the nearest is too far.
   std::uint8_t assign_site(Point point);
   Task<> update_range(Slicer& slicer);
