@@ -3,7 +3,7 @@
 A model that had written none of this code followed the manual with the Debian package, which `dpkg` had installed under a private root. It used real `radio` and `medium` processes on loopback, and the pages in headless Chromium at
 1280 x 800, 375 x 553 and 320 x 568. It read the code to choose faults. No person, phone or radio hardware took part.
 
-The first pass ran commit 6108c66c with 33 radios. The same model then made the fixes below, and repeated both paths with 82 radios. So nobody else has tested the fixes.
+The first pass ran commit 6108c66c with 33 radios. The same model then made the fixes below, and repeated both paths with 82 radios, except for the immediate key change and the device that changes hands. So nobody else has tested the fixes.
 
 ## What was wrong
 
@@ -18,6 +18,7 @@ The first pass ran commit 6108c66c with 33 radios. The same model then made the 
 | Replay an order. | "Not yet delivered", which the post cannot know. | "Without a receipt", as on the live page. |
 | Two members of one crew raise an emergency. | On a desktop, both were "Manzanita Hot…". | A card is as wide as its name. |
 | Open a roll call or the history on a phone, with four emergencies and a zone alert. | No row was in view. | The panel keeps 200 pixels, and the emergencies scroll. |
+| Open the history on that phone. This was found in the second pass. | The replay zoomed out to a scale of 30 km. | A low map has less padding. It has no test. |
 | `cycle_s = 5.5` | It ran as 5. | An error. A stored bundle gets the value that was in effect, and its state is converted. |
 
 A browser test also hung once under load. My first reproduction, with 84 trails after a restart, refuted the suspected cause: none began within 10 s of the recording's start.
