@@ -124,8 +124,10 @@ Task<> Disseminator::handle_second(Slicer& slicer, IncidentTimeUs time_us, bool 
   advance_time(time_us);
   state_.context.is_battery_low = is_battery_low;
   ReportWindow& window = state_.window;
-  if (const std::optional<ReportIndex> index = state_.merges.detect_merge()) {
-    restart_reports(*index);
+  const std::optional<ReportIndex> restart_index = co_await state_.merges.detect_merge(slicer);
+  if (restart_index) {
+    restart_reports(*restart_index);
+    co_await slicer.check_slice();
   }
   // The first site in a direction has no other source for the keyframes from before its discovery.
   const ColumnMask first_sites = co_await state_.sites.update_sites(slicer);

@@ -50,14 +50,14 @@ bool MergeDetector::is_current(RadioId subject) const {
          std::max<ReportIndex>(0, window_.get_last_index(subject) - context_.radio_count);
 }
 
-MergeDetector::SubjectCounts MergeDetector::count_subjects() const {
+MergeDetector::SubjectCounts MergeDetector::count_subjects(int begin, int end,
+                                                           SubjectCounts counts) const {
   const ReportIndex round_size = context_.radio_count;
   const Report absent;
   const auto get_report = [&](ReportIndex index) -> const Report& {
     return window_.contains(index) ? window_[index] : absent;
   };
-  SubjectCounts counts;
-  for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
+  for (auto subject = static_cast<RadioId>(begin); subject < static_cast<RadioId>(end); ++subject) {
     const ReportIndex index = window_.get_last_index(subject);
     const ReportIndex next_index = window_.get_next_index(subject);
     if (next_index >= 0 && index - next_index < min_gap_round_count * round_size) {
@@ -80,51 +80,57 @@ float MergeDetector::count_rounds(TimeCs since_cs) const {
   return context_.get_elapsed_s(since_cs) / static_cast<float>(context_.round_s);
 }
 
-Supply MergeDetector::select_supply() const {
+Task<Supply> MergeDetector::select_supply(Slicer& slicer) const {
   int current_count = 0;
   int other_count = 0;
   for (RadioId subject = 0; subject < context_.radio_count; ++subject) {
+    co_await slicer.check_slice(subject);
     if (sites_.find_distance_m(subject).value_or(near_distance_m) < near_distance_m) {
       ++(is_current(subject) ? current_count : other_count);
     }
   }
   // A nearby subject from the other part holds that part's tracks.
-  return other_count > max_remote_ratio * current_count ? Supply::near : Supply::remote;
+  co_return other_count > max_remote_ratio* current_count ? Supply::near : Supply::remote;
 }
 
-std::optional<ReportIndex> MergeDetector::detect_merge() {
+Task<std::optional<ReportIndex>> MergeDetector::detect_merge(Slicer& slicer) {
   if (!allows_batches(context_.radio_count)) {
-    return std::nullopt;
+    co_return std::nullopt;
   }
   const ReportIndex end_index = window_.get_end();
   if (is_round_pending_) {
     is_round_pending_ = end_index / get_tick_size() < start_tick_;
-    return is_round_pending_ ? std::nullopt
-                             : std::optional(start_tick_.value_or(0) * get_tick_size());
+    co_return is_round_pending_ ? std::nullopt
+                                : std::optional(start_tick_.value_or(0) * get_tick_size());
   }
-  const SubjectCounts counts = count_subjects();
+  SubjectCounts counts;
+  constexpr int slice_size = 256;
+  for (int begin = 0; begin < context_.radio_count; begin += slice_size) {
+    counts = count_subjects(begin, std::min(begin + slice_size, context_.radio_count), counts);
+    co_await slicer.check_slice();
+  }
   small_part_cs_ = counts.current_count < large_part_size ? context_.now_cs : small_part_cs_;
   quiet_cs_ = counts.gap_count <= max_quiet_count ? context_.now_cs : quiet_cs_;
   if (count_rounds(context_.start_cs) < min_start_round_count) {
     const bool is_complete = counts.gap_count <= max_quiet_count &&
                              count_rounds(context_.start_cs) > min_rejoin_round_count;
     supply_ = is_complete ? Supply::none : supply_;
-    return std::nullopt;
+    co_return std::nullopt;
   }
   supply_ = Supply::none;
   if (count_rounds(quiet_cs_) > 1) {
-    return std::nullopt;
+    co_return std::nullopt;
   }
   if (counts.current_count < large_part_size && counts.gap_count >= min_rejoin_gap_count) {
-    supply_ = select_supply();
-    return keyframe_index_ = end_index;
+    supply_ = co_await select_supply(slicer);
+    co_return keyframe_index_ = end_index;
   }
   // In a backlog, resumed subjects are only late, and keyframes would add to it.
   if (count_rounds(small_part_cs_) >= min_part_round_count &&
       counts.resumed_count >= large_part_size && context_.backlog_share < 1) {
     schedule_round(end_index / get_tick_size() + lead_tick_count);
   }
-  return std::nullopt;
+  co_return std::nullopt;
 }
 
 void MergeDetector::schedule_round(ReportIndex start_tick) {

@@ -4,6 +4,7 @@
 
 #include "protocol/dissemination/report_window.hpp"
 #include "protocol/dissemination/site_table.hpp"
+#include "protocol/platform/task.hpp"
 
 namespace ridgeline::core::gossip {
 
@@ -31,7 +32,7 @@ class MergeDetector {
   void clear();
   /// Call once a second. Returns the first index to keep, if the earlier reports are to be dropped
   /// now.
-  std::optional<ReportIndex> detect_merge();
+  Task<std::optional<ReportIndex>> detect_merge(Slicer& slicer);
   void fill_digest(Digest& digest) const;
   void record_received(const Digest& digest);
 
@@ -55,9 +56,10 @@ class MergeDetector {
 
   /// True if the track of `subject` lacks at most two reports.
   [[nodiscard]] bool is_current(RadioId subject) const;
-  [[nodiscard]] SubjectCounts count_subjects() const;
+  /// Returns `counts` plus those of the subjects from `begin` up to `end`.
+  [[nodiscard]] SubjectCounts count_subjects(int begin, int end, SubjectCounts counts) const;
   [[nodiscard]] float count_rounds(TimeCs since_cs) const;
-  [[nodiscard]] Supply select_supply() const;
+  Task<Supply> select_supply(Slicer& slicer) const;
   [[nodiscard]] ReportIndex get_tick_size() const;
   void schedule_round(ReportIndex start_tick);
 
