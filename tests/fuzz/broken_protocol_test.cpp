@@ -1,11 +1,13 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
 #include "fuzz/broken_node.hpp"
 #include "fuzz/fault_search.hpp"
+#include "fuzz/random_scenario.hpp"
 
 namespace ridgeline {
 namespace {
@@ -63,6 +65,26 @@ void demote_to_recovered(MapEntry& entry) {
 
 TEST(BrokenProtocolTest, UnchangedProtocolPasses) {
   EXPECT_THAT(find_failure_kinds(keep_entry), IsEmpty());
+}
+
+// The scorer trusts the view keys of a node. A `BrokenNode` has none, so each of its entries is
+// read.
+TEST(BrokenProtocolTest, ViewKeysChangeNoReportUnderRandomFaults) {
+  SimulationOptions options;
+  options.thread_count = 1;
+  int run_count = 0;
+  for (std::uint64_t seed = first_flag_seed; run_count < 25; ++seed) {
+    const Scenario scenario = draw_scenario(seed);
+    if (scenario.get_radio_count() > 20) {
+      continue;
+    }
+    ++run_count;
+    const Report expected = run_broken_protocol(scenario, keep_entry);
+    Report actual = run_simulation(scenario, Protocol(default_protocol_name), options);
+    actual.protocol_name = expected.protocol_name;
+    ASSERT_EQ(convert_report_to_json(actual).dump(1), convert_report_to_json(expected).dump(1))
+        << "seed=" << seed;
+  }
 }
 
 TEST(BrokenProtocolTest, RadiusThatDoesNotGrowFails) {
