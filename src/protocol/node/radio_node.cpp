@@ -413,10 +413,11 @@ void RadioNode::plan_tick(LocalTimeUs now_us) {
 Task<> RadioNode::run_tick(Slicer& slicer, LocalTimeUs now_us) {
   const bool was_paused = now_us - tick_us_ > min_pause_us;
   plan_tick(now_us);
-  if (const std::optional<IncidentTimeS> now_s = get_verified_time_s(now_us)) {
-    radio_.emergency.handle_verified_time(*now_s);
-    radio_.table.bound_provisional_raises(*now_s);
+  const std::optional<IncidentTimeS> verified_s = get_verified_time_s(now_us);
+  if (verified_s) {
+    radio_.emergency.handle_verified_time(*verified_s);
   }
+  radio_.table.bound_provisional_raises(now_us, verified_s);
   // A deadline that has passed during the pause must not release any track.
   if (was_paused && radio_.clock.has_time()) {
     reconciler_.handle_discontinuity(now_us);

@@ -42,7 +42,8 @@ bool SubjectTable::merge_notice(RadioId subject, const Notice& notice) {
   NoticeState& state = notices_[subject];
   const Notice joined =
       cleared_lineages_.resolve_merge(subject, state.notice, merge_notices(state.notice, notice));
-  has_unbounded_raise_ |= joined.is_provisional_raise && joined.latest_time_s == 0;
+  has_unbounded_raise_ |=
+      joined.is_provisional_raise && joined.latest_time_s == 0 && joined != state.notice;
   if (joined == state.notice || joined.time_s == 0) {
     if (joined.latest_time_s != state.notice.latest_time_s ||
         joined.is_first_raise != state.notice.is_first_raise) {
@@ -59,14 +60,23 @@ bool SubjectTable::merge_notice(RadioId subject, const Notice& notice) {
   return true;
 }
 
-void SubjectTable::bound_provisional_raises(IncidentTimeS now_s) {
-  if (now_s <= 0 || now_s > max_verified_time_s || !std::exchange(has_unbounded_raise_, false)) {
+void SubjectTable::bound_provisional_raises(LocalTimeUs now_us,
+                                            std::optional<IncidentTimeS> now_s) {
+  if (std::exchange(has_unbounded_raise_, false)) {
+    unbounded_raise_us_ = now_us;
+  }
+  if (!unbounded_raise_us_ || !now_s || *now_s <= 0 || *now_s > max_verified_time_s) {
     return;
   }
+  // This understates the age at any drift of the local clock.
+  constexpr LocalTimeUs max_local_second_us = microseconds_per_second + 1000;
+  const auto bound_s =
+      *now_s - static_cast<IncidentTimeS>((now_us - *unbounded_raise_us_) / max_local_second_us);
+  unbounded_raise_us_.reset();
   for (RadioId subject = 0; subject < get_size(); ++subject) {
     Notice& notice = notices_[subject].notice;
     if (notice.is_provisional_raise && notice.latest_time_s == 0) {
-      notice.latest_time_s = now_s;
+      notice.latest_time_s = std::clamp(notice.time_s, bound_s, *now_s);
       mark_changed(subject);
     }
   }

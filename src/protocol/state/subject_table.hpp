@@ -40,8 +40,9 @@ class SubjectTable {
   bool merge_anchor(RadioId subject, const Track& track);
   /// The only way to change a notice; see `merge_notices`. Returns true if it has changed.
   bool merge_notice(RadioId subject, const Notice& notice);
-  /// Sets each missing `Notice::latest_time_s` to `now_s`, which must be verified.
-  void bound_provisional_raises(IncidentTimeS now_s);
+  /// Sets each missing `Notice::latest_time_s` to the time of the first call after the last such
+  /// raise has arrived, once there is a verified `now_s`. Call once a second.
+  void bound_provisional_raises(LocalTimeUs now_us, std::optional<IncidentTimeS> now_s);
 
   /// The clock has stepped, so no held track is a base. Tracks from
   /// before `time_s` may be too late by `error_level`; see `BackwardStep`. One leap-second
@@ -119,7 +120,9 @@ class SubjectTable {
   std::vector<bool> is_corrected_base_;
   ClearedLineages cleared_lineages_;
   int notice_count_ = 0;
+  /// A raise without a bound has arrived since the last tick; the tick after the last such arrival.
   bool has_unbounded_raise_ = false;
+  std::optional<LocalTimeUs> unbounded_raise_us_;
   std::uint64_t notices_hash_ = 0;
   OrderTable orders_{context_.provisioning.radio_count, context_.get_own_id()};
 };
