@@ -215,8 +215,8 @@ void TrackFetcher::start_pass_if_due(LocalTimeUs now_us, const PeerTable::Peer& 
   // The channel may be congested later, so old storage is checked from the first pass on.
   const bool is_broadcast_due =
       (is_deadline_near(now_us) && pass_.end_us >= final_us && broadcast_us_ < final_us) ||
-      (radio_.view.may_have_lost_positions() && !airtime_.is_congested() && now_us < final_us &&
-       broadcast_us_ < now_us - routine_pass_interval_us);
+      (radio_.view.may_have_lost_positions() && !airtime_.is_congested() && !is_common_restart() &&
+       now_us < final_us && broadcast_us_ < now_us - 2 * routine_pass_interval_us);
   const bool is_broadcast = has_ended && is_broadcast_due &&
                             airtime_.has_airtime(TrafficClass::query) && is_different &&
                             radio_.context.layout.get_group_size() == 1;
