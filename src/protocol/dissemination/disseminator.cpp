@@ -58,6 +58,7 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.sites.clear();
   state_.anchors.clear();
   state_.requester.clear();
+  state_.merges.clear();
   state_.startup.clear();
   state_.notices.clear();
   state_.conflicts.clear();
@@ -68,6 +69,19 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   receiver_.clear();
   advance_time(time_us);
   state_.comparator.postpone_checksum();
+}
+
+void Disseminator::restart_reports(ReportIndex start_index) {
+  state_.context.start_cs = state_.context.now_cs;
+  state_.window.drop_reports(start_index);
+  state_.anchors.clear();
+  state_.requester.clear();
+  state_.startup.clear();
+  if (state_.merges.get_supply() == Supply::none) {
+    state_.load.expect_keyframes();
+  }
+  state_.lagging_columns = 0;
+  receiver_.clear();
 }
 
 void Disseminator::update_active_count() {
@@ -110,6 +124,11 @@ Task<> Disseminator::handle_second(Slicer& slicer, IncidentTimeUs time_us, bool 
   advance_time(time_us);
   state_.context.is_battery_low = is_battery_low;
   ReportWindow& window = state_.window;
+  const std::optional<ReportIndex> restart_index = co_await state_.merges.detect_merge(slicer);
+  if (restart_index) {
+    restart_reports(*restart_index);
+    co_await slicer.check_slice();
+  }
   // The first site in a direction has no other source for the keyframes from before its discovery.
   const ColumnMask first_sites = co_await state_.sites.update_sites(slicer);
   if (first_sites != 0) {
@@ -210,7 +229,8 @@ ReportPolicy Disseminator::get_report_policy(ReportIndex index) const {
           ? state_.echoed_index
           : std::max(state_.echoed_index, audible_index_);
   return {state_.load.get_slack_level(false), state_.load.get_slack_level(true),
-          delivered_index < previous_index || state_.window.has_own_conflict(index)};
+          delivered_index < previous_index || state_.merges.requires_keyframe(index) ||
+              state_.window.has_own_conflict(index)};
 }
 
 void Disseminator::handle_own_report(IncidentTimeUs time_us, ReportIndex index, Codeword codeword) {

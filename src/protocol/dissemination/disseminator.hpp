@@ -58,6 +58,8 @@ class Disseminator {
   [[nodiscard]] const ReportWindow& get_window() const { return state_.window; }
   /// True if reports are so late that each radio finds other subjects silent.
   [[nodiscard]] bool has_backlog() const;
+  /// True if the `TrackFetcher` is to fetch the live tracks; see `MergeDetector`.
+  [[nodiscard]] bool is_catching_up() const { return state_.merges.get_supply() == Supply::near; }
   [[nodiscard]] float get_price() const { return state_.load.get_price(); }
   [[nodiscard]] int get_neighbor_count() const { return state_.sites.get_neighbor_count(); }
   [[nodiscard]] float get_contender_count() const {
@@ -80,6 +82,8 @@ class Disseminator {
   }
 
  private:
+  /// Continues from `start_index` as after a boot; see `MergeDetector`.
+  void restart_reports(ReportIndex start_index);
   /// Adapts the rules to the number of radios that report.
   void update_active_count();
   /// Advances the window to `time_us`, and at least to the end of `period`.

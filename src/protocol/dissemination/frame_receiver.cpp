@@ -163,6 +163,7 @@ Task<> FrameReceiver::receive_frame(Slicer& slicer, Period period, RadioId sende
   }
   sender.is_near = sites.find_distance_m(sender_id).value_or(near_distance_m) < near_distance_m;
   state_.conflicts.record_received(*digest);
+  state_.merges.record_received(*digest);
   state_.notices.record_received(*digest, sender.unreached);
   state_.orders.record_received(*digest, sender.site, sender.unreached);
   co_await slicer.check_slice();
@@ -408,6 +409,7 @@ inline void FrameReceiver::read_offer(const Digest& digest, const DigestEntry& e
     state_.sites.record_supply(sender.id);
   }
   report.is_offered = true;
+  report.was_offered_in_time = report.was_offered_in_time || !state_.window.is_old(index);
   state_.window.request_report(index);
 }
 

@@ -60,7 +60,10 @@ void TrackFetcher::restart(LocalTimeUs now_us) {
   pacer_.restart(now_us);
   is_queried_.assign(is_queried_.size(), false);
   // A radio that has recovered leaves later gaps to the comparisons.
-  if (demand_.is_recovering) {
+  if (demand_.is_catching_up) {
+    was_live_.assign(was_live_.size(), false);
+    pass_ = {};
+  } else if (demand_.is_recovering) {
     pass_ = {};
     completed_pass_count_ = 0;
   }
@@ -87,7 +90,7 @@ bool TrackFetcher::is_common_restart() const {
 }
 
 bool TrackFetcher::is_urgent() const {
-  return demand_.lacking_count > 0 ||
+  return demand_.lacking_count > 0 || demand_.is_catching_up ||
          (!has_completed_pass() && radio_.view.may_have_lost_positions());
 }
 
@@ -123,7 +126,8 @@ bool TrackFetcher::has_final_remainder(LocalTimeUs now_us) const {
 void TrackFetcher::update_timers(LocalTimeUs now_us) {
   const bool is_overdue = !has_completed_pass() && !radio_.view.is_first_run() &&
                           now_us - max_overdue_us < demand_.deadline_us;
-  if (!(demand_.is_recovering || is_overdue || is_last_check_due(now_us)) ||
+  if (!(demand_.is_recovering || is_overdue || is_last_check_due(now_us) ||
+        demand_.is_catching_up) ||
       !table_.is_comparable(EntryKind::track)) {
     due_us_ = no_timeout;
     return;
@@ -211,8 +215,8 @@ void TrackFetcher::start_pass_if_due(LocalTimeUs now_us, const PeerTable::Peer& 
   // The channel may be congested later, so old storage is checked from the first pass on.
   const bool is_broadcast_due =
       (is_deadline_near(now_us) && pass_.end_us >= final_us && broadcast_us_ < final_us) ||
-      (radio_.view.may_have_lost_positions() && !airtime_.is_congested() && now_us < final_us &&
-       broadcast_us_ < now_us - routine_pass_interval_us);
+      (radio_.view.may_have_lost_positions() && !airtime_.is_congested() && !is_common_restart() &&
+       now_us < final_us && broadcast_us_ < now_us - 2 * routine_pass_interval_us);
   const bool is_broadcast = has_ended && is_broadcast_due &&
                             airtime_.has_airtime(TrafficClass::query) && is_different &&
                             radio_.context.layout.get_group_size() == 1;
@@ -226,7 +230,7 @@ void TrackFetcher::start_pass_if_due(LocalTimeUs now_us, const PeerTable::Peer& 
   const bool is_last =
       is_last_check_due(now_us) && pass_.end_us < now_us - repeated_pass_interval_us;
   if (pass_.start_us == -no_timeout || is_second || (is_due && difference_us_ > pass_.end_us) ||
-      is_final || is_broadcast || is_repeated || is_last) {
+      is_final || is_broadcast || is_repeated || is_last || (demand_.is_catching_up && has_ended)) {
     pass_ = {now_us, no_timeout, is_broadcast};
     broadcast_us_ = is_broadcast ? now_us : broadcast_us_;
     is_due_.assign(is_due_.size(), true);

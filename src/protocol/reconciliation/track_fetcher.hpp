@@ -15,6 +15,8 @@ namespace ridgeline::core {
 /// What `ReleasePolicy` needs of the `TrackFetcher`.
 struct TrackDemand {
   bool is_recovering = false;
+  /// The radio has rejoined the mesh, and hundreds of its tracks are stale.
+  bool is_catching_up = false;
   /// A radio has stated a newer track, which has yet to arrive.
   bool has_dispute = false;
   /// The last neighbor that has stated such a track over a strong link.
