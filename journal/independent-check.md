@@ -472,6 +472,7 @@ too busy to tell a late timer from a late protocol.
    that give each fault its own host and spare one. At about 16 radios per core, they need 6 cores each.
 2. Do 2,000 real radios on the current protocol keep them through a departure of all and the loss of a host, do they match the simulator, and does the medium miss under 0.01% of the deadlines?
    That takes 16 hosts of 8 cores, since 62 radios per core were [too many](real-time-medium.md#why-62-radios-per-core-are-too-many).
+3. Do both answers still hold after the protocol's later changes, and does the largest roster that the simulator holds, 3,000 radios, run as it does there? That takes 24 more hosts of 8 cores.
 
 ### Why `rebuild` fails at six hops
 
@@ -493,6 +494,21 @@ gives the same result for the same faults: 63,602 violations against 68,119 on s
 | Those and 16 restarts with old or empty storage | 0 | 79 / 101 |
 | Those and 4 radios that die | 0 | 104 / 115 |
 | All of these, 5 pauses and an order; three channel seeds | 65 to 2,588 | 125 to 144 / 146 to 160 |
+
+**An order makes it much worse.** On seed 904, half of the radios restart at 321 s, and an order to everyone follows 11 s later. The processes had 667,996 violations without one late frame, and the simulator 853,548.
+Without the orders it has 8,375. An earlier run of the same faults, without orders and at commit fd0200a, had 1,390. Receipts take 440 B per radio in the worst minute.
+
+I tried to make receipts yield while many radios contend, on the protocol with airtime shares, and with only the order to everyone. Each cell has channel seeds 904 and 1:
+
+| blocks of receipts in a digest | `rebuild` | late order statements |
+|---|---|---|
+| Unchanged | 166,896 and 162,240 | 0 and 0 |
+| Above 10 contenders only one, after a wait that grows with them | 54,519 and 62,570 | 1,972 and 1,222 |
+| None above 25 contenders | 54,355 and 56,997 | 5,718 and 5,197 |
+| Almost never any | 18,437 and 12,952 | 18,964 and 14,799 |
+| No order at all | 876 and 311 | |
+
+Each variant trades one broken promise for two, so none was kept. Not tried: sending receipts only toward the post, instead of to every radio.
 
 ### Skipped slots
 
