@@ -57,7 +57,7 @@ constexpr float max_utility_weight = 128;
 /// The utility counts the oldest demand, up to about one frame of it.
 constexpr float utility_backlog_bits = 2000;
 /// Beyond this latency on the reference path, all radios have much demand, and the unit grows.
-constexpr float unit_utility_latency_s = 15;
+constexpr float unit_utility_latency_s = 8;
 /// A report's utility doubles up to this age.
 constexpr float utility_age_s = 16;
 /// For each overdue own request, unless all radios have a backlog.

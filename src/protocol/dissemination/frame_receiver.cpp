@@ -26,7 +26,8 @@ constexpr float request_wait_s = 3;
 constexpr int unserved_row_factor = 2;
 /// A sender is lagging if it lacks this many held reports that are older than half a round.
 constexpr int min_lagging_report_count = 32;
-/// Batches can also leave a whole crew behind. Its strong neighbors serve it from this count.
+/// A large roster can leave a crew or a lone radio behind. Its strong neighbors serve it from this
+/// count.
 constexpr int min_remote_lagging_count = 400;
 constexpr float min_remote_margin_db = 12;
 /// A responder that is heard with this margin probably holds the same tracks.
@@ -342,9 +343,10 @@ Task<> FrameReceiver::read_entries(Slicer& slicer, const Digest& digest, const S
   }
   const int lagging_count = totals.lagging_count;
   state_.lagging_columns &= ~sender.column;
-  const bool is_remote_lagging = state_.context.backlog_share > 0 &&
-                                 lagging_count >= min_remote_lagging_count &&
-                                 state_.sites.get_margin_db(sender.id) >= min_remote_margin_db;
+  const bool is_remote_lagging =
+      (state_.context.backlog_share > 0 || state_.context.get_utility_share() > 0) &&
+      lagging_count >= min_remote_lagging_count &&
+      state_.sites.get_margin_db(sender.id) >= min_remote_margin_db;
   if ((sender.is_near && lagging_count >= min_lagging_report_count) || is_remote_lagging) {
     state_.lagging_columns |= sender.column;
   }
