@@ -68,7 +68,6 @@ constexpr float priority_exponent = 2;
 constexpr float requester_share = 0.08;
 constexpr int min_utility_site_count = 4;
 
-constexpr int suppress = 1;
 float square(float value) { return value * value; }
 
 }  // namespace
@@ -214,7 +213,7 @@ inline bool DemandScanner::add_request(ReportIndex index, ReportStatus status, T
     return false;
   }
   const float wait_s = to_seconds(time_cs - report.since_cs);
-  if (wait_s < 0 || merges_.is_round_pending() || (suppress>0 && merges_.get_supply()==Supply::remote && (status == ReportStatus::baseless || (suppress>1 && window_.is_old(successor)))) ||
+  if (wait_s < 0 || merges_.is_round_pending() ||
       (status == ReportStatus::baseless && startup_.is_far_behind())) {
     return false;
   }

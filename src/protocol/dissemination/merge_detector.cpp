@@ -18,7 +18,6 @@ constexpr int max_quiet_count = 30;
 /// A radio of a small part rejoins from this many gaps. That lasts until they are few, and at least
 /// for the next constant.
 constexpr int min_rejoin_gap_count = 300;
-constexpr int min_lag_gap_count = 200;
 constexpr float min_rejoin_round_count = 2;
 /// For this long after a start, the window has the keyframes that close the gaps.
 constexpr float min_start_round_count = 6;
@@ -112,10 +111,8 @@ std::optional<ReportIndex> MergeDetector::detect_merge() {
     supply_ = is_complete ? Supply::none : supply_;
     return std::nullopt;
   }
-  const int min_gap_count = supply_ == Supply::remote ? max_quiet_count : min_lag_gap_count;
   supply_ = Supply::none;
   if (count_rounds(quiet_cs_) > 1) {
-    supply_ = counts.gap_count > min_gap_count ? Supply::remote : Supply::none;
     return std::nullopt;
   }
   if (counts.current_count < large_part_size && counts.gap_count >= min_rejoin_gap_count) {
