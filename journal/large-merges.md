@@ -39,6 +39,7 @@ a sudden onset, decoded reports of 150 subjects whose earlier ones no neighbor h
 | The track fetcher for a whole crew or division | Worst 0.12 and 0.37. They have no holder within reach of a low power | 87b6c3a0 |
 | Missing sets for 100 scattered radios | 92% to 96% live. A hundred responders each send 42 frames at full power | d5c9b24f |
 | Radios that a backlog has left behind rejoin too | `area-2000` 88% live against 93%, and they fell behind again | 941f522a |
+| They only send missing sets | 95.9% live over 560 s against 95.3%. 50 radios never completed their map, against 64 | 1d351bc4 |
 
 ## What stands in the way
 

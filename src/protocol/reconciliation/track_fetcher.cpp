@@ -95,7 +95,7 @@ bool TrackFetcher::is_urgent() const {
 }
 
 bool TrackFetcher::is_deadline_near(LocalTimeUs now_us) const {
-  return now_us < demand_.deadline_us + deadline_margin_us &&
+  return now_us - deadline_margin_us < demand_.deadline_us &&
          now_us + final_pass_us > demand_.deadline_us;
 }
 
