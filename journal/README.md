@@ -35,6 +35,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 - [Many emergency flags at once](mass-emergencies.md)
 - [One reconciler for flags and last known positions](reconciler.md)
 - [Margin for the reconciler](reconciler-margin.md)
+- [Airtime shares for the unslotted frames](airtime-shares.md)
 - [Catch-up after a restart, and a bound on the reconciler's traffic](track-fetcher.md)
 - [Orders and the roll call](orders.md)
 - [Orders and history under faults](orders-and-history-under-faults.md)

@@ -32,6 +32,32 @@ TEST_F(ClearedLineagesTest, RadioThatHeldBothClearsEndsTheRestoredRaiseOnItsHold
   EXPECT_EQ(merge_notices(second_clear, held), held);
 }
 
+TEST_F(ClearedLineagesTest, ClearAfterTheVerifiedRaiseEndsItsRestoredCopy) {
+  receive_notice(first_raise);
+  receive_notice({30, true, 0, first_raise.lineage, first_raise.lineage_root});
+  receive_notice(second_clear);
+  receive_notice(merge_notices(first_raise, second_clear));
+  EXPECT_FALSE(held.is_raised);
+}
+
+TEST_F(ClearedLineagesTest, ClearAfterTheBoundEndsACopyWithoutABound) {
+  Notice bounded_raise = first_raise;
+  bounded_raise.latest_time_s = 30;
+  receive_notice(bounded_raise);
+  receive_notice(second_clear);
+  receive_notice(merge_notices(first_raise, second_clear));
+  EXPECT_FALSE(held.is_raised);
+}
+
+TEST_F(ClearedLineagesTest, RaiseThatAnOlderClearReplacedBeforeItsSyncWins) {
+  Notice unmarked_raise = first_raise;
+  unmarked_raise.is_provisional_raise = false;
+  receive_notice(unmarked_raise);
+  receive_notice(second_clear);
+  receive_notice(first_raise);
+  EXPECT_TRUE(held.is_raised);
+}
+
 TEST_F(ClearedLineagesTest, RaiseWinsWithoutItsOwnClear) {
   receive_notice(second_clear);
   receive_notice(first_raise);
