@@ -24,9 +24,9 @@ TEST(CollisionTest, SmallRosterStartsWithoutACollisionCollapse) {
   EXPECT_EQ(count_violations(scenario, Check::rebuild), 0);
 }
 
-// All 171 radios raise their flags, and restart 45 s later.
+// All 122 radios raise their flags during a boot loop, and need 14 dB to capture a frame.
 TEST(ExpectedFailureCodedTest, FlagsArriveInTimeAfterAMassRestart) {
-  Scenario scenario = draw_scenario(31'000'225);
+  Scenario scenario = draw_scenario(45'001'147);
   scenario.duration_s = 340;
   expect_known_violation(scenario, Check::emergency);
 }

@@ -256,9 +256,9 @@ std::uint8_t TrackFetcher::find_query_power_index(const PeerTable::Peer& peer,
       interference_margin_db +
       margin_db_per_failure * static_cast<float>(std::max<int>(failure_level_, peer.failure_count));
   const RadioParameters& radio = radio_.context.provisioning.radio;
-  // Where long slots are scarce, a frame at full power would wait for an idle one.
   const bool is_broadcast =
       includes_due ? pass_.is_broadcast : demand_.has_dispute && query_.power_index > 0;
+  // A frame at full power would wait for airtime, or for an idle long slot where those are scarce.
   const bool avoids_full_power =
       (radio_.context.layout.get_group_size() > 1 || !airtime_.has_airtime(TrafficClass::query)) &&
       find_power_index(radio, peer.rssi_dbm) > 0;
