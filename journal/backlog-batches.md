@@ -39,6 +39,9 @@ It then loses every later round of them too, and consecutive batches name other 
 | No missing sets and no track comparisons while the backlog drains | fires: a lag of 41 s against 10 s at 180 s. area: receptions fell from 1.6 to 1.0 per second when the comparisons resumed |
 | Batches only while reports are late | 100 restarts among 2,000 had 3,165 `rebuild` violations without, and none with it. A restarted radio has anchors and no old codewords, so it decodes no batch |
 
+Access by utility later made the rule of 12 dB harmful: a crew with only weak links was nobody's site, and so added to nobody's utility. Without the rule, area is 96.2% live over 400 s
+on seed 1 (92.4% over 330 s with it), and 94.7% against 91.4% on seed 2. It was deleted.
+
 ## What failed
 
 | attempt | result | commit |

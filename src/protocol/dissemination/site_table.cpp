@@ -17,11 +17,6 @@ constexpr float update_interval_s = 2.5;
 constexpr float site_radius_m = 220;
 /// A weaker neighbor forms a site only if it is the nearest one in its quadrant.
 constexpr float min_site_margin_db = 4.5;
-/// In a large roster's backlog, weak neighbors lose most frames to interference, and have nearer
-/// suppliers if the neighbors are many. The margin rises to this one between the next two counts.
-constexpr float dense_site_margin_db = 12;
-constexpr float sparse_site_neighbor_count = 50;
-constexpr float dense_site_neighbor_count = 200;
 /// A hub hears this share of the roster.
 constexpr float min_hub_share = 0.25;
 constexpr float hub_timeout_round_count = 2;
@@ -90,18 +85,11 @@ float SiteTable::measure_distance_m(RadioId radio) const {
   return point && own_point_ ? get_distance_m(*own_point_, *point) : -1;
 }
 
-float SiteTable::get_site_margin_db() const {
-  const float density = (static_cast<float>(get_neighbor_count()) - sparse_site_neighbor_count) /
-                        (dense_site_neighbor_count - sparse_site_neighbor_count);
-  return std::lerp(min_site_margin_db, dense_site_margin_db,
-                   context_.backlog_share * std::clamp(density, 0.0F, 1.0F));
-}
-
 void SiteTable::record_frame(RadioId sender, float margin_db) {
   Neighbor& neighbor = neighbors_[sender];
   if (!neighbor.is_listed) {
     neighbor = {.first_heard_cs = context_.now_cs, .margin_db = margin_db, .is_listed = true};
-    has_new_neighbor_ |= margin_db >= get_site_margin_db();
+    has_new_neighbor_ |= margin_db >= min_site_margin_db;
     neighbor_ids_.push_back(sender);
   }
   neighbor.margin_db = (neighbor.margin_db + margin_db) / 2;
@@ -174,8 +162,7 @@ inline void SiteTable::add_member(RadioId radio, Point point, SiteSums& sums) {
 
 /// The neighbors' distances and margins are unpredictable, so the first loop has no branch on them.
 [[gnu::noinline]] void SiteTable::add_neighbors(std::span<const RadioId> radios,
-                                                float site_margin_db, NearestKeys& nearest,
-                                                SiteSums& sums) {
+                                                NearestKeys& nearest, SiteSums& sums) {
   std::array<std::pair<RadioId, Point>, batch_size> members;
   std::size_t member_count = 0;
   const Point own_point = *own_point_;
@@ -195,7 +182,7 @@ inline void SiteTable::add_member(RadioId radio, Point point, SiteSums& sums) {
                                      -static_cast<std::uint32_t>(margin_db >= min_reach_margin_db);
     reach_m_[quadrant] = std::max(reach_m_[quadrant], std::bit_cast<float>(reach_bits));
     members[member_count] = {radio, *point};
-    member_count += margin_db >= site_margin_db ? 1 : 0;
+    member_count += margin_db >= min_site_margin_db ? 1 : 0;
   }
   for (const auto& [radio, point] : std::span(members).first(member_count)) {
     add_member(radio, point, sums);
@@ -230,12 +217,11 @@ Task<ColumnMask> SiteTable::update_sites(Slicer& slicer) {
   nearest.fill(no_nearest_key);
   reach_m_ = {};
   established_sites_ = 0;
-  const float site_margin_db = get_site_margin_db();
   for (std::size_t first = 0; first < neighbor_ids_.size(); first += batch_size) {
     co_await slicer.check_slice();
     add_neighbors(
         std::span(neighbor_ids_).subspan(first, std::min(batch_size, neighbor_ids_.size() - first)),
-        site_margin_db, nearest, sums);
+        nearest, sums);
   }
   ColumnMask first_sites = 0;
   for (std::size_t quadrant = 0; quadrant < quadrant_count; ++quadrant) {
@@ -247,7 +233,7 @@ Task<ColumnMask> SiteTable::update_sites(Slicer& slicer) {
     const auto distance_m =
         std::bit_cast<float>(static_cast<std::uint32_t>(nearest[quadrant] >> 32U));
     const auto radio = static_cast<RadioId>(nearest[quadrant]);
-    if (neighbors_[radio].margin_db < site_margin_db) {
+    if (neighbors_[radio].margin_db < min_site_margin_db) {
       add_member(radio, *find_point(radio), sums);
     }
     reach_m_[quadrant] = std::max(reach_m_[quadrant], distance_m);

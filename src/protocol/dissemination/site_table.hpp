@@ -108,12 +108,10 @@ class SiteTable {
   /// Returns -1 for no distance. A `std::optional<float>` is returned through memory, which stalls.
   [[nodiscard]] float measure_distance_m(RadioId radio) const;
   /// Returns the margin from which a neighbor forms a site.
-  [[nodiscard]] float get_site_margin_db() const;
   void set_column(std::size_t column, Point point, float population);
   void add_member(RadioId radio, Point point, SiteSums& sums);
   /// Each of these two takes one batch of radios.
-  void add_neighbors(std::span<const RadioId> radios, float site_margin_db, NearestKeys& nearest,
-                     SiteSums& sums);
+  void add_neighbors(std::span<const RadioId> radios, NearestKeys& nearest, SiteSums& sums);
   void add_silent_radios(RadioId first_radio, float reach_m, SilentCounts& counts);
   /// Returns the nearest site, or a free one if the nearest is too far.
   std::uint8_t assign_site(Point point);
