@@ -34,9 +34,8 @@ TEST(AccuracyTest, RadiiKeepTheirLimitAtSixHops) {
       "foot_radius_p95_m");
 }
 
-TEST(ExpectedFailureAccuracyTest, MedianRadiusKeepsItsLimitOverRidges) {
-  expect_missed_limit(simulate_suite_case("ridges-c.toml", {"duration_s=420"}),
-                      "foot_radius_p50_m");
+TEST(AccuracyTest, MedianRadiusKeepsItsLimitOverRidges) {
+  expect_kept_limit(simulate_suite_case("ridges-c.toml", {"duration_s=420"}), "foot_radius_p50_m");
 }
 
 TEST(AccuracyTest, CrewBehindFiveSingleRelaysStaysLive) {
@@ -50,8 +49,8 @@ TEST(AccuracyTest, RadiiKeepTheirLimitAmongTwoThousandRadios) {
       "foot_radius_p95_m");
 }
 
-TEST(ExpectedFailureAccuracyTest, TrafficKeepsItsLimitOnFlatGround) {
-  expect_missed_limit(simulate_suite_case("reference.toml", {}), "bytes_per_radio_minute");
+TEST(AccuracyTest, TrafficKeepsItsLimitOnFlatGround) {
+  expect_kept_limit(simulate_suite_case("reference.toml", {}), "bytes_per_radio_minute");
 }
 
 TEST(ExpectedFailureAccuracyTest, TrafficKeepsItsLimitOverRidges) {

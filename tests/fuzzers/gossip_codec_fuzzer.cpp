@@ -3,6 +3,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "fuzzers/fuzz_support.hpp"
 #include "protocol/dissemination/payload_planner.hpp"
@@ -39,6 +40,9 @@ void check_ranges(const Digest& digest, const core::Context& context) {
   for (const core::NoticeEntry& entry : digest.notices) {
     require(entry.subject < radio_count, "a notice's subject is below radio_count");
   }
+  for (const core::gossip::ChunkEntry& entry : digest.chunks) {
+    require(entry.index < core::gossip::count_chunks(radio_count), "a chunk is within the table");
+  }
   const core::OrderLayout layout(radio_count);
   for (const auto& [index, value] : digest.orders) {
     require(index < layout.get_entry_count() &&
@@ -56,13 +60,27 @@ bool has_same_content(const Digest& left, const Digest& right) {
   return list_fields(left) == list_fields(right);
 }
 
+/// Returns a table of epoch 0, if the roster has tables.
+core::gossip::SectorTable make_sector_table(int radio_count) {
+  core::gossip::SectorTable table(radio_count);
+  if (core::gossip::count_chunks(radio_count) > 0) {
+    for (std::size_t subject = 0; std::cmp_less(subject, radio_count); ++subject) {
+      table.set_sector(subject, subject % core::gossip::sector_count);
+    }
+    table.complete_table(0);
+  }
+  return table;
+}
+
 void run_input(FuzzedDataProvider input) {
   static std::array<GossipFrameCodec, 4> codecs = {
       GossipFrameCodec(make_provisioning(2)), GossipFrameCodec(make_provisioning(12)),
       GossipFrameCodec(make_provisioning(400)), GossipFrameCodec(make_provisioning(6000))};
   const GossipFrameCodec& frame_codec = codecs.at(input.ConsumeIntegralInRange(0, 3));
-  const core::gossip::MessageCodec& codec = frame_codec.get_message_codec();
   const core::Context& context = frame_codec.get_context();
+  const core::ReportCode code(context.settings);
+  const std::array tables = {make_sector_table(context.schedule.get_radio_count())};
+  const core::gossip::MessageCodec codec(context, code, UINT16_MAX, tables);
   const core::Period period = input.ConsumeBool() ? input.ConsumeIntegral<std::uint8_t>()
                                                   : input.ConsumeIntegralInRange(0, 1'000'000);
   std::optional<core::Codeword> codeword;

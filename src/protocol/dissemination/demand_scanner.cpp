@@ -21,18 +21,22 @@ constexpr float saturated_urgency = 2;
 /// An old report weighs more, by the square of its age in this unit.
 constexpr float age_scale_s = 6;
 constexpr float max_scaled_age = 2.5;
-constexpr float weight_per_bit = 0.4;
+/// A report counts as having waited this much longer. Otherwise the first radio that can pass on a
+/// fresh batch would let its slot go by.
+constexpr float wait_offset_s = 1;
 constexpr float request_weight = 14;
 constexpr float anchor_request_weight = 30;
 constexpr float fresh_anchor_weight = 20;
 /// A small roster has few slots for a digest to ride on, and an idle channel.
-constexpr float small_roster_exponent = 1.6;
+constexpr float small_roster_exponent = 1.25;
 constexpr float large_roster_exponent = 0.5;
 /// A radio with few neighbors has few other senders whose slots it could wait for.
 constexpr float sparse_neighbor_count = 60;
 
-/// A step's bits count less than a keyframe's.
+/// The shares with which a codeword's bits count. If each 25 keyframes of a cold start justified an
+/// extra frame, most of those would collide. Grouped slots have no other way to carry them.
 constexpr float step_backlog_share = 0.6;
+constexpr float keyframe_backlog_share = 0.33;
 /// For each own request for an anchor that has waited for the next constant.
 constexpr float anchor_request_backlog_bits = 14;
 constexpr float min_backlog_anchor_wait_s = 1.5;
@@ -108,6 +112,7 @@ Task<Backlog> DemandScanner::collect_backlog(Slicer& slicer, TimeCs time_cs) {
   requester_.add_backlog(time_cs, backlog);
   startup_.add_backlog(time_cs, backlog);
   conflicts_.add_backlog(backlog);
+  sectors_.add_backlog(time_cs, backlog);
   notices_.add_backlog(time_cs, backlog);
   orders_.add_backlog(time_cs, backlog);
   utility_weight_ = get_utility_weight(backlog);
@@ -170,7 +175,8 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
   const auto width = static_cast<float>(report.width);
   backlog.max_site_wait_s =
       std::max(backlog.max_site_wait_s, (report.demand & site_columns) != 0 ? wait_s : 0);
-  backlog.bit_count += width * (report.is_keyframe ? 1 : step_backlog_share);
+  const float keyframe_share = context_.layout.get_group_size() > 1 ? 1 : keyframe_backlog_share;
+  backlog.bit_count += width * (report.is_keyframe ? keyframe_share : step_backlog_share);
   if (backlog.bit_count < utility_backlog_bits && context_.large_roster_share > 0) {
     const float age_s = static_cast<float>((window_.get_end() - index) * context_.round_s) /
                         static_cast<float>(context_.radio_count);
@@ -188,11 +194,10 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
                                                  (reference_round_s / age_scale_s) /
                                                  static_cast<float>(context_.radio_count));
   if (std::exchange(weighted_demand_, report.demand) != report.demand) {
-    demand_weight_ = sites_.get_weight(report.demand);
+    demand_weight_ = sites_.get_weight(report.demand) * load_.get_latency_factor();
   }
-  backlog.weighted_wait += wait_s * (demand_weight_ * (1 + square(age)) +
-                                     weight_per_bit * width / context_.active_scale +
-                                     (anchors_.is_fresh(report.subject) ? fresh_anchor_weight : 0));
+  backlog.weighted_wait += (wait_s + wait_offset_s) * demand_weight_ * (1 + square(age)) +
+                           (anchors_.is_fresh(report.subject) ? wait_s * fresh_anchor_weight : 0);
   return true;
 }
 

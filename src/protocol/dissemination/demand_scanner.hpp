@@ -24,7 +24,8 @@ class DemandScanner {
         notices_(state.notices),
         orders_(state.orders),
         conflicts_(state.conflicts),
-        echoed_index_(state.echoed_index) {}
+        echoed_index_(state.echoed_index),
+        sectors_(state.sectors) {}
 
   /// Returns the urgency that the present demand will have at `time_cs`: the sum of waiting time
   /// times population, in units of what justifies an extra frame. A result above 2 is only a lower
@@ -61,6 +62,7 @@ class DemandScanner {
   const OrderForwarder& orders_;
   const ConflictForwarder& conflicts_;
   const ReportIndex& echoed_index_;
+  const SectorExchange& sectors_;
   BoundedList<ReportIndex> items_{get_max_item_count(context_.radio_count)};
   /// The last demand that this scan has weighed, which consecutive reports mostly share.
   ColumnMask weighted_demand_ = 0;

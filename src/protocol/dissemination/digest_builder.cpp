@@ -8,6 +8,7 @@ namespace ridgeline::core::gossip {
 namespace {
 
 /// The largest shares of the remaining bits, in the order in which the parts are fitted.
+constexpr float max_chunk_share = 0.7;
 constexpr float max_notice_share = 0.7;
 constexpr float max_order_share = 0.7;
 constexpr float max_missing_share = 0.9;
@@ -73,7 +74,7 @@ bool DigestBuilder::has_baseless_report() const {
 Task<> DigestBuilder::fill_digest(Slicer& slicer, Period period, float capacity_bits,
                                   bool is_owned) {
   const MessageCodec& codec = state_.codec;
-  digest_.reset(state_.window.get_end());
+  digest_.reset(state_.window.get_end(), state_.context.own_id);
   digest_.reach_levels = state_.sites.get_reach_levels();
   digest_.is_hub = state_.sites.is_hub();
   digest_.is_battery_low = state_.context.is_battery_low;
@@ -88,6 +89,7 @@ Task<> DigestBuilder::fill_digest(Slicer& slicer, Period period, float capacity_
   if (state_.comparator.is_due() && capacity_bits >= min_checksum_capacity_bits) {
     digest_.track_checksum.emplace();
   }
+  state_.sectors.fill_digest(digest_, max_chunk_share * capacity_bits);
   state_.notices.list_notices(digest_);
   state_.orders.list_entries(digest_);
   // The extra frames of a backlog's few suppliers limit the throughput, and owners' frames do not.
@@ -128,9 +130,9 @@ bool DigestBuilder::is_for_lagging_radio(std::span<const ReportIndex> items) con
 }
 
 Task<PayloadPlan> DigestBuilder::plan_payload(Slicer& slicer, float capacity_bits) {
-  const PayloadPlan plan =
-      co_await planner_.plan_payload(slicer, capacity_bits, digest_, state_.lagging_columns,
-                                     state_.contention.get_contender_count());
+  const PayloadPlan plan = co_await planner_.plan_payload(
+      slicer, capacity_bits, digest_, state_.lagging_columns,
+      state_.contention.get_contender_count(), state_.codec.find_table(digest_));
   const std::span items = std::span(items_).first(plan.item_count);
   if (items.size() == items_.size() || state_.context.backlog_share == 0 ||
       is_for_lagging_radio(items)) {
@@ -203,6 +205,7 @@ void DigestBuilder::record_sent(const Digest& digest) {
   state_.requester.record_sent(digest);
   state_.startup.record_sent(digest);
   state_.conflicts.record_sent(digest);
+  state_.sectors.record_sent(digest);
   // A digest that had no room for a checksum counts too, or each own slot would get one.
   if (state_.comparator.is_due()) {
     state_.comparator.postpone_checksum();

@@ -11,7 +11,7 @@ namespace ridgeline::core::gossip {
 namespace {
 
 /// A digest in the own slot needs no frame of its own, so this urgency justifies it.
-constexpr float min_slot_urgency = 0.022;
+constexpr float min_slot_urgency = 0.03;
 /// Frames that arrive until the horizon add to the demand.
 constexpr float min_projected_urgency = 0.8;
 /// A radio is cut off if it hears nothing in this many slots after its own.
@@ -63,6 +63,7 @@ void Disseminator::handle_discontinuity(IncidentTimeUs time_us) {
   state_.notices.clear();
   state_.conflicts.clear();
   state_.orders.clear();
+  state_.sectors.clear();
   state_.lagging_columns = 0;
   state_.context.substitute_end_cs = long_ago_cs;
   state_.echoed_index = sent_index_ = audible_index_ = unsent_index_ = -1;
@@ -155,6 +156,8 @@ Task<> Disseminator::handle_second(Slicer& slicer, IncidentTimeUs time_us, bool 
   if (has_backlog() && state_.context.layout.get_group_size() == 1) {
     state_.anchors.record_backlog();
   }
+  co_await state_.sectors.update_table(slicer,
+                                       !state_.startup.is_in_first_round() && !has_backlog());
   access_.decay_activity();
 }
 
@@ -182,7 +185,7 @@ Task<bool> Disseminator::handle_frame(Slicer& slicer, IncidentTimeUs time_us,
   }
   std::optional<Codeword> codeword = is_owned ? std::optional<Codeword>(0) : std::nullopt;
   co_await slicer.check_slice();
-  const Digest* digest = co_await decode_digest(slicer, period, frame.body, codeword);
+  const Digest* digest = co_await decode_digest(slicer, period, frame.sender, frame.body, codeword);
   if (digest == nullptr) {
     co_return false;
   }
@@ -199,10 +202,10 @@ Task<bool> Disseminator::handle_frame(Slicer& slicer, IncidentTimeUs time_us,
   co_return true;
 }
 
-Task<const Digest*> Disseminator::decode_digest(Slicer& slicer, Period period,
+Task<const Digest*> Disseminator::decode_digest(Slicer& slicer, Period period, RadioId sender,
                                                 std::span<const std::uint8_t> bytes,
                                                 std::optional<Codeword>& own_codeword) {
-  digest_.reset(state_.context.layout.get_end_index(period));
+  digest_.reset(state_.context.layout.get_end_index(period), sender);
   if (DecodingCache* cache = state_.context.node.platform.get_decoding_cache()) {
     co_return cache->decode_digest(state_.codec, bytes, own_codeword, digest_);
   }
@@ -324,8 +327,8 @@ Task<> Disseminator::handle_sent_frame(Slicer& slicer, const Slot& slot, const B
   }
   // Other frames may have used `digest_` since this one was built.
   std::optional<Codeword> codeword = is_owned ? std::optional<Codeword>(0) : std::nullopt;
-  const Digest* digest =
-      co_await decode_digest(slicer, context.layout.get_period(slot), body.get_bytes(), codeword);
+  const Digest* digest = co_await decode_digest(slicer, context.layout.get_period(slot),
+                                                context.own_id, body.get_bytes(), codeword);
   assert(digest != nullptr && "an own digest decodes");
   state_.load.record_digest(body.size);
   co_await slicer.check_slice();

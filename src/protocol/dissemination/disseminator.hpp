@@ -89,7 +89,7 @@ class Disseminator {
   /// Advances the window to `time_us`, and at least to the end of `period`.
   void advance_time(IncidentTimeUs time_us, Period period = 0);
   /// Returns the digest of a frame in `period`, or null if it is malformed. Overwrites `digest_`.
-  Task<const Digest*> decode_digest(Slicer& slicer, Period period,
+  Task<const Digest*> decode_digest(Slicer& slicer, Period period, RadioId sender,
                                     std::span<const std::uint8_t> bytes,
                                     std::optional<Codeword>& own_codeword);
   /// Returns `DemandScanner::scan_demand`, with the newest notices.

@@ -20,8 +20,6 @@ constexpr float near_distance_m = 300;
 constexpr float min_omitted_wait_s = 5;
 /// A nearby radio's request postpones the same own request by this.
 constexpr float request_suppression_s = 3;
-/// A requested report counts as having waited this long.
-constexpr float request_wait_s = 3;
 /// A parity frame does not serve a request for this many times its rows.
 constexpr int unserved_row_factor = 2;
 /// A sender is lagging if it lacks this many held reports that are older than half a round.
@@ -170,6 +168,11 @@ Task<> FrameReceiver::receive_frame(Slicer& slicer, Period period, RadioId sende
   co_await slicer.check_slice();
   read_anchors(*digest, sender);
   co_await slicer.check_slice();
+  state_.sectors.record_received(*digest);
+  if (digest->is_table_unknown) {
+    state_.startup.record_received(*digest, sender.column, sender.is_near);
+    co_return;
+  }
   if (sender.is_near && digest->batch_round_count == 0) {
     clear_omitted_demand(*digest);
   }
@@ -368,7 +371,7 @@ inline void FrameReceiver::read_request(const Digest& digest, const DigestEntry&
   }
   if (entry.status == ReportStatus::lacking) {
     if (report.demand == 0 && own_status == ReportStatus::held) {
-      report.since_cs = std::max(report.since_cs, context.now_cs - to_centiseconds(request_wait_s));
+      report.since_cs = context.now_cs;
     }
     report.has_repeated_request =
         report.has_repeated_request || (report.demand & sender.column) != 0;

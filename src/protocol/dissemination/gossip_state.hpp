@@ -6,6 +6,7 @@
 #include "protocol/dissemination/merge_detector.hpp"
 #include "protocol/dissemination/notice_forwarder.hpp"
 #include "protocol/dissemination/order_forwarder.hpp"
+#include "protocol/dissemination/sector_exchange.hpp"
 #include "protocol/dissemination/startup_exchange.hpp"
 #include "protocol/dissemination/track_comparator.hpp"
 #include "protocol/wire/gossip_codec.hpp"
@@ -18,7 +19,7 @@ struct GossipState {
       : context(node_context),
         table(subject_table),
         window(context, table),
-        codec(node_context, context.code, window.get_size()),
+        codec(node_context, context.code, window.get_size(), sectors.get_tables()),
         sites(context, table),
         load(context),
         anchors(context, table, window, sites),
@@ -28,6 +29,7 @@ struct GossipState {
   GossipContext context;
   SubjectTable& table;
   ReportWindow window;
+  SectorExchange sectors{context, table, window};
   MessageCodec codec;
   SiteTable sites;
   LoadControl load;

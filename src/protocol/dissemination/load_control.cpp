@@ -15,6 +15,19 @@ constexpr float airtime_factor = 1.3;
 constexpr float max_busy_share = 0.9;
 constexpr float price_exponent = 8;
 
+/// The standard and the hard accuracy allow latencies of about 1.6 and 4.4 s. The latency factor
+/// rises toward each, and falls between them, where more frames would not reach the first.
+constexpr float low_latency_s = 1.45;
+constexpr float standard_latency_s = 1.8;
+constexpr float reachable_latency_s = 2;
+constexpr float unreachable_latency_s = 2.7;
+constexpr float standard_latency_factor = 6;
+constexpr float high_latency_s = 3.2;
+constexpr float hard_latency_s = 4.4;
+constexpr float hard_latency_factor = 3;
+/// A longer round has other limits.
+constexpr float long_round_latency_factor = 2;
+
 constexpr float latency_filter_round_count = 1;
 /// The latencies, in rounds, from which digests can be batches and from which a backlog drains.
 constexpr float batch_round_count = 0.5;
@@ -50,6 +63,16 @@ constexpr float max_stream_share = 0.016;
 /// A vehicle counts as parked once it has been slower than this since its last fix.
 constexpr float min_driving_speed_cmps = 300;
 
+float compute_latency_factor(float latency_s) {
+  const auto get_share = [&](float from_s, float to_s) {
+    return std::clamp((latency_s - from_s) / (to_s - from_s), 0.0F, 1.0F);
+  };
+  return std::pow(standard_latency_factor,
+                  std::min(get_share(low_latency_s, standard_latency_s),
+                           get_share(unreachable_latency_s, reachable_latency_s))) *
+         std::pow(hard_latency_factor, get_share(high_latency_s, hard_latency_s));
+}
+
 }  // namespace
 
 LoadControl::LoadControl(const GossipContext& context) : context_(context) { expect_keyframes(); }
@@ -68,6 +91,8 @@ void LoadControl::update_means() {
   busy_share_ += (share - busy_share_) / (busy_filter_s * context_.time_scale);
   busy_share_ = std::min(busy_share_, max_busy_share);
   price_ = std::pow(1 - busy_share_ * busy_share_, -price_exponent);
+  latency_factor_ =
+      context_.time_scale > 1 ? long_round_latency_factor : compute_latency_factor(latency_s_);
 
   const float decay = 1 - 1 / (distance_filter_round_count * static_cast<float>(context_.round_s));
   distance_sum_m_ *= decay;

@@ -37,6 +37,9 @@ class LoadControl {
   [[nodiscard]] float get_price() const { return price_; }
   /// Returns the mean distance of the subjects as a multiple of the reference, and at least 1.
   [[nodiscard]] float get_path_factor() const;
+  /// Returns the factor on the urgency of reports. It exceeds 1 while the latency is near one that
+  /// a limit on the median radius allows.
+  [[nodiscard]] float get_latency_factor() const { return latency_factor_; }
   /// Returns the target of `ReportPolicy` for this radio's reports.
   [[nodiscard]] float get_slack_level(bool is_aboard) const;
 
@@ -45,6 +48,7 @@ class LoadControl {
   std::int64_t digest_airtime_us_ = 0;
   float busy_share_ = 0;
   float price_ = 1;
+  float latency_factor_ = 1;
   float latency_s_ = 0;
   float distance_sum_m_ = 0;
   float driver_share_ = 0;

@@ -98,7 +98,7 @@ Task<bool> PayloadPlanner::plan_naming(Slicer& slicer, PayloadPlan& plan, Limits
   const ReportIndex oldest =
       (items_.empty() ? plan.end : items_[0]) -
       static_cast<int>(bitmap_depth_s * context_.radio_count / context_.round_s);
-  BitmapModel model(limits.has_baseless, plan.is_plain);
+  BitmapModel model(*limits.digest, plan.is_plain, limits.sectors, plan.end);
   BitCounter bitmap;
   std::size_t list_count = plan.item_count;
   std::optional<float> best_score;
@@ -160,8 +160,9 @@ Task<bool> PayloadPlanner::plan_prefix(Slicer& slicer, std::size_t item_count, L
   if (!plan.is_plain && std::ranges::max(plan.row_counts) > get_row_limit(context_.radio_count)) {
     co_return false;
   }
-  plan.bit_count += static_cast<float>(plan.is_plain ? costs_[item_count].plain_bits
-                                                     : count_parity_bits(plan.row_counts));
+  plan.bit_count +=
+      plan.is_plain ? static_cast<float>(costs_[item_count].plain_bits) + limits.plain_header_bits
+                    : static_cast<float>(count_parity_bits(plan.row_counts));
   if (plan.bit_count >= limits.capacity_bits) {
     co_return false;
   }
@@ -207,15 +208,18 @@ bool PayloadPlanner::has_lagging_demand(std::span<const ReportIndex> items,
 
 Task<PayloadPlan> PayloadPlanner::plan_payload(Slicer& slicer, float capacity_bits,
                                                const Digest& digest, ColumnMask lagging_columns,
-                                               float contender_count) {
+                                               float contender_count, const SectorTable* sectors) {
   co_await update_prefix_costs(slicer);
   const bool is_grouped = context_.layout.get_group_size() > 1;
   const Limits limits{
-      capacity_bits, digest.has_baseless,
+      capacity_bits,
+      &digest,
       digest.track_checksum ? std::min(context_.radio_count, max_checked_bitmap_size) : 0,
       is_grouped ? backlog_value_bits * context_.get_active_share() *
                        std::min(1.0F, contender_count / full_value_contender_count)
-                 : 0};
+                 : 0,
+      sectors,
+      sectors != nullptr && !digest.track_checksum ? 8.0F * sizeof(SectorTableId::hash) : 0};
   const PayloadPlan plain = co_await plan_longest_prefix(slicer, true, limits);
   if (has_lagging_demand(items_, lagging_columns)) {
     co_return plain;

@@ -31,9 +31,10 @@ class PayloadPlanner {
 
   /// Returns the plan that serves the most bits of demanded codewords per bit on air. It is plain
   /// if many items are for `lagging_columns`, which lack too much to decode parity. `digest` has
-  /// its header.
+  /// its header, and `sectors` is the table that it names.
   Task<PayloadPlan> plan_payload(Slicer& slicer, float capacity_bits, const Digest& digest,
-                                 ColumnMask lagging_columns, float contender_count);
+                                 ColumnMask lagging_columns, float contender_count,
+                                 const SectorTable* sectors = nullptr);
   /// True if many of `items` are held, and in demand by `lagging_columns`.
   [[nodiscard]] bool has_lagging_demand(std::span<const ReportIndex> items,
                                         ColumnMask lagging_columns) const;
@@ -51,11 +52,14 @@ class PayloadPlanner {
   };
   struct Limits {
     float capacity_bits = 0;
-    bool has_baseless = false;
+    const Digest* digest = nullptr;
     /// The bitmap has this many entries if they fit.
     int min_bitmap_size = 0;
     /// Adds to the value of each index of the bitmap.
     float extra_value_bits = 0;
+    const SectorTable* sectors = nullptr;
+    /// What a plain payload adds to the header.
+    float plain_header_bits = 0;
   };
 
   /// `first_fit` only decides whether any naming fits, and leaves the plan incomplete.

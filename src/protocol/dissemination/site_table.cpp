@@ -31,8 +31,8 @@ constexpr float range_interval_s = 4;
 /// The ground is open if the range exceeds this share of the reach, and the next constant.
 constexpr float open_ground_share = 0.8;
 constexpr float min_open_range_m = 800;
-constexpr float supply_weight = 12;
-constexpr float roster_weight = 37.3;
+constexpr float supply_weight = 24;
+constexpr float roster_weight = 9.3;
 constexpr std::array<float, reach_level_count> level_reaches_m = {
     400, 600, 900, 1350, 2025, 3040, 4560, 6830, std::numeric_limits<float>::max()};
 /// The radios that one step of an update takes.

@@ -38,13 +38,18 @@ const Digest* DecodingCache::decode_digest(const MessageCodec& codec,
       load_little_endian(bytes.last(std::min(bytes.size(), sizeof(std::uint64_t))));
   Entry& entry = entries_[mix_bits(suffix) % entry_count];
   if (entry.digest && entry.digest->end_index == digest.end_index &&
+      entry.digest->sender == digest.sender &&
       entry.own_codeword.has_value() == own_codeword.has_value() &&
-      std::ranges::equal(entry.bytes, bytes)) {
+      std::ranges::equal(entry.bytes, bytes) &&
+      (!entry.digest->sector_table || codec.find_table(*entry.digest) != nullptr)) {
     own_codeword = entry.own_codeword;
     return &*entry.digest;
   }
   if (!codec.decode_digest(bytes, own_codeword, digest)) {
     return nullptr;
+  }
+  if (digest.is_table_unknown) {
+    return &digest;
   }
   entry.bytes.assign(bytes.begin(), bytes.end());
   entry.own_codeword = own_codeword;

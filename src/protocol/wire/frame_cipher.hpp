@@ -12,7 +12,7 @@
 
 namespace ridgeline::core {
 
-inline constexpr std::uint8_t wire_format_version = 8;
+inline constexpr std::uint8_t wire_format_version = 9;
 inline constexpr std::size_t tag_bytes = 4;
 inline constexpr std::size_t salt_bytes = 5;
 

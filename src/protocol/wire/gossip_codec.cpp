@@ -34,7 +34,8 @@ class DigestCoder {
         radio_count_(context.schedule.get_radio_count()),
         digest_(digest) {}
 
-  Task<> code_digest(Slicer& slicer, const ReportCode& code, int window_size) {
+  Task<> code_digest(Slicer& slicer, const ReportCode& code, int window_size,
+                     std::span<const SectorTable> tables) {
     const auto fits = [](std::size_t /*count*/) { return true; };
     code_header();
     coder_.account(Purpose::header);
@@ -42,7 +43,17 @@ class DigestCoder {
     coder_.account(Purpose::repair);
     const auto depth_limit =
         static_cast<int>(std::min<ReportIndex>(window_size, digest_.end_index));
+    code_notices(fits);
+    coder_.account(Purpose::header);
+    co_await code_anchors(slicer, fits);
+    coder_.account(Purpose::anchor);
+    co_await slicer.check_slice();
     code_orders_and_depth(fits);
+    // The rest depends on the sector table, so a wrong one affects nothing above.
+    const SectorTable* sectors = select_table(tables);
+    if (digest_.is_table_unknown) {
+      co_return;
+    }
     bool is_batch = digest_.batch_round_count > 0;
     if (allows_batches(radio_count_)) {
       coder_.code_flag(8, is_batch);
@@ -51,7 +62,7 @@ class DigestCoder {
     if (is_batch) {
       is_valid = co_await code_batch(slicer, depth_limit);
     } else {
-      is_valid = co_await code_bitmap(slicer, depth_limit);
+      is_valid = co_await code_bitmap(slicer, depth_limit, sectors);
       co_await slicer.check_slice();
       is_valid = is_valid && code_list(depth_limit);
     }
@@ -66,10 +77,6 @@ class DigestCoder {
       code_parity_block(coder_, digest_.parity);
     }
     coder_.account(Purpose::delta);
-    code_notices(fits);
-    coder_.account(Purpose::header);
-    co_await code_anchors(slicer, fits);
-    coder_.account(Purpose::anchor);
   }
 
   void code_header() {
@@ -112,6 +119,9 @@ class DigestCoder {
     }
     if (code_presence(coder_, 16, digest_.seen_count)) {
       code_index(coder_, radio_count_ + 1, *digest_.seen_count);
+    }
+    if (count_chunks(radio_count_) > 0) {
+      code_sector_fields();
     }
   }
 
@@ -205,6 +215,69 @@ class DigestCoder {
   }
 
  private:
+  /// Most tables are from the first epoch of the digest's cycle.
+  void code_epoch(Epoch& epoch) {
+    const Epoch current = get_epoch(digest_.end_index, radio_count_);
+    const Epoch cycle_begin = current - current % cycle_epoch_count;
+    bool is_usual = epoch == cycle_begin;
+    coder_.code_flag(2, is_usual);
+    if (!require(coder_, current >= 0) || is_usual) {
+      epoch = cycle_begin;
+      return;
+    }
+    bool is_previous = epoch < cycle_begin;
+    coder_.code_flag(8, is_previous);
+    const Epoch begin = cycle_begin - (is_previous ? cycle_epoch_count : 0);
+    Epoch offset = epoch - begin;
+    code_index(coder_, std::min(cycle_epoch_count, current - begin + 1), offset);
+    epoch = require(coder_, begin >= 0) ? begin + offset : 0;
+  }
+
+  void code_sector_fields() {
+    bool has_none = !digest_.sector_table;
+    coder_.code_flag(8, has_none);
+    if (!has_none) {
+      SectorTableId& id =
+          digest_.sector_table.emplace(digest_.sector_table.value_or(SectorTableId{}));
+      code_epoch(id.epoch);
+      if (digest_.has_table_hash()) {
+        code_index(coder_, UINT16_MAX + 1, id.hash);
+      }
+      // Requests and chunks come with a bitmap that all neighbors can decode.
+      return;
+    }
+    const int chunk_count = count_chunks(radio_count_);
+    if (code_presence(coder_, 8, digest_.chunk_request)) {
+      code_epoch(digest_.chunk_request->epoch);
+      code_bits(coder_, static_cast<std::uint32_t>(chunk_count), digest_.chunk_request->chunks);
+    }
+    std::size_t count = 0;
+    for (; code_continuation(count == 0 ? 8 : 2, digest_.chunks, count); ++count) {
+      code_index(coder_, chunk_count, digest_.chunks[count].index);
+      for (std::uint8_t& byte : digest_.chunks[count].chunk) {
+        code_index(coder_, UINT8_MAX + 1, byte);
+      }
+    }
+    if (count > 0) {
+      code_epoch(digest_.chunk_table.epoch);
+      code_index(coder_, UINT16_MAX + 1, digest_.chunk_table.hash);
+    }
+  }
+
+  /// Sets `is_table_unknown`, or completes the id by the hash of the table.
+  const SectorTable* select_table(std::span<const SectorTable> tables) {
+    if (!digest_.sector_table) {
+      return nullptr;
+    }
+    const SectorTable* table = find_sector_table(tables, digest_.sector_table->epoch);
+    if (table == nullptr || (digest_.has_table_hash() && table->get_id() != digest_.sector_table)) {
+      digest_.is_table_unknown = true;
+      return nullptr;
+    }
+    digest_.sector_table = table->get_id();
+    return table;
+  }
+
   /// Codes whether `list` has an element at `index`: in about one of `period` cases, or usually if
   /// `period` is 0. A decoder appends it.
   template <typename List>
@@ -256,7 +329,7 @@ class DigestCoder {
     return is_truncated && depth == 0;
   }
 
-  Task<bool> code_bitmap(Slicer& slicer, int depth_limit) {
+  Task<bool> code_bitmap(Slicer& slicer, int depth_limit, const SectorTable* sectors) {
     int unit_count = digest_.bitmap_size / bitmap_unit;
     code_count<4>(coder_, unit_count);
     if (!require(coder_, digest_.bitmap_depth <= depth_limit &&
@@ -264,7 +337,7 @@ class DigestCoder {
       co_return false;
     }
     digest_.bitmap_size = unit_count * bitmap_unit;
-    BitmapModel model(digest_.has_baseless, digest_.is_plain);
+    BitmapModel model(digest_, digest_.is_plain, sectors, digest_.end_index - digest_.bitmap_depth);
     for (int index = 0; index < digest_.bitmap_size; ++index) {
       DigestEntry* entry = find_entry(static_cast<std::size_t>(index));
       if (entry == nullptr) {
@@ -314,7 +387,10 @@ class DigestCoder {
 
   bool code_list(int depth_limit) {
     int count = static_cast<int>(digest_.entries.size()) - digest_.bitmap_size;
-    code_count<1>(coder_, count);
+    // A sector table makes a long bitmap cheaper than most lists.
+    NumberModel count_model = NumberModel::centered_on(1);
+    count_model.is_larger[0] = digest_.sector_table ? BitModel{6, 1} : count_model.is_larger[0];
+    code_number(coder_, count_model, count);
     NumberModel gap_model = NumberModel::centered_on(0);
     std::fill_n(gap_model.is_larger.begin(), 7, BitModel{2, 6});
     AdaptiveBit is_held_model(70, 2, 32);
@@ -403,6 +479,12 @@ std::pair<std::size_t, float> count_fitting(const Context& context, Digest& dige
 
 }  // namespace
 
+const SectorTable* MessageCodec::find_table(const Digest& digest) const {
+  const SectorTable* table =
+      digest.sector_table ? find_sector_table(tables_, digest.sector_table->epoch) : nullptr;
+  return table != nullptr && table->get_id() == digest.sector_table ? table : nullptr;
+}
+
 void MessageCodec::encode_bare_report(Codeword codeword, Body& body, std::uint32_t table_summary,
                                       std::size_t capacity_bytes) const {
   const int report_bits = widths_.get_total_width(codeword);
@@ -450,7 +532,7 @@ Task<> MessageCodec::encode_digest(Slicer& slicer, std::optional<Codeword> own_c
     encoder.account(Purpose::control);
   }
   DigestCoder coder(encoder, context_, digest);
-  co_await coder.code_digest(slicer, code_, window_size_);
+  co_await coder.code_digest(slicer, code_, window_size_, tables_);
   body.purpose_bytes = encoder.get_purpose_bytes();
   body.size = std::max(encoder.finish(), own_codeword ? max_bare_report_bytes + 1 : 0);
 }
@@ -464,7 +546,7 @@ Task<bool> MessageCodec::decode_digest(Slicer& slicer, std::span<const std::uint
     code_table_summary(decoder, digest.table_summary);
   }
   DigestCoder coder(decoder, context_, digest);
-  co_await coder.code_digest(slicer, code_, window_size_);
+  co_await coder.code_digest(slicer, code_, window_size_, tables_);
   co_return decoder.is_valid();
 }
 

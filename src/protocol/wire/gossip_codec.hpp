@@ -21,12 +21,17 @@ inline constexpr std::size_t max_bare_report_bytes = sizeof(Codeword);
 /// Encodes and decodes the bodies of coded gossip. See docs/wire-format.md.
 class MessageCodec {
  public:
-  /// A digest names only the last `window_size` reports.
-  MessageCodec(const Context& context, const ReportCode& code, int window_size)
+  /// A digest names only the last `window_size` reports. `tables` must outlive the codec.
+  MessageCodec(const Context& context, const ReportCode& code, int window_size,
+               std::span<const SectorTable> tables = {})
       : context_(context),
         code_(code),
         widths_(code.get_layer_widths()),
-        window_size_(window_size) {}
+        window_size_(window_size),
+        tables_(tables) {}
+
+  /// Returns the table of the digest's bitmap, or null if it has none or this codec lacks it.
+  [[nodiscard]] const SectorTable* find_table(const Digest& digest) const;
 
   /// Omits `table_summary` if the body would exceed `capacity_bytes`.
   void encode_bare_report(Codeword codeword, Body& body, std::uint32_t table_summary = 0,
@@ -67,6 +72,7 @@ class MessageCodec {
   const ReportCode& code_;
   const LayerWidths& widths_;
   int window_size_;
+  std::span<const SectorTable> tables_;
 };
 
 }  // namespace ridgeline::core::gossip

@@ -12,6 +12,7 @@
 #include "protocol/wire/adaptive_bit.hpp"
 #include "protocol/wire/codeword.hpp"
 #include "protocol/wire/parity_block.hpp"
+#include "protocol/wire/sector_model.hpp"
 
 namespace ridgeline::core::gossip {
 
@@ -54,6 +55,16 @@ struct TrackChecksum {
   std::uint16_t weighted_sum = 0;
 };
 
+struct ChunkRequest {
+  Epoch epoch = 0;
+  ChunkMask chunks = 0;
+};
+
+struct ChunkEntry {
+  std::uint8_t index = 0;
+  SectorChunk chunk{};
+};
+
 inline constexpr std::size_t quadrant_count = 4;
 inline constexpr std::uint8_t reach_level_count = 9;
 /// The distance of the sender's farthest neighbor in each quadrant; see `SiteTable`.
@@ -67,6 +78,7 @@ inline constexpr Priority max_priority = 4;
 /// of several rounds is rare.
 inline constexpr int max_unbatched_radio_count = 1000;
 constexpr bool allows_batches(int radio_count) { return radio_count > max_unbatched_radio_count; }
+static_assert(!allows_batches(max_sector_radio_count));
 inline constexpr int max_batch_round_count = 8;
 inline constexpr int keyframe_tick_count = 8;
 
@@ -77,6 +89,7 @@ inline constexpr std::size_t max_anchor_count = 80;
 inline constexpr std::size_t max_conflict_count = 6;
 inline constexpr std::size_t max_notice_count = 48;
 inline constexpr std::size_t max_order_entry_count = 10;
+inline constexpr std::size_t max_chunk_count = 3;
 
 /// What a frame says about other radios. It names reports by a bitmap of the recent ones and a list
 /// of older ones, and carries either parity over all held ones or some codewords in plain.
@@ -85,8 +98,9 @@ struct Digest {
       : is_missing(radio_count), entries(max_entry_count) {}
 
   /// Makes it the empty digest of a frame that may name the reports before `index`.
-  void reset(ReportIndex index) {
+  void reset(ReportIndex index, RadioId sender_id = 0) {
     end_index = index;
+    sender = sender_id;
     table_summary = 0;
     priority = 0;
     reach_levels.reset();
@@ -94,8 +108,11 @@ struct Digest {
     responder.reset();
     keyframe_tick.reset();
     track_checksum.reset();
+    sector_table.reset();
+    chunk_request.reset();
+    chunks.resize(0);
     missing_begin = missing_span = bitmap_depth = bitmap_size = batch_round_count = 0;
-    is_hub = is_battery_low = has_baseless = is_plain = false;
+    is_hub = is_battery_low = has_baseless = is_plain = is_table_unknown = false;
     entries.clear();
     codewords.clear();
     anchors.clear();
@@ -110,6 +127,9 @@ struct Digest {
   [[nodiscard]] ReportIndex get_bitmap_begin() const {
     return end_index - bitmap_depth - bitmap_size;
   }
+  /// Another table of the same epoch gives wrong entries. The checksum of parity covers those, but
+  /// nothing else would cover the indexes of plain codewords or a track checksum.
+  [[nodiscard]] bool has_table_hash() const { return is_plain || track_checksum; }
   /// Calls `visit` with each subject that the missing set covers.
   template <typename Visitor>
   void visit_missing_span(Visitor visit) const {
@@ -118,8 +138,9 @@ struct Digest {
     }
   }
 
-  /// Follows from the frame's slot, and is not sent.
+  /// These follow from the frame, and are not part of the digest's code.
   ReportIndex end_index = 0;
+  RadioId sender = 0;
   /// In an owner's frame, `Reconciler::make_slot_summary`.
   std::uint32_t table_summary = 0;
   /// Empty on open ground, where the receivers' own range estimate is accurate enough.
@@ -146,6 +167,14 @@ struct Digest {
   /// The only neighbor that answers those entries with anchors. Empty selects all.
   std::optional<RadioId> responder;
 
+  /// The context of the bitmap's code. The hash is sent only if `has_table_hash`.
+  std::optional<SectorTableId> sector_table;
+  /// The decoder lacks that table, so it has left out the entries and the payload.
+  bool is_table_unknown = false;
+  std::optional<ChunkRequest> chunk_request;
+  SectorTableId chunk_table;
+  InlineList<ChunkEntry, max_chunk_count> chunks;
+
   /// The bitmap omits this many of the newest reports if the frame is full.
   int bitmap_depth = 0;
   int bitmap_size = 0;
@@ -169,31 +198,65 @@ struct Digest {
   std::optional<TrackChecksum> track_checksum;
 };
 
-/// The entropy code of the entries of one bitmap.
+/// The entropy code of the entries of one bitmap, from the one before `end_index` backwards.
 class BitmapModel {
  public:
-  BitmapModel(bool has_baseless, bool is_plain)
-      : has_baseless_(has_baseless), is_plain_(is_plain) {}
+  /// `digest` has its header, except for `is_plain`. `sectors` may be null.
+  BitmapModel(const Digest& digest, bool is_plain, const SectorTable* sectors,
+              ReportIndex end_index)
+      : has_baseless_(digest.has_baseless),
+        is_plain_(is_plain),
+        sectors_(sectors),
+        radio_count_(digest.is_missing.size()),
+        subject_(static_cast<std::size_t>(end_index % static_cast<ReportIndex>(radio_count_))),
+        sector_model_(sectors != nullptr ? sectors->get_sector(digest.sender) : 0) {}
 
   template <typename Coder>
   void code_entry(Coder& coder, DigestEntry& entry) {
     bool is_held = entry.status == ReportStatus::held;
     bool is_baseless = has_baseless_ && entry.status == ReportStatus::baseless;
-    is_held_.code_bit(coder, is_held);
+    std::size_t sector = 0;
+    if (sectors_ == nullptr) {
+      is_held_.code_bit(coder, is_held);
+    } else {
+      subject_ = (subject_ == 0 ? radio_count_ : subject_) - 1;
+      sector = sectors_->get_sector(subject_);
+      sector_model_.code_bit(coder, sector, is_held);
+    }
     if (is_held && is_plain_) {
-      is_carried_.code_bit(coder, entry.is_carried);
+      code_flag(coder, is_carried_, sector, entry.is_carried);
     } else if (!is_held && has_baseless_) {
-      is_baseless_.code_bit(coder, is_baseless);
+      code_flag(coder, is_baseless_, sector, is_baseless);
     }
     entry.status = make_status(is_held, is_baseless);
   }
 
  private:
+  struct FlagModel {
+    /// Indexed by `contexts`.
+    std::array<AdaptiveBit, 3> bits;
+    /// For each sector, 0 before its first flag, and then 1 plus its last one.
+    std::array<std::uint8_t, sector_count> contexts{};
+  };
+
+  template <typename Coder>
+  void code_flag(Coder& coder, FlagModel& model, std::size_t sector, bool& flag) {
+    model.bits[model.contexts[sector]].code_bit(coder, flag);
+    if (sectors_ != nullptr) {
+      model.contexts[sector] = flag ? 2 : 1;
+    }
+  }
+
   bool has_baseless_;
   bool is_plain_;
+  const SectorTable* sectors_;
+  std::size_t radio_count_;
+  /// That of the last entry.
+  std::size_t subject_;
   AdaptiveBit is_held_{30, 4, 14};
-  AdaptiveBit is_baseless_{20, 2, 32};
-  AdaptiveBit is_carried_{70, 2, 14};
+  SectorModel sector_model_;
+  FlagModel is_baseless_{{{{20, 2, 32}, {4, 4, 64}, {60, 4, 32}}}};
+  FlagModel is_carried_{{{{70, 2, 14}, {10, 3, 24}, {70, 3, 24}}}};
 };
 
 /// The entropy code of the entries of a batch: by subject, and then oldest first. A subject's

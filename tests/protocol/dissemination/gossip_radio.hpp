@@ -70,7 +70,7 @@ struct BasicGossipRadio {
   /// Returns false if `body` is malformed.
   bool receive_digest(RadioId sender, const Body& body) {
     std::optional<Codeword> codeword;
-    digest.reset(state.window.get_end());
+    digest.reset(state.window.get_end(), sender);
     if (!state.codec.decode_digest(body.get_bytes(), codeword, digest)) {
       return false;
     }

@@ -51,6 +51,19 @@ TEST_F(LoadControlTest, PriceAndSlackReturnAfterAnOverload) {
   EXPECT_EQ(load.get_slack_level(true), 0);
 }
 
+TEST_F(LoadControlTest, UrgencyRisesTowardTheLatencyOfEachAccuracyLimit) {
+  std::vector<float> factors;
+  for (const int latency_s : {0, 1, 2, 6}) {
+    // The mean of the measured latencies is `latency_s + 1`.
+    for (int count = 0; count < 100; ++count) {
+      run_seconds(1, 1, latency_s);
+      run_seconds(1, 1, latency_s + 1);
+    }
+    factors.push_back(load.get_latency_factor());
+  }
+  EXPECT_THAT(factors, testing::ElementsAre(1, testing::Gt(4), 1, testing::Gt(2)));
+}
+
 TEST_F(LoadControlTest, SlackRisesContinuouslyWithTheLatencyAndFallsOnTheSamePath) {
   store_tracks(400);
   std::vector<float> levels;
