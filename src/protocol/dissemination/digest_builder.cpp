@@ -117,6 +117,10 @@ Task<> DigestBuilder::fill_digest(Slicer& slicer, Period period, float capacity_
   if (digest_.track_checksum) {
     digest_.track_checksum = co_await state_.comparator.make_checksum(slicer, digest_);
   }
+  if (digest_.sector_table) {
+    const bool is_useful = co_await codec.is_table_useful(slicer, digest_);
+    digest_.sector_table = is_useful ? digest_.sector_table : std::nullopt;
+  }
   co_await codec.fit_anchors(slicer, digest_, std::max(anchor_bits, free_bits - plan.bit_count));
 }
 

@@ -19,9 +19,9 @@ struct GossipState {
       : context(node_context),
         table(subject_table),
         window(context, table),
-        codec(node_context, context.code, window.get_size(), sectors.get_tables()),
         sites(context, table),
         load(context),
+        codec(node_context, context.code, window.get_size(), sectors.get_tables()),
         anchors(context, table, window, sites),
         startup(context, table, window, sites, load, contention, anchors),
         notices(context, table, own, sites, contention) {}
@@ -29,11 +29,11 @@ struct GossipState {
   GossipContext context;
   SubjectTable& table;
   ReportWindow window;
-  SectorExchange sectors{context, table, window};
-  MessageCodec codec;
   SiteTable sites;
   LoadControl load;
   ContentionEstimator contention{context, sites};
+  SectorExchange sectors{context, table, window, contention};
+  MessageCodec codec;
   AnchorExchange anchors;
   MergeDetector merges{context, window, sites};
   AnchorRequester requester{context, window, sites, contention, merges};

@@ -21,6 +21,10 @@ constexpr float offer_timeout_s = 15;
 constexpr float chunk_retry_s = 2;
 /// A request or its answer rides in an own slot, and gets an extra frame after this.
 constexpr float max_chunk_wait_s = 1.5;
+/// Among more contenders, a transfer would delay the recovery that is the usual cause. No chunk is
+/// sent then, and a request keeps the neighbors from using the table for this long.
+constexpr float max_transfer_contender_count = 60;
+constexpr float busy_fallback_s = 60;
 constexpr float chunk_slot_share = 0.1;
 constexpr float chunk_bits = 8 * sizeof(SectorChunk) + 8;
 
@@ -51,12 +55,17 @@ const SectorTable& SectorExchange::get_newest() const {
   return is_fetching() ? get_spare() : get_current();
 }
 
+bool SectorExchange::is_busy() const {
+  return contention_.get_contender_count() > max_transfer_contender_count;
+}
+
 bool SectorExchange::is_in_fallback() const {
-  return context_.get_elapsed_s(fallback_cs_) < fallback_s * context_.time_scale;
+  return context_.get_elapsed_s(fallback_cs_) <
+         (is_busy() ? busy_fallback_s : fallback_s) * context_.time_scale;
 }
 
 ChunkMask SectorExchange::get_demand() const {
-  return is_in_fallback() && (is_fetching() || has_valid_table())
+  return is_in_fallback() && !is_busy() && (is_fetching() || has_valid_table())
              ? demand_ & ~get_newest().get_missing_chunks()
              : 0;
 }
@@ -77,7 +86,8 @@ Task<> SectorExchange::update_table(Slicer& slicer, bool is_settled) {
   const int radio_count = context_.radio_count;
   const Epoch epoch = get_epoch(window_.get_end(), radio_count);
   if (std::exchange(epoch_, epoch) != epoch - 1 || epoch < 0 || count_chunks(radio_count) == 0 ||
-      select_author(epoch, radio_count) != context_.own_id || !is_settled || is_fetching()) {
+      select_author(epoch, radio_count) != context_.own_id || !is_settled || is_busy() ||
+      is_fetching()) {
     co_return;
   }
   co_await slicer.check_slice();
@@ -173,7 +183,7 @@ void SectorExchange::add_backlog(TimeCs time_cs, Backlog& backlog) const {
       backlog.due_share += wait_s > max_chunk_wait_s * context_.time_scale ? 1 : chunk_slot_share;
     }
   };
-  if (is_fetching()) {
+  if (is_fetching() && (!is_busy() || offer_cs_ + to_centiseconds(chunk_retry_s) >= request_cs_)) {
     add_wait(request_cs_);
   }
   if (get_demand() != 0) {

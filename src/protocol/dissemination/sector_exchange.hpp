@@ -4,6 +4,7 @@
 #include <span>
 
 #include "protocol/dissemination/anchor_exchange.hpp"
+#include "protocol/dissemination/contention_estimator.hpp"
 #include "protocol/platform/task.hpp"
 #include "protocol/wire/sector_table.hpp"
 
@@ -14,10 +15,11 @@ namespace ridgeline::core::gossip {
 class SectorExchange {
  public:
   SectorExchange(const GossipContext& context, const SubjectTable& table,
-                 const ReportWindow& window)
+                 const ReportWindow& window, const ContentionEstimator& contention)
       : context_(context),
         table_(table),
         window_(window),
+        contention_(contention),
         tables_{SectorTable(context.radio_count), SectorTable(context.radio_count)} {}
 
   void clear();
@@ -39,6 +41,7 @@ class SectorExchange {
   [[nodiscard]] const SectorTable& get_spare() const { return tables_[1]; }
   [[nodiscard]] bool has_valid_table() const;
   [[nodiscard]] bool is_fetching() const;
+  [[nodiscard]] bool is_busy() const;
   [[nodiscard]] bool is_in_fallback() const;
   /// Returns the table that requests and chunks refer to, which may be incomplete.
   [[nodiscard]] const SectorTable& get_newest() const;
@@ -53,6 +56,7 @@ class SectorExchange {
   const GossipContext& context_;
   const SubjectTable& table_;
   const ReportWindow& window_;
+  const ContentionEstimator& contention_;
   std::array<SectorTable, 2> tables_;
   /// At the last update.
   Epoch epoch_ = -1;

@@ -485,6 +485,21 @@ const SectorTable* MessageCodec::find_table(const Digest& digest) const {
   return table != nullptr && table->get_id() == digest.sector_table ? table : nullptr;
 }
 
+Task<bool> MessageCodec::is_table_useful(Slicer& slicer, const Digest& digest) const {
+  std::array<BitCounter, 2> counters;
+  for (const bool has_table : {false, true}) {
+    BitmapModel model(digest, digest.is_plain, has_table ? find_table(digest) : nullptr,
+                      digest.end_index - digest.bitmap_depth);
+    for (std::size_t index = 0; std::cmp_less(index, digest.bitmap_size); ++index) {
+      co_await slicer.check_slice(index);
+      DigestEntry entry = digest.entries[index];
+      model.code_entry(counters[has_table ? 1 : 0], entry);
+    }
+  }
+  const float hash_bits = digest.has_table_hash() ? 8 * sizeof(SectorTableId::hash) : 0;
+  co_return counters[1].get_bit_count() + hash_bits < counters[0].get_bit_count();
+}
+
 void MessageCodec::encode_bare_report(Codeword codeword, Body& body, std::uint32_t table_summary,
                                       std::size_t capacity_bytes) const {
   const int report_bits = widths_.get_total_width(codeword);

@@ -64,6 +64,9 @@ class MessageCodec {
   Task<float> fit_anchors(Slicer& slicer, Digest& digest, float capacity_bits) const;
   float fit_notices(Digest& digest, float capacity_bits) const;
   float fit_orders(Digest& digest, float capacity_bits) const;
+  /// True if the digest is shorter with its sector table than without. It is not if the sender
+  /// lacks subjects regardless of their position.
+  Task<bool> is_table_useful(Slicer& slicer, const Digest& digest) const;
   /// Returns the bits of the fields that precede the missing set.
   [[nodiscard]] float count_header_bits(Digest& digest) const;
 

@@ -177,6 +177,20 @@ TEST_F(SectorExchangeTest, RadioWithoutTheTableAsksAndGetsBitmapsThatItCanDecode
   EXPECT_GT(neighbor.digest.chunks.size(), 0);
 }
 
+TEST_F(SectorExchangeTest, BitmapThatIsIndependentOfPositionsUsesNoTable) {
+  wait_seconds({&author}, 10);
+  std::mt19937_64 random(1);
+  for (RadioId subject = 0; subject < radio_count; ++subject) {
+    if (random() % 2 == 0) {
+      author.state.window.store_report(begin + subject, 0);
+      author.state.window.add_demand(begin + subject, ColumnMask{1} << site_count);
+    }
+  }
+  author.send_digest();
+  ASSERT_GT(author.digest.bitmap_size, 100);
+  EXPECT_FALSE(author.digest.sector_table);
+}
+
 TEST_F(SectorExchangeTest, RequestsEndWhenNoHolderIsHeard) {
   pass_digest(author, neighbor);
   ASSERT_GE(neighbor.scan_demand(5), 1);
@@ -187,7 +201,8 @@ TEST_F(SectorExchangeTest, RequestsEndWhenNoHolderIsHeard) {
 TEST_F(SectorExchangeTest, NewerTableReplacesTheOlderOneAfterAMerge) {
   GossipRadio other_author(select_author(first_epoch + 1, radio_count));
   enter_epoch(other_author, first_epoch + 1);
-  enter_epoch(author, first_epoch + 1);
+  begin = enter_epoch(author, first_epoch + 1);
+  add_reports(other_author);
   wait_seconds({&author, &other_author}, 10);
   exchange_digests(author, other_author, 10);
   EXPECT_EQ(get_table_id(author).epoch, first_epoch + 1);
@@ -209,10 +224,12 @@ TEST_F(SectorExchangeTest, AuthorReplacesATableOnlyIfTheCrewsHaveMixed) {
 }
 
 TEST_F(SectorExchangeTest, TableOfTheCycleBeforeLastIsNotUsed) {
-  enter_epoch(author, 2 * cycle_epoch_count - 1);
+  begin = enter_epoch(author, 2 * cycle_epoch_count - 1);
+  add_reports(author);
   author.send_digest();
   EXPECT_TRUE(author.digest.sector_table);
-  enter_epoch(author, 2 * cycle_epoch_count);
+  begin = enter_epoch(author, 2 * cycle_epoch_count);
+  add_reports(author);
   author.send_digest();
   EXPECT_FALSE(author.digest.sector_table);
 }
