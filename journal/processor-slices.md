@@ -56,6 +56,7 @@ The coroutines are about 1.5% of a simulation's profile. `SliceTest` compares th
 
 The last row came from new traces. After the third, one of three further traces of 400 radios had a call of 222,000, and another 198,000. Now they have at most 113,000.
 The bound is measured and not proved: a new loop needs its check. A loop that was vectorized for x86-64 took 933,000 on the Cortex-M4, and only the replay of 2,000 radios showed it.
+So did the merge detector's count, with 382,000 in each second. CI replays 400 radios, because recording 2,000 takes minutes.
 
 Not sliced: `handle_boot` (4.4 and 22 million, over half of it the search for records of state version 1), reading the log, and the call that sets or steps the clock (181,000 and 760,000).
 
@@ -78,5 +79,5 @@ A separate lead for builds would cost the same staleness, so there is none.
 
 ## RAM
 
-195,508 to 193,000 B. The tasks' stack adds 5.1 kB. The planner's prefix costs lost 4.1 kB (20 to 12 B each), and the machine stack 3.6 kB, because a received exchange message now lives on the tasks' stack.
+195,508 to 193,000 B, before later features took 1,100 B of that. The tasks' stack adds 5.1 kB. The planner's prefix costs lost 4.1 kB (20 to 12 B each), and the machine stack 3.6 kB, because a received exchange message now lives on the tasks' stack.
 The aim of 8 KiB less was missed. The rest is in tables whose size is behavior: the window 34 kB, the decoder 35 kB, tracks and notices 34 kB.
