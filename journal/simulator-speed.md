@@ -425,3 +425,73 @@ Fewer or shorter bitmaps would reduce it, but change the results.
 The first 150 s of `roster-2000` take 71 CPU s on the loaded Xeon: 13% in the elimination, 10% in the views, 8% in reading entries and 6% in the demand.
 At 97530a6, its first 40 s took 3.3 s on both 8 and 16 threads of the EPYC. All radios boot on one thread, and each reads its whole storage, which is 14% of that run's CPU time.
 The efficiency of threads after the start was not measured.
+
+## View keys and deep backlogs
+
+At 6108c66c, the first 180 s of 6,000 radios on the 40 km perimeter took 705 CPU s on two threads of a loaded Xeon, and 17.4 GiB. The targets are 50 s per minute and 8 GiB,
+and for the shift 1.5 times e62bc52. **None of the three is met.** [docs/simulator.md](../docs/simulator.md#speed) has the final figures.
+
+The floor of the views is the memory traffic of a key and a history per pair: 16 bytes at about 10 GB/s, or 3.5 s per minute at 6,000 radios. They took 22 ns per pair, or 48 s.
+
+### What each change gains
+
+The Xeon's load average was 30 to 90, and equal runs differed by up to 20%. So these are shares of `perf record` samples, one run each, for the first 180 s of 2,000 radios on 11 km x 9 km
+and of the 6,000. The shares after are of a total that fell from 123 s to 72 s, and from 705 s (two threads) to 342 s (one). The reports of both runs stayed identical, and so did those of
+4 to 16 other scenarios at each of five steps, with faults, a transmit lead and two threads among them.
+
+| change | 2,000 before | after | 6,000 before | after |
+|---|---|---|---|---|
+| The reconciler skips a roster whose entries are all released, and hashes silent tracks once | 9.9% | 2.3% | 14.3% | 3.6% |
+| The demand scan prefetches again, and omits the weights of a saturated backlog | 22.2% | 20.4% | 10.7% | 10.1% |
+| View keys instead of copied entries; missed `rebuild` deadlines are counted 64 at a time | 9.6% | 6.6% | 20.6% | 12.5% |
+| `Report::is_applied` replaces the lookup of the subject's next index in a digest's entries | 6.9% | 5.8% | 4.7% | 4.4% |
+| The deficits of a batch in vector lanes | 2.2% | 2.3% | 0.5% | 0.7% |
+| Eight pivots per pass over the matrix, which a thread's nodes share | 9.0% | 9.2% | 5.1% | 7.3% |
+
+The shared matrix also saves 218 KB per radio: 2.5 GiB became 2.1 GiB at 2,000 radios. After these profiles, radios without a time got keys too, which removes the 1.3 and 2.6 points
+of hashing from the views. The parallel boot and path search were not timed alone; their serial parts were 10% of the samples at 6,000 radios.
+
+At 400 radios, the builds shared one core for 300 s of `lumen-ridge.toml`. Each row is one series:
+
+| builds | CPU s |
+|---|---|
+| 6108c66c / with view keys / with the sliced calls for microcontrollers / with `is_applied` | 6.59 / 6.31 / 6.73 / 6.56 |
+| 6108c66c / with a shared task stack and matrix, and more sliced loops / with the sites in batches (mean of two) | 5.99 / 5.73 / 5.67 |
+
+So the coroutines of the sliced calls cost about 6%, and the net gain at 400 radios is 5%.
+
+### Tried without a gain, not kept, and wrong guesses
+
+| change | result |
+|---|---|
+| A bound on the urgency and the priority from the requests and the newest reports alone | 68.7 s against 73.2 s at 2,000 radios. Not kept: the access by utility needs the oldest reports |
+| Link-time optimization, on the EPYC | 3.5% (medians of three rounds of three). Not kept: each test program would repeat that link |
+| The same with `-O2` | None |
+| The same with a profile from another seed | 6.51 s (6.35 to 7.07) against 7.64 s (7.02 to 7.87) for 400 s. Not kept: it needs a second build and a training run |
+| `-march=x86-64-v3`; prefetching into the second-level cache; not prefetching `RadioState` | Within the noise |
+| No prefetching at all | 6 to 14% slower |
+| Running a shard's radios in alternating order | 5.68 s against 5.67 s |
+
+- GCC had deleted the scan's prefetch loop, because it had no other effect. A third of the scan's samples were on one load. `prefetch_line` now prevents that.
+- My first vector loop for the deficits took 12% instead of 2%: GCC swapped the two loops and vectorized neither.
+- Hashing a `ShownTrack` as five words stalled on store forwarding, and cost 2% at 400 radios.
+- I expected the changes to save 20% at 400 radios, from their shares. Most of a removed function's samples were cache misses, which moved to the next reader of the same lines.
+- I measured 1.5 times e62bc52 over the first 400 s, where its start weighs more. Over 2,400 s, with the departure, the ratio is 2.07.
+
+### What stands in the way
+
+- **400 radios.** No function has over 6% of the samples. A radio plans four times a second and may answer within 250 ms, so the simulator loads each radio's state about six times per second,
+  for two or three frames each time.
+- **6,000 radios.** Scanning the demand takes 10%, the views 10%, the elimination 7%, the scored paths 7%, the links 5%, the digests' entries 4% and the sites 4%. Halving all of them would not reach 50 s.
+- **Threads.** In a profile on 32 threads, over half of the samples were polling. The hypervisor withheld much of that run's CPU time, so it is an upper bound.
+- **Memory.** 8 GiB are 238 bytes per pair. The report window alone has 144, and the storage 96. Both are each radio's own state, so the target needs radios that share it, or a shorter window.
+
+| bytes per pair at 6,000 radios, from one node's allocations and the structures | |
+|---|---|
+| Report window and next indexes | 153 |
+| Two stored records | 96 |
+| Track, shown track and view key | 52 |
+| Notices, their forwarding and orders, unused in this run | 52 |
+| Neighbors and the demand for anchors | 48 |
+| Other state of the node | 48 |
+| The scorer's histories and links | About 37 |
