@@ -389,7 +389,11 @@ inline void FrameReceiver::read_request(const Digest& digest, const DigestEntry&
       is_old && digest.responder && context.layout.get_group_size() == 1 &&
       !(state_.sites.is_neighbor(*digest.responder) &&
         state_.sites.get_margin_db(*digest.responder) >= min_responder_margin_db);
-  if ((is_named || is_sole_source || !digest.responder) && !window.needs_anchor(report.subject)) {
+  // An older track is no base for this report, so only the named neighbor sends it.
+  const bool has_base =
+      window.get_next_index(report.subject) >= index || context.layout.get_group_size() > 1;
+  if ((is_named || (has_base && (is_sole_source || !digest.responder))) &&
+      !window.needs_anchor(report.subject)) {
     state_.anchors.add_demand(report.subject, sender.column, context.now_cs, is_named && is_old);
   }
 }
