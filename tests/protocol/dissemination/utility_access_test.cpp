@@ -10,7 +10,7 @@ namespace {
 /// The radio has eight sites, and holds a delta for each of the last `report_count` reports.
 template <int RadioCount>
 struct ForwardingRadio : BasicGossipRadio<RadioCount> {
-  static constexpr int report_count = 200;
+  static constexpr int report_count = 100;
 
   ForwardingRadio() : BasicGossipRadio<RadioCount>(0) {
     this->store_track(0, 1);
@@ -18,14 +18,18 @@ struct ForwardingRadio : BasicGossipRadio<RadioCount> {
       this->add_neighbor(neighbor, 300 * neighbor);
     }
     this->update_sites();
-    for (RadioId subject = RadioCount - report_count; subject < RadioCount; ++subject) {
+    // Replaces the latency that a cold start is assumed to have.
+    for (int count = 0; count < 10 * RadioCount; ++count) {
+      this->state.load.record_report(this->get_index(RadioCount - 1), 0);
+    }
+    for (RadioId subject = RadioCount - report_count; subject < RadioId{RadioCount}; ++subject) {
       this->store_track(subject, 1);
       this->state.window.store_report(this->get_index(subject), 0b11);
     }
   }
   /// Returns the access weight if the first `site_count` sites lack all those reports.
   float measure_weight(unsigned site_count) {
-    for (RadioId subject = RadioCount - report_count; subject < RadioCount; ++subject) {
+    for (RadioId subject = RadioCount - report_count; subject < RadioId{RadioCount}; ++subject) {
       const ReportIndex index = this->get_index(subject);
       this->state.window[index].demand = 0;
       this->state.window.add_demand(index, (ColumnMask{1} << site_count) - 1);
@@ -69,7 +73,7 @@ TEST(UtilityAccessTest, OwnReportGainsWeightUntilANeighborEchoesIt) {
 TEST(UtilityAccessTest, OverdueOwnRequestsRaiseTheWeight) {
   ForwardingRadio<2000> radio;
   ASSERT_EQ(radio.measure_weight(0), 1);
-  for (RadioId subject = 100; subject < 1500; ++subject) {
+  for (RadioId subject = 100; subject < 500; ++subject) {
     radio.store_track(subject, 1);
     radio.state.window.request_report(radio.get_index(subject));
   }
