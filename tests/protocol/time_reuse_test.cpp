@@ -624,5 +624,23 @@ TEST(LeapCorrectionTest, MapsOfFiveHopsAreLiveAMinuteAfterALeapCorrection) {
   EXPECT_EQ(late_run_count, 0);
 }
 
+TEST(LeapCorrectionTest, ReportThatTheCorrectionCutsOffIsReplacedByAnAnchor) {
+  int stale_run_count = 0;
+  for (int correction_s = 300; correction_s < 315; ++correction_s) {
+    TestMesh mesh(make_provisioning(16), 700, correction_s);
+    mesh.loss = 0.15;
+    for (RadioId radio = 0; radio < mesh.get_radio_count(); ++radio) {
+      add_time_error(mesh, radio, 18, correction_s);
+    }
+    mesh.run_until(correction_s + 38);
+    int stale_s = 0;
+    mesh.run_until(correction_s + 60,
+                   [&] { stale_s += mesh.count_entries_not_live() > 0 ? 1 : 0; });
+    stale_run_count += stale_s >= 5 ? 1 : 0;
+  }
+  // Waiting for that report left entries stale for about 10 s in nine of ten runs.
+  EXPECT_LE(stale_run_count, 2);
+}
+
 }  // namespace
 }  // namespace ridgeline::harness

@@ -111,10 +111,13 @@ class ReportWindow {
            (next_index < end_index_ && (*this)[next_index].has_codeword);
   }
   /// True if the report takes an anchor. A gap that has lasted for two rounds may never close: the
-  /// neighbors can have skipped that report by an anchor.
+  /// neighbors can have skipped that report by an anchor. Nor does one after a track from before a
+  /// leap correction, which has cleared the neighbors' windows too.
   [[nodiscard]] bool is_baseless(ReportIndex index) const {
     const RadioId subject = (*this)[index].subject;
-    return needs_anchor(subject) || index - next_indexes_[subject] >= 2 * context_.radio_count;
+    const ReportIndex gap = index - next_indexes_[subject];
+    return needs_anchor(subject) || gap >= 2 * context_.radio_count ||
+           (gap > 0 && !table_.has_current_time(subject));
   }
   /// Only an applied step counts as held. Otherwise a step after a gap would spread, and every
   /// receiver would request the gap from neighbors that lack it too.

@@ -66,6 +66,11 @@ class SubjectTable {
             time_s - get_earliest_time_s(subject.track) >= silent_round_count * round_s_);
   }
 
+  /// True if the subject has a track that only the current clock has timed.
+  [[nodiscard]] bool has_current_time(RadioId subject) const {
+    const Track& track = subjects_[subject].track;
+    return track.confirmed_time_s != no_time && track.attributes.time_error_level == 0;
+  }
   /// True if steps apply to the subject's track. They name their base only by time, and under
   /// another clock a subject that has lost its storage may have reported that time again.
   [[nodiscard]] bool has_base(RadioId subject) const {
@@ -103,11 +108,6 @@ class SubjectTable {
   void mark_changed(RadioId subject);
 
  private:
-  /// True if the subject has a track that only the current clock has timed.
-  [[nodiscard]] bool has_current_time(RadioId subject) const {
-    const Track& track = subjects_[subject].track;
-    return track.confirmed_time_s != no_time && track.attributes.time_error_level == 0;
-  }
   void set_track(RadioId subject, const Track& track, ReportEvent event);
 
   const Context& context_;
