@@ -147,3 +147,26 @@ Four runs of the flooding baselines under faults, with 10 to 24 million violatio
 | `ScenarioFile.ReadsEveryKey`, `NamesFileLineAndKeyOfEachError` | The same assertions, with a new field and the new limit. |
 | `TwoThousandRadiosSpreadOverAnAreaAreLive` | The same scenario and limit, through a helper. A passing test is added beside it. |
 | The export links in `map_page.test.js` | Only the selector is narrower. |
+
+## From commit 6108c66c to commit c8c81b67
+
+A model read each changed or removed line of the existing tests, and the changes to the scorer's checks of views, its connectivity and the simulator's reading of views.
+The medium's physics, the fault search, the scenarios and `.ci` are unchanged. No test that passed became an expected failure, and two expected failures of accuracy now must pass with the same limits.
+
+**The scorer now trusts the protocol's view keys.** It checks one entry for each key, so a wrong key could hide a wrong entry. The simulator audits one view in 256, which would miss a short error. Two checks close that gap:
+
+- `ViewKeysChangeNoReportUnderRandomFaults` runs 25 drawn scenarios with keys and without, and requires equal reports.
+- Before the protocol's behavior changed, three fault scenarios with 400 radios gave the same JSON report as commit 6108c66c, byte for byte.
+
+| test | change | verdict |
+|---|---|---|
+| `FlagsArriveInTimeAfterAMassRestart` | The expected failure has another seed, since the old one now passes in about half of the variants. | It still shows the bug. Nothing requires the old seed to pass. |
+| `make firmware-replay` | It records at a transmit lead of 30 ms instead of 5 ms, and times `get_entry` instead of `get_view`. It now also limits the duration of calls and the share of late frames. | Stricter in its limits, on an easier workload. At 5 ms the new limit on late frames fails, which is a known issue. |
+| `IsolatedPostTest` | The orders state a quorum, the post stops after as many new orders as it had, and the new orders must survive too. | As strict. |
+| `FractionOfAnIntegerSettingIsRefused` | Fixed, and now a passing test. The property test draws integers for integer settings, since fractions are refused. | As strict. |
+| `waitForLine` in `map_history.test.js` | A trail may start in the first second of a recording. | As strict: that second is after the restart. |
+| `SharedCacheChangesNoEntry` | Replaced by `EqualKeysStandForEqualEntries`, with the cache that it tested. | As strict. |
+| The tests of gossip's components, and the texts of two pages | New signatures and wording. | The same assertions. |
+
+The review also found two false statements in the manual, by running real processes of both releases, and by the test of the known issues: radios with wire formats 8 and 9 do exchange emergency flags,
+and the channel's capacity has no expected failure. The reviewer itself merged the fault tests' calls of the simulator into `simulate_scenario`, and two repeated setups into helpers, so those edits had no independent review.
