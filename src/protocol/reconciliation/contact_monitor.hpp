@@ -34,8 +34,9 @@ class ContactMonitor {
       return is_recent(frame_times_us_[0], now_us);
     }
     return is_recent(frame_times_us_.back(), now_us) && contact_us_ < now_us - min_contact_us &&
-           (report_count_ >=
-                expected_count_ * (is_storage_recent ? min_recent_share : min_reception_share) ||
+           (report_count_ + prior_count >=
+                (expected_count_ + prior_count) *
+                    (is_storage_recent ? min_recent_share : min_reception_share) ||
             unanswered_count < max_unanswered_count);
   }
 
@@ -48,7 +49,9 @@ class ContactMonitor {
   static constexpr float min_reception_share = 0.35F;
   static constexpr float min_recent_share = 0.55F;
   static constexpr int max_unanswered_count = 8;
-  static constexpr float reception_filter_s = 40;
+  static constexpr float reception_filter_s = 100;
+  /// A few lost reports of one neighbor are no evidence.
+  static constexpr float prior_count = 1;
 
   [[nodiscard]] bool is_recent(LocalTimeUs time_us, LocalTimeUs now_us) const {
     return time_us > now_us - contact_round_count * get_round_us(context_);
