@@ -15,6 +15,7 @@ An entry describes the code at the time of writing. The [manual](../README.md#do
 
 - [Predictor, error bound and the code of a report](predictor.md)
 - [Report codewords](report-codewords.md)
+- [A sector table for the bitmap, and a retuned trigger](sector-table.md)
 - [The parity decoder](parity-decoder.md)
 - [Overload without a cliff](overload.md)
 - [Coded gossip among 2,000 radios](large-roster-gossip.md)
