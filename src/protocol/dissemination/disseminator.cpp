@@ -1,7 +1,6 @@
 #include "protocol/dissemination/disseminator.hpp"
 
 #include <algorithm>
-#include <cassert>
 #include <cmath>
 #include <utility>
 
@@ -329,7 +328,10 @@ Task<> Disseminator::handle_sent_frame(Slicer& slicer, const Slot& slot, const B
   std::optional<Codeword> codeword = is_owned ? std::optional<Codeword>(0) : std::nullopt;
   const Digest* digest = co_await decode_digest(slicer, context.layout.get_period(slot),
                                                 context.own_id, body.get_bytes(), codeword);
-  assert(digest != nullptr && "an own digest decodes");
+  // A duplicate radio number can replace the sector table between building and sending.
+  if (digest == nullptr) {
+    co_return;
+  }
   state_.load.record_digest(body.size);
   co_await slicer.check_slice();
   builder_.record_sent(*digest);

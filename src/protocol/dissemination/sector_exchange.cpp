@@ -27,6 +27,8 @@ constexpr float max_transfer_contender_count = 60;
 constexpr float busy_fallback_s = 60;
 constexpr float chunk_slot_share = 0.1;
 constexpr float chunk_bits = 8 * sizeof(SectorChunk) + 8;
+/// No chunk fits its share of a smaller frame, so the requests for a table would never end.
+constexpr int min_payload_bytes = 56;
 
 }  // namespace
 
@@ -87,7 +89,7 @@ Task<> SectorExchange::update_table(Slicer& slicer, bool is_settled) {
   const Epoch epoch = get_epoch(window_.get_end(), radio_count);
   if (std::exchange(epoch_, epoch) != epoch - 1 || epoch < 0 || count_chunks(radio_count) == 0 ||
       select_author(epoch, radio_count) != context_.own_id || !is_settled || is_busy() ||
-      is_fetching()) {
+      is_fetching() || context_.node.provisioning.radio.max_payload_bytes < min_payload_bytes) {
     co_return;
   }
   co_await slicer.check_slice();

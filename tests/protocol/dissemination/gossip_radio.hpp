@@ -14,9 +14,9 @@ struct BasicGossipRadio {
   static constexpr int radio_count = RadioCount;
   static constexpr int first_round = 20;
 
-  explicit BasicGossipRadio(RadioId radio_id)
-      : node(make_own_provisioning(radio_id), resolve_settings(make_own_provisioning(radio_id), {}),
-             platform) {
+  explicit BasicGossipRadio(RadioId radio_id) : BasicGossipRadio(make_own_provisioning(radio_id)) {}
+  explicit BasicGossipRadio(const Provisioning& provisioning)
+      : node(provisioning, resolve_settings(provisioning, {}), platform) {
     advance_to(get_index(radio_count - 1));
   }
 

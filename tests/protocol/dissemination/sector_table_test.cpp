@@ -142,6 +142,14 @@ TEST_F(SectorExchangeTest, OnlyTheAuthorOfTheEpochPublishes) {
   EXPECT_EQ(get_table_id(neighbor).epoch, -1);
 }
 
+TEST_F(SectorExchangeTest, NoTableIsPublishedIfNoFrameHoldsAChunk) {
+  Provisioning provisioning = GossipRadio::make_own_provisioning(author_id);
+  provisioning.radio.max_payload_bytes = 44;
+  GossipRadio radio(provisioning);
+  enter_epoch(radio, first_epoch);
+  EXPECT_EQ(get_table_id(radio).epoch, -1);
+}
+
 TEST_F(SectorExchangeTest, TableCrossesALossyLinkInSmallFramesAndThenCausesNoTraffic) {
   exchange_digests(author, neighbor, 60, 0.4, 58);
   EXPECT_EQ(get_table_id(neighbor), get_table_id(author));
