@@ -75,3 +75,9 @@ With grouped slots, the last rule kept 2,000 spread radios from draining their c
 - **The only copy was destroyed or out of reach.** In 52200044 and 42004684, a radio crashes before its raise is synced or heard. In 51001597, 52201439 and 42002866, the neighbor gets the track after its last contact, or in the last two seconds.
 - **Requests without a time.** In 52101168, an isolated radio's stored clear yields to its own earlier raise, which was sent with a time and never synced. In 52100940, a restored raise reaches a radio that has just booted. Both are [limits of lineages](reconciler.md#the-merge-of-notices).
 - **Five boot loops, a repeater in a boot loop, and receipts among 2,000 radios** were not worked on.
+
+## A radio that a flood leaves behind
+
+After 400 clears, one radio lacked one for over 120 s. It knew that, but its share repaid one earlier frame only after 50 s, because contenders count for a minute after their last frame.
+Waiving the debt of every radio that is behind made the flood itself slower: up to 932 late entries at 85 s, against 3. It is now waived once the radio's table has been settled for 15 s.
+A clear is then later than 100 s on 1 of 12 channel seeds, against 8.

@@ -33,6 +33,9 @@ constexpr LocalTimeUs max_own_wait_us = 15 * microseconds_per_second;
 constexpr float summary_weight = 0.25F;
 constexpr float max_different_share = 0.7F;
 
+/// A flood of notices has ended once the table has been settled for this long.
+constexpr int left_behind_s = 15;
+
 /// The number of attempts for a radio's own need, for overheard versions, and for a neighbor's
 /// need.
 constexpr int overheard_attempt_count = 3;
@@ -140,6 +143,10 @@ void AntiEntropy::schedule_comparison(LocalTimeUs now_us, const Statement& state
 bool AntiEntropy::lacks_notice() const {
   return kind_ == EntryKind::notice && !is_background_ && different_share_ > max_different_share &&
          !has_scarce_airtime(context_.provisioning);
+}
+
+bool AntiEntropy::is_left_behind(LocalTimeUs now_us) const {
+  return needs_repetition() && now_us - left_behind_s * microseconds_per_second > settled_us_;
 }
 
 void AntiEntropy::record_summary(bool is_equal) {

@@ -71,6 +71,8 @@ class AntiEntropy {
   /// lacks an entry of this radio.
   [[nodiscard]] NoticeRangeMask find_lacked_ranges(LocalTimeUs now_us,
                                                    const ExchangeMessage& message) const;
+  /// True if the radio lacks one of many notices, although no other has arrived for a while.
+  [[nodiscard]] bool is_left_behind(LocalTimeUs now_us) const;
 
  private:
   struct Comparison {

@@ -26,6 +26,7 @@ constexpr float merge_price = 12;
 constexpr float scarce_airtime_price = 12;
 /// So few volunteered tracks cost less than the query that has caused them.
 constexpr std::size_t max_free_track_count = 3;
+constexpr float left_behind_wait_s = 2;
 constexpr LocalTimeUs cold_start_us = 120 * microseconds_per_second;
 
 std::uint64_t make_slot_salt(RadioId sender, const Slot& slot) {
@@ -103,6 +104,10 @@ Task<> Reconciler::update_timers(Slicer& slicer, LocalTimeUs now_us) {
   airtime_.update_debts(now_us, release_.is_recovering() ? fetcher_.get_restarted_share() : 0);
   if (const std::optional<float> wait_s = fetcher_.find_max_wait_s(now_us)) {
     airtime_.limit_wait(TrafficClass::query, *wait_s);
+  }
+  // The estimate of the contenders outlasts a flood of notices by a minute.
+  if (get_exchange(EntryKind::notice).is_left_behind(now_us)) {
+    airtime_.limit_wait(TrafficClass::notices, left_behind_wait_s);
   }
   announcer_.update_announcement(now_us);
   for (const EntryKind kind : entry_kinds) {
