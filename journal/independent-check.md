@@ -474,6 +474,75 @@ too busy to tell a late timer from a late protocol.
    That takes 16 hosts of 8 cores, since 62 radios per core were [too many](real-time-medium.md#why-62-radios-per-core-are-too-many).
 3. Do both answers still hold after the protocol's later changes, and does the largest roster that the simulator holds, 3,000 radios, run as it does there? That takes 24 more hosts of 8 cores.
 
+### Results
+
+**No run had a wrong radius, fix, order of fixes or age, an exceeded budget, a lost or late flag, or a false or late order.** What fails is `rebuild`, and accuracy, under heavy faults at six hops.
+Commit 0a09beb1 has the round's protocol changes, apart from fixes for failing tests that came after it.
+
+`check_load.py --geometry six-hop` ran 400 processes on one machine at a load of 30 to 100, with 30 random faults, three faults of a medium, and 139 to 189 emergency requests.
+Late frames and empty slots omit the media's own faults. The simulator's figure for the same faults is in parentheses.
+
+| commit | seed | orders | `rebuild` | live share | bytes | late local frames | empty slots | raise: p99, worst |
+|---|---|---|---|---|---|---|---|---|
+| 6108c66c | 7301 | No | 68,119 (63,602) | 95.1% (94.7%) | 909 (968) | 2 of 60,977 | 1.5% | 4 s, 5 s |
+| 6108c66c | 7302 | Yes | 0 (41) | 99.0% (99.4%) | 834 (814) | 27 of 57,031 | 3.5% | 13 s, 14 s |
+| With the thread's priority | 904 | Yes | 667,996 (853,548) | 87.2% (85.8%) | 908 (941) | 0 of 57,285 | 2.5% | 6 s, 6 s |
+| 0a09beb1 | 7301 | Yes | 70,158 (93,627) | 92.9% (93.7%) | 1,047 (1,134) | 1,080 of 71,443 | 5.8% | 8 s, 9 s |
+
+Each run checked over 600,000 values of `confirmed`, and over 40,000 changes of `emergency_version`. The other findings:
+
+- In each run, 3 to 12 radios showed an older flag of their own after they had lost their storage, which is a [stated limit](../docs/emergency.md#limits).
+- On seed 7302, one map showed a clear for a second with a version below that of an earlier raise. Its sender had old storage and no time. The other maps took the reissued clear.
+- On seed 904, 3 of 20,663 last known positions were up to 30 s older than a neighbor's, 120 s after the restart.
+- In the last two runs the checker got no views for up to 11 s, from hundreds of radios at once, and `timing.*` fired. I take that for stalls of the machine.
+- The simulator's replay of seed 7301 at 6108c66c has 136 wrong flags, such as a clear that was late across the bridge described below. The processes had none.
+
+On several machines, `ridgeline cluster` scored all maps, and `check_records.py` those of 20 to 31 observers. [docs/cluster.md](../docs/cluster.md#measurements) has the scenarios, and more on the last three rows.
+
+| commit | radios, seed | `rebuild` | live share | bytes | late frames: local, from other hosts | `check_records.py` |
+|---|---|---|---|---|---|---|
+| 6108c66c | 400, 7311 | 888 (238) | 99.13% (99.68%) | 514 (488) | 2, 0 | `rebuild` 4 |
+| 6108c66c | 2,000, 213 | 0 (0) | 99.85% (99.97%) | 129 (120) | 21, 0 | 0 |
+| 0a09beb1 | 400, 7312 | 0 (0) | 99.96% (99.97%) | 455 (439) | 1, 0 | 0 |
+| 0a09beb1 | 2,000, 214 | 0 (0) | 99.95% (99.97%) | 126 (120) | 10, 0 | 0 |
+| 0a09beb1 | 3,000, 215 | 0 (0) | **89.09% (99.17%)** | 149 (148) | 85, 0 | 0 |
+
+Seed 7312 may just be easier than 7311. Simulated on three channel seeds, 7311 went from 65, 238 and 2,588 violations to 0, 0 and 368 at 0a09beb1, and its merge still takes two minutes.
+Seed 904 went from 853,548 to 341,908, and without orders from 8,375 to 12,034.
+
+**3,000 radios do not match the simulator.** From minute 7 on, the live share was 98, 88, 77, 67 and 60%, and the run ended before it recovered. The simulator stayed above 97.8%.
+One host lost 48% of its CPU time to the hypervisor, and its radios skipped 14% of their slots, against 1.1% overall. But all hosts' radios were equally stale. My guess is that a channel without margin does not absorb
+the repairs for those slots; I did not test it.
+
+The medium's limit of 0.01% holds for the frames of other hosts, of which none was late. Of the local frames, 0.002%, 0.014% and 0.07% were late in the last three runs.
+
+### Where the time goes
+
+The run of 2,000 radios at 0a09beb1, with that of 3,000 in parentheses.
+
+| bytes per radio per minute | total | by purpose |
+|---|---|---|
+| Processes | 125.9 (148.8) | delta 56.7, control 37.6, overhead 18.1, tag 10.4, header 2.5, anchor 0.5, confirmation 0.1 |
+| Simulator | 120.5 (147.9) | delta 54.3, control 34.3, overhead 18.1, tag 10.3, header 2.3, anchor 0.9, confirmation 0.1 |
+| Oracle, on seed 212 and without the loss of the host | 61.6 | uplink 25.4, gather 5.5, spread 27.3, anchor 3.4 |
+
+Seconds until a share of the machines had finished. The phases of the radios are from 18 (19) recorded maps, so their last column understates the tail. Fixes have the median and the 99th percentile.
+
+| phase | half | 90% | all | limit for all |
+|---|---|---|---|---|
+| Cold start, from the first fix | 64 (215) | 68 (217) | 86 (217); 102 among all maps | About 12 |
+| One fix, from 180 to 300 s | 4 / 11 (7 / 20) | 6 / 14 (10 / 22) | 7 / 17 (11 / 23) | About 0.03 |
+| One fix, from the departure on | 6 / 20 (14 / 65) | 9 / 26 (19 / 81) | 11 / 28 (20 / 85) | The same |
+| Three emergencies, on all maps | 5 (5) | 13 (10) for 99% | 17 (17) | The same |
+| The lost host's radios are all stale | 60 (60) | 60 (60) | 60 (60) | 60, by the contract |
+| From the end of the run: hosts stop waiting for the lost one's records | 31 (31) | 31 (31) | 31 (31) | `--merge-timeout-s` |
+| They have measured their views, waited for its results, and loaded the records | 80 (129) | 82 (130) | 83 (134) | Twice that |
+| They have written the report and the recorded views | 108 (189) | 120 (205) | 124 (246) | Not counted |
+
+The limits are those of the [earlier table](real-time-medium.md#where-the-time-goes). During the run, the median host spent 6% (8%) of its CPU time in programs, 10% (13%) in the kernel and under 1% waiting for the disk,
+and was idle for 81% (74%). So the radios wait for the channel, and not for the hosts: 99.7% (98%) of the deliveries took under 64 ms, and a fix takes seconds. After the run, half of the time is two timeouts for the lost host.
+Among 3,000, the three hosts that finished last were among the four from which the hypervisor withheld the most. Real processes do not trace reports, so their delay is not split by cause. These runs had no restart and no merge.
+
 ### Why `rebuild` fails at six hops
 
 Earlier runs had left these violations untraced, and a loaded host was the suspect. **The cause is the protocol.** At commit 6108c66c the simulator, which has no late frame,
@@ -522,7 +591,7 @@ A radio's protocol thread had the priority of its HTTP threads and of every othe
 
 ### Earlier finds
 
-121 scripts reproduce earlier finds on real processes. At 6108c66c, 104 pass as they are. Seven more pass once they get a protocol that exists, or the GDAL tools. The other ten:
+121 scripts reproduce earlier finds on real processes. 111 pass, both at 6108c66c and at 0a09beb1. Three of those first needed the name of a protocol that still exists. The other ten:
 
 | scripts | cause |
 |---|---|

@@ -267,7 +267,14 @@ I expect eight hosts of 4 cores to be the smallest cluster that is not overloade
 That guess was wrong: with 62 radios per core, the radios skipped many of their own slots (below). **Second question:** does the difference from the simulator vanish
 with 16 radios per core? That takes 16 hosts of 8 cores.
 
-It does: [docs/cluster.md](../docs/cluster.md#measurements) has both runs beside the simulator. The largest roster that the protocol holds was not run.
+It does. Neither run had a violation. [docs/cluster.md](../docs/cluster.md#measurements) has later runs.
+
+| figure | 16 hosts of 8 cores, at 66d97db | simulator | 8 hosts of 4 cores, at d5b8990 | simulator |
+|---|---|---|---|---|
+| Bytes per radio per minute | 159.3 | 159.2 | 163.4 | 140.8 |
+| Live share | 99.96% | 99.98% | 96.77% | 99.99% |
+| Foot radius p95 | 492 m | 453 m | 1,357 m | 523 m |
+| Frames from other hosts that missed their deadline | 0 of 1,293,433 | | 7 of 494,833 | |
 
 ### Why 62 radios per core are too many
 
