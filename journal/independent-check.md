@@ -489,7 +489,7 @@ Late frames and empty slots omit the media's own faults. The simulator's figure 
 | With the thread's priority | 904 | Yes | 667,996 (853,548) | 87.2% (85.8%) | 908 (941) | 0 of 57,285 | 2.5% | 6 s, 6 s |
 | 0a09beb1 | 7301 | Yes | 70,158 (93,627) | 92.9% (93.7%) | 1,047 (1,134) | 1,080 of 71,443 | 5.8% | 8 s, 9 s |
 
-Each run checked over 600,000 values of `confirmed`, and over 40,000 changes of `emergency_version`. The other findings:
+Each run checked over 570,000 values of `confirmed`, and over 40,000 changes of `emergency_version`. The other findings:
 
 - In each run, 3 to 12 radios showed an older flag of their own after they had lost their storage, which is a [stated limit](../docs/emergency.md#limits).
 - On seed 7302, one map showed a clear for a second with a version below that of an earlier raise. Its sender had old storage and no time. The other maps took the reissued clear.
