@@ -68,6 +68,24 @@ With grouped slots, the last rule kept 2,000 spread radios from draining their c
 | Replies at full power among radios without slots | Seed 51001762 has 5 to 14 late flags instead of 9 to 18 |
 | Half of the share for queries | No gain, and seed 12 fails |
 
+## Result
+
+At commits 8bd8f084 and 8bde1151, on seeds that were not tuned on. The earlier figures are from other seeds.
+
+| measure | before | now | aim |
+|---|---|---|---|
+| Failures of the fault search | 10 of 2,000 | **14 of 4,614,** from 61000001. The search was stopped for lack of time, just after a failure | None in 10,000 |
+| `--wide`, with up to 400 radios | 5 of 34 | 1 of 25 | 0 |
+| Large rosters | 5 of 24 | **3 of 11** | 0 |
+| `overlapping.toml` | 2 of 20 | 0 of 20, and 0 of 24 a few commits earlier | 0 |
+| 400 raises are on all maps within 60 s | 12 of 14 | 10 of 10, in 27 to 48 s | All |
+
+The eight failures among the first 3,000 seeds fail at 6108c66c too. Four of them have 193 to 390 radios and `rebuild` or late flags.
+Of the 14, only 61000333 was traced: a subject raises again after a restore, and the two lineages are concurrent.
+
+**The margin of `overlapping.toml` is still small on seeds 9007 and 9010,** whose worst minute is about 90% live. After one change of the bitmaps, 9010 broke `rebuild`.
+Only the named neighbor now sends an anchor that is too old for the requested report. That took six hard seeds from two failures to none, which is within the noise.
+
 ## Open
 
 - **Sparse meshes where interference reaches far:** a capture threshold of 14 dB, or a path loss exponent of 2.5. An extra frame reaches 4 of 30 neighbors, so a mass restart takes over 120 s for a few pairs (44005558, 45001604, 51000254, 51001474). The attempts above are the failed ones.
