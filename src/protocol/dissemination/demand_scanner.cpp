@@ -76,6 +76,12 @@ constexpr float priority_exponent = 2;
 constexpr float requester_share = 0.08;
 constexpr int min_utility_site_count = 4;
 
+/// Radios are scattered if they form this many sites, of fewer neighbors each than the next
+/// constant. Both conditions blend in over the given ranges.
+constexpr float min_scattered_site_count = 14;
+constexpr float scattered_site_count_range = 6;
+constexpr float max_scattered_site_size = 3;
+
 float square(float value) { return value * value; }
 
 }  // namespace
@@ -100,6 +106,7 @@ Task<Backlog> DemandScanner::collect_backlog(Slicer& slicer, TimeCs time_cs) {
   Backlog backlog;
   items_.clear();
   weighted_demand_ = 0;
+  update_factors();
   const auto add_report = [&](ReportIndex index) {
     const ReportStatus status = window_.get_status(index);
     if (status == ReportStatus::held ? add_held_report(index, time_cs, backlog)
@@ -122,6 +129,23 @@ Task<Backlog> DemandScanner::collect_backlog(Slicer& slicer, TimeCs time_cs) {
       std::pow(gossip::get_access_weight(select_priority(backlog)), exponent);
   access_weight_ = std::max(std::min(priority_weight, max_utility_weight), utility_weight_);
   co_return backlog;
+}
+
+void DemandScanner::update_factors() {
+  if (context_.layout.get_group_size() > 1) {
+    latency_factor_ = load_.get_latency_factor();
+    return;
+  }
+  // Scattered radios have no crew mates whose frames stand in for theirs. So each must pass its
+  // keyframes on, and frames that hurry late reports mostly collide.
+  const auto count = static_cast<float>(std::max(1, std::popcount(sites_.get_sites())));
+  const float site_size = static_cast<float>(sites_.get_neighbor_count()) / count;
+  const float scattered_share =
+      std::clamp(std::min((count - min_scattered_site_count) / scattered_site_count_range,
+                          max_scattered_site_size - site_size),
+                 0.0F, 1.0F);
+  keyframe_share_ = std::lerp(keyframe_backlog_share, 1.0F, scattered_share);
+  latency_factor_ = std::lerp(load_.get_latency_factor(), 1.0F, scattered_share);
 }
 
 float DemandScanner::get_utility_weight(const Backlog& backlog) const {
@@ -175,8 +199,7 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
   const auto width = static_cast<float>(report.width);
   backlog.max_site_wait_s =
       std::max(backlog.max_site_wait_s, (report.demand & site_columns) != 0 ? wait_s : 0);
-  const float keyframe_share = context_.layout.get_group_size() > 1 ? 1 : keyframe_backlog_share;
-  backlog.bit_count += width * (report.is_keyframe ? keyframe_share : step_backlog_share);
+  backlog.bit_count += width * (report.is_keyframe ? keyframe_share_ : step_backlog_share);
   if (backlog.bit_count < utility_backlog_bits && context_.large_roster_share > 0) {
     const float age_s = static_cast<float>((window_.get_end() - index) * context_.round_s) /
                         static_cast<float>(context_.radio_count);
@@ -194,7 +217,7 @@ inline bool DemandScanner::add_held_report(ReportIndex index, TimeCs time_cs, Ba
                                                  (reference_round_s / age_scale_s) /
                                                  static_cast<float>(context_.radio_count));
   if (std::exchange(weighted_demand_, report.demand) != report.demand) {
-    demand_weight_ = sites_.get_weight(report.demand) * load_.get_latency_factor();
+    demand_weight_ = sites_.get_weight(report.demand) * latency_factor_;
   }
   backlog.weighted_wait += (wait_s + wait_offset_s) * demand_weight_ * (1 + square(age)) +
                            (anchors_.is_fresh(report.subject) ? wait_s * fresh_anchor_weight : 0);

@@ -44,6 +44,7 @@ class DemandScanner {
   /// These return true if the report is an item.
   bool add_held_report(ReportIndex index, TimeCs time_cs, Backlog& backlog);
   bool add_request(ReportIndex index, ReportStatus status, TimeCs time_cs, Backlog& backlog);
+  void update_factors();
   [[nodiscard]] Priority select_priority(const Backlog& backlog) const;
   /// Returns about the share of the neighbors that `demand` stands for.
   [[nodiscard]] float get_demand_share(ColumnMask demand) const;
@@ -67,6 +68,9 @@ class DemandScanner {
   /// The last demand that this scan has weighed, which consecutive reports mostly share.
   ColumnMask weighted_demand_ = 0;
   float demand_weight_ = 0;
+  /// The share of a keyframe's bits in the backlog, and the factor on the weight of all demand.
+  float keyframe_share_ = 1;
+  float latency_factor_ = 1;
   float utility_weight_ = 0;
   float access_weight_ = 1;
   /// The last urgency was high without the weighted waits, so those of held reports are omitted.
