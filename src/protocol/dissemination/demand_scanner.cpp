@@ -76,10 +76,10 @@ constexpr float priority_exponent = 2;
 constexpr float requester_share = 0.08;
 constexpr int min_utility_site_count = 4;
 
-/// Radios are scattered if they form this many sites, of fewer neighbors each than the next
-/// constant. Both conditions blend in over the given ranges.
-constexpr float min_scattered_site_count = 14;
-constexpr float scattered_site_count_range = 6;
+/// A radio without a crew is scattered if its neighbors form this many sites, of fewer neighbors
+/// each than the next constant. Both conditions blend in over the given ranges.
+constexpr float min_scattered_site_count = 11;
+constexpr float scattered_site_count_range = 3;
 constexpr float max_scattered_site_size = 3;
 
 float square(float value) { return value * value; }
@@ -132,7 +132,8 @@ Task<Backlog> DemandScanner::collect_backlog(Slicer& slicer, TimeCs time_cs) {
 }
 
 void DemandScanner::update_factors() {
-  if (context_.layout.get_group_size() > 1) {
+  if (context_.layout.get_group_size() > 1 || sites_.has_crew()) {
+    keyframe_share_ = context_.layout.get_group_size() > 1 ? 1 : keyframe_backlog_share;
     latency_factor_ = load_.get_latency_factor();
     return;
   }

@@ -96,6 +96,14 @@ void SiteTable::record_frame(RadioId sender, float margin_db) {
   neighbor.heard_cs = context_.now_cs;
 }
 
+bool SiteTable::has_crew() const {
+  bool is_within = false;
+  visit_columns(sites_, [&](std::size_t column) {
+    is_within = is_within || columns_[column].distance_m <= site_radius_m;
+  });
+  return is_within;
+}
+
 bool SiteTable::is_hub() const {
   return static_cast<float>(get_neighbor_count()) >=
          min_hub_share * static_cast<float>(context_.radio_count);

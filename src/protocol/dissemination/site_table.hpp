@@ -65,6 +65,8 @@ class SiteTable {
     const float distance_m = measure_distance_m(radio);
     return distance_m >= 0 ? std::optional(distance_m) : std::nullopt;
   }
+  /// True if this radio is within one of its sites.
+  [[nodiscard]] bool has_crew() const;
   /// Returns the distance of the farthest neighbor with a usable margin.
   [[nodiscard]] float get_reach_m() const { return std::ranges::max(reach_m_); }
   /// Returns the value for `Digest::reach_levels`.
