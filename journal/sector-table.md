@@ -105,3 +105,16 @@ No run of the new code breaks a promise, nor do six runs of 900 s with a transmi
 - **Ridges.** Names are still 92 to 128 B, anchors 42 to 59 B, and the framing of extra frames 32 to 45 B. Anchors travel plain, so each loss in a crew of 20 repeats one. Parity over anchors was not tried.
 - **`singles-wide` got worse.** Its payload is 195 B: without crews, a digest has 19 to 31 receivers, and its parity is sized for the neediest of many sites. Extra frames rose from 2.1 to 5.2 a minute, for a median radius of 65 m instead of 70.
   The latency factor is the probable cause, which was not isolated. The table gains about what its transfer costs there.
+
+## Scattered radios
+
+On six new seeds, the last map of `singles-wide` was full after 82 to 110 s, against 55 to 76 s on 6108c66c, and one seed broke `rebuild`. The lower share of keyframes and the latency factor
+were both tuned on crews, whose members stand in for each other.
+
+| change, on seeds 501 to 506 or four of them | last full map (s) | `rebuild` |
+|---|---|---|
+| Keyframes count fully | 78 to 98 | Broken once |
+| No latency factor | 84 to 92 | Held |
+| Both, for all radios | 65 to 79 | Held, but it gives up their gains with crews |
+| Both, for radios with many small sites | 71 to 96 | Held. It also matched radios with a crew, and `overlapping` seed 9007 then broke `rebuild` |
+| Both, for such radios outside all of their sites (chosen) | 71 to 88 | Held, as did the eleven `overlapping` seeds of the tests. Those have little margin with or without it |

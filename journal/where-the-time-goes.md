@@ -590,3 +590,176 @@ A report's mean delay in seconds by cause, and how its last hop carried it:
 | all | 5.42 | 0.51 | 3.77 | 0.12 | 0.50 | 0.01 | 0.51 | 5.0 | 13% | 7% | 81% | 0% |
 | the last | 12.21 | 0.51 | 8.20 | 0.22 | 2.58 | 0.07 | 0.62 | 8.6 | 0% | 9% | 91% | 0% |
 | the last, slowest 1% of reports | 32.80 | 0.59 | 28.62 | 0.22 | 2.91 | 0.00 | 0.47 | 8.9 | 0% | 3% | 97% | 0% |
+
+## With the sector table and access by utility: commit 3227cf20
+
+These runs have seed 1. Those of 400 radios have 1,200 s and a departure at 600 s. On flat ground the protocol spends 1.4 times the oracle's bytes, and at six hops 1.7 times.
+Radios still wait for three quarters of the time or more. What stands between each figure and its goal is in [sector-table.md](sector-table.md) and [six-thousand-radios.md](six-thousand-radios.md).
+
+2,000 radios on 40 km are now live, at 5.8 times the oracle. A report takes 13 s, of which 10 s are waits for a forwarding slot over 12 frames, and 46% of the bytes are names.
+The run with faults there broke promises 1,806 times, and its last map had not finished three of the phases after 150 s.
+
+### Twenty minutes on flat ground, with the sector table
+
+400 radios, a range of 2500 m, 1200 s, seed 1.
+
+Bytes on air per radio per minute:
+
+| sender | total | by purpose |
+|---|---|---|
+| `ridgeline` | 115.8 (1.38 times the oracle) | overhead 28.3, tag 16.2, header 4.8, confirmation 0.1, delta 51.5, anchor 0.3, repair 0.0, control 14.5 |
+| oracle | 83.7 | uplink 45.3, gather 9.7, spread 28.8, anchor 0.0 |
+
+Live share 1.0000, median foot radius 60 m, channel use 0.31, 0 violations.
+The 3 runs with faults had 0 violations.
+
+Seconds until a share of the radios had finished, as median / 99th percentile:
+
+| phase | samples | half | 90% | all | limit for all |
+|---|---|---|---|---|---|
+| cold start | 3 | 31 / 32 | 31 / 33 | 32 / 36 | 2.31 |
+| one report | 2996 | 2 / 4 | 4 / 6 | 6 / 16 | 0.03 |
+| one emergency | 30 | 0.95 / 1.55 | 1.45 / 2.15 | 1.65 / 2.25 | 0.03 |
+| restart: own map | 3 | 17 / 19 | 22 / 23 | 25 / 28 | 0.58 |
+| restart: other maps | 3 | 16 / 17 | 17 / 19 | 19 / 25 | 0.06 |
+| merge | 3 | 15 / 16 | 19 / 19 | 43 / 48 | 0.31 |
+
+Percent of all radios' time, until 90% had finished:
+
+| phase | sending | receiving | syncing | waiting |
+|---|---|---|---|---|
+| cold start | 0.33 | 14.5 | 0.51 | 84.6 |
+| one report | 0.07 | 6.1 | 0.50 | 93.3 |
+| one emergency | 0.16 | 10.4 | 0.50 | 88.9 |
+| restart: own map | 0.24 | 14.8 | 0.50 | 84.5 |
+| restart: other maps | 0.28 | 16.4 | 0.50 | 82.8 |
+| merge | 0.56 | 22.4 | 0.50 | 76.6 |
+
+The entry that was shown last, as means:
+
+| phase | s to the first map | s from there to a neighbor | s for the last hop | hops | links: last / all radios | cut off | timeouts |
+|---|---|---|---|---|---|---|---|
+| cold start | 28.0 | 3.0 | 2.3 | 4.0 | 99 / 83 | 0% | 0 |
+| one report | 1.0 | 1.0 | 4.5 | 3.2 | 83 / 82 | 0% | 0 |
+| one emergency | 0.5 | 0.3 | 0.9 | 3.1 | 75 / 84 | 0% | 0 |
+| restart: own map | 0.0 | 0.0 | 25.3 | 3.3 | 114 / 82 | 0% | 0 |
+| restart: other maps | 15.0 | 1.0 | 4.7 | 3.0 | 88 / 84 | 0% | 0 |
+| merge | 0.0 | 6.7 | 35.7 | 2.7 | 20 / 81 | 0% | 0 |
+
+A report's mean delay in seconds by cause, and how its last hop carried it:
+
+| maps | total | own slot | forwarding slot | airtime | enough to decode | repair | sync | frames in path | direct | plain | parity | repair |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| all | 2.43 | 0.51 | 1.24 | 0.05 | 0.14 | 0.00 | 0.50 | 3.0 | 22% | 1% | 77% | 0% |
+| the last | 6.55 | 0.51 | 3.28 | 0.08 | 2.09 | 0.00 | 0.60 | 4.8 | 0% | 1% | 99% | 0% |
+| the last, slowest 1% of reports | 18.39 | 0.51 | 13.42 | 0.10 | 3.84 | 0.00 | 0.52 | 5.6 | 0% | 8% | 92% | 0% |
+
+### Twenty minutes at six hops, with the sector table
+
+400 radios, a range of 1500 m, 1200 s, seed 1.
+
+Bytes on air per radio per minute:
+
+| sender | total | by purpose |
+|---|---|---|
+| `ridgeline` | 198.7 (1.71 times the oracle) | overhead 35.6, tag 20.3, header 10.6, confirmation 0.2, delta 93.7, anchor 2.0, repair 0.1, control 36.3 |
+| oracle | 116.1 | uplink 45.3, gather 21.7, spread 49.1, anchor 0.1 |
+
+Live share 1.0000, median foot radius 71 m, channel use 0.53, 0 violations.
+The 3 runs with faults had 0 violations.
+
+Seconds until a share of the radios had finished, as median / 99th percentile:
+
+| phase | samples | half | 90% | all | limit for all |
+|---|---|---|---|---|---|
+| cold start | 3 | 34 / 34 | 35 / 35 | 39 / 39 | 2.33 |
+| one report | 2995 | 5 / 8 | 7 / 11 | 10 / 33 | 0.05 |
+| one emergency | 30 | 1.35 / 1.95 | 2.15 / 2.85 | 2.45 / 3.25 | 0.05 |
+| restart: own map | 3 | 19 / 19 | 21 / 22 | 22 / 25 | 0.60 |
+| restart: other maps | 3 | 19 / 20 | 21 / 21 | 25 / 33 | 0.08 |
+| merge | 3 | 18 / 21 | 21 / 23 | 52 / 57 | 0.33 |
+
+Percent of all radios' time, until 90% had finished:
+
+| phase | sending | receiving | syncing | waiting |
+|---|---|---|---|---|
+| cold start | 0.47 | 12.5 | 0.51 | 86.5 |
+| one report | 0.13 | 5.4 | 0.49 | 94.0 |
+| one emergency | 0.22 | 7.9 | 0.50 | 91.4 |
+| restart: own map | 0.33 | 11.3 | 0.49 | 87.9 |
+| restart: other maps | 0.33 | 11.2 | 0.49 | 88.0 |
+| merge | 0.67 | 16.7 | 0.49 | 82.1 |
+
+The entry that was shown last, as means:
+
+| phase | s to the first map | s from there to a neighbor | s for the last hop | hops | links: last / all radios | cut off | timeouts |
+|---|---|---|---|---|---|---|---|
+| cold start | 14.0 | 5.0 | 19.7 | 3.7 | 39 / 47 | 0% | 0 |
+| one report | 1.0 | 4.6 | 5.9 | 5.5 | 38 / 46 | 1% | 0 |
+| one emergency | 0.5 | 1.1 | 0.9 | 5.9 | 42 / 47 | 0% | 0 |
+| restart: own map | 0.0 | 0.0 | 23.0 | 5.3 | 64 / 47 | 0% | 0 |
+| restart: other maps | 10.3 | 4.7 | 12.3 | 5.3 | 34 / 48 | 0% | 0 |
+| merge | 0.0 | 21.0 | 24.0 | 6.3 | 11 / 45 | 33% | 0 |
+
+A report's mean delay in seconds by cause, and how its last hop carried it:
+
+| maps | total | own slot | forwarding slot | airtime | enough to decode | repair | sync | frames in path | direct | plain | parity | repair |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| all | 4.50 | 0.51 | 3.08 | 0.10 | 0.30 | 0.00 | 0.51 | 4.9 | 12% | 8% | 80% | 0% |
+| the last | 11.49 | 0.51 | 7.20 | 0.16 | 2.88 | 0.15 | 0.58 | 8.1 | 0% | 14% | 86% | 0% |
+| the last, slowest 1% of reports | 39.76 | 0.63 | 26.66 | 0.13 | 7.05 | 4.70 | 0.60 | 5.6 | 0% | 40% | 48% | 12% |
+
+### 2,000 radios on 40 km x 12 km, with access by utility
+
+2000 radios, a range of 2500 m, 600 s, seed 1.
+
+Bytes on air per radio per minute:
+
+| sender | total | by purpose |
+|---|---|---|
+| `ridgeline` | 393.3 (5.80 times the oracle) | overhead 27.4, tag 15.7, header 7.3, confirmation 0.0, delta 155.7, anchor 5.1, repair 0.1, control 181.9 |
+| oracle | 67.8 | uplink 25.5, gather 14.2, spread 27.9, anchor 0.1 |
+
+Live share 0.9982, median foot radius 166 m, channel use 5.24, 0 violations.
+The 1 runs with faults had 1806 violations.
+
+Seconds until a share of the radios had finished, as median / 99th percentile:
+
+| phase | samples | half | 90% | all | limit for all |
+|---|---|---|---|---|---|
+| cold start | 1 | 110 / 110 | 126 / 126 | over 150 / over 150 | 11.53 |
+| one report | 4841 | 14 / 19 | 20 / 26 | 26 / 65 | 0.10 |
+| one emergency | 10 | 7.95 / 12.2 | 13.6 / 17.3 | 16 / 20.3 | 0.10 |
+| restart: own map | 1 | 73 / 73 | 83 / 83 | 108 / 108 | 2.85 |
+| restart: other maps | 1 | 66 / 66 | 73 / 73 | over 150 / over 150 | 0.23 |
+| merge | 1 | 41 / 41 | 48 / 48 | over 150 / over 150 | 1.89 |
+
+Percent of all radios' time, until 90% had finished:
+
+| phase | sending | receiving | syncing | waiting |
+|---|---|---|---|---|
+| cold start | 0.37 | 22.2 | 0.50 | 77.0 |
+| one report | 0.26 | 17.4 | 0.50 | 81.9 |
+| one emergency | 0.28 | 18.6 | 0.50 | 80.7 |
+| restart: own map | 0.65 | 22.4 | 0.50 | 76.4 |
+| restart: other maps | 0.68 | 22.5 | 0.50 | 76.3 |
+| merge | 0.26 | 18.0 | 0.50 | 81.3 |
+
+The entry that was shown last, as means:
+
+| phase | s to the first map | s from there to a neighbor | s for the last hop | hops | links: last / all radios | cut off | timeouts |
+|---|---|---|---|---|---|---|---|
+| cold start | - | - | - | 10.0 | 70 / 113 | 0% | 1 |
+| one report | 1.0 | 16.8 | 10.5 | 11.2 | 102 / 111 | 0% | 0 |
+| one emergency | 0.6 | 12.5 | 3.7 | 11.6 | 74 / 112 | 0% | 0 |
+| restart: own map | 0.0 | 0.0 | 108.0 | 13.0 | 178 / 112 | 0% | 0 |
+| restart: other maps | - | - | - | 13.0 | 39 / 110 | 0% | 1 |
+| merge | - | - | - | 6.0 | 40 / 112 | 0% | 1 |
+
+A report's mean delay in seconds by cause, and how its last hop carried it:
+
+| maps | total | own slot | forwarding slot | airtime | enough to decode | repair | sync | frames in path | direct | plain | parity | repair |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| all | 13.12 | 0.56 | 10.26 | 0.93 | 0.86 | 0.00 | 0.50 | 11.8 | 5% | 20% | 75% | 0% |
+| the last | 28.40 | 0.56 | 18.29 | 1.67 | 6.35 | 0.95 | 0.57 | 20.4 | 0% | 13% | 86% | 1% |
+| the last, slowest 1% of reports | 79.28 | 1.04 | 37.01 | 1.63 | 34.56 | 4.69 | 0.36 | 20.1 | 0% | 47% | 38% | 15% |
