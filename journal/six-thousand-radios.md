@@ -129,3 +129,8 @@ At 3,000, the worst subject is 0.94 live in this shorter run.
 - **Bytes.** Of 122 B among 3,000 on seed 301, report frames take 28, and names and the digests' headers 46. The limit of 70 B needs names that are nearly free.
 - **6,000 long** needs 170 steps a second at a round of 35 s, and 20 keyframes a second beside them. The mesh gives about half. In its backlog, half of a frame is a list at 9 bits per report.
   In the model, even codewords of 1.5 bits and a round of 45 s left a lag of 15 s.
+
+## The worst map of 2,000 over an hour
+
+On seed 501, `blackout-2000` and `evacuation-2000` are 99.99% live at 91 and 92 B, but their worst observer is 0.93 live, against a limit of 0.95. Both met that limit on seed 101 before access by utility.
+The stale entries fall in minutes 32 to 42, after the departure, and the longest lasts 10 to 12 minutes. The probable cause is the one on `area-2000`: a radio that has fallen behind adds little to any sender's utility. It is not traced.
